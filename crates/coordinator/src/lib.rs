@@ -1,0 +1,1 @@
+//! The coordinator daemon: links, store and API.

@@ -1,0 +1,1 @@
+//! Request bodies to batches of records.

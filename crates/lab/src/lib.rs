@@ -1,0 +1,1 @@
+//! Scenarios, the oracle, the promise checker, the simulator and rival protocols.

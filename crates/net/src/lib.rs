@@ -1,0 +1,1 @@
+//! Links, HTTP serving and credentials, shared by sites and coordinators.

@@ -1,0 +1,1 @@
+//! Pages for Alertmanager and webhooks.

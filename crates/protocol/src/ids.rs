@@ -1,0 +1,102 @@
+//! Time, and the names of things.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+
+use serde::{Deserialize, Serialize};
+
+/// The length of a tick.
+pub const TICK_MS: u64 = 100;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+    };
+}
+
+number!(
+    /// `floor(unix ms / 100)`.
+    Tick(u64), "{}"
+);
+number!(
+    /// One spell of leadership. Never less than the Unix second in which it began.
+    Term(u64), "{}"
+);
+number!(
+    /// Orders all changes of status: the term, then six digits that count changes within it.
+    Epoch(u64), "{}"
+);
+number!(
+    /// A member of the fleet. A retired site's id is not used again.
+    SiteId(u32), "{}"
+);
+number!(
+    /// A coordinator's place in the list of coordinators, which every node is given in the same order.
+    CoordinatorId(u8), "{}"
+);
+number!(
+    /// Identifies a site's log. New after a wipe or a detected rollback.
+    LogId(u64), "{:x}"
+);
+
+impl Tick {
+    /// The tick that contains an instant.
+    pub fn at(unix_ms: u64) -> Self {
+        Self(unix_ms / TICK_MS)
+    }
+
+    /// The instant at which this tick is over.
+    pub fn end_ms(self) -> u64 {
+        self.0.saturating_add(1).saturating_mul(TICK_MS)
+    }
+}
+
+impl Add<u64> for Tick {
+    type Output = Self;
+
+    fn add(self, ticks: u64) -> Self {
+        Self(self.0.saturating_add(ticks))
+    }
+}
+
+impl Sub<u64> for Tick {
+    type Output = Self;
+
+    fn sub(self, ticks: u64) -> Self {
+        Self(self.0.saturating_sub(ticks))
+    }
+}
+
+impl Epoch {
+    /// How many epochs one term has.
+    pub const PER_TERM: u64 = 1_000_000;
+
+    /// The epoch just before the first change of a term.
+    pub fn start_of(term: Term) -> Self {
+        Self(term.0 * Self::PER_TERM)
+    }
+}
+
+/// A reading of both clocks. Ticks follow the wall clock; leases and timeouts follow the steady one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// The wall clock, which may step.
+    pub unix_ms: u64,
+    /// A clock that never steps, and runs on while the process is paused.
+    pub steady_ms: u64,
+}
+
+impl Now {
+    /// The tick that is running.
+    pub fn tick(self) -> Tick {
+        Tick::at(self.unix_ms)
+    }
+}

@@ -1,0 +1,19 @@
+//! The site's and the coordinator's state machines, and their messages.
+//!
+//! There is no socket, clock, disk or runtime here. Inputs are `handle_*(now, …)`; outputs come from
+//! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
+
+pub mod coordinator;
+mod ids;
+pub mod message;
+mod sealed;
+pub mod site;
+mod status;
+pub mod store;
+mod view;
+pub mod wire;
+
+pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
+pub use sealed::{Caveat, SealedTick, Span};
+pub use status::{Change, Cut, Decision, Inputs, Mover, Reason, Status};
+pub use view::{Mode, Point, RuleView, SiteView, View};

@@ -1,0 +1,50 @@
+//! What a site's window tells the protocol.
+
+use std::sync::Arc;
+
+use safezone_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{LogId, Tick};
+
+/// Batches `first` to `last` of a site's log, inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The position of the oldest batch.
+    pub first: u64,
+    /// The position of the newest batch.
+    pub last: u64,
+}
+
+/// Why a site's sums for a rule do not cover all that it acknowledged in the window.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Caveat {
+    /// The rule is new, and its window is still being filled from the log.
+    Filling,
+    /// The rule reads a field that the older part of the log lacks.
+    LacksField(String),
+    /// The rule's window reaches back further than the log.
+    ShortLog,
+    /// Acknowledged input in the window was damaged or lost.
+    LostInput,
+}
+
+/// A site's window at a sealed tick.
+#[derive(Clone, Debug)]
+pub struct SealedTick {
+    /// The last tick of the window.
+    pub tick: Tick,
+    /// The rules that these sums are for.
+    pub rules: Arc<RuleSet>,
+    /// Every rule's sums over its window, each at the rule's `range`.
+    pub sums: Vec<i128>,
+    /// For each rule, the batches in its window.
+    pub spans: Vec<Option<Span>>,
+    /// The rules, by index, whose sums are incomplete.
+    pub caveats: Vec<(usize, Caveat)>,
+    /// The log that holds the batches.
+    pub log: LogId,
+    /// The position of the last batch stamped with this tick or an earlier one; 0 if there is none.
+    pub position: u64,
+}

@@ -1,0 +1,113 @@
+//! What clients are told, and the evidence for it.
+
+use std::sync::Arc;
+
+use safezone_zones::Undefined;
+use serde::{Deserialize, Serialize};
+
+use crate::{Caveat, Epoch, LogId, SiteId, Span, Tick};
+
+/// The inputs of one site at a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inputs {
+    /// The site.
+    pub site: SiteId,
+    /// Its log.
+    pub log: LogId,
+    /// The batches in the window, if any.
+    pub span: Option<Span>,
+}
+
+/// The inputs of many sites at one and the same tick. Rules with the same window share one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The last tick of the window.
+    pub tick: Tick,
+    /// The version of the fleet that was asked.
+    pub fleet_version: u64,
+    /// The sites that it covers, by id.
+    pub inputs: Vec<Inputs>,
+}
+
+/// How far one site moved a value.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mover {
+    /// The site.
+    pub site: SiteId,
+    /// The value, less what it would be had this site's sums stayed as they were at `Decision::moved_since`.
+    pub moved_by: f64,
+}
+
+/// A value, and the cut that it was computed from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Decision {
+    /// The exact value at the cut.
+    pub value: f64,
+    /// Whether it is strictly beyond the limit.
+    pub across: bool,
+    /// The inputs.
+    pub cut: Arc<Cut>,
+    /// The sites that moved the value most, the strongest first.
+    pub movers: Vec<Mover>,
+    /// The earlier cut that movers are measured from. With none, a site is compared with its absence.
+    pub moved_since: Option<Tick>,
+}
+
+/// Why a status is uncertain.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// Sites are past their lease, or missed a cut's deadline.
+    MissingSites,
+    /// Two processes claim this site's name.
+    DuplicateSite(SiteId),
+    /// This site's sums are incomplete. Others' may be too.
+    Incomplete(SiteId, Caveat),
+    /// This site keeps dropping out, so SAFE is held back.
+    Flapping(SiteId),
+    /// The statistic has no value.
+    Undefined(Undefined),
+}
+
+/// A rule's status.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Status {
+    /// The whole fleet's value is not across the limit.
+    Safe(Decision),
+    /// The whole fleet's value is across the limit.
+    Firing(Decision),
+    /// Neither can be said.
+    Uncertain {
+        /// Why not.
+        reason: Reason,
+        /// The sites that were missing when the status changed.
+        missing: Vec<SiteId>,
+        /// The finding over the data at hand.
+        partial: Option<Decision>,
+    },
+}
+
+impl Status {
+    /// The decision behind the status, whole or partial.
+    pub fn decision(&self) -> Option<&Decision> {
+        match self {
+            Self::Safe(decision) | Self::Firing(decision) => Some(decision),
+            Self::Uncertain { partial, .. } => partial.as_ref(),
+        }
+    }
+}
+
+/// One change of one rule's status. A new leader restates every status, so two in a row may be alike.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    /// Its place among all changes.
+    pub epoch: Epoch,
+    /// The rule's name.
+    pub rule: String,
+    /// The version of the rule set that holds the rule's definition.
+    pub rules_version: u64,
+    /// When the leader decided it.
+    pub at_unix_ms: u64,
+    /// The new status.
+    pub status: Status,
+}

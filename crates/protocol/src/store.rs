@@ -1,0 +1,123 @@
+//! What coordinators keep durably, and the two transactions that safety rests on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, CoordinatorId, Epoch, LogId, SiteId, Term, Tick};
+
+/// The sites that a whole cut must cover.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fleet {
+    /// Rises with each change of membership.
+    pub version: u64,
+    /// Every site there has ever been. A site's id is its index.
+    pub sites: Vec<Member>,
+}
+
+/// One site, past or present.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The name that it connects with.
+    pub name: String,
+    /// Whether it has left the fleet.
+    pub retired: bool,
+}
+
+impl Fleet {
+    /// The first version of a fleet.
+    pub fn of(names: impl IntoIterator<Item = String>) -> Self {
+        let sites = names.into_iter().map(|name| Member { name, retired: false }).collect();
+        Self { version: 1, sites }
+    }
+
+    /// The sites that have not been retired.
+    pub fn members(&self) -> impl Iterator<Item = (SiteId, &str)> {
+        let sites = (0..).map(SiteId).zip(&self.sites);
+        sites.filter(|(_, site)| !site.retired).map(|(id, site)| (id, site.name.as_str()))
+    }
+}
+
+/// One version of the running rules.
+#[derive(Clone, Debug)]
+pub struct Rules {
+    /// Rises with each change of rules.
+    pub version: u64,
+    /// The rules.
+    pub set: Arc<RuleSet>,
+}
+
+/// How far a site's log was known to reach, so that an old or empty disk is noticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The log.
+    pub log: LogId,
+    /// A position that it held…
+    pub position: u64,
+    /// …at this tick.
+    pub tick: Tick,
+    /// Input up to this tick may have been lost.
+    pub lost_through: Option<Tick>,
+}
+
+/// The store's content, history aside. An empty store gives term 0 and the command line's rules and fleet.
+#[derive(Clone, Debug)]
+pub struct Stored {
+    /// The last term that was claimed.
+    pub term: Term,
+    /// Who claimed it.
+    pub leader: Option<CoordinatorId>,
+    /// The last change's epoch.
+    pub epoch: Epoch,
+    /// The running rules.
+    pub rules: Rules,
+    /// The fleet.
+    pub fleet: Arc<Fleet>,
+    /// The sites' marks.
+    pub marks: Arc<BTreeMap<SiteId, Mark>>,
+}
+
+/// Writes that take effect together, and only while `term` is the stored term.
+#[derive(Clone, Debug, Default)]
+pub struct Commit {
+    /// The leader's term.
+    pub term: Term,
+    /// To append to the history, in order.
+    pub changes: Vec<Change>,
+    /// Replaces the running rules.
+    pub rules: Option<Rules>,
+    /// Replaces the fleet.
+    pub fleet: Option<Arc<Fleet>>,
+    /// Replaces all marks.
+    pub marks: Option<Arc<BTreeMap<SiteId, Mark>>>,
+}
+
+/// The caller retries a request until it has a [`Reply`] or a newer request, so a retry must be harmless.
+/// No reply is given to a request that has been replaced.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Become the leader of `term`, if the stored term is still `expected`.
+    Claim {
+        /// The term that is to end.
+        expected: Term,
+        /// The term that is to begin.
+        term: Term,
+    },
+    /// Write as the leader.
+    Commit(Commit),
+    /// Stop retrying. This has no reply.
+    Abandon,
+}
+
+/// The outcome of a [`Request`].
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// The claim is durable. This is the store as of the claim.
+    Claimed(Stored),
+    /// The commit is durable.
+    Committed,
+    /// The stored term is another. This is the store as it stands.
+    Refused(Stored),
+}

@@ -1,0 +1,79 @@
+//! What the leader knows between changes. None of it is durable.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CoordinatorId, Epoch, LogId, Reason, SiteId, Term, Tick};
+
+/// The leader's word that the stored statuses are still right.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    /// Who says so.
+    pub leader: CoordinatorId,
+    /// In which term.
+    pub term: Term,
+    /// The last committed change. A replica whose copy of the store is older cannot vouch.
+    pub epoch: Epoch,
+    /// The word holds until this instant, which is never after a lease that it rests on.
+    pub until_unix_ms: u64,
+    /// The sites that are missing now.
+    pub missing: Vec<SiteId>,
+    /// The rules that have a status.
+    pub rules: Vec<RuleView>,
+}
+
+/// How a rule is being watched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Sites check a safe zone, and are silent.
+    Zone,
+    /// Sites send their sums unasked.
+    Paced,
+}
+
+/// An exact value.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Point {
+    /// The tick of its cut.
+    pub tick: Tick,
+    /// The value over the sites in that cut.
+    pub value: f64,
+}
+
+/// One rule, between changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RuleView {
+    /// The rule's name.
+    pub name: String,
+    /// Every site that is present has confirmed its checks through this tick: the age of the evidence.
+    pub checked_through: Tick,
+    /// Why it is uncertain now, which may differ from why it became so.
+    pub reason: Option<Reason>,
+    /// The value at the latest cut.
+    pub exact: Option<Point>,
+    /// The leader's guess at the value now.
+    pub estimate: Option<f64>,
+    /// How it is being watched.
+    pub mode: Mode,
+}
+
+/// One site, as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteView {
+    /// The site.
+    pub site: SiteId,
+    /// Whether cuts and proofs cover it.
+    pub present: bool,
+    /// The time since its last valid message, if this leader has had one.
+    pub silent_ms: Option<u64>,
+    /// How far its last message's tick was behind the leader's clock; negative if ahead.
+    pub lag_ms: Option<i64>,
+    /// The standby that relays for it, if the leader cannot reach it.
+    pub via: Option<CoordinatorId>,
+    /// Its log.
+    pub log: Option<LogId>,
+    /// Its last known position in that log.
+    pub position: u64,
+    /// The records in its window at its last known sums, for the rule that counts most.
+    pub records: u64,
+}

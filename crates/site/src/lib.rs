@@ -1,0 +1,1 @@
+//! The site daemon: ingest, log, window and uplink.
