@@ -1,0 +1,34 @@
+//! The subcommands. Each is a module with an `Args`, whose documentation is its help, and a `run`.
+
+/// Makes the enum of subcommands and its dispatch from one list.
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        #[allow(clippy::large_enum_variant, reason = "one value exists, for an instant")]
+        pub enum Command {
+            $($variant($module::Args),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(args) => $module::run(args),)*
+                }
+            }
+        }
+    };
+}
+
+mod completions;
+
+// In the order of `--help`.
+commands! {
+    // Run a fleet.
+
+    // Operate it.
+
+    // Try it and measure it.
+
+    // The shell.
+    Completions => completions,
+}
