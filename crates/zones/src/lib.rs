@@ -1,18 +1,12 @@
 //! Statistics and their safe functions. Pure mathematics: no I/O, clock or randomness.
 
+mod expr;
+mod statistic;
+
 use serde::{Deserialize, Serialize};
 
-/// A function of a vector of exact sums.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Statistic {
-    /// Shannon entropy in bits. The sums are one count for each category.
-    Entropy {
-        /// How many categories there are, "other" included.
-        categories: usize,
-    },
-    /// Pearson correlation. The sums are `[n, Σx, Σy, Σxx, Σyy, Σxy]`.
-    Correlation,
-}
+pub use crate::expr::{Binary, Expr, Unary};
+pub use crate::statistic::Statistic;
 
 /// Where a rule fires. A value is across when strictly beyond the limit.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,11 +56,16 @@ pub struct Condition {
 impl Condition {
     /// How many sums the statistic needs.
     pub fn dims(&self) -> usize {
-        todo!()
+        self.statistic.dims()
     }
 
     /// How many records are behind `sums`.
-    pub fn count(&self, _sums: &[i128]) -> i128 {
+    pub fn count(&self, sums: &[i128]) -> i128 {
+        sums.iter().take(self.statistic.counted_dims()).fold(0, |count, sum| count.saturating_add(*sum))
+    }
+
+    /// In a few words for an operator, the kind of zone that keeps the value on the safe side.
+    pub fn zone_kind(&self) -> &'static str {
         todo!()
     }
 

@@ -1,0 +1,106 @@
+//! The statistics that a rule can watch, and the sums that each one reads.
+
+use crate::Expr;
+
+/// A function of a vector of exact sums.
+///
+/// A number is kept as an integer count of `10^-decimals`, so `Σx` is in units of `10^-decimals` and
+/// `Σxy` in the product of both units. Values are in the numbers' own units. `n` counts the records.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Statistic {
+    /// `Σx / n`. The sums are `[n, Σx]`.
+    Mean {
+        /// The decimals of x.
+        decimals: u32,
+    },
+    /// `Σx / Σy`. The sums are `[n, Σx, Σy]`.
+    Ratio {
+        /// The decimals of x and of y.
+        decimals: [u32; 2],
+    },
+    /// Population variance. The sums are `[n, Σx, Σxx]`.
+    Variance {
+        /// The decimals of x.
+        decimals: u32,
+    },
+    /// Population standard deviation. The sums are `[n, Σx, Σxx]`.
+    StdDev {
+        /// The decimals of x.
+        decimals: u32,
+    },
+    /// Population covariance. The sums are `[n, Σx, Σy, Σxy]`.
+    Covariance {
+        /// The decimals of x and of y.
+        decimals: [u32; 2],
+    },
+    /// Pearson correlation. The sums are `[n, Σx, Σy, Σxx, Σyy, Σxy]`.
+    Correlation,
+    /// The least-squares slope of y on x. The sums are `[n, Σx, Σy, Σxx, Σxy]`.
+    Slope {
+        /// The decimals of x and of y.
+        decimals: [u32; 2],
+    },
+    /// Cosine similarity, `Σxy / √(Σxx Σyy)`. The sums are `[n, Σxx, Σyy, Σxy]`.
+    Cosine,
+    /// Shannon entropy in bits. The sums are one count for each category.
+    Entropy {
+        /// How many categories there are, "other" included.
+        categories: usize,
+    },
+    /// Concentration, the sum of the squared proportions. The sums are one count for each category.
+    Herfindahl {
+        /// How many categories there are, "other" included.
+        categories: usize,
+    },
+    /// KL divergence of the observed mix from a fixed one, in bits. The sums are one count for each category.
+    Divergence {
+        /// A positive weight for each category, "other" included. They need not add up to 1.
+        mix: Vec<f64>,
+    },
+    /// A quantile, interpolated within its bucket like Prometheus's `histogram_quantile`.
+    ///
+    /// The sums are `bounds.len() + 1` counts, not cumulative: count `i` is of the records with
+    /// `bounds[i - 1] < x ≤ bounds[i]`. The first bucket starts at 0, or at its own bound if that is lower.
+    /// A quantile in the last bucket, which has no end, is the highest bound.
+    Quantile {
+        /// Which quantile, strictly between 0 and 1.
+        fraction: f64,
+        /// The buckets' upper bounds in the value's units, strictly rising. At least one.
+        bounds: Vec<f64>,
+    },
+    /// Arithmetic over means. The sums are `[n, Σterm₀, Σterm₁, …]`.
+    Expression {
+        /// The decimals of each term: 6 for `x^2` if x has 3.
+        decimals: Vec<u32>,
+        /// The arithmetic.
+        formula: Expr,
+    },
+}
+
+impl Statistic {
+    /// How many sums it reads.
+    pub fn dims(&self) -> usize {
+        match self {
+            Self::Mean { .. } => 2,
+            Self::Ratio { .. } | Self::Variance { .. } | Self::StdDev { .. } => 3,
+            Self::Covariance { .. } | Self::Cosine => 4,
+            Self::Slope { .. } => 5,
+            Self::Correlation => 6,
+            Self::Entropy { categories } | Self::Herfindahl { categories } => *categories,
+            Self::Divergence { mix } => mix.len(),
+            Self::Quantile { bounds, .. } => bounds.len() + 1,
+            Self::Expression { decimals, .. } => decimals.len() + 1,
+        }
+    }
+
+    /// How many of the leading sums add up to the number of records.
+    pub(crate) fn counted_dims(&self) -> usize {
+        match self {
+            Self::Entropy { .. }
+            | Self::Herfindahl { .. }
+            | Self::Divergence { .. }
+            | Self::Quantile { .. } => self.dims(),
+            _ => 1,
+        }
+    }
+}
