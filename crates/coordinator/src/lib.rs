@@ -1,1 +1,3 @@
 //! The coordinator daemon: links, store and API.
+
+pub mod json;

@@ -1,0 +1,102 @@
+//! Rules at a glance, their values over time, and what watching them costs.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::RuleStatus;
+
+/// The running rules.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Rules {
+    /// The configuration's version.
+    pub version: u64,
+    /// How long a site may be silent.
+    pub lease_ms: u64,
+    /// This replica's clock, to measure the age of the evidence against.
+    pub now_unix_ms: u64,
+    /// The rules, in the file's order.
+    pub rules: Vec<Rule>,
+}
+
+/// One rule's definition, and how it stands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Rule {
+    /// Its name.
+    pub name: String,
+    /// Its `value`, as written.
+    pub expression: String,
+    /// It fires above this value, if set.
+    pub above: Option<f64>,
+    /// It fires below this value, if set.
+    pub below: Option<f64>,
+    /// The length of its window.
+    pub window_ms: u64,
+    /// Passed on to pages.
+    pub labels: BTreeMap<String, String>,
+    /// Passed on to pages.
+    pub annotations: BTreeMap<String, String>,
+    /// Its status. Null for a new rule, until its first cut.
+    pub current: Option<RuleStatus>,
+    /// How it is being watched.
+    pub mode: Option<Mode>,
+    /// The value at the latest cut, which may leave missing sites out.
+    pub exact: Option<Point>,
+    /// The leader's guess at the value now.
+    pub estimate: Option<f64>,
+}
+
+/// How a rule is being watched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Sites check a safe zone, and are silent.
+    Zone,
+    /// Sites send their sums unasked.
+    Paced,
+}
+
+/// A value at a tick.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Point {
+    /// `floor(unix ms / 100)`.
+    pub tick: u64,
+    /// The value.
+    pub value: f64,
+}
+
+/// A rule's value over the time that this replica has seen, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Series {
+    /// The values at cuts.
+    pub exact: Vec<Point>,
+    /// The leader's guesses between them.
+    pub estimates: Vec<Point>,
+}
+
+/// The outcome of asking for the exact value now.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Exact {
+    /// The value at the latest cut.
+    pub exact: Option<Point>,
+    /// Whether that cut is no older than the request. If not, the budget did not allow for another yet.
+    pub fresh: bool,
+}
+
+/// The traffic between the sites and the leader, both ways, over a recent stretch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    /// How many sites there are.
+    pub sites: usize,
+    /// The length of the stretch.
+    pub seconds: f64,
+    /// Messages spent.
+    pub messages_per_site_s: f64,
+    /// Their bytes as framed, without TLS and TCP/IP.
+    pub bytes_per_site_s: f64,
+    /// The messages that pushing every site's sums would take.
+    pub push_messages_per_site_s: f64,
+    /// The messages that shipping every record would take: the records in the window, over its length.
+    pub raw_messages_per_site_s: f64,
+}
