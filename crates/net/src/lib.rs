@@ -1,1 +1,14 @@
 //! Links, HTTP serving and credentials, shared by sites and coordinators.
+//!
+//! This crate carries messages and never looks inside them.
+
+mod client;
+pub mod http;
+pub mod link;
+mod process;
+mod security;
+mod socket;
+
+pub use client::{Client, ClientArgs, ClientError};
+pub use process::{init_logging, now, shutdown_signal};
+pub use security::{Scope, Security, SecurityArgs};

@@ -1,0 +1,152 @@
+//! How the commands reach a node.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
+
+use crate::http::{ErrorBody, IDLE_TIMEOUT};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The flags of every command that calls a node.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClientArgs {
+    /// The node's address, such as http://127.0.0.1:9000
+    #[arg(long, env = "SAFEZONE_URL")]
+    pub url: String,
+    /// The token to present. Prefer --token-file: other users can see a command line
+    #[arg(long, env = "SAFEZONE_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// A file that holds the token
+    #[arg(long, env = "SAFEZONE_TOKEN_FILE", value_name = "FILE", conflicts_with = "token")]
+    pub token_file: Option<PathBuf>,
+    /// The certificate of the authority that signed the node's own
+    #[arg(long, env = "SAFEZONE_CA", value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+}
+
+impl ClientArgs {
+    /// The arguments for a node that needs no credentials.
+    pub fn plain(url: impl Into<String>) -> Self {
+        Self { url: url.into(), token: None, token_file: None, ca: None }
+    }
+
+    /// A client for that node.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let base = if self.url.contains("://") { self.url.clone() } else { format!("http://{}", self.url) };
+        Url::parse(&base)
+            .with_context(|| format!("--url {} is not an address like http://host:9000", self.url))?;
+        // Giving up an idle connection before the server does means that no request races with its closing.
+        let mut http = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT / 2);
+        if let Some(path) = &self.ca {
+            let pem = std::fs::read(path).with_context(|| format!("cannot read --ca {}", path.display()))?;
+            http = http.tls_built_in_root_certs(false).add_root_certificate(Certificate::from_pem(&pem)?);
+        }
+        Ok(Client {
+            http: http.build()?,
+            base: base.trim_end_matches('/').to_owned(),
+            token: self.read_token()?,
+        })
+    }
+
+    fn read_token(&self) -> anyhow::Result<Option<String>> {
+        let Some(path) = &self.token_file else { return Ok(self.token.clone()) };
+        let token = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read --token-file {}", path.display()))?;
+        Ok(Some(token.trim().to_owned()))
+    }
+}
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// There was no answer, or a broken one.
+    #[error("cannot reach {url}; check --url, and --ca if it is https")]
+    Unreachable {
+        /// The node.
+        url: String,
+        /// What went wrong.
+        source: reqwest::Error,
+    },
+    /// The node said no.
+    #[error("{message} ({status})")]
+    Refused {
+        /// Its status code.
+        status: StatusCode,
+        /// Its explanation.
+        message: String,
+    },
+}
+
+/// An HTTP client for one node. Paths begin with a slash.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    base: String,
+    token: Option<String>,
+}
+
+impl Client {
+    /// The node's address.
+    pub fn url(&self) -> &str {
+        &self.base
+    }
+
+    /// Begins a request that carries the token. It has no deadline, so that it can stream.
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.base));
+        match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+
+    /// Begins a GET.
+    pub fn get(&self, path: &str) -> RequestBuilder {
+        self.request(Method::GET, path)
+    }
+
+    /// Begins a POST.
+    pub fn post(&self, path: &str) -> RequestBuilder {
+        self.request(Method::POST, path)
+    }
+
+    /// Begins a PUT.
+    pub fn put(&self, path: &str) -> RequestBuilder {
+        self.request(Method::PUT, path)
+    }
+
+    /// Begins a DELETE.
+    pub fn delete(&self, path: &str) -> RequestBuilder {
+        self.request(Method::DELETE, path)
+    }
+
+    /// Sends a request, and turns any status but success into an error with the node's explanation.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        let response = request.send().await.map_err(|error| self.unreachable(error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let text = response.text().await.unwrap_or_default();
+        let message = serde_json::from_str::<ErrorBody>(&text).map_or(text, |body| body.error);
+        Err(ClientError::Refused { status, message })
+    }
+
+    /// Fetches one JSON document, with a deadline.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        let response = self.send(self.get(path).timeout(ANSWER_TIMEOUT)).await?;
+        response.json().await.map_err(|error| self.unreachable(error))
+    }
+
+    fn unreachable(&self, source: reqwest::Error) -> ClientError {
+        ClientError::Unreachable { url: self.base.clone(), source }
+    }
+}

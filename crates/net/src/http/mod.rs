@@ -1,0 +1,13 @@
+//! Serving HTTP.
+
+mod error;
+mod operations;
+mod server;
+
+pub use error::ApiError;
+pub(crate) use error::ErrorBody;
+pub use operations::operations;
+pub(crate) use server::IDLE_TIMEOUT;
+pub use server::Server;
+
+pub use crate::Scope;

@@ -1,0 +1,58 @@
+//! The routes that every kind of node has.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use prometheus_client::registry::Registry;
+
+use super::ApiError;
+use crate::{Scope, Security};
+
+/// `/metrics`, which needs a read token, and `/healthz` and `/readyz`, which need none.
+///
+/// `ready` gives the reason, while the node cannot do its job.
+pub fn operations(
+    security: &Security,
+    registry: Arc<Registry>,
+    ready: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
+) -> Router {
+    let metrics = Router::new().route("/metrics", get(move || async move { metrics(&registry) }));
+    security.require(Scope::Read, metrics).route("/healthz", get(|| async { "ok\n" })).route(
+        "/readyz",
+        get(move || async move { ready().map(|()| "ready\n").map_err(ApiError::unavailable) }),
+    )
+}
+
+fn metrics(registry: &Registry) -> impl IntoResponse + use<> {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode_registry(&mut text, registry)
+        .expect("a string takes any write");
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], prometheus_text(&text))
+}
+
+/// Turns OpenMetrics into Prometheus's own format, which every scraper and `promtool` read.
+///
+/// There a counter's help and type go under its full name, and there are no units and no info type.
+fn prometheus_text(open_metrics: &str) -> String {
+    let mut text = String::with_capacity(open_metrics.len());
+    let mut help = "";
+    for line in open_metrics.lines() {
+        if let Some((_name, words)) = line.strip_prefix("# HELP ").and_then(|rest| rest.split_once(' ')) {
+            help = words;
+        } else if let Some((name, kind)) = line.strip_prefix("# TYPE ").and_then(|rest| rest.split_once(' '))
+        {
+            let (suffix, kind) = match kind {
+                "counter" => ("_total", kind),
+                "info" => ("_info", "gauge"),
+                _ => ("", kind),
+            };
+            text += &format!("# HELP {name}{suffix} {help}\n# TYPE {name}{suffix} {kind}\n");
+        } else if !line.starts_with('#') {
+            text.extend([line, "\n"]);
+        }
+    }
+    text
+}

@@ -1,0 +1,82 @@
+//! An HTTP server on which no client can hold anything for long.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tower_http::timeout::RequestBodyTimeoutLayer;
+
+use crate::Security;
+use crate::socket::{self, Accepted, Port};
+
+const MAX_CONNECTIONS: usize = 4096;
+
+/// How long a client may take to send a request's head, to send more of its body, or to read more of an answer.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long requests may run on after shutdown begins. Event streams never end by themselves.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A bound HTTP port.
+#[derive(Debug)]
+pub struct Server {
+    port: Port,
+}
+
+impl Server {
+    /// Binds the port. Call it inside a runtime.
+    pub fn bind(address: SocketAddr, security: &Security) -> anyhow::Result<Self> {
+        Ok(Self { port: Port::bind(address, security, MAX_CONNECTIONS)? })
+    }
+
+    /// The address that was bound.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.port.address
+    }
+
+    /// The same, as a URL.
+    pub fn url(&self) -> String {
+        format!("http://{}", self.port.address)
+    }
+
+    /// Serves until `shutdown`, and then lets running requests finish.
+    pub async fn serve(self, router: Router, shutdown: CancellationToken) {
+        let router = router.layer(RequestBodyTimeoutLayer::new(IDLE_TIMEOUT));
+        let connections = TaskTracker::new();
+        while let Some(accepted) = shutdown.run_until_cancelled(self.port.accept()).await {
+            let remote = accepted.remote;
+            let connection = converse(accepted, router.clone(), shutdown.clone());
+            connections.spawn(async move {
+                if let Err(error) = connection.await {
+                    tracing::debug!(%remote, %error, "an HTTP connection failed");
+                }
+            });
+        }
+        drop(self.port);
+        connections.close();
+        connections.wait().await;
+    }
+}
+
+async fn converse(accepted: Accepted, router: Router, shutdown: CancellationToken) -> io::Result<()> {
+    let Accepted { tcp, seat: _seat, .. } = accepted;
+    socket::tune(&tcp, IDLE_TIMEOUT)?;
+    let mut connection = pin!(
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .serve_connection(TokioIo::new(tcp), TowerToHyperService::new(router))
+    );
+    if let Some(outcome) = shutdown.run_until_cancelled(connection.as_mut()).await {
+        return outcome.map_err(io::Error::other);
+    }
+    connection.as_mut().graceful_shutdown();
+    tokio::time::timeout(DRAIN_TIMEOUT, connection).await?.map_err(io::Error::other)
+}

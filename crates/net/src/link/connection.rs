@@ -1,0 +1,82 @@
+//! A link that has been admitted.
+
+use safezone_protocol::wire::{Codec, Message};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::LinkError;
+use super::frame::{FrameReader, FrameWriter, Frames, MAX_MESSAGE_BYTES};
+
+/// A link that sends `Out` and receives `In`. Dropping it, or both of its halves, closes it.
+pub struct Link<Out, In> {
+    sender: Sender<Out>,
+    receiver: Receiver<In>,
+}
+
+impl<Out: Message, In: Message> Link<Out, In> {
+    pub(super) fn new(frames: Frames, seat: Option<OwnedSemaphorePermit>) -> Self {
+        Self {
+            sender: Sender { frames: frames.writer, codec: Codec::default() },
+            receiver: Receiver { frames: frames.reader, codec: Codec::default(), _seat: seat },
+        }
+    }
+
+    /// The two directions, to be driven apart.
+    pub fn split(self) -> (Sender<Out>, Receiver<In>) {
+        (self.sender, self.receiver)
+    }
+
+    /// Sends what comes from `outbox`, and puts what arrives into `inbox`, until the link or either channel ends.
+    pub async fn run<Event>(
+        self,
+        outbox: &mut mpsc::Receiver<Out>,
+        inbox: &mpsc::Sender<Event>,
+        mut event: impl FnMut(In) -> Event,
+    ) -> LinkError {
+        let (mut sender, mut receiver) = self.split();
+        let sending = async {
+            while let Some(message) = outbox.recv().await {
+                sender.send(&message).await?;
+            }
+            Ok(())
+        };
+        let receiving = async {
+            while inbox.send(event(receiver.recv().await?)).await.is_ok() {}
+            Ok(())
+        };
+        let outcome = tokio::select! {
+            outcome = sending => outcome,
+            outcome = receiving => outcome,
+        };
+        outcome.err().unwrap_or(LinkError::Closed)
+    }
+}
+
+/// The sending half of a link.
+pub struct Sender<M> {
+    frames: FrameWriter,
+    codec: Codec<M>,
+}
+
+impl<M: Message> Sender<M> {
+    /// Sends one message. After an error, or if this is cancelled, the link must be dropped.
+    pub async fn send(&mut self, message: &M) -> Result<(), LinkError> {
+        let mut payload = Vec::new();
+        self.codec.encode(message, &mut payload);
+        self.frames.write(&payload).await
+    }
+}
+
+/// The receiving half of a link.
+pub struct Receiver<M> {
+    frames: FrameReader,
+    codec: Codec<M>,
+    _seat: Option<OwnedSemaphorePermit>,
+}
+
+impl<M: Message> Receiver<M> {
+    /// The next message. Cancelling this loses nothing. After an error, the link must be dropped.
+    pub async fn recv(&mut self) -> Result<M, LinkError> {
+        let payload = self.frames.read(MAX_MESSAGE_BYTES).await?;
+        Ok(self.codec.decode(&payload)?)
+    }
+}

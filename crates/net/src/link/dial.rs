@@ -1,0 +1,78 @@
+//! The end of a link that calls.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use safezone_protocol::wire::Message;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use super::frame::Frames;
+use super::greeting::MAX_GREETING_BYTES;
+use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
+use crate::{Security, socket};
+
+/// Jittered, so that a fleet that lost a coordinator at one instant does not come back at one instant.
+const REDIAL_MS: Range<u64> = 250..500;
+
+/// A fresh attempt beats TCP's own retries, which back off to many seconds.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Makes links to one coordinator.
+#[derive(Debug)]
+pub struct Dialer {
+    address: String,
+    hello: Hello,
+    traffic: Traffic,
+    has_dialed: bool,
+}
+
+impl Dialer {
+    /// A dialer for the coordinator whose link port is at `address`, as `host:port`.
+    pub fn new(_security: &Security, address: impl Into<String>, hello: Hello, traffic: &Traffic) -> Self {
+        Self { address: address.into(), hello, traffic: traffic.clone(), has_dialed: false }
+    }
+
+    /// Dials until a link is up. Every attempt but the dialer's very first comes after a pause.
+    pub async fn connect<Out: Message, In: Message>(&mut self) -> Link<Out, In> {
+        let mut last_complaint = String::new();
+        loop {
+            if std::mem::replace(&mut self.has_dialed, true) {
+                sleep(Duration::from_millis(rand::random_range(REDIAL_MS))).await;
+            }
+            let complaint = match self.try_connect().await {
+                Ok(link) => return link,
+                Err(error) => error.to_string(),
+            };
+            if complaint != last_complaint {
+                tracing::warn!(
+                    coordinator = self.address,
+                    error = complaint,
+                    "cannot link; will keep trying"
+                );
+                last_complaint = complaint;
+            }
+        }
+    }
+
+    /// Dials once.
+    pub async fn try_connect<Out: Message, In: Message>(&self) -> Result<Link<Out, In>, LinkError> {
+        let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
+        socket::tune(&tcp, WRITE_PATIENCE)?;
+        timeout(GREETING_TIMEOUT, self.greet(tcp)).await?
+    }
+
+    async fn greet<Out: Message, In: Message>(&self, tcp: TcpStream) -> Result<Link<Out, In>, LinkError> {
+        let mut frames = Frames::new(Box::new(tcp));
+        if self.hello.role == Role::Site {
+            frames.writer.flow = self.traffic.sent.clone();
+            frames.reader.flow = self.traffic.received.clone();
+        }
+        frames.writer.write(&self.hello.encode()).await?;
+        let refusal = frames.reader.read(MAX_GREETING_BYTES).await?;
+        if !refusal.is_empty() {
+            return Err(LinkError::Refused(String::from_utf8_lossy(&refusal).into_owned()));
+        }
+        Ok(Link::new(frames, None))
+    }
+}

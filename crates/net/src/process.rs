@@ -1,0 +1,57 @@
+//! What a daemon needs of its process: clocks, logs and signals.
+
+use std::io::IsTerminal;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::time::{ClockId, clock_gettime};
+use safezone_protocol::Now;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// A lease must run out while the machine sleeps, and Linux's monotonic clock stops then.
+#[cfg(target_os = "linux")]
+const STEADY: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const STEADY: ClockId = ClockId::Monotonic;
+
+/// Reads both clocks.
+pub fn now() -> Now {
+    let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let steady = clock_gettime(STEADY);
+    Now {
+        unix_ms: unix.as_millis() as u64,
+        steady_ms: steady.tv_sec as u64 * 1000 + steady.tv_nsec as u64 / 1_000_000,
+    }
+}
+
+/// Sends logs to standard error: as text to a terminal, and as JSON lines to anything else.
+///
+/// `SAFEZONE_LOG` sets the levels, such as `debug` or `info,safezone_net=debug`. A second call does nothing.
+pub fn init_logging() {
+    let levels = std::env::var("SAFEZONE_LOG").ok().and_then(|levels| levels.parse().ok());
+    let levels = levels.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    let lines = if std::io::stderr().is_terminal() {
+        lines.boxed()
+    } else {
+        lines.json().flatten_event(true).boxed()
+    };
+    let _ = tracing_subscriber::registry().with(levels).with(lines).try_init();
+}
+
+/// A token that SIGTERM or SIGINT cancels. Call it inside a runtime.
+pub fn shutdown_signal() -> CancellationToken {
+    let shutdown = CancellationToken::new();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let mut signals = signal(kind).expect("SIGTERM and SIGINT can be handled");
+        let shutdown = shutdown.clone();
+        tokio::spawn(async move {
+            signals.recv().await;
+            shutdown.cancel();
+        });
+    }
+    shutdown
+}

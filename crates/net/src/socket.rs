@@ -1,0 +1,87 @@
+//! TCP, as links and HTTP both use it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::Security;
+
+/// A whole fleet dials at once when a coordinator starts. The kernel caps this at `net.core.somaxconn`.
+const BACKLOG: u32 = 16_384;
+
+/// Accepting fails when descriptors run out, and would fail again at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// A connection, with or without TLS.
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for S {}
+
+/// A listening socket with a bound on its open connections.
+#[derive(Debug)]
+pub(crate) struct Port {
+    listener: TcpListener,
+    pub address: SocketAddr,
+    seats: Arc<Semaphore>,
+}
+
+/// A connection, which counts toward its port's bound until `seat` is dropped.
+pub(crate) struct Accepted {
+    pub tcp: TcpStream,
+    pub remote: SocketAddr,
+    pub seat: OwnedSemaphorePermit,
+}
+
+impl Port {
+    pub fn bind(address: SocketAddr, security: &Security, max_connections: usize) -> anyhow::Result<Self> {
+        security.allow_listening(address)?;
+        raise_descriptor_limit();
+        let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self {
+            address: listener.local_addr()?,
+            listener,
+            seats: Arc::new(Semaphore::new(max_connections)),
+        })
+    }
+
+    /// The next connection. Beyond the bound, callers wait in the kernel's backlog.
+    pub async fn accept(&self) -> Accepted {
+        let seat = self.seats.clone().acquire_owned().await.expect("the semaphore is never closed");
+        loop {
+            match self.listener.accept().await {
+                Ok((tcp, remote)) => return Accepted { tcp, remote, seat },
+                Err(error) => tracing::warn!(address = %self.address, %error, "cannot accept a connection"),
+            }
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // A node that was killed must get its port back while its old connections linger.
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// The usual soft limit of 1,024 is less than one fleet. If it cannot be raised, `accept` says so in time.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Sends each write at once, and fails the connection once a write has gone unacknowledged for `patience`.
+pub(crate) fn tune(tcp: &TcpStream, patience: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(tcp).set_tcp_user_timeout(Some(patience))?;
+    #[cfg(not(target_os = "linux"))]
+    let _ = patience;
+    tcp.set_nodelay(true)
+}
