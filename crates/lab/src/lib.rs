@@ -1,1 +1,3 @@
 //! Scenarios, the oracle, the promise checker, the simulator and rival protocols.
+
+pub mod cluster;

@@ -20,10 +20,12 @@ macro_rules! commands {
 }
 
 mod completions;
+mod local;
 
 // In the order of `--help`.
 commands! {
     // Run a fleet.
+    Local => local,
 
     // Operate it.
 

@@ -1,0 +1,42 @@
+//! What cluster to start.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// A cluster on this machine. Begin with [`Spec::new`] and set the fields that differ.
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// The `safezone` program.
+    pub binary: PathBuf,
+    /// The text of the configuration.
+    pub config: String,
+    /// Where data and logs go. With none, a temporary directory that goes with the cluster.
+    pub dir: Option<PathBuf>,
+    /// How many sites there are.
+    pub sites: usize,
+    /// How many coordinators there are. More than one come with three members of etcd.
+    pub coordinators: usize,
+    /// Each region's round trip to the coordinators; site `i` is in region `i % len`. With any, connections
+    /// pass through a [`Network`](super::Network) that can be partitioned.
+    pub round_trips: Vec<Duration>,
+    /// More arguments for every site.
+    pub site_flags: Vec<String>,
+    /// More arguments for every coordinator.
+    pub coordinator_flags: Vec<String>,
+}
+
+impl Spec {
+    /// One coordinator and its sites, directly connected, in a temporary directory.
+    pub fn new(binary: impl Into<PathBuf>, config: impl Into<String>, sites: usize) -> Self {
+        Self {
+            binary: binary.into(),
+            config: config.into(),
+            dir: None,
+            sites,
+            coordinators: 1,
+            round_trips: Vec::new(),
+            site_flags: Vec::new(),
+            coordinator_flags: Vec::new(),
+        }
+    }
+}
