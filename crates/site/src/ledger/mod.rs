@@ -1,0 +1,213 @@
+//! Stamping, acknowledging and sealing. No I/O and no clock: the daemon and the simulator both drive it.
+//!
+//! A group of batches goes [`Ledger::stamp`] → [`Unsynced::sync`] → [`Ledger::handle_synced`] →
+//! [`Ledger::poll_ack`]. A tick comes out of [`Ledger::poll_sealed`] once it is over and all of its groups
+//! are durable.
+
+pub(crate) mod horizon;
+mod proof;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use safezone_protocol::{Now, SealedTick, Span, Tick};
+use safezone_rules::RuleSet;
+
+pub use horizon::Horizon;
+pub use proof::{Ack, Synced, Unsynced};
+
+use crate::window::{self, Window};
+
+/// After a pause or a restart, only this many of the ticks that are due are given out.
+const CATCH_UP_TICKS: u64 = 30;
+
+/// The order of one site's input.
+#[derive(Debug)]
+pub struct Ledger {
+    window: Window,
+    /// The rules that new batches are summed for. The window follows when it comes to their first tick.
+    rules: Arc<RuleSet>,
+    /// Rules that take over with the next tick that has no batch yet.
+    next_rules: Option<Arc<RuleSet>>,
+    /// Stamped and not yet durable, oldest first.
+    unsynced: VecDeque<Pane>,
+    /// Durable and not yet in the window, oldest first.
+    durable: VecDeque<(Tick, Entry)>,
+    acks: VecDeque<Ack>,
+    horizon: Horizon,
+    /// The next tick to give out.
+    unsealed: Tick,
+    /// The earliest tick that a batch may still be stamped with.
+    open: Tick,
+    /// The tick of the last stamp.
+    stamped: Option<Tick>,
+    position: u64,
+    #[cfg(debug_assertions)]
+    acks_before_fsync: bool,
+}
+
+#[derive(Debug)]
+struct Pane {
+    tick: Tick,
+    span: Span,
+    sums: Vec<i128>,
+}
+
+#[derive(Debug)]
+enum Entry {
+    Batches(Span, Vec<i128>),
+    Rules(Arc<RuleSet>),
+}
+
+impl Ledger {
+    /// A ledger over a window that is still empty. Call [`Self::replay`] for what the log holds, and then
+    /// [`Self::resume`].
+    pub fn new(window: Window) -> Self {
+        Self {
+            rules: Arc::clone(window.rules()),
+            window,
+            next_rules: None,
+            unsynced: VecDeque::new(),
+            durable: VecDeque::new(),
+            acks: VecDeque::new(),
+            horizon: Horizon::default(),
+            unsealed: Tick(0),
+            open: Tick(0),
+            stamped: None,
+            position: 0,
+            #[cfg(debug_assertions)]
+            acks_before_fsync: false,
+        }
+    }
+
+    /// Takes batches that were found in the log, in its order, with their sums for [`Self::rules`].
+    pub fn replay(&mut self, tick: Tick, span: Span, sums: Vec<i128>) {
+        self.add_durable(Pane { tick, span, sums });
+        (self.open, self.stamped, self.position) = (tick, Some(tick), span.last);
+        self.unsealed = self.unsealed.max(tick - CATCH_UP_TICKS);
+        self.feed_window(self.unsealed - 1);
+    }
+
+    /// Ends the replay. No tick up to `sealed` will take another batch, and no position up to `position`
+    /// will be given again. The last few ticks are sealed once more, with the sums that they had.
+    pub fn resume(&mut self, sealed: Tick, position: u64) {
+        self.open = self.open.max(sealed + 1);
+        self.position = self.position.max(position);
+    }
+
+    /// The rules that a batch stamped at `now` must be summed for.
+    pub fn rules(&mut self, now: Now) -> &Arc<RuleSet> {
+        self.open = self.open.max(now.tick());
+        if self.unsynced.is_empty()
+            && self.stamped < Some(self.open)
+            && let Some(rules) = self.next_rules.take()
+        {
+            self.durable.push_back((self.open, Entry::Rules(Arc::clone(&rules))));
+            self.rules = rules;
+        }
+        &self.rules
+    }
+
+    /// Changes the rules from the first tick that has no batch yet, so that no pane mixes two sets.
+    pub fn install(&mut self, rules: Arc<RuleSet>) {
+        self.next_rules = Some(rules);
+    }
+
+    /// Gives a group of one or more batches its tick and positions. `sums` is their pane, made for what
+    /// [`Self::rules`] has just returned.
+    pub fn stamp(&mut self, now: Now, batches: u64, sums: Vec<i128>) -> Unsynced {
+        assert!(batches > 0, "a group has at least one batch");
+        self.open = self.open.max(now.tick());
+        let (tick, span) = (self.open, Span { first: self.position + 1, last: self.position + batches });
+        (self.stamped, self.position) = (Some(tick), span.last);
+        self.unsynced.push_back(Pane { tick, span, sums });
+        #[cfg(debug_assertions)]
+        if self.acks_before_fsync {
+            self.acks.push_back(Ack { log: self.window.log(), tick, span });
+        }
+        Unsynced { tick, span }
+    }
+
+    /// The oldest unsynced group is durable.
+    pub fn handle_synced(&mut self, Synced(group): Synced) {
+        let pane = self.unsynced.pop_front().filter(|pane| pane.span == group.span);
+        self.add_durable(pane.expect("groups become durable in order"));
+        #[cfg(debug_assertions)]
+        if self.acks_before_fsync {
+            return;
+        }
+        self.acks.push_back(Ack { log: self.window.log(), tick: group.tick, span: group.span });
+    }
+
+    /// No unsynced group is in the log, and no crash can bring one back. Their ticks are sealed without them.
+    pub fn handle_discarded(&mut self) {
+        if let Some(oldest) = self.unsynced.front() {
+            self.position = oldest.span.first - 1;
+        }
+        self.unsynced.clear();
+    }
+
+    /// The next group whose clients may be answered.
+    pub fn poll_ack(&mut self) -> Option<Ack> {
+        self.acks.pop_front()
+    }
+
+    /// A horizon is durable. Nothing is sealed before the first.
+    pub fn handle_horizon(&mut self, horizon: Horizon) {
+        self.horizon = horizon;
+    }
+
+    /// The next tick that is over and durable.
+    pub fn poll_sealed(&mut self, now: Now) -> Option<SealedTick> {
+        self.rules(now);
+        let running = self.unsynced.front().map_or(now.tick(), |pane| pane.tick.min(now.tick()));
+        let until = running.min(self.horizon.sealable(now.steady_ms) + 1);
+        let tick = self.unsealed.max(until - CATCH_UP_TICKS);
+        if tick >= until {
+            return None;
+        }
+        self.unsealed = tick + 1;
+        self.feed_window(tick);
+        Some(self.window.seal(tick))
+    }
+
+    /// The earliest tick that a batch may still be stamped with.
+    pub fn open_tick(&self) -> Tick {
+        self.open
+    }
+
+    /// The last position that has been given out.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// The window, for fills, losses and the log's id. Panes and rules reach it through the ledger alone.
+    pub fn window(&mut self) -> &mut Window {
+        &mut self.window
+    }
+
+    /// Plants a bug for the promise checker to catch: groups are acknowledged when they are stamped.
+    #[cfg(debug_assertions)]
+    pub fn plant_ack_before_fsync(&mut self) {
+        self.acks_before_fsync = true;
+    }
+
+    fn add_durable(&mut self, pane: Pane) {
+        match self.durable.back_mut() {
+            Some((tick, Entry::Batches(span, sums))) if *tick == pane.tick => {
+                span.last = pane.span.last;
+                window::add(sums, &pane.sums);
+            }
+            _ => self.durable.push_back((pane.tick, Entry::Batches(pane.span, pane.sums))),
+        }
+    }
+
+    fn feed_window(&mut self, through: Tick) {
+        while let Some((tick, entry)) = self.durable.pop_front_if(|(tick, _)| *tick <= through) {
+            match entry {
+                Entry::Batches(span, sums) => self.window.push(tick, span, &sums),
+                Entry::Rules(rules) => self.window.install(rules, tick),
+            }
+        }
+    }
+}

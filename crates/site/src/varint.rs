@@ -1,0 +1,61 @@
+//! Integers in as few bytes as they need (LEB128), for panes in memory and frames on disk.
+//!
+//! Readers take what they read off the front of the slice, and give `None` if it ends too soon.
+
+pub fn put(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+#[inline]
+pub fn take(bytes: &mut &[u8]) -> Option<u64> {
+    take_wide(bytes)?.try_into().ok()
+}
+
+/// Zigzag coded, so that small negative values are short too.
+#[inline]
+pub fn put_signed(out: &mut Vec<u8>, value: i128) {
+    let mut rest = ((value << 1) ^ (value >> 127)) as u128;
+    while rest > u128::from(u64::MAX) {
+        out.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    put(out, rest as u64);
+}
+
+#[inline]
+pub fn take_signed(bytes: &mut &[u8]) -> Option<i128> {
+    let zigzag = take_wide(bytes)?;
+    Some((zigzag >> 1) as i128 ^ -((zigzag & 1) as i128))
+}
+
+#[inline]
+fn take_wide(bytes: &mut &[u8]) -> Option<u128> {
+    // Most sums over one tick fit in two bytes, and 128-bit shifts are slow.
+    match **bytes {
+        [low @ ..0x80, ref rest @ ..] => {
+            *bytes = rest;
+            Some(low.into())
+        }
+        [low, high @ ..0x80, ref rest @ ..] => {
+            *bytes = rest;
+            Some((u32::from(low & 0x7f) | u32::from(high) << 7).into())
+        }
+        _ => take_long(bytes),
+    }
+}
+
+fn take_long(bytes: &mut &[u8]) -> Option<u128> {
+    let mut value = 0;
+    for shift in (0..u128::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        value |= u128::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}

@@ -1,0 +1,57 @@
+//! The older part of a new rule's window, worked out again from the log.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use safezone_protocol::{Caveat, Span, Tick};
+use safezone_rules::{Rule, RuleSet};
+
+use super::era::Era;
+
+/// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
+/// handed back to [`Window::handle_filled`](super::Window::handle_filled).
+#[derive(Clone, Debug)]
+pub struct Fill {
+    pub(super) era: Era,
+    ticks: Range<Tick>,
+    gaps: Vec<(Caveat, Tick)>,
+}
+
+impl Fill {
+    pub(super) fn new(rules: Arc<RuleSet>, ticks: Range<Tick>) -> Self {
+        Self { era: Era::new(rules, Tick(0)), ticks, gaps: Vec::new() }
+    }
+
+    /// The rules that its panes must be made for.
+    pub fn rules(&self) -> &Arc<RuleSet> {
+        &self.era.rules
+    }
+
+    /// The ticks whose batches it needs. All of them are sealed.
+    pub fn ticks(&self) -> Range<Tick> {
+        self.ticks.clone()
+    }
+
+    /// Adds the sums of some batches of one tick. They must come in the order of the log.
+    pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
+        assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
+        self.era.push(tick, span, pane);
+    }
+
+    /// Records that the log cannot say all that is needed about `through`, and perhaps about earlier ticks.
+    pub fn note_gap(&mut self, caveat: Caveat, through: Tick) {
+        match self.gaps.iter_mut().find(|(known, _)| *known == caveat) {
+            Some((_, tick)) => *tick = through.max(*tick),
+            None => self.gaps.push((caveat, through)),
+        }
+    }
+
+    /// The gaps that concern a rule of `set`.
+    pub(super) fn gaps_of(&self, set: &RuleSet, rule: &Rule) -> Vec<(Caveat, Tick)> {
+        let concerns = |caveat: &Caveat| match caveat {
+            Caveat::LacksField(name) => rule.fields.iter().any(|&field| set.fields()[field].name == *name),
+            _ => true,
+        };
+        self.gaps.iter().filter(|(caveat, _)| concerns(caveat)).cloned().collect()
+    }
+}
