@@ -2,6 +2,9 @@
 
 use std::marker::PhantomData;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
 use crate::message::{FromSite, PeerMessage, ToSite};
 
 /// The version of the wire format.
@@ -13,7 +16,7 @@ pub const VERSION: u16 = 1;
 pub struct WireError(pub &'static str);
 
 /// A message that can cross a link.
-pub trait Message: Sized {}
+pub trait Message: Serialize + DeserializeOwned {}
 impl Message for ToSite {}
 impl Message for FromSite {}
 impl Message for PeerMessage {}
@@ -31,12 +34,16 @@ impl<M> Default for Codec<M> {
 
 impl<M: Message> Codec<M> {
     /// Appends a message to `out`.
-    pub fn encode(&mut self, _message: &M, _out: &mut Vec<u8>) {
-        todo!()
+    pub fn encode(&mut self, message: &M, out: &mut Vec<u8>) {
+        *out = postcard::to_extend(message, std::mem::take(out)).expect("a vector takes any message");
     }
 
     /// Reads one whole message.
-    pub fn decode(&mut self, _bytes: &[u8]) -> Result<M, WireError> {
-        todo!()
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<M, WireError> {
+        match postcard::take_from_bytes(bytes) {
+            Ok((message, [])) => Ok(message),
+            Ok(_) => Err(WireError("bytes follow its end")),
+            Err(_) => Err(WireError("it is cut short, or of an unknown kind")),
+        }
     }
 }
