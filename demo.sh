@@ -1,0 +1,5 @@
+#!/usr/bin/env bash
+# Builds safezone and plays the demo. Needs only Rust and a C compiler.
+set -euo pipefail
+cd "$(dirname "$0")"
+exec cargo run --release --locked --package safezone -- demo "$@"

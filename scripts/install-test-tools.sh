@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Installs the programs that the tests run for real, unless they are there already.
+# Debian's packages need root or sudo; Python's go into target/venv.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+PATH="$PATH:/usr/sbin"
+
+# program:package
+tools=(
+    etcd:etcd-server
+    etcdctl:etcd-client
+    prometheus:prometheus
+    promtool:prometheus
+    prometheus-alertmanager:prometheus-alertmanager
+    nginx:nginx
+    chromium:chromium
+    nft:nftables
+    ss:iproute2
+    curl:curl
+    python3:python3
+)
+
+as_root() {
+    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+}
+
+install_packages() {
+    if ! command -v apt-get >/dev/null; then
+        echo "The tests need what Debian calls: $*. Install them, and run this again." >&2
+        exit 1
+    fi
+    as_root apt-get update -q
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-install-recommends "$@"
+}
+
+missing=()
+for tool in "${tools[@]}"; do
+    command -v "${tool%%:*}" >/dev/null || missing+=("${tool#*:}")
+done
+python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
+[ "${#missing[@]}" = 0 ] || install_packages "${missing[@]}"
+
+if ! cmp -s scripts/requirements.txt target/venv/requirements.txt; then
+    python3 -m venv target/venv
+    target/venv/bin/pip install -q -r scripts/requirements.txt
+    cp scripts/requirements.txt target/venv/
+fi

@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Installs what the tests need, then checks the format, the lints and the tests.
+# Arguments go to the test runner: `./test.sh paused` runs the tests with that word in their name.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+scripts/install-test-tools.sh
+export PATH="$PWD/target/venv/bin:$PATH:/usr/sbin"
+
+cargo fmt --all --check
+cargo clippy --workspace --all-targets --locked -- -D warnings
+if command -v cargo-nextest >/dev/null; then
+    cargo nextest run --workspace --locked "$@"
+    cargo test --workspace --locked --doc
+else
+    # Tests of real processes hold them to a deadline, so they get the machine to themselves.
+    cargo test --workspace --locked "$@" -- --test-threads "$((($(nproc) + 3) / 4))"
+fi
