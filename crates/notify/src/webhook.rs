@@ -1,0 +1,124 @@
+//! Webhooks, signed as the Standard Webhooks specification says.
+//!
+//! A page leaves only once it is in the saved ledger, and the next only once its delivery is. So a new leader loses
+//! none, and repeats at most the last one: a receiver never sees the epoch go backward.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use base64::Engine;
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
+use reqwest::header::{HeaderMap, HeaderValue};
+use ring::{digest, hmac};
+use safezone_net::now;
+use serde_json::json;
+use tokio::sync::watch;
+
+use crate::destination::{Destination, Fence};
+use crate::{Ledger, Page};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const SLOWEST_RETRY: Duration = Duration::from_secs(2);
+const MIN_SECRET_BYTES: usize = 16;
+
+/// The key that pages are signed with.
+#[derive(Clone)]
+pub(crate) struct Secret(hmac::Key);
+
+impl Secret {
+    /// Reads the specification's `whsec_` form, or takes any other text as it is.
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        let bytes = match text.trim().strip_prefix("whsec_") {
+            Some(encoded) => BASE64_STANDARD.decode(encoded).context("what follows whsec_ is not base64")?,
+            None => text.trim().into(),
+        };
+        ensure!(bytes.len() >= MIN_SECRET_BYTES, "a secret needs at least {MIN_SECRET_BYTES} bytes");
+        Ok(Self(hmac::Key::new(hmac::HMAC_SHA256, &bytes)))
+    }
+
+    fn sign(&self, id: &str, unix_s: u64, body: &str) -> String {
+        format!(
+            "v1,{}",
+            BASE64_STANDARD.encode(hmac::sign(&self.0, format!("{id}.{unix_s}.{body}").as_bytes()))
+        )
+    }
+}
+
+pub(crate) struct Webhook {
+    /// Names its outbox in the ledger.
+    pub receiver: String,
+    pub destination: Destination,
+    pub secret: Option<Secret>,
+}
+
+impl Webhook {
+    /// Delivers pages in order, each until it is taken. It never returns.
+    pub async fn keep_delivering(
+        &self,
+        ledger: &watch::Sender<Ledger>,
+        mut saved: watch::Receiver<Ledger>,
+        url: &str,
+        fence: &Fence,
+    ) {
+        let mut delivered = None;
+        let mut pause = FIRST_RETRY;
+        loop {
+            let page = self.next_page(&mut saved, delivered.as_ref()).await;
+            if self.post(&page, url, fence).await {
+                ledger.send_modify(|ledger| ledger.delivered(&self.receiver, &page));
+                (delivered, pause) = (Some(page), FIRST_RETRY);
+            } else {
+                tokio::time::sleep(pause).await;
+                pause = SLOWEST_RETRY.min(2 * pause);
+            }
+        }
+    }
+
+    async fn next_page(&self, saved: &mut watch::Receiver<Ledger>, delivered: Option<&Page>) -> Page {
+        let has_next = |ledger: &Ledger| {
+            let pages = ledger.undelivered(&self.receiver);
+            self.destination.undelivered.set(pages.len() as i64);
+            pages.first().is_some_and(|page| Some(page) != delivered)
+        };
+        let saved = saved.wait_for(has_next).await.expect("the ledger outlives its webhooks");
+        saved.undelivered(&self.receiver)[0].clone()
+    }
+
+    async fn post(&self, page: &Page, url: &str, fence: &Fence) -> bool {
+        let id = fingerprint(&json!(page).to_string());
+        let body = json!({
+            "id": id,
+            "state": if page.alert.ends_at_unix_ms.is_some() { "resolved" } else { "firing" },
+            "epoch": page.epoch,
+            "cut": page.alert.evidence.cut_url(url),
+            "alert": page.alert,
+        });
+        let (body, unix_s) = (body.to_string(), now().unix_ms / 1000);
+        let header = |text: &str| HeaderValue::from_str(text).expect("base64 is fit for a header");
+        let mut headers = HeaderMap::new();
+        headers.insert("webhook-id", header(&id));
+        headers.insert("webhook-timestamp", unix_s.into());
+        if let Some(secret) = &self.secret {
+            headers.insert("webhook-signature", header(&secret.sign(&id, unix_s, &body)));
+        }
+        self.destination.post(body.into_bytes(), headers, TIMEOUT, fence).await
+    }
+}
+
+/// A short name for a text, the same on every coordinator, that does not give the text away.
+pub(crate) fn fingerprint(text: &str) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(&digest::digest(&digest::SHA256, text.as_bytes()).as_ref()[..15])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signature_matches_the_specifications_example() {
+        let secret = Secret::parse("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\n").unwrap();
+        let signature = secret.sign("msg_p5jXN8AQM9LWM0D4loKWxJek", 1614265330, r#"{"test": 2432232314}"#);
+        assert_eq!(signature, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=");
+    }
+}
