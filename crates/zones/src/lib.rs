@@ -1,12 +1,25 @@
 //! Statistics and their safe functions. Pure mathematics: no I/O, clock or randomness.
+//!
+//! [`Condition::judge`] says what a vector of sums shows. [`Condition::zone`] builds a [`Zone`] around it,
+//! with which sites can prove, each from its own drift, that it still shows the same. `docs/convexity.md`
+//! has the argument.
 
+mod builder;
+mod convex;
+mod derive;
 mod expr;
+mod interval;
+mod judge;
 mod statistic;
+#[cfg(test)]
+mod tests;
+mod zone;
 
 use serde::{Deserialize, Serialize};
 
 pub use crate::expr::{Binary, Expr, Unary};
 pub use crate::statistic::Statistic;
+pub use crate::zone::Zone;
 
 /// Where a rule fires. A value is across when strictly beyond the limit.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +29,22 @@ pub enum Limit {
     Above(f64),
     /// Fires below this value.
     Below(f64),
+}
+
+impl Limit {
+    /// The number, whichever side fires.
+    pub fn threshold(self) -> f64 {
+        let (Self::Above(threshold) | Self::Below(threshold)) = self;
+        threshold
+    }
+
+    /// Whether `value` is strictly beyond the limit.
+    pub fn is_across(self, value: f64) -> bool {
+        match self {
+            Self::Above(threshold) => value > threshold,
+            Self::Below(threshold) => value < threshold,
+        }
+    }
 }
 
 /// Why a statistic has no value.
@@ -66,35 +95,32 @@ impl Condition {
 
     /// In a few words for an operator, the kind of zone that keeps the value on the safe side.
     pub fn zone_kind(&self) -> &'static str {
-        todo!()
+        derive::kind(&self.statistic, self.limit)
     }
 
     /// The finding at `sums`. Its value is within 1e-9 of the exact one, relatively.
-    pub fn judge(&self, _sums: &[i128]) -> Finding {
-        todo!()
+    pub fn judge(&self, sums: &[i128]) -> Finding {
+        if sums.len() != self.dims() {
+            return Finding::Undefined(Undefined::OutOfDomain);
+        }
+        if self.count(sums) < self.least_records().into() {
+            return Finding::Undefined(Undefined::TooFewRecords);
+        }
+        match judge::value(&self.statistic, sums, self.limit.threshold()) {
+            Ok(value) if self.limit.is_across(value) => Finding::Across(value),
+            Ok(value) => Finding::Safe(value),
+            Err(reason) => Finding::Undefined(reason),
+        }
     }
 
     /// A zone that keeps the finding at `reference`: safe, across, or too few records.
     ///
     /// `None` if no zone can be proved there. Every machine derives the same zone from the same reference.
-    pub fn zone(&self, _reference: &[i128]) -> Option<Zone> {
-        todo!()
+    pub fn zone(&self, reference: &[i128]) -> Option<Zone> {
+        derive::zone(self, reference)
     }
-}
 
-/// A safe function, built around a reference.
-#[derive(Clone, Debug)]
-pub struct Zone {}
-
-impl Zone {
-    /// A lower bound on `φ(share · reference + drift)`, rounding included. Never NaN; −∞ outside φ's domain.
-    ///
-    /// φ is concave and homogeneous in `(share, drift)`. So if positive shares add up to 1 and their
-    /// margins add up to more than 0, then `reference + Σ drift` has the reference's kind of finding,
-    /// and that includes being defined.
-    ///
-    /// Margins are in the value's units: `margin(1, 0)` is about the distance from the value to the limit.
-    pub fn margin(&self, _share: f64, _drift: &[i128]) -> f64 {
-        todo!()
+    fn least_records(&self) -> u64 {
+        self.min_records.max(1)
     }
 }

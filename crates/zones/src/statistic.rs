@@ -104,3 +104,9 @@ impl Statistic {
         }
     }
 }
+
+/// Where each bucket of a quantile starts and ends. The last one has all its records at the highest bound.
+pub(crate) fn buckets(bounds: &[f64]) -> impl Iterator<Item = (f64, f64)> {
+    let lowest = bounds.first().map(|bound| bound.min(0.0));
+    lowest.into_iter().chain(bounds.iter().copied()).zip(bounds.iter().chain(bounds.last()).copied())
+}

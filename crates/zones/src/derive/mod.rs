@@ -1,0 +1,138 @@
+//! The zone of each statistic. `docs/convexity.md` has the proofs, in the same order and notation.
+//!
+//! Each derivation returns a risk: a convex function that is negative only on the goal's side of the limit,
+//! given its guards. Constants picked from the reference only tune the zone, so they need not be exact.
+
+pub(crate) mod curvature;
+mod expression;
+mod mix;
+mod moments;
+mod quantile;
+
+use crate::builder::Builder;
+use crate::convex::{Convex, Linear};
+use crate::interval::Interval;
+use crate::{Condition, Finding, Limit, Statistic, Undefined, Zone};
+
+/// At the reference a guard is worth this many times the value's scale, so that it seldom binds.
+const GUARD_WEIGHT: f64 = 2.0;
+
+/// The side of the limit that a zone keeps the value on.
+#[derive(Clone, Copy, Debug)]
+struct Goal {
+    above: bool,
+    limit: f64,
+    /// The value at the reference.
+    value: f64,
+}
+
+impl Goal {
+    /// The limit moves one step toward the value, so that rounding cannot carry a value onto it.
+    fn new(limit: f64, value: f64) -> Self {
+        let above = value > limit;
+        Self { above, limit: if above { limit.next_up() } else { limit.next_down() }, value }
+    }
+
+    /// The same goal for the value's negative.
+    fn negated(self) -> Self {
+        Self { above: !self.above, limit: -self.limit, value: -self.value }
+    }
+
+    fn slack(self) -> f64 {
+        (self.value - self.limit).abs()
+    }
+
+    /// 1 to keep the value above the limit, −1 to keep it below.
+    fn sign(self) -> f64 {
+        if self.above { 1.0 } else { -1.0 }
+    }
+
+    /// The risk for a value `numerator / denominator`, whose denominator is positive.
+    fn risk_of_ratio(self, numerator: Linear, denominator: Linear) -> Linear {
+        (denominator * self.limit - numerator) * self.sign()
+    }
+
+    fn scale(self) -> f64 {
+        self.value.abs() + self.limit.abs()
+    }
+}
+
+/// A derivation's result.
+struct Risk {
+    function: Convex,
+    /// About how far the value moves when the records change altogether. It matters for a value and a limit
+    /// near 0, which give no scale of their own.
+    spread: f64,
+}
+
+impl Risk {
+    fn new(function: impl Into<Convex>, spread: f64) -> Self {
+        Self { function: function.into(), spread }
+    }
+}
+
+/// `10^-decimals`.
+fn unit(decimals: u32) -> Interval {
+    Interval::point(10.0).powi(-i64::from(decimals))
+}
+
+pub(crate) fn zone(condition: &Condition, reference: &[i128]) -> Option<Zone> {
+    zone_with(condition, reference, curvature::bound)
+}
+
+/// Takes the bound on curvature as an argument, so that a test can show that a wrong one is caught.
+pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: curvature::Bound) -> Option<Zone> {
+    let (least, counted_dims) = (condition.least_records(), condition.statistic.counted_dims());
+    let value = match condition.judge(reference) {
+        Finding::Safe(value) | Finding::Across(value) => value,
+        Finding::Undefined(Undefined::TooFewRecords) => {
+            let builder = Builder::new(reference, counted_dims, least as f64);
+            let risk = builder.records_beyond(least);
+            return builder.finish(risk.into(), 1.0);
+        }
+        Finding::Undefined(Undefined::NoVariance | Undefined::OutOfDomain) => return None,
+    };
+    let goal = Goal::new(condition.limit.threshold(), value);
+    let records = condition.count(reference) as f64;
+    let mut builder = Builder::new(reference, counted_dims, records);
+    builder.require(-builder.records_beyond(least) * (records / (records - least as f64 + 0.5)));
+    let risk = risk(&mut builder, &condition.statistic, goal, bound)?;
+    builder.finish(risk.function, GUARD_WEIGHT * (goal.scale() + risk.spread))
+}
+
+fn risk(zone: &mut Builder, statistic: &Statistic, goal: Goal, bound: curvature::Bound) -> Option<Risk> {
+    Some(match statistic {
+        Statistic::Mean { decimals } => moments::mean(zone, goal, unit(*decimals)),
+        Statistic::Ratio { decimals: [x, y] } => moments::ratio(zone, goal, unit(*x) / unit(*y)),
+        Statistic::Variance { decimals } => moments::variance(zone, goal, unit(*decimals)),
+        Statistic::StdDev { decimals } => moments::std_dev(zone, goal, unit(*decimals)),
+        Statistic::Covariance { decimals: [x, y] } => moments::covariance(zone, goal, unit(*x) * unit(*y)),
+        Statistic::Slope { decimals: [x, y] } => moments::slope(zone, goal, unit(*y) / unit(*x)),
+        Statistic::Correlation => moments::correlation(zone, goal),
+        Statistic::Cosine => moments::cosine(zone, goal),
+        Statistic::Entropy { .. } => mix::entropy(zone, goal),
+        Statistic::Divergence { mix } => mix::divergence(zone, goal, mix),
+        Statistic::Herfindahl { .. } => mix::herfindahl(zone, goal),
+        Statistic::Quantile { fraction, bounds } => quantile::quantile(zone, goal, *fraction, bounds),
+        Statistic::Expression { decimals, formula } => {
+            expression::risk(zone, goal, decimals, formula, bound)?
+        }
+    })
+}
+
+/// The kind of zone that keeps the value on the safe side of `limit`.
+pub(crate) fn kind(statistic: &Statistic, limit: Limit) -> &'static str {
+    let fires_above = matches!(limit, Limit::Above(_));
+    match (statistic, fires_above) {
+        (Statistic::Mean { .. } | Statistic::Ratio { .. } | Statistic::Quantile { .. }, _) => "linear, exact",
+        (Statistic::Variance { .. } | Statistic::StdDev { .. } | Statistic::Entropy { .. }, false)
+        | (Statistic::Herfindahl { .. } | Statistic::Divergence { .. }, true) => {
+            "the statistic itself, exact"
+        }
+        (Statistic::Variance { .. } | Statistic::StdDev { .. } | Statistic::Entropy { .. }, true)
+        | (Statistic::Herfindahl { .. } | Statistic::Divergence { .. }, false) => "a tangent plane",
+        (Statistic::Covariance { .. } | Statistic::Slope { .. }, _) => "a tangent plane less a square",
+        (Statistic::Correlation | Statistic::Cosine, _) => "a cone in standardised moments",
+        (Statistic::Expression { .. }, _) => "automatic, with curvature bounded by interval arithmetic",
+    }
+}
