@@ -21,6 +21,7 @@ macro_rules! commands {
 
 mod completions;
 mod local;
+mod scenario;
 
 // In the order of `--help`.
 commands! {
@@ -30,6 +31,7 @@ commands! {
     // Operate it.
 
     // Try it and measure it.
+    Scenario => scenario,
 
     // The shell.
     Completions => completions,

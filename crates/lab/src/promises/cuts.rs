@@ -1,0 +1,140 @@
+//! Promises 2 and 5: each finding is recomputed from the acknowledged inputs that its cut must hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_coordinator::json::{Cut, CutSite, RuleStatus, State};
+use safezone_protocol::Tick;
+
+use super::{Case, FaultKind, Promise, Record, Sighting, Verdict};
+use crate::oracle::{Gap, agree};
+
+type Failure = (Promise, String);
+
+/// Checks that no site gave one position to two batches, as it would after losing the first.
+pub fn check_positions(record: &Record, verdict: &mut Verdict) {
+    for site in 0..record.sites {
+        let losses = losses(record, site, Tick(u64::MAX));
+        let clash = record.ledger.rows(site).windows(2).find(|pair| {
+            let was_lost = losses.iter().any(|(gap, _)| gap.ticks.contains(&pair[0].tick));
+            pair[0].log == pair[1].log && pair[0].position >= pair[1].position && !was_lost
+        });
+        if let Some([earlier, later]) = clash {
+            let evidence =
+                format!("site-{site} acknowledged position {} after {}", later.position, earlier.position);
+            verdict.report(Promise::InputKept, later.tick.end_ms(), evidence);
+        }
+    }
+}
+
+pub fn check(case: &Case, cuts: &BTreeMap<u64, &Cut>, verdict: &mut Verdict) {
+    let mut epochs = BTreeSet::new();
+    for seen in case.own_sightings().filter(|seen| epochs.insert(seen.status.epoch)) {
+        let RuleStatus { rule, status, epoch, .. } = &seen.status;
+        if *status == State::Uncertain && seen.status.partial.is_none() {
+            continue;
+        }
+        let outcome = match cuts.get(epoch) {
+            Some(cut) if Tick(cut.tick).end_ms() > case.record.until_ms => continue,
+            Some(cut) => recompute(case, seen, cut),
+            None => Err((Promise::ConsistentCut, "it has no cut".into())),
+        };
+        match outcome {
+            Ok(true) => verdict.cuts_checked += 1,
+            Ok(false) => verdict.cuts_unjudged += 1,
+            Err((promise, why)) => {
+                verdict.report(promise, seen.at_ms, format!("{rule} {status}, epoch {epoch}: {why}"))
+            }
+        }
+    }
+}
+
+/// False if the ledger has too little detail to tell.
+fn recompute(case: &Case, seen: &Sighting, cut: &Cut) -> Result<bool, Failure> {
+    let (status, tick) = (&seen.status, Tick(cut.tick));
+    let gaps = gaps_of(case, seen, cut)?;
+    let Some(truths) = case.oracle.truths(tick..=tick, &gaps) else { return Ok(false) };
+    let truth = truths[0];
+    let (value, across) = match status.partial {
+        Some(partial) => (Some(partial.value), partial.across),
+        None => (status.value, status.status == State::Firing),
+    };
+    let is_true =
+        |value: Option<f64>| truth.value.zip(value).is_some_and(|(exact, value)| agree(exact, value));
+    if cut.rule != status.rule
+        || status.cut_tick != Some(cut.tick)
+        || !is_true(value)
+        || !is_true(Some(cut.value))
+    {
+        let why = format!("its value is {value:?}, but the inputs at tick {tick} give {:?}", truth.value);
+        return Err((Promise::ConsistentCut, why));
+    }
+    if truth.across == Some(!across) {
+        return Err((Promise::TrueAtCut, format!("{value:?} is on the other side of the limit")));
+    }
+    Ok(true)
+}
+
+/// The input that a cut leaves out, provided that it may, and that it holds all the rest.
+fn gaps_of(case: &Case, seen: &Sighting, cut: &Cut) -> Result<Vec<Gap>, Failure> {
+    let (record, tick, is_whole) = (case.record, Tick(cut.tick), seen.status.status != State::Uncertain);
+    let mut named: BTreeMap<&str, &CutSite> =
+        cut.sites.iter().map(|site| (site.site.as_str(), site)).collect();
+    let has_twins = named.len() != cut.sites.len();
+    let mut gaps = Vec::new();
+    for site in 0..record.sites {
+        let Some(inputs) = named.remove(format!("site-{site}").as_str()) else {
+            let kinds = [FaultKind::NotInFleet(site), FaultKind::Moving(site)];
+            let mut moves = record.faults.iter().filter(|fault| kinds.contains(&fault.kind));
+            if is_whole && !moves.any(|fault| fault.touches(tick.end_ms().min(seen.at_ms), seen.at_ms)) {
+                return Err((Promise::ConsistentCut, format!("its cut leaves out site-{site}")));
+            }
+            gaps.push(Gap::whole(site));
+            continue;
+        };
+        let losses = losses(record, site, tick);
+        check_inputs(case, site, inputs, tick, &losses, is_whole)?;
+        gaps.extend(losses.into_iter().map(|(gap, _)| gap));
+    }
+    if has_twins || !named.is_empty() {
+        return Err((Promise::ConsistentCut, "its cut names a site twice, or an unknown one".into()));
+    }
+    Ok(gaps)
+}
+
+fn check_inputs(
+    case: &Case,
+    site: usize,
+    inputs: &CutSite,
+    tick: Tick,
+    losses: &[(Gap, bool)],
+    is_whole: bool,
+) -> Result<(), Failure> {
+    let rows = case.oracle.rows(site, &case.oracle.window(tick));
+    let hides =
+        |(gap, noticeable): &(Gap, bool)| *noticeable && rows.iter().any(|row| gap.ticks.contains(&row.tick));
+    if is_whole && losses.iter().any(hides) {
+        return Err((Promise::InputKept, format!("site-{site} has lost input in the window at tick {tick}")));
+    }
+    let kept = || rows.iter().filter(|row| !losses.iter().any(|(gap, _)| gap.ticks.contains(&row.tick)));
+    let (first, last) = (kept().next(), kept().next_back());
+    let span = (first.map(|row| row.position), last.map(|row| row.position));
+    // A log that was rolled back gets a new id, under which it goes on holding its older batches.
+    let is_same_log = !losses.is_empty() || last.is_none_or(|row| row.log.to_string() == inputs.log);
+    if span == (inputs.first, inputs.last) && is_same_log {
+        return Ok(());
+    }
+    let lacks_input = inputs.last < span.1 && inputs.first == span.0;
+    let promise = if lacks_input { Promise::InputKept } else { Promise::ConsistentCut };
+    Err((promise, format!("its cut has {inputs:?}, but the window at tick {tick} holds {span:?}")))
+}
+
+/// What a site had lost by a tick, and whether each loss could be noticed.
+fn losses(record: &Record, site: usize, by: Tick) -> Vec<(Gap, bool)> {
+    let loss = |kind: &FaultKind| match kind {
+        FaultKind::InputLost { site: loser, ticks, noticeable } if *loser == site && *ticks.end() < by => {
+            Some((Gap { site, ticks: ticks.clone() }, *noticeable))
+        }
+        _ => None,
+    };
+    record.faults.iter().filter_map(|fault| loss(&fault.kind)).collect()
+}

@@ -1,0 +1,89 @@
+//! What the faults of a run excuse, and what they do not.
+
+use std::collections::BTreeSet;
+
+use super::leases::SLACK_MS;
+use super::{DEADLINE_MS, Fault, FaultKind, Record};
+
+/// How long SAFE may be held back after a site has dropped out repeatedly.
+const HOLD_BACK_MS: u64 = 60_000;
+
+/// The record's faults, and the spans in which its lost coordinators take the run outside the model.
+pub fn with_consequences(record: &Record) -> Vec<Fault> {
+    let coordinator = |fault: &Fault| match fault.kind {
+        FaultKind::CoordinatorLost(coordinator) => Some((coordinator, fault.clone())),
+        _ => None,
+    };
+    let losses: Vec<(usize, Fault)> = record.faults.iter().filter_map(coordinator).collect();
+    let mut faults = record.faults.clone();
+    for (nth, (_, Fault { from_ms, .. })) in losses.iter().enumerate() {
+        let mut outside =
+            |until_ms| faults.push(Fault { from_ms: *from_ms, until_ms, kind: FaultKind::OutsideModel });
+        let is_just_before = |other: &Fault| (other.from_ms..other.from_ms + DEADLINE_MS).contains(from_ms);
+        if losses.iter().enumerate().any(|(other, (_, fault))| other != nth && is_just_before(fault)) {
+            outside(from_ms + 1);
+        }
+        let lost = || losses.iter().filter(|(_, fault)| fault.covers(*from_ms, *from_ms));
+        if lost().map(|(coordinator, _)| coordinator).collect::<BTreeSet<_>>().len() >= record.coordinators {
+            outside(lost().map(|(_, fault)| fault.until_ms).min().unwrap_or(u64::MAX));
+        }
+    }
+    faults
+}
+
+/// The fleet's state over the 3 s up to an instant.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    /// The sites that are not in the fleet.
+    pub outsiders: BTreeSet<usize>,
+    /// The members whose lease ran out before those 3 s, and that are still unreachable.
+    pub missing: BTreeSet<usize>,
+    /// Whether anything else was wrong, in a way that excuses a late status.
+    pub is_disturbed: bool,
+}
+
+impl Health {
+    pub fn at(faults: &[Fault], lease_ms: u64, at_ms: u64) -> Self {
+        let from_ms = at_ms.saturating_sub(DEADLINE_MS);
+        let recent = || faults.iter().filter(|fault| fault.touches(from_ms, at_ms));
+        let mut health = Self::default();
+        for fault in recent() {
+            match fault.kind {
+                FaultKind::NotInFleet(site) if fault.covers(from_ms, at_ms) => health.outsiders.insert(site),
+                FaultKind::Unreachable(site)
+                    if fault.covers(from_ms.saturating_sub(lease_ms + SLACK_MS), at_ms) =>
+                {
+                    health.missing.insert(site)
+                }
+                _ => false,
+            };
+        }
+        health.missing.retain(|site| !health.outsiders.contains(site));
+        health.is_disturbed = recent().any(|fault| match fault.kind {
+            FaultKind::CoordinatorLost(_) => false,
+            FaultKind::OutsideModel | FaultKind::Moving(_) => true,
+            _ => fault
+                .kind
+                .site()
+                .is_some_and(|s| !health.outsiders.contains(&s) && !health.missing.contains(&s)),
+        });
+        health
+    }
+}
+
+/// Whether some site may have dropped out more than once, and not long ago.
+pub fn may_hold_back(faults: &[Fault], at_ms: u64) -> bool {
+    let could_drop = |fault: &&Fault| {
+        fault.from_ms <= at_ms
+            && !matches!(fault.kind, FaultKind::CoordinatorLost(_) | FaultKind::NotInFleet(_))
+    };
+    let recent = |fault: &&Fault| fault.touches(at_ms.saturating_sub(HOLD_BACK_MS + DEADLINE_MS), at_ms);
+    faults.iter().filter(could_drop).filter(recent).any(|last| match last.kind {
+        FaultKind::Unreachable(site) => {
+            let of_site = |fault: &&Fault| fault.kind.site().is_none_or(|other| other == site);
+            faults.iter().filter(could_drop).filter(of_site).count() > 1
+        }
+        // One spell of a slow disk or a bad network can drop a site many times.
+        _ => true,
+    })
+}

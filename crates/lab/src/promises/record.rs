@@ -1,0 +1,141 @@
+//! What happened in a run: what went in, what clients saw, and what was done to the system.
+
+use std::ops::RangeInclusive;
+
+use safezone_coordinator::json::{Cut, RuleStatus};
+use safezone_protocol::Tick;
+use serde::{Deserialize, Serialize};
+
+use crate::oracle::Ledger;
+
+/// Everything that the checker judges by. Times are Unix milliseconds, and site `i` is named `site-i`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// How many sites there are, counting those that join or retire.
+    pub sites: usize,
+    /// How many coordinators there are.
+    pub coordinators: usize,
+    /// One for each of the ledger's configurations, in its order.
+    pub configs: Vec<Applied>,
+    /// From when the fleet was up and the clients were watching.
+    pub from_ms: u64,
+    /// Until when they were. The ledger has every batch that was stamped before this.
+    pub until_ms: u64,
+    /// What the sites acknowledged.
+    pub ledger: Ledger,
+    /// What the clients saw, each client's in the order in which it saw them.
+    pub sightings: Vec<Sighting>,
+    /// The cut behind each epoch that was seen and has one.
+    pub cuts: Vec<Cut>,
+    /// What was done to the system.
+    pub faults: Vec<Fault>,
+}
+
+/// When a configuration came into force.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Applied {
+    /// The version that statuses name it by.
+    pub version: u64,
+    /// When it was asked for.
+    pub asked_ms: u64,
+    /// When it was known to be running, and the sites had had time to fill its new rules.
+    pub settled_ms: u64,
+}
+
+impl Applied {
+    /// The configuration that a fleet starts with.
+    pub const FIRST: Self = Self { version: 1, asked_ms: 0, settled_ms: 0 };
+}
+
+/// A status in a client's hands. A 503 is no sighting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    /// Which client. One may move between replicas, but has only one request open at a time.
+    pub client: usize,
+    /// How it came.
+    pub channel: Channel,
+    /// When it came.
+    pub at_ms: u64,
+    /// What it said.
+    pub status: RuleStatus,
+}
+
+/// How a client learnt of a status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Channel {
+    /// `GET /v1/rules/NAME`.
+    Poll {
+        /// When the request was sent.
+        asked_ms: u64,
+    },
+    /// `GET /v1/events`.
+    Stream {
+        /// Whether this event must follow directly on the client's last one. False where it may not: for
+        /// the statuses that a stream opens with if it was given no `Last-Event-ID`.
+        resumed: bool,
+    },
+}
+
+/// A span of time in which something was wrong.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// When it began.
+    pub from_ms: u64,
+    /// When it was undone, and any process that it ended was serving again. `u64::MAX` if never.
+    pub until_ms: u64,
+    /// What it was.
+    pub kind: FaultKind,
+}
+
+/// What a fault means for the promises.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FaultKind {
+    /// No coordinator hears from this site: it is dead, paused or cut off.
+    Unreachable(usize),
+    /// This site may or may not count as missing, as with a slow disk, a bad clock or a twin.
+    Impaired(usize),
+    /// A site came back without some of its log. The fault lasts until that input has left the window.
+    InputLost {
+        /// The site.
+        site: usize,
+        /// The ticks whose batches are gone.
+        ticks: RangeInclusive<Tick>,
+        /// False if the loss is too recent for any coordinator to have known of the input.
+        noticeable: bool,
+    },
+    /// This site has not been asked to join yet, or is known to have retired.
+    NotInFleet(usize),
+    /// This site is joining or retiring, so a cut may or may not cover it.
+    Moving(usize),
+    /// This coordinator is dead, paused or cut off. That excuses nothing, unless it was the last one or
+    /// another was lost in the 3 s before.
+    CoordinatorLost(usize),
+    /// Anything else under which no time limit is promised, such as a store without a quorum.
+    OutsideModel,
+}
+
+impl FaultKind {
+    /// The site that it concerns.
+    pub fn site(&self) -> Option<usize> {
+        match *self {
+            Self::Unreachable(site)
+            | Self::Impaired(site)
+            | Self::InputLost { site, .. }
+            | Self::NotInFleet(site)
+            | Self::Moving(site) => Some(site),
+            Self::CoordinatorLost(_) | Self::OutsideModel => None,
+        }
+    }
+}
+
+impl Fault {
+    /// Whether it was in force at some instant of a span.
+    pub(super) fn touches(&self, from_ms: u64, until_ms: u64) -> bool {
+        self.from_ms <= until_ms && from_ms < self.until_ms
+    }
+
+    /// Whether it was in force throughout a span.
+    pub(super) fn covers(&self, from_ms: u64, until_ms: u64) -> bool {
+        self.from_ms <= from_ms && until_ms < self.until_ms
+    }
+}

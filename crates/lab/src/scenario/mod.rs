@@ -1,0 +1,153 @@
+//! Scenarios: seeded traffic for a whole fleet, with a story such as a crossing or a surge.
+//!
+//! A [`Scenario`] is a file. [`Scenario::plan`] fits it to a seed, a fleet and a duration, which gives
+//! [`Traffic`]. From that, each site's per-tick sums or records come from a [`SiteTraffic`] of its own.
+
+mod catalog;
+mod demand;
+mod facet;
+mod file;
+mod fleet;
+mod noise;
+mod npy;
+mod site;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use safezone_protocol::TICK_MS;
+use safezone_rules::RuleSet;
+
+use self::demand::Stage;
+use self::file::Script;
+pub use self::npy::write_npy;
+pub use self::site::SiteTraffic;
+use self::survey::Survey;
+
+/// Rates and mixes change once in this many ticks. Counts vary with every tick.
+const STEP_TICKS: u64 = 10;
+
+/// What to change in a scenario. `None` leaves a setting as the scenario has it.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Decides everything that is random.
+    pub seed: u64,
+    /// How many sites there are.
+    pub sites: Option<usize>,
+    /// Records a second, at a site of mean size.
+    pub rate: Option<f64>,
+    /// How long the story takes. It is stretched to fit.
+    pub duration: Option<Duration>,
+    /// How long the traffic runs before the story: one window unless given. Zero starts with it empty.
+    pub fill: Option<Duration>,
+    /// The configuration's window.
+    pub window: Option<Duration>,
+    /// The configuration's lease.
+    pub lease: Option<Duration>,
+    /// The busiest site's rate, over the mean.
+    pub busiest: Option<f64>,
+    /// The text of a configuration to use instead of the scenario's. Its limits stay as written.
+    pub config: Option<String>,
+}
+
+/// A scenario file, read and checked.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    script: Script,
+    config: String,
+}
+
+impl Scenario {
+    /// The names of the built-in scenarios.
+    pub fn names() -> impl Iterator<Item = &'static str> {
+        catalog::SCENARIOS.iter().map(|(name, _)| *name)
+    }
+
+    /// Reads a built-in scenario or a file. A name that ends in `-entropy` or `-correlation` plays the
+    /// scenario on that statistic.
+    pub fn load(name_or_path: &str) -> anyhow::Result<Self> {
+        let (script, config) = catalog::load(name_or_path)?;
+        Ok(Self { script, config })
+    }
+
+    /// What happens in it, in a sentence.
+    pub fn about(&self) -> &str {
+        &self.script.about
+    }
+
+    /// Fits the story to the options. The result is the same on every host.
+    pub fn plan(&self, options: &Options) -> anyhow::Result<Arc<Traffic>> {
+        let source = options.config.as_ref().unwrap_or(&self.config);
+        let mut config: toml::Table = source.parse().context("the configuration is not TOML")?;
+        for (key, duration) in [("window", options.window), ("lease", options.lease)] {
+            if let Some(duration) = duration {
+                config.insert(key.into(), humantime::format_duration(duration).to_string().into());
+            }
+        }
+        let written = RuleSet::parse(&toml::to_string(&config)?)?;
+        let rate = options.rate.unwrap_or(self.script.rate);
+        ensure!(rate.is_finite() && rate > 0.0, "the rate must be above 0");
+
+        let mut stage = Stage::new(&self.script, &written, options)?;
+        let keep_limits = self.script.keep_limits || options.config.is_some();
+        let mut survey = Survey::take(&stage, &written, keep_limits);
+        stage.steering = survey.steer(&stage)?;
+        survey.place_limits(&stage, &mut config)?;
+        let rules = Arc::new(RuleSet::parse(&toml::to_string(&config)?)?);
+        Ok(Arc::new(Traffic { stage, rules, rate }))
+    }
+}
+
+/// A scenario, fitted to one run. Its ticks count from 0, and the story begins at [`Self::fill_ticks`].
+#[derive(Debug)]
+pub struct Traffic {
+    stage: Stage,
+    rules: Arc<RuleSet>,
+    rate: f64,
+}
+
+impl Traffic {
+    /// The configuration, with each limit where the story needs it.
+    pub fn rules(&self) -> &Arc<RuleSet> {
+        &self.rules
+    }
+
+    /// How many sites there are.
+    pub fn sites(&self) -> usize {
+        self.stage.sites.len()
+    }
+
+    /// How many ticks come before the story.
+    pub fn fill_ticks(&self) -> u64 {
+        self.stage.timeline.fill_ticks
+    }
+
+    /// How many ticks there are in all. The traffic goes on past them, as it was at the end.
+    pub fn ticks(&self) -> u64 {
+        self.stage.timeline.ticks()
+    }
+
+    /// A site's usual records a second.
+    pub fn rate_of(&self, site: usize) -> f64 {
+        self.rate * self.stage.sites[site].size
+    }
+
+    /// Whether the story has this site cut off from the coordinators. It takes input all the same.
+    pub fn is_down(&self, site: usize, tick: u64) -> bool {
+        let mut outages = self.stage.script.outage.iter();
+        outages.any(|outage| outage.covers(site, self.sites(), tick, self.stage.timeline))
+    }
+
+    /// One site's traffic, which depends on no other site's.
+    pub fn site(self: &Arc<Self>, site: usize) -> SiteTraffic {
+        SiteTraffic::new(Arc::clone(self), site)
+    }
+}
+
+fn ticks_in(duration: Duration) -> u64 {
+    duration.as_millis() as u64 / TICK_MS
+}
