@@ -2,6 +2,7 @@
 //!
 //! This crate carries messages and never looks inside them.
 
+pub mod authority;
 mod client;
 pub mod http;
 pub mod link;

@@ -19,17 +19,20 @@ pub fn operations(
     registry: Arc<Registry>,
     ready: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
 ) -> Router {
-    let metrics = Router::new().route("/metrics", get(move || async move { metrics(&registry) }));
+    let own = security.clone();
+    let metrics = Router::new().route("/metrics", get(move || async move { metrics(&registry, &own) }));
     security.require(Scope::Read, metrics).route("/healthz", get(|| async { "ok\n" })).route(
         "/readyz",
         get(move || async move { ready().map(|()| "ready\n").map_err(ApiError::unavailable) }),
     )
 }
 
-fn metrics(registry: &Registry) -> impl IntoResponse + use<> {
+fn metrics(registry: &Registry, security: &Security) -> impl IntoResponse + use<> {
     let mut text = String::new();
-    prometheus_client::encoding::text::encode_registry(&mut text, registry)
-        .expect("a string takes any write");
+    for registry in [registry, &security.metrics()] {
+        prometheus_client::encoding::text::encode_registry(&mut text, registry)
+            .expect("a string takes any write");
+    }
     ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], prometheus_text(&text))
 }
 

@@ -18,6 +18,8 @@ use crate::socket::{self, Accepted, Port};
 
 const MAX_CONNECTIONS: usize = 4096;
 
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// How long a client may take to send a request's head, to send more of its body, or to read more of an answer.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -28,12 +30,13 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Server {
     port: Port,
+    security: Security,
 }
 
 impl Server {
     /// Binds the port. Call it inside a runtime.
     pub fn bind(address: SocketAddr, security: &Security) -> anyhow::Result<Self> {
-        Ok(Self { port: Port::bind(address, security, MAX_CONNECTIONS)? })
+        Ok(Self { port: Port::bind(address, security, MAX_CONNECTIONS)?, security: security.clone() })
     }
 
     /// The address that was bound.
@@ -43,7 +46,7 @@ impl Server {
 
     /// The same, as a URL.
     pub fn url(&self) -> String {
-        format!("http://{}", self.port.address)
+        format!("{}://{}", self.security.scheme(), self.port.address)
     }
 
     /// Serves until `shutdown`, and then lets running requests finish.
@@ -52,7 +55,7 @@ impl Server {
         let connections = TaskTracker::new();
         while let Some(accepted) = shutdown.run_until_cancelled(self.port.accept()).await {
             let remote = accepted.remote;
-            let connection = converse(accepted, router.clone(), shutdown.clone());
+            let connection = converse(accepted, self.security.clone(), router.clone(), shutdown.clone());
             connections.spawn(async move {
                 if let Err(error) = connection.await {
                     tracing::debug!(%remote, %error, "an HTTP connection failed");
@@ -65,14 +68,21 @@ impl Server {
     }
 }
 
-async fn converse(accepted: Accepted, router: Router, shutdown: CancellationToken) -> io::Result<()> {
+async fn converse(
+    accepted: Accepted,
+    security: Security,
+    router: Router,
+    shutdown: CancellationToken,
+) -> io::Result<()> {
     let Accepted { tcp, seat: _seat, .. } = accepted;
     socket::tune(&tcp, IDLE_TIMEOUT)?;
+    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, security.accept_http(tcp));
+    let Some(stream) = shutdown.run_until_cancelled(handshake).await else { return Ok(()) };
     let mut connection = pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
-            .serve_connection(TokioIo::new(tcp), TowerToHyperService::new(router))
+            .serve_connection(TokioIo::new(stream??), TowerToHyperService::new(router))
     );
     if let Some(outcome) = shutdown.run_until_cancelled(connection.as_mut()).await {
         return outcome.map_err(io::Error::other);

@@ -1,10 +1,12 @@
 //! A link that has been admitted.
 
+use futures::future::OptionFuture;
 use safezone_protocol::wire::{Codec, Message};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::LinkError;
 use super::frame::{FrameReader, FrameWriter, Frames, MAX_MESSAGE_BYTES};
+use crate::security::Certified;
 
 /// A link that sends `Out` and receives `In`. Dropping it, or both of its halves, closes it.
 pub struct Link<Out, In> {
@@ -13,10 +15,10 @@ pub struct Link<Out, In> {
 }
 
 impl<Out: Message, In: Message> Link<Out, In> {
-    pub(super) fn new(frames: Frames, seat: Option<OwnedSemaphorePermit>) -> Self {
+    pub(super) fn new(frames: Frames, remote: Option<Certified>, seat: Option<OwnedSemaphorePermit>) -> Self {
         Self {
             sender: Sender { frames: frames.writer, codec: Codec::default() },
-            receiver: Receiver { frames: frames.reader, codec: Codec::default(), _seat: seat },
+            receiver: Receiver { frames: frames.reader, codec: Codec::default(), remote, _seat: seat },
         }
     }
 
@@ -70,13 +72,19 @@ impl<M: Message> Sender<M> {
 pub struct Receiver<M> {
     frames: FrameReader,
     codec: Codec<M>,
+    remote: Option<Certified>,
     _seat: Option<OwnedSemaphorePermit>,
 }
 
 impl<M: Message> Receiver<M> {
     /// The next message. Cancelling this loses nothing. After an error, the link must be dropped.
     pub async fn recv(&mut self) -> Result<M, LinkError> {
-        let payload = self.frames.read(MAX_MESSAGE_BYTES).await?;
+        let revoked = OptionFuture::from(self.remote.as_mut().map(Certified::revoked));
+        let payload = tokio::select! {
+            biased;
+            Some(why) = revoked => return Err(LinkError::Revoked(why)),
+            payload = self.frames.read(MAX_MESSAGE_BYTES) => payload?,
+        };
         Ok(self.codec.decode(&payload)?)
     }
 }

@@ -21,6 +21,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Makes links to one coordinator.
 #[derive(Debug)]
 pub struct Dialer {
+    security: Security,
     address: String,
     hello: Hello,
     traffic: Traffic,
@@ -29,8 +30,14 @@ pub struct Dialer {
 
 impl Dialer {
     /// A dialer for the coordinator whose link port is at `address`, as `host:port`.
-    pub fn new(_security: &Security, address: impl Into<String>, hello: Hello, traffic: &Traffic) -> Self {
-        Self { address: address.into(), hello, traffic: traffic.clone(), has_dialed: false }
+    pub fn new(security: &Security, address: impl Into<String>, hello: Hello, traffic: &Traffic) -> Self {
+        Self {
+            security: security.clone(),
+            address: address.into(),
+            hello,
+            traffic: traffic.clone(),
+            has_dialed: false,
+        }
     }
 
     /// Dials until a link is up. Every attempt but the dialer's very first comes after a pause.
@@ -63,7 +70,8 @@ impl Dialer {
     }
 
     async fn greet<Out: Message, In: Message>(&self, tcp: TcpStream) -> Result<Link<Out, In>, LinkError> {
-        let mut frames = Frames::new(Box::new(tcp));
+        let (stream, certified) = self.security.connect_link(tcp).await?;
+        let mut frames = Frames::new(stream);
         if self.hello.role == Role::Site {
             frames.writer.flow = self.traffic.sent.clone();
             frames.reader.flow = self.traffic.received.clone();
@@ -73,6 +81,6 @@ impl Dialer {
         if !refusal.is_empty() {
             return Err(LinkError::Refused(String::from_utf8_lossy(&refusal).into_owned()));
         }
-        Ok(Link::new(frames, None))
+        Ok(Link::new(frames, certified, None))
     }
 }

@@ -1,5 +1,7 @@
 //! A frame is its payload's length in LEB128, then the payload. Most messages are short, and pay one byte.
 
+use std::io::ErrorKind;
+
 use bytes::{Buf, BytesMut};
 use safezone_protocol::wire::WireError;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -50,9 +52,12 @@ impl FrameReader {
             if self.buffer.len() == self.buffer.capacity() {
                 self.buffer.reserve(IDLE_BUFFER_BYTES);
             }
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                return Err(LinkError::Closed);
-            }
+            match self.stream.read_buf(&mut self.buffer).await {
+                Ok(0) => return Err(LinkError::Closed),
+                // TLS reports a close with no farewell, which cannot cut a frame short unnoticed.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(LinkError::Closed),
+                outcome => outcome?,
+            };
         }
     }
 

@@ -1,35 +1,43 @@
 //! The end of a link that answers.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use futures::FutureExt;
 use safezone_protocol::wire::Message;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::frame::{Frames, frame};
 use super::greeting::MAX_GREETING_BYTES;
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::Security;
+use crate::security::Certified;
 use crate::socket::{self, Accepted, Port};
 
 /// Room for 10,000 sites, each with a dead link that has not been noticed yet.
 const MAX_CONNECTIONS: usize = 32_768;
 
+/// A refused node dials again and again, and a stranger may dial faster still.
+const COMPLAINT_GAP: Duration = Duration::from_secs(1);
+
 /// A coordinator's link port, for sites and other coordinators alike.
 #[derive(Debug)]
 pub struct Listener {
     port: Port,
+    security: Security,
     traffic: Traffic,
-    greetings: JoinSet<Option<Incoming>>,
+    greetings: JoinSet<Result<Incoming, (SocketAddr, LinkError)>>,
+    quiet_until: Instant,
 }
 
 impl Listener {
     /// Binds the port. Call it inside a runtime.
     pub fn bind(address: SocketAddr, security: &Security, traffic: &Traffic) -> anyhow::Result<Self> {
         let port = Port::bind(address, security, MAX_CONNECTIONS)?;
-        Ok(Self { port, traffic: traffic.clone(), greetings: JoinSet::new() })
+        let (security, traffic) = (security.clone(), traffic.clone());
+        Ok(Self { port, security, traffic, greetings: JoinSet::new(), quiet_until: Instant::now() })
     }
 
     /// The address that was bound.
@@ -42,31 +50,42 @@ impl Listener {
         loop {
             tokio::select! {
                 accepted = self.port.accept() => self.start_greeting(accepted),
-                Some(greeted) = self.greetings.join_next() => {
-                    if let Ok(Some(incoming)) = greeted {
-                        return incoming;
-                    }
-                }
+                Some(greeted) = self.greetings.join_next() => match greeted.expect("no greeting panics") {
+                    Ok(incoming) => return incoming,
+                    Err((remote, error)) => self.complain(remote, &error),
+                },
             }
         }
     }
 
     fn start_greeting(&mut self, accepted: Accepted) {
         let remote = accepted.remote;
-        let greeting = timeout(GREETING_TIMEOUT, greet(accepted, self.traffic.clone()));
-        self.greetings.spawn(async move {
-            let outcome = async { greeting.await? }.await;
-            outcome.inspect_err(|error| tracing::debug!(%remote, %error, "turned a connection away")).ok()
-        });
+        let greeting =
+            timeout(GREETING_TIMEOUT, greet(accepted, self.security.clone(), self.traffic.clone()));
+        self.greetings.spawn(async move { async { greeting.await? }.await.map_err(|error| (remote, error)) });
+    }
+
+    fn complain(&mut self, remote: SocketAddr, error: &LinkError) {
+        if !matches!(error, LinkError::Closed) && self.quiet_until <= Instant::now() {
+            tracing::warn!(%remote, %error, "turned a connection away");
+            self.quiet_until = Instant::now() + COMPLAINT_GAP;
+        }
     }
 }
 
-async fn greet(accepted: Accepted, traffic: Traffic) -> Result<Incoming, LinkError> {
+async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Result<Incoming, LinkError> {
     let Accepted { tcp, remote, seat } = accepted;
     socket::tune(&tcp, WRITE_PATIENCE)?;
-    let mut frames = Frames::new(Box::new(tcp));
+    let (stream, certified) = security.accept_link(tcp).await?;
+    let mut frames = Frames::new(stream);
     let greeting = frames.reader.read(MAX_GREETING_BYTES).await?;
-    let hello = Hello::decode(&greeting);
+    let hello = Hello::decode(&greeting).and_then(|hello| match &certified {
+        Some(certified) if !certified.is(hello.role, &hello.name) => Err(LinkError::Refused(format!(
+            "the certificate is not that of {} {:?}; check --name and --credentials",
+            hello.role, hello.name
+        ))),
+        _ => Ok(hello),
+    });
     if let Err(LinkError::Refused(why)) = &hello {
         frames.writer.write(why.as_bytes()).await?;
     }
@@ -81,7 +100,7 @@ async fn greet(accepted: Accepted, traffic: Traffic) -> Result<Incoming, LinkErr
         frames.reader.flow = traffic.received;
         frames.writer.flow = traffic.sent;
     }
-    Ok(Incoming { hello, remote, frames, seat })
+    Ok(Incoming { hello, remote, frames, certified, seat })
 }
 
 /// A node that waits to be admitted or refused.
@@ -91,6 +110,7 @@ pub struct Incoming {
     /// Where it calls from.
     pub remote: SocketAddr,
     frames: Frames,
+    certified: Option<Certified>,
     seat: OwnedSemaphorePermit,
 }
 
@@ -98,7 +118,7 @@ impl Incoming {
     /// Opens the link.
     pub async fn admit<Out: Message, In: Message>(mut self) -> Result<Link<Out, In>, LinkError> {
         self.frames.writer.write(&[]).await?;
-        Ok(Link::new(self.frames, Some(self.seat)))
+        Ok(Link::new(self.frames, self.certified, Some(self.seat)))
     }
 
     /// Closes the connection, with a reason for the dialer's log.

@@ -19,6 +19,7 @@ macro_rules! commands {
     };
 }
 
+mod certs;
 mod completions;
 mod local;
 mod scenario;
@@ -29,6 +30,7 @@ commands! {
     Local => local,
 
     // Operate it.
+    Certs => certs,
 
     // Try it and measure it.
     Scenario => scenario,

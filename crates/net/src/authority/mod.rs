@@ -1,0 +1,259 @@
+//! The directory behind `safezone certs`, which issues each node's credentials.
+//!
+//! It has two authorities. etcd admits any certificate that its authority has signed, so that one must not be the
+//! one that signs for sites.
+
+mod register;
+mod signer;
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+pub use register::{Holder, Kind};
+use register::{Register, check_host, check_name};
+use signer::{Signer, Subject};
+
+use crate::Scope;
+use crate::link::Role;
+use crate::security::{COORDINATOR_DNS_NAME, files, identity, token_line};
+
+const REGISTER: &str = "register.json";
+const LOOPBACK: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
+
+/// The name and the files of one authority.
+struct Domain {
+    name: &'static str,
+    key: &'static str,
+    ca: &'static str,
+    node: &'static str,
+    revoked: &'static str,
+}
+
+const FLEET: Domain = Domain {
+    name: "safezone fleet",
+    key: "ca-key.pem",
+    ca: files::CA,
+    node: files::NODE,
+    revoked: files::REVOKED,
+};
+const ETCD: Domain = Domain {
+    name: "safezone etcd",
+    key: "etcd-ca-key.pem",
+    ca: files::ETCD_CA,
+    node: files::ETCD_NODE,
+    revoked: files::ETCD_REVOKED,
+};
+
+fn domains(kind: Kind) -> &'static [Domain] {
+    match kind {
+        Kind::Site => &[FLEET],
+        Kind::Coordinator => &[FLEET, ETCD],
+        Kind::Etcd => &[ETCD],
+    }
+}
+
+/// An open directory. Another process that opens it waits.
+#[derive(Debug)]
+pub struct Authority {
+    dir: PathBuf,
+    register: Register,
+    _lock: File,
+}
+
+impl Authority {
+    /// Makes the authorities, a read token and an admin token in a new or empty directory.
+    pub fn init(dir: &Path) -> anyhow::Result<Self> {
+        let in_use = fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(
+            !in_use,
+            "{} is not empty; a new authority would not be trusted by the old one's nodes",
+            dir.display()
+        );
+        for domain in [FLEET, ETCD] {
+            let (certificate, key) = Signer::generate(domain.name)?;
+            write(&dir.join(domain.ca), &certificate)?;
+            write(&dir.join(domain.key), &key)?;
+        }
+        for scope in [Scope::Read, Scope::Admin] {
+            write(&dir.join(format!("{scope}.token")), &new_token())?;
+        }
+        write(&dir.join(REGISTER), &serde_json::to_string(&Register::default())?)?;
+        let authority = Self::open(dir)?;
+        authority.publish_revocations()?;
+        Ok(authority)
+    }
+
+    /// Opens what [`Self::init`] made.
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let lock = File::open(dir.join(FLEET.key)).with_context(|| {
+            format!("no authority in {}; run `safezone certs init`, or pass --dir", dir.display())
+        })?;
+        lock.lock()?;
+        let register = serde_json::from_str(&read(&dir.join(REGISTER))?).context(REGISTER)?;
+        Ok(Self { dir: dir.to_owned(), register, _lock: lock })
+    }
+
+    /// The nodes that hold credentials, by name.
+    pub fn holders(&self) -> &BTreeMap<String, Holder> {
+        &self.register.holders
+    }
+
+    /// The directory to copy to a node, and to pass as its `--credentials`.
+    pub fn node_dir(&self, name: &str) -> PathBuf {
+        self.dir.join("nodes").join(name)
+    }
+
+    /// Gives new nodes their credentials. `{name}` in a host stands for each one's name.
+    pub fn issue(&mut self, kind: Kind, names: &[String], hosts: &[String], days: u16) -> anyhow::Result<()> {
+        for name in names {
+            check_name(name)?;
+            hosts.iter().try_for_each(|host| check_host(&host.replace("{name}", name)))?;
+            ensure!(
+                !self.holders().contains_key(name),
+                "{name} has credentials already; renew or revoke them"
+            );
+        }
+        for name in names {
+            let hosts: Vec<_> = hosts.iter().map(|host| host.replace("{name}", name)).collect();
+
+            self.register
+                .holders
+                .insert(name.clone(), Holder { kind, hosts, expires_unix_s: 0, serials: Vec::new() });
+        }
+        self.renew(names, days)
+    }
+
+    /// Gives nodes new keys and certificates, and brings their lists of tokens up to date.
+    pub fn renew(&mut self, names: &[String], days: u16) -> anyhow::Result<()> {
+        self.check_held(names)?;
+        for (_, holder) in self.register.holders.iter_mut().filter(|(name, _)| names.contains(name)) {
+            holder.serials.push(rand::random_range(1 << 62..1 << 63));
+            holder.expires_unix_s = crate::now().unix_ms / 1000 + u64::from(days) * 86_400;
+        }
+        // The record comes first: a certificate that is not in it could never be revoked.
+        self.save()?;
+        names.iter().try_for_each(|name| self.write_node(name, days))
+    }
+
+    /// Revokes every certificate that these nodes were ever given. Their names can then be issued afresh.
+    pub fn revoke(&mut self, names: &[String]) -> anyhow::Result<()> {
+        self.check_held(names)?;
+        for holder in names.iter().filter_map(|name| self.register.holders.remove(name)) {
+            self.register.revoked_serials.extend(holder.serials);
+        }
+        self.publish_revocations()?;
+        for dir in names.iter().map(|name| self.node_dir(name)) {
+            if dir.exists() {
+                fs::remove_dir_all(&dir).with_context(|| format!("cannot remove {}", dir.display()))?;
+            }
+        }
+        self.save()
+    }
+
+    fn check_held(&self, names: &[String]) -> anyhow::Result<()> {
+        for name in names {
+            ensure!(
+                self.holders().contains_key(name),
+                "{name} has no credentials; see `safezone certs list`"
+            );
+        }
+        Ok(())
+    }
+
+    fn write_node(&self, name: &str, days: u16) -> anyhow::Result<()> {
+        let (holder, dir) = (&self.holders()[name], self.node_dir(name));
+        let mut hosts = [&holder.hosts[..], &LOOPBACK.map(String::from)].concat();
+        let uri = match holder.kind {
+            Kind::Site => Some(identity(Role::Site, name)),
+            Kind::Coordinator => {
+                hosts.push(COORDINATOR_DNS_NAME.into());
+                Some(identity(Role::Peer, name))
+            }
+            Kind::Etcd => None,
+        };
+        let serial = *holder.serials.last().expect("a holder has a certificate");
+        for domain in domains(holder.kind) {
+            for shared in [domain.ca, domain.revoked] {
+                write(&dir.join(shared), &read(&self.dir.join(shared))?)?;
+            }
+            let subject = Subject { name, serial, hosts: hosts.clone(), uri: uri.clone(), days };
+            write(&dir.join(domain.node), &self.signer(domain)?.sign(subject)?)?;
+        }
+        if holder.kind == Kind::Site && !dir.join("ingest.token").exists() {
+            write(&dir.join("ingest.token"), &new_token())?;
+        }
+        if holder.kind != Kind::Etcd {
+            let hashes = [
+                hashes(&dir, Scope::Ingest)?,
+                hashes(&self.dir, Scope::Read)?,
+                hashes(&self.dir, Scope::Admin)?,
+            ];
+            write(&dir.join(files::TOKEN_HASHES), &hashes.concat())?;
+        }
+        Ok(())
+    }
+
+    fn publish_revocations(&self) -> anyhow::Result<()> {
+        for domain in [FLEET, ETCD] {
+            let list = self.signer(&domain)?.revocation_list(&self.register.revoked_serials)?;
+            write(&self.dir.join(domain.revoked), &list)?;
+            let copies = self.holders().keys().map(|name| self.node_dir(name).join(domain.revoked));
+            copies.filter(|copy| copy.exists()).try_for_each(|copy| write(&copy, &list))?;
+        }
+        Ok(())
+    }
+
+    fn signer(&self, domain: &Domain) -> anyhow::Result<Signer> {
+        Signer::new(domain.name, &read(&self.dir.join(domain.key))?).context(domain.key)
+    }
+
+    fn save(&self) -> anyhow::Result<()> {
+        let path = self.dir.join(REGISTER);
+        write(&path, &serde_json::to_string_pretty(&self.register)?)?;
+        Ok(File::open(path)?.sync_all()?)
+    }
+}
+
+fn new_token() -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()) + "\n"
+}
+
+/// The lines for every `SCOPE*.token` in a directory. There are two while one takes over from the other.
+fn hashes(dir: &Path, scope: Scope) -> anyhow::Result<String> {
+    let mut lines = String::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with(&scope.to_string()) && name.ends_with(".token") {
+            let token = read(&entry.path())?;
+            ensure!(
+                token.trim().len() >= 32,
+                "{name} is too easy to guess: use at least 32 random characters"
+            );
+            lines += &token_line(scope, token.trim());
+        }
+    }
+    Ok(lines)
+}
+
+fn read(path: &Path) -> anyhow::Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Replaces a file at once, readable by its owner alone, since a running node may be following it.
+fn write(path: &Path, text: &str) -> anyhow::Result<()> {
+    let replace = || {
+        let dir = path.parent().expect("every file is in a directory");
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        file.write_all(text.as_bytes())?;
+        file.persist(path).map_err(|error| error.error)
+    };
+    replace().map(drop).with_context(|| format!("cannot write {}", path.display()))
+}

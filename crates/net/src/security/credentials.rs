@@ -1,0 +1,169 @@
+//! A node's directory of credentials, kept loaded.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, fs, io, thread};
+
+use anyhow::{Context, ensure};
+use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+
+use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use tokio::sync::watch;
+
+use super::tls::{client_builder, provider, server_builder};
+use super::tokens::Tokens;
+
+const RELOAD: Duration = Duration::from_millis(500);
+
+/// The names in a node's directory. A key shares a file with its certificate, so that the two change at once.
+pub(crate) mod files {
+    pub const CA: &str = "ca.pem";
+    pub const NODE: &str = "node.pem";
+    pub const REVOKED: &str = "revoked.pem";
+    pub const TOKEN_HASHES: &str = "token-hashes.txt";
+    pub const ETCD_CA: &str = "etcd-ca.pem";
+    pub const ETCD_NODE: &str = "etcd-node.pem";
+    pub const ETCD_REVOKED: &str = "etcd-revoked.pem";
+}
+
+/// One consistent reading of the directory.
+pub(super) struct Credentials {
+    pub link_server: Arc<ServerConfig>,
+    pub link_client: Arc<ClientConfig>,
+    pub https_server: Arc<ServerConfig>,
+    pub https_client: ClientConfig,
+    /// Judges any node's certificate, since each is good for dialing.
+    pub verifier: Arc<dyn ClientCertVerifier>,
+    pub etcd: Option<Party>,
+    pub tokens: Tokens,
+    pub expires_unix_s: i64,
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
+
+/// A certificate with its key, and the authority that it answers to.
+pub(super) struct Party {
+    pub key: Arc<CertifiedKey>,
+    pub roots: Arc<RootCertStore>,
+}
+
+/// Loads a directory, and again whenever it changes. A bad change is logged, and the last good reading stays.
+pub(super) fn follow(dir: PathBuf) -> anyhow::Result<watch::Receiver<Arc<Credentials>>> {
+    let mut seen = Contents::read(&dir);
+    let first = seen.parse().with_context(|| format!("cannot use --credentials {}", dir.display()))?;
+    let (sender, receiver) = watch::channel(Arc::new(first));
+    thread::Builder::new().name("credentials".into()).spawn(move || {
+        while !sender.is_closed() {
+            thread::sleep(RELOAD);
+            let contents = Contents::read(&dir);
+            if contents == seen {
+                continue;
+            }
+            match contents.parse() {
+                Ok(credentials) => {
+                    sender.send_replace(Arc::new(credentials));
+                    tracing::info!(dir = %dir.display(), "reloaded the credentials");
+                }
+                Err(error) => {
+                    tracing::error!(error = format!("{error:#}"), "keeping the credentials as they were")
+                }
+            }
+            seen = contents;
+        }
+    })?;
+    Ok(receiver)
+}
+
+#[derive(PartialEq)]
+struct Contents(BTreeMap<&'static str, Result<Vec<u8>, io::ErrorKind>>);
+
+impl Contents {
+    fn read(dir: &Path) -> Self {
+        let names =
+            [files::CA, files::NODE, files::REVOKED, files::TOKEN_HASHES, files::ETCD_CA, files::ETCD_NODE];
+        Self(names.map(|name| (name, fs::read(dir.join(name)).map_err(|error| error.kind()))).into())
+    }
+
+    fn parse(&self) -> anyhow::Result<Credentials> {
+        let Party { key, roots } = self.party(files::CA, files::NODE)?;
+        let revoked = self.pems::<CertificateRevocationListDer>(files::REVOKED)?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+            .with_crls(revoked.clone())
+            .build()?;
+        check_belonging(&*verifier, &key)?;
+        let server_verifier =
+            WebPkiServerVerifier::builder_with_provider(roots, provider()).with_crls(revoked).build()?;
+        let own = Arc::new(SingleCertAndKey::from(key.clone()));
+
+        let mut link_server =
+            server_builder().with_client_cert_verifier(verifier.clone()).with_cert_resolver(own.clone());
+        let mut link_client = client_builder()
+            .with_webpki_verifier(server_verifier.clone())
+            .with_client_cert_resolver(own.clone());
+        // A resumed session skips the check of the certificate.
+        link_server.send_tls13_tickets = 0;
+        link_client.resumption = Resumption::disabled();
+
+        let has_etcd = self.0[files::ETCD_NODE] != Err(io::ErrorKind::NotFound);
+        let (_, certificate) = x509_parser::parse_x509_certificate(key.end_entity_cert()?)?;
+        Ok(Credentials {
+            link_server: Arc::new(link_server),
+            link_client: Arc::new(link_client),
+            https_server: Arc::new(server_builder().with_no_client_auth().with_cert_resolver(own)),
+            https_client: client_builder().with_webpki_verifier(server_verifier).with_no_client_auth(),
+            verifier,
+            etcd: has_etcd.then(|| self.party(files::ETCD_CA, files::ETCD_NODE)).transpose()?,
+            tokens: Tokens::parse(str::from_utf8(self.bytes(files::TOKEN_HASHES)?)?)
+                .context(files::TOKEN_HASHES)?,
+            expires_unix_s: certificate.validity().not_after.timestamp(),
+        })
+    }
+
+    fn party(&self, ca: &str, node: &str) -> anyhow::Result<Party> {
+        let mut roots = RootCertStore::empty();
+        for root in self.pems::<CertificateDer>(ca)? {
+            roots.add(root).with_context(|| format!("{ca} is not an authority's certificate"))?;
+        }
+        let private = self.pems::<PrivateKeyDer>(node)?.remove(0);
+        let key = CertifiedKey::from_der(self.pems(node)?, private, &provider())
+            .with_context(|| format!("{node} must hold a certificate and its key"))?;
+        Ok(Party { key: Arc::new(key), roots: Arc::new(roots) })
+    }
+
+    /// At least one, so that a file caught half copied is not taken for an empty list.
+    fn pems<T: PemObject>(&self, name: &str) -> anyhow::Result<Vec<T>> {
+        let pems: Vec<T> = T::pem_slice_iter(self.bytes(name)?)
+            .collect::<Result<_, _>>()
+            .with_context(|| format!("in {name}"))?;
+        ensure!(!pems.is_empty(), "{name} is incomplete; copy it again");
+        Ok(pems)
+    }
+
+    fn bytes(&self, name: &str) -> anyhow::Result<&[u8]> {
+        self.0[name].as_deref().map_err(|kind| anyhow::anyhow!("cannot read {name}: {kind}"))
+    }
+}
+
+/// With another authority's revocation list, every link would be refused. A node's own certificate shows that.
+fn check_belonging(verifier: &dyn ClientCertVerifier, own: &CertifiedKey) -> anyhow::Result<()> {
+    use CertificateError::{ExpiredContext, Revoked};
+    match verifier.verify_client_cert(own.end_entity_cert()?, &own.cert[1..], UnixTime::now()) {
+        Ok(_) => {}
+        Err(rustls::Error::InvalidCertificate(why @ (Revoked | ExpiredContext { .. }))) => {
+            tracing::error!(%why, "other nodes will refuse this node's certificate; give it a new one");
+        }
+        Err(why) => anyhow::bail!("ca.pem, node.pem and revoked.pem are not of one authority: {why}"),
+    }
+    Ok(())
+}

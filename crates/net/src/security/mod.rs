@@ -1,0 +1,118 @@
+//! Who may connect, and what they may do. docs/threat-model.md says what this does and does not protect.
+
+mod credentials;
+mod tls;
+mod tokens;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use axum::Router;
+use axum::extract::Request;
+use axum::middleware::{self, Next};
+use axum::response::IntoResponse;
+use credentials::Credentials;
+pub(crate) use credentials::files;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+pub(crate) use tls::{COORDINATOR_DNS_NAME, Certified, identity};
+pub use tokens::Scope;
+pub(crate) use tokens::token_line;
+use tokio::sync::watch;
+
+/// The flags that every node shares.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct SecurityArgs {
+    /// This node's directory from `safezone certs issue`. Turns on mutual TLS, HTTPS and tokens. Changes to its files
+    /// take effect within a second
+    #[arg(long, value_name = "DIR", env = "SAFEZONE_CREDENTIALS")]
+    pub credentials: Option<PathBuf>,
+    /// Listen beyond loopback with no TLS and no tokens
+    #[arg(long, conflicts_with = "credentials")]
+    pub insecure: bool,
+}
+
+impl SecurityArgs {
+    /// Reads the credentials, and from then on follows changes to their files.
+    pub fn load(&self) -> anyhow::Result<Security> {
+        let credentials = self.credentials.clone().map(credentials::follow).transpose()?;
+        Ok(Security { credentials, insecure: self.insecure })
+    }
+}
+
+/// A node's credentials. The default has none, and is good for loopback only.
+#[derive(Clone, Debug, Default)]
+pub struct Security {
+    credentials: Option<watch::Receiver<Arc<Credentials>>>,
+    insecure: bool,
+}
+
+impl Security {
+    /// `https` with credentials, and `http` without.
+    pub fn scheme(&self) -> &'static str {
+        if self.credentials.is_some() { "https" } else { "http" }
+    }
+
+    /// Makes every route of `router` ask for a token of this scope, if the node has credentials.
+    pub fn require<S: Clone + Send + Sync + 'static>(&self, scope: Scope, router: Router<S>) -> Router<S> {
+        let Some(credentials) = self.credentials.clone() else { return router };
+        router.route_layer(middleware::from_fn(move |request: Request, next: Next| {
+            let verdict = credentials.borrow().tokens.check(scope, request.headers());
+            async move {
+                match verdict {
+                    Ok(()) => next.run(request).await,
+                    Err(denial) => denial.into_response(),
+                }
+            }
+        }))
+    }
+
+    /// A client for other nodes' HTTP APIs. It has no token: pass on the caller's `Authorization` header.
+    pub fn peer_client(&self) -> reqwest::ClientBuilder {
+        client(self.current().map(|credentials| credentials.https_client.clone()))
+    }
+
+    /// A client for etcd.
+    pub fn etcd_client(&self) -> reqwest::ClientBuilder {
+        client(self.etcd_tls())
+    }
+
+    /// The TLS settings for etcd, if the node has a coordinator's credentials. They follow renewals.
+    pub fn etcd_tls(&self) -> Option<rustls::ClientConfig> {
+        tls::etcd_client(self.credentials.as_ref()?)
+    }
+
+    pub(crate) fn allow_listening(&self, address: SocketAddr) -> anyhow::Result<()> {
+        ensure!(
+            address.ip().is_loopback() || self.credentials.is_some() || self.insecure,
+            "refusing to listen on {address} with no TLS and no tokens: pass --credentials DIR \
+             (see `safezone certs --help`), or --insecure if the network is trusted"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn metrics(&self) -> Registry {
+        let mut registry = Registry::default();
+        if let Some(credentials) = self.current() {
+            let (name, help) =
+                ("safezone_certificate_expiry_timestamp_seconds", "When this node's certificate ends");
+            registry.register(name, help, ConstGauge::new(credentials.expires_unix_s));
+        }
+        registry
+    }
+
+    fn current(&self) -> Option<Arc<Credentials>> {
+        self.credentials.as_ref().map(|credentials| credentials.borrow().clone())
+    }
+}
+
+fn client(tls: Option<rustls::ClientConfig>) -> reqwest::ClientBuilder {
+    let builder = reqwest::Client::builder().no_proxy().pool_idle_timeout(crate::http::IDLE_TIMEOUT / 2);
+    match tls {
+        Some(tls) => builder.use_preconfigured_tls(tls).https_only(true),
+        None => builder,
+    }
+}

@@ -1,0 +1,166 @@
+//! Tokens for the HTTP APIs. A node holds only their hashes, so its disk gives none away.
+
+use std::fmt;
+
+use anyhow::Context;
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use ring::digest::{SHA256, digest};
+use subtle::ConstantTimeEq;
+
+use crate::http::ApiError;
+
+/// What a token allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// Sending records to a site.
+    Ingest,
+    /// Reading statuses, cuts and metrics.
+    Read,
+    /// Changing rules and the fleet, and reading.
+    Admin,
+}
+
+impl Scope {
+    fn covers(self, needed: Self) -> bool {
+        self == needed || (self, needed) == (Self::Admin, Self::Read)
+    }
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Ingest => "ingest",
+            Self::Read => "read",
+            Self::Admin => "admin",
+        })
+    }
+}
+
+/// The line that makes a node accept a token.
+pub(crate) fn token_line(scope: Scope, token: &str) -> String {
+    format!("{scope} {}\n", hash(token))
+}
+
+fn hash(token: &str) -> String {
+    digest(&SHA256, token.as_bytes()).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// The tokens that a node accepts.
+pub(super) struct Tokens(Vec<(Scope, String)>);
+
+/// Why a request was not served.
+#[derive(Debug, PartialEq)]
+pub(super) enum Denial {
+    Unknown { needed: Scope },
+    WrongScope { needed: Scope },
+}
+
+impl Tokens {
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        let parse_line = |line: &str| {
+            let (scope, hash) = line.trim().split_once(' ').filter(|(_, hash)| hash.len() == 64)?;
+            let scope =
+                [Scope::Ingest, Scope::Read, Scope::Admin].into_iter().find(|it| it.to_string() == scope)?;
+            Some((scope, hash.to_ascii_lowercase()))
+        };
+        let tokens =
+            (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()).map(|(number, line)| {
+                parse_line(line)
+                    .with_context(|| format!("line {number} is not ingest, read or admin and a SHA-256"))
+            });
+        let tokens: Vec<_> = tokens.collect::<Result<_, _>>()?;
+        anyhow::ensure!(!tokens.is_empty(), "it is empty");
+        Ok(Self(tokens))
+    }
+
+    pub fn check(&self, needed: Scope, headers: &HeaderMap) -> Result<(), Denial> {
+        let shown = hash(&shown_token(needed, headers).ok_or(Denial::Unknown { needed })?);
+        let mut verdict = Err(Denial::Unknown { needed });
+        for (scope, hash) in &self.0 {
+            if bool::from(hash.as_bytes().ct_eq(shown.as_bytes())) && verdict.is_err() {
+                verdict = if scope.covers(needed) { Ok(()) } else { Err(Denial::WrongScope { needed }) };
+            }
+        }
+        verdict
+    }
+}
+
+/// A bearer token, or for reading also the password of basic authentication.
+///
+/// That is how a browser gets in. It then sends the password unasked, on any page's behalf, so it must never write.
+fn shown_token(needed: Scope, headers: &HeaderMap) -> Option<String> {
+    let (scheme, value) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return Some(value.trim().to_owned());
+    }
+    if needed != Scope::Read || !scheme.eq_ignore_ascii_case("basic") {
+        return None;
+    }
+    let pair = String::from_utf8(BASE64_STANDARD.decode(value.trim()).ok()?).ok()?;
+    pair.split_once(':').map(|(_user, password)| password.to_owned())
+}
+
+impl IntoResponse for Denial {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Unknown { needed } => {
+                let challenge = if needed == Scope::Read { "Basic realm=\"safezone\"" } else { "Bearer" };
+                let message = format!(
+                    "this needs the {needed} token, as `Authorization: Bearer TOKEN` or --token-file"
+                );
+                ([(WWW_AUTHENTICATE, challenge)], ApiError::new(StatusCode::UNAUTHORIZED, message))
+                    .into_response()
+            }
+            Self::WrongScope { needed } => {
+                let message = format!("this needs the {needed} token, and was given one of another scope");
+                ApiError::new(StatusCode::FORBIDDEN, message).into_response()
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Scope::{Admin, Ingest, Read};
+    use super::*;
+
+    fn check(needed: Scope, authorization: &str) -> Result<(), Denial> {
+        let lines = [Ingest, Read, Admin].map(|scope| token_line(scope, &format!("{scope}-secret")));
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, authorization.parse().unwrap())]);
+        Tokens::parse(&lines.concat()).unwrap().check(needed, &headers)
+    }
+
+    #[test]
+    fn a_token_opens_its_own_scope_and_an_admin_may_also_read() {
+        let allowed = [(Ingest, Ingest), (Read, Read), (Admin, Admin), (Admin, Read)];
+        for held in [Ingest, Read, Admin] {
+            for needed in [Ingest, Read, Admin] {
+                let expected = if allowed.contains(&(held, needed)) {
+                    Ok(())
+                } else {
+                    Err(Denial::WrongScope { needed })
+                };
+                assert_eq!(check(needed, &format!("Bearer {held}-secret")), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn a_stolen_hash_is_not_a_token() {
+        assert_eq!(
+            check(Read, &format!("Bearer {}", hash("read-secret"))),
+            Err(Denial::Unknown { needed: Read })
+        );
+    }
+
+    #[test]
+    fn a_browsers_password_can_read_and_never_write() {
+        let basic = format!("Basic {}", BASE64_STANDARD.encode("anyone:admin-secret"));
+        assert_eq!(check(Read, &basic), Ok(()));
+        assert_eq!(check(Admin, &basic), Err(Denial::Unknown { needed: Admin }));
+    }
+}
