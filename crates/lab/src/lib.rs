@@ -1,6 +1,11 @@
 //! Scenarios, the oracle, the promise checker, the simulator and rival protocols.
 
+mod background;
+pub mod bench;
+pub mod clock;
 pub mod cluster;
+pub mod demo;
+pub mod load;
 pub mod oracle;
 pub mod promises;
 pub mod scenario;

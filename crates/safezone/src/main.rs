@@ -2,6 +2,7 @@
 
 mod commands;
 mod exit;
+mod files;
 mod runtime;
 
 use std::process::ExitCode;

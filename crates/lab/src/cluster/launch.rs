@@ -1,5 +1,6 @@
 //! The command line of each kind of node, for one machine and for many.
 
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -42,7 +43,7 @@ pub struct Launcher {
 
 impl Launcher {
     /// A site that dials `links`, one for each coordinator.
-    pub fn site(&self, name: &str, http: Endpoint, links: &[String]) -> Entry {
+    pub fn site(&self, name: &str, http: Endpoint, links: &[impl Display]) -> Entry {
         let mut entry = self.daemon(Role::Site, "site", name, http);
         for link in links {
             entry.flag("--coordinator", link);
@@ -107,7 +108,7 @@ impl Launcher {
 
 impl Entry {
     /// Adds a flag and its value to the command line.
-    pub fn flag(&mut self, name: &str, value: impl ToString) {
+    pub fn flag(&mut self, name: &str, value: impl Display) {
         self.argv.extend([name.into(), value.to_string()]);
     }
 }

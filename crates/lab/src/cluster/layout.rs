@@ -18,7 +18,7 @@ pub(super) struct Layout {
     /// Where each coordinator takes links.
     pub links: Vec<SocketAddr>,
     /// What the sites of each region dial.
-    dialled: Vec<Vec<String>>,
+    pub dialled: Vec<Vec<SocketAddr>>,
     ports: Ports,
 }
 
@@ -54,8 +54,11 @@ impl Layout {
         for (index, api) in apis.iter().enumerate() {
             let me = Party::Coordinator(index);
             let links = if etcd.is_empty() { Vec::new() } else { self.links_from(me, Duration::ZERO)? };
-            let peers: Vec<_> =
-                links.into_iter().zip(&apis).map(|(link, api)| Peer { link, url: api.url.clone() }).collect();
+            let peers: Vec<_> = links
+                .into_iter()
+                .zip(&apis)
+                .map(|(link, api)| Peer { link: link.to_string(), url: api.url.clone() })
+                .collect();
             let mut etcd_urls = Vec::new();
             for (member, &address) in etcd.iter().enumerate() {
                 etcd_urls.push(format!(
@@ -87,9 +90,9 @@ impl Layout {
         (0..count).map(|_| Ok(self.ports.take()?.into())).collect()
     }
 
-    fn links_from(&mut self, from: Party, round_trip: Duration) -> anyhow::Result<Vec<String>> {
+    fn links_from(&mut self, from: Party, round_trip: Duration) -> anyhow::Result<Vec<SocketAddr>> {
         (0..self.links.len())
-            .map(|to| Ok(self.route((from, Party::Coordinator(to)), self.links[to], round_trip)?.to_string()))
+            .map(|to| self.route((from, Party::Coordinator(to)), self.links[to], round_trip))
             .collect()
     }
 

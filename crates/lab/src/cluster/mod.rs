@@ -41,7 +41,7 @@ const MANIFEST: &str = "cluster.json";
 const STOP_PATIENCE: Duration = Duration::from_secs(3);
 
 /// One process of a cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Node {
     /// `etcd-N`.
     Etcd(usize),
@@ -204,9 +204,24 @@ impl Cluster {
         self.nodes(role).into_iter().map(|node| self.url(node).into()).collect()
     }
 
+    /// The sites of a region.
+    pub fn sites_in(&self, region: usize) -> impl Iterator<Item = usize> + use<> {
+        (region..self.nodes(Role::Site).len()).step_by(self.layout.dialled.len())
+    }
+
+    /// The process that was last started for each node.
+    pub fn pids(&self) -> Vec<(Node, u32)> {
+        self.processes.iter().map(|(&node, process)| (node, process.entry.pid)).collect()
+    }
+
     /// Where each coordinator takes links.
     pub fn links(&self) -> &[SocketAddr] {
         &self.layout.links
+    }
+
+    /// The ports that sites dial: the coordinators' own, or those of their wires.
+    pub fn dialled_ports(&self) -> Vec<u16> {
+        self.layout.dialled.iter().flatten().map(SocketAddr::port).collect()
     }
 
     /// The directory with the nodes' data and logs.

@@ -11,9 +11,10 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::background::Background;
 
 const GIVE_UP: Duration = Duration::from_secs(2);
 const CHUNKS_IN_FLIGHT: usize = 1024;
@@ -33,7 +34,7 @@ pub enum Party {
 
 /// The wires of a cluster. They have threads of their own, so that a busy test adds no delay.
 pub struct Network {
-    runtime: Option<Runtime>,
+    threads: Background,
     open: BTreeMap<(Party, Party), watch::Sender<bool>>,
 }
 
@@ -45,8 +46,7 @@ struct Direction {
 
 impl Network {
     pub(super) fn new() -> io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        Ok(Self { runtime: Some(runtime), open: BTreeMap::new() })
+        Ok(Self { threads: Background::new("network", 2)?, open: BTreeMap::new() })
     }
 
     /// Lays a wire, and gives the address that `from` must dial to reach `to` at `target`.
@@ -60,7 +60,7 @@ impl Network {
             delay: round_trip / 2,
             open: self.open.entry(ends).or_insert_with(|| watch::Sender::new(true)).subscribe(),
         });
-        let _inside = self.runtime.as_ref().map(Runtime::enter);
+        let _inside = self.threads.handle().enter();
         let socket = TcpSocket::new_v4()?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(BACKLOG)?;
@@ -92,15 +92,6 @@ impl Network {
     /// Ends the partition.
     pub fn heal(&self) {
         self.partition(|_, _| false);
-    }
-}
-
-impl Drop for Network {
-    fn drop(&mut self) {
-        // A runtime may not be dropped in the ordinary way inside another.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
     }
 }
 

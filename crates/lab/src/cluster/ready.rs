@@ -83,6 +83,11 @@ impl Cluster {
         .await?
     }
 
+    /// Fails if a node has ended that was not killed through this cluster.
+    pub fn all_still_run(&mut self) -> anyhow::Result<()> {
+        self.pids().into_iter().try_for_each(|(node, _)| self.still_runs(node))
+    }
+
     fn still_runs(&mut self, node: Node) -> anyhow::Result<()> {
         match self[node].reap() {
             Some(status) => {

@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
 use safezone_lab::cluster::{Cluster, Node, Spec};
 
-use crate::runtime;
+use crate::{files, runtime};
 
 /// Run a whole cluster on this machine, each node as its own process
 ///
@@ -34,8 +33,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = std::fs::read_to_string(&args.config);
-    let config = config.with_context(|| format!("cannot read {}", args.config.display()))?;
+    let config = files::read(&args.config)?;
     let mut spec = Spec::new(std::env::current_exe()?, config, args.sites.into());
     spec.dir = Some(args.dir);
     spec.coordinators = args.coordinators.into();

@@ -20,7 +20,10 @@ macro_rules! commands {
 }
 
 mod certs;
+mod bench;
 mod completions;
+mod demo;
+mod load;
 mod local;
 mod scenario;
 
@@ -33,6 +36,9 @@ commands! {
     Certs => certs,
 
     // Try it and measure it.
+    Demo => demo,
+    Load => load,
+    Bench => bench,
     Scenario => scenario,
 
     // The shell.

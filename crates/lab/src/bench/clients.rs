@@ -1,0 +1,162 @@
+//! The clients whose sightings are judged. They use the public API and nothing else.
+//!
+//! Each coordinator has a stream that keeps coming back to it. One more stream, and a poller, move from
+//! replica to replica all the time, which is where an epoch would be seen to go back.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use safezone_coordinator::json::{Cut, RuleStatus};
+use safezone_net::Client;
+use safezone_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::clock;
+use crate::promises::{Channel, Sighting};
+
+const POLL_PAUSE: Duration = Duration::from_millis(50);
+const POLL_PATIENCE: Duration = Duration::from_millis(500);
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+const ROAMING_STAY: Duration = Duration::from_secs(2);
+/// A stream from a machine that was lost never ends by itself.
+const LOYAL_STAY: Duration = Duration::from_secs(30);
+const CUT_PATIENCE: Duration = Duration::from_secs(1);
+const CUT_ATTEMPTS: usize = 100;
+
+/// Something that a client got back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Seen {
+    /// A status.
+    Status(Sighting),
+    /// The cut behind one.
+    Cut(Cut),
+}
+
+impl Seen {
+    /// The statuses in order of time, and the cuts.
+    pub fn separate(all: Vec<Self>) -> (Vec<Sighting>, Vec<Cut>) {
+        let (mut sightings, mut cuts) = (Vec::new(), Vec::new());
+        for seen in all {
+            match seen {
+                Self::Status(sighting) => sightings.push(sighting),
+                Self::Cut(cut) => cuts.push(cut),
+            }
+        }
+        sightings.sort_by_key(|sighting| sighting.at_ms);
+        (sightings, cuts)
+    }
+}
+
+/// Watches a set of coordinators.
+pub struct Clients {
+    coordinators: Vec<Client>,
+    rules: Vec<String>,
+    /// Clients are numbered from here, so that those of several hosts stay apart.
+    first_id: usize,
+    record: Box<dyn Fn(Seen) + Send + Sync>,
+    epochs_seen: Mutex<HashSet<u64>>,
+    fetches: TaskTracker,
+}
+
+impl Clients {
+    /// Clients that hand all that they see to `record`.
+    pub fn new(
+        coordinators: Vec<Client>,
+        rules: &RuleSet,
+        first_id: usize,
+        record: impl Fn(Seen) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (epochs_seen, fetches) = Default::default();
+        let rules = rules.rules().iter().map(|rule| rule.name.clone()).collect();
+        Arc::new(Self { coordinators, rules, first_id, record: Box::new(record), epochs_seen, fetches })
+    }
+
+    /// Watches until `stop`, then finishes fetching cuts.
+    pub async fn run(self: Arc<Self>, stop: CancellationToken) {
+        let all = &self.coordinators;
+        let loyal =
+            (self.first_id + 2..).zip(all.chunks(1)).map(|(id, own)| self.stream(id, own, LOYAL_STAY));
+        let watch = futures::future::join3(
+            self.poll(self.first_id),
+            self.stream(self.first_id + 1, all, ROAMING_STAY),
+            futures::future::join_all(loyal),
+        );
+        stop.run_until_cancelled(watch).await;
+        self.fetches.close();
+        self.fetches.wait().await;
+    }
+
+    async fn poll(self: &Arc<Self>, client: usize) {
+        for rule in self.rules.iter().cycle() {
+            for coordinator in &self.coordinators {
+                let (path, asked_ms) = (format!("/v1/rules/{rule}"), clock::unix_ms());
+                if let Ok(Ok(status)) = timeout(POLL_PATIENCE, coordinator.get_json(&path)).await {
+                    self.sight(client, Channel::Poll { asked_ms }, status);
+                }
+                sleep(POLL_PAUSE).await;
+            }
+        }
+    }
+
+    async fn stream(self: &Arc<Self>, client: usize, coordinators: &[Client], stay: Duration) {
+        let mut last_epoch = None;
+        for coordinator in coordinators.iter().cycle() {
+            if timeout(stay, self.listen(client, coordinator, &mut last_epoch)).await.is_ok() {
+                sleep(REDIAL_PAUSE).await;
+            }
+        }
+    }
+
+    /// Reads one connection's events, until it fails or ends.
+    async fn listen(
+        self: &Arc<Self>,
+        client: usize,
+        coordinator: &Client,
+        last_epoch: &mut Option<u64>,
+    ) -> Option<()> {
+        let mut request = coordinator.get("/v1/events");
+        if let Some(epoch) = *last_epoch {
+            request = request.header("Last-Event-ID", epoch);
+        }
+        // A fresh stream opens with each rule's last change, and those need not be consecutive.
+        let mut opening = if last_epoch.is_some() { 0 } else { self.rules.len() };
+        let mut response = coordinator.send(request).await.ok()?;
+        let mut unread = Vec::new();
+        loop {
+            unread.extend(response.chunk().await.ok()??);
+            while let Some(end) = unread.iter().position(|&byte| byte == b'\n') {
+                let line: Vec<u8> = unread.drain(..=end).collect();
+                let Some(data) = line.strip_prefix(b"data:") else { continue };
+                let status: RuleStatus = serde_json::from_slice(data).ok()?;
+                *last_epoch = Some(status.epoch);
+                self.sight(client, Channel::Stream { resumed: opening == 0 }, status);
+                opening = opening.saturating_sub(1);
+            }
+        }
+    }
+
+    fn sight(self: &Arc<Self>, client: usize, channel: Channel, status: RuleStatus) {
+        let at_ms = clock::unix_ms();
+        if status.cut_tick.is_some()
+            && self.epochs_seen.lock().expect("no holder panics").insert(status.epoch)
+        {
+            self.fetches.spawn(Arc::clone(self).fetch_cut(status.epoch));
+        }
+        (self.record)(Seen::Status(Sighting { client, channel, at_ms, status }));
+    }
+
+    /// A cut that never comes is for the checker to complain of.
+    async fn fetch_cut(self: Arc<Self>, epoch: u64) {
+        let path = format!("/v1/cuts/{epoch}");
+        for coordinator in self.coordinators.iter().cycle().take(CUT_ATTEMPTS) {
+            if let Ok(Ok(cut)) = timeout(CUT_PATIENCE, coordinator.get_json(&path)).await {
+                return (self.record)(Seen::Cut(cut));
+            }
+            sleep(POLL_PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Runs on real processes, under load and under faults, judged by the promise checker.
+//!
+//! A [`Trial`] is a run in progress, which tests steer by hand and [`run`] by a schedule. It ends with
+//! [`Evidence`], which is judged into a [`Report`].
+
+pub(crate) mod clients;
+mod cost;
+mod forecast;
+mod harm;
+pub(crate) mod meter;
+mod report;
+mod schedule;
+mod sockets;
+mod table;
+mod timeline;
+mod trial;
+
+use std::sync::Arc;
+
+pub use self::cost::Cost;
+pub use self::forecast::{Crossing, crossings};
+pub use self::harm::{Blow, Harm, Wound};
+pub use self::report::{Evidence, Intake, Report, Stretch};
+pub use self::schedule::Faults;
+pub use self::timeline::{Change, Spell};
+pub use self::trial::Trial;
+use crate::clock;
+use crate::cluster::Spec;
+use crate::load::Format;
+use crate::scenario::Traffic;
+
+/// What to run.
+pub struct Plan {
+    /// The cluster.
+    pub spec: Spec,
+    /// Its load.
+    pub traffic: Arc<Traffic>,
+    /// How that is sent.
+    pub format: Format,
+    /// The kinds of fault, which take turns.
+    pub faults: Vec<Faults>,
+    /// Decides when they come and which sites they hit.
+    pub seed: u64,
+}
+
+/// Plays a plan from its first tick to its last.
+pub async fn run(plan: Plan) -> anyhow::Result<Evidence> {
+    let steps = schedule::schedule(&plan);
+    let bar = clock::progress("starting", plan.traffic.ticks());
+    let mut trial = Trial::start(plan.spec, Arc::clone(&plan.traffic), plan.format).await?;
+    let (start_ms, end_ms) = (trial.time_of(0), trial.time_of(plan.traffic.ticks()));
+    let play = async {
+        for step in steps {
+            trial.run_until(start_ms + step.from_ms).await?;
+            let wound = trial.hurt(step.harm).await?;
+            trial.run_until(start_ms + step.until_ms).await?;
+            trial.mend(wound).await?;
+        }
+        trial.run_until(end_ms).await
+    };
+    tokio::select! {
+        played = play => played?,
+        () = clock::show(&bar, start_ms, plan.traffic.fill_ticks()) => {}
+    }
+    Ok(trial.finish().await?.0)
+}

@@ -1,0 +1,85 @@
+//! When to inflict which fault: around crossings, where a fault could hide one.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use safezone_protocol::TICK_MS;
+
+use super::harm::{Blow, Harm};
+use super::{Plan, crossings};
+use crate::cluster::Spec;
+
+/// A fault begins this long before or after its crossing, at most.
+const SPREAD_MS: i64 = 1500;
+/// Longer than the 3 s, so that the alert must come while the fault is in force.
+const LEADER_HARM_MS: u64 = 4700;
+/// For the node to be back, before the next fault.
+const REST_MS: u64 = 2000;
+/// How long a fault waits for a crossing.
+const WAIT_MS: u64 = 12_000;
+
+/// A kind of fault to mix into a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Faults {
+    /// `kill -9` of sites and of the leader.
+    Kills,
+    /// Pauses of sites and of the leader.
+    Pauses,
+    /// A region cut off; the leader cut off from everything, or from the sites alone.
+    Partitions,
+    /// The leader killed or paused, every other time together with etcd's leader.
+    Failovers,
+}
+
+/// One fault of a run. Times count from the scenario's first tick.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    pub from_ms: u64,
+    pub until_ms: u64,
+    pub harm: Harm,
+}
+
+/// The kinds take turns. Each fault waits for a crossing of the first rule, if one is near.
+pub fn schedule(plan: &Plan) -> Vec<Step> {
+    if plan.faults.is_empty() {
+        return Vec::new();
+    }
+    let (traffic, mut rng) = (&plan.traffic, SmallRng::seed_from_u64(plan.seed));
+    let (lease_ms, rule) = (traffic.rules().lease_ms(), &traffic.rules().rules()[0].name);
+    let alerts = crossings(traffic).into_iter().filter(|crossing| crossing.across && crossing.rule == *rule);
+    let alerts_ms: Vec<u64> = alerts.map(|crossing| crossing.tick * TICK_MS).collect();
+    let (mut steps, mut free_ms) = (Vec::new(), traffic.fill_ticks() * TICK_MS);
+    for (turn, kind) in plan.faults.iter().cycle().enumerate() {
+        let harm = kind.harm(turn / plan.faults.len(), &plan.spec, &mut rng);
+        let offset_ms = rng.random_range(-SPREAD_MS..=SPREAD_MS);
+        let mut around_ms = alerts_ms.iter().map(|at_ms| at_ms.saturating_add_signed(offset_ms));
+        let from_ms = around_ms.find(|at_ms| (free_ms..free_ms + WAIT_MS).contains(at_ms)).unwrap_or(free_ms);
+        let until_ms = match harm {
+            // Some end within the lease, and some outlast it.
+            Harm::Site(..) | Harm::RegionCutOff(_) => from_ms + rng.random_range(0..lease_ms * 3 / 2),
+            _ => from_ms + LEADER_HARM_MS,
+        };
+        if until_ms > traffic.ticks() * TICK_MS {
+            break;
+        }
+        steps.push(Step { from_ms, until_ms, harm });
+        free_ms = until_ms + REST_MS;
+    }
+    steps
+}
+
+impl Faults {
+    fn harm(self, round: usize, spec: &Spec, rng: &mut SmallRng) -> Harm {
+        let blow = if self == Self::Kills { Blow::Kill } else { Blow::Pause };
+        match (self, round % 4) {
+            (Self::Kills | Self::Pauses, 0 | 2) => Harm::Leader(blow),
+            (Self::Kills | Self::Pauses, _) => Harm::Site(blow, rng.random_range(0..spec.sites)),
+            (Self::Partitions, 0) => Harm::LeaderCutFromSites,
+            (Self::Partitions, 2) => Harm::LeaderIsolated,
+            (Self::Partitions, _) => Harm::RegionCutOff(rng.random_range(0..spec.round_trips.len())),
+            (Self::Failovers, 0) => Harm::Leader(Blow::Kill),
+            (Self::Failovers, 1) => Harm::BothLeaders(Blow::Pause),
+            (Self::Failovers, 2) => Harm::Leader(Blow::Pause),
+            (Self::Failovers, _) => Harm::BothLeaders(Blow::Kill),
+        }
+    }
+}

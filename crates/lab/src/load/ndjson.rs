@@ -1,0 +1,72 @@
+//! Batches as lines of an access log, about 250 bytes each.
+
+use std::io::Write;
+
+use safezone_rules::{Batch, Field, FieldKind};
+
+/// What a real line has besides the declared fields. A site must read past all of it.
+const PREAMBLES: [&str; 3] = [
+    r#"{"time":"2027-01-04T10:15:32.481Z","client":"203.0.113.87","method":"GET","path":"/assets/img/2026/11/harbour-640w.webp","cache":"HIT","agent":"Mozilla/5.0 (X11; Linux x86_64) Firefox/140.0""#,
+    r#"{"time":"2027-01-04T10:15:32.507Z","client":"198.51.100.4","method":"GET","path":"/video/7f3a9c/seg-1080p-00412.m4s?cdn=1","cache":"MISS","agent":"Player/4.18.2 (Android 15; Pixel 9) okhttp/5.1""#,
+    r#"{"time":"2027-01-04T10:15:32.519Z","client":"2001:db8::9e1","method":"POST","path":"/api/v2/cart/items","cache":"PASS","agent":"Mozilla/5.0 (iPhone; CPU iPhone OS 19_1 like Mac OS X) Safari/605""#,
+];
+const LINE_BYTES: usize = 260;
+
+/// Writes a batch with the text of every key and category prepared.
+pub struct Writer {
+    columns: Vec<Column>,
+}
+
+enum Column {
+    Number { key: String, decimals: u8 },
+    Category { members: Vec<String> },
+}
+
+impl Writer {
+    pub fn new(fields: &[Field]) -> Self {
+        let quoted = |text: &str| serde_json::Value::from(text).to_string();
+        let columns = fields.iter().map(|field| {
+            let key = format!(",{}:", quoted(&field.name));
+            match &field.kind {
+                &FieldKind::Number { decimals } => Column::Number { key, decimals },
+                FieldKind::Category { values } => Column::Category {
+                    members: super::with_other(values)
+                        .map(|value| format!("{key}{}", quoted(value)))
+                        .collect(),
+                },
+            }
+        });
+        Self { columns: columns.collect() }
+    }
+
+    pub fn write(&self, batch: &Batch) -> Vec<u8> {
+        let mut body = Vec::with_capacity(batch.records * LINE_BYTES);
+        for record in 0..batch.records {
+            body.extend_from_slice(PREAMBLES[record % PREAMBLES.len()].as_bytes());
+            for (column, values) in self.columns.iter().zip(&batch.columns) {
+                if values[record] != Batch::ABSENT {
+                    column.write(values[record], &mut body);
+                }
+            }
+            body.extend_from_slice(b"}\n");
+        }
+        body
+    }
+}
+
+impl Column {
+    fn write(&self, value: i64, body: &mut Vec<u8>) {
+        match self {
+            Self::Category { members } => body.extend_from_slice(members[value as usize].as_bytes()),
+            Self::Number { key, decimals: 0 } => {
+                body.extend_from_slice(key.as_bytes());
+                body.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+            }
+            Self::Number { key, decimals } => {
+                let (unit, width) = (10_u64.pow((*decimals).into()), usize::from(*decimals));
+                let (sign, size) = (if value < 0 { "-" } else { "" }, value.unsigned_abs());
+                let _ = write!(body, "{key}{sign}{}.{:0width$}", size / unit, size % unit);
+            }
+        }
+    }
+}
