@@ -1,6 +1,7 @@
 //! TCP, as links and HTTP both use it.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,4 +85,21 @@ pub(crate) fn tune(tcp: &TcpStream, patience: Duration) -> io::Result<()> {
     #[cfg(not(target_os = "linux"))]
     let _ = patience;
     tcp.set_nodelay(true)
+}
+
+/// Asks the kernel whether the other end has closed. The runtime learns of that only on its next turn.
+pub(crate) struct Hangup(socket2::Socket);
+
+impl Hangup {
+    pub fn watch(tcp: &TcpStream) -> io::Result<Self> {
+        socket2::SockRef::from(tcp).try_clone().map(Self)
+    }
+
+    /// True once all that was sent has been read, and the other end has closed.
+    pub fn has_come(self) -> bool {
+        match self.0.peek(&mut [MaybeUninit::uninit()]) {
+            Ok(bytes) => bytes == 0,
+            Err(error) => error.kind() != io::ErrorKind::WouldBlock,
+        }
+    }
 }

@@ -15,11 +15,15 @@ pub(crate) struct Delays {
 pub(crate) struct Damper {
     on: bool,
     input: Option<bool>,
+    known_since_ms: u64,
     disagrees_since_ms: Option<u64>,
 }
 
 impl Damper {
     pub fn handle_input(&mut self, at_ms: u64, input: Option<bool>) {
+        if self.input.is_none() {
+            self.known_since_ms = at_ms;
+        }
         self.input = input;
         match input {
             Some(input) if input == self.on => self.disagrees_since_ms = None,
@@ -28,14 +32,17 @@ impl Damper {
         }
     }
 
-    /// Turns the switch if that is due, and gives its new position.
-    pub fn poll_turn(&mut self, now_ms: u64, delays: Delays) -> Option<bool> {
-        let waited_ms = now_ms.saturating_sub(self.disagrees_since_ms?);
-        if self.input.is_none() || waited_ms < if self.on { delays.off_ms } else { delays.on_ms } {
-            return None;
-        }
+    /// When the switch is to turn, unless the input changes first.
+    pub fn due_ms(&self, delays: Delays) -> Option<u64> {
+        self.input?;
+        let delay_ms = if self.on { delays.off_ms } else { delays.on_ms };
+        Some(self.disagrees_since_ms?.saturating_add(delay_ms).max(self.known_since_ms))
+    }
+
+    /// Turns the switch, and gives its new position.
+    pub fn turn(&mut self) -> bool {
         self.on = !self.on;
         self.disagrees_since_ms = None;
-        Some(self.on)
+        self.on
     }
 }

@@ -26,11 +26,12 @@ impl Signer {
     /// The certificate and the key of a new authority.
     pub fn generate(name: &str) -> anyhow::Result<(String, String)> {
         let key = KeyPair::generate()?;
-        Ok((authority_params(name).self_signed(&key)?.pem(), key.serialize_pem()))
+        Ok((authority_params(name, &key).self_signed(&key)?.pem(), key.serialize_pem()))
     }
 
     pub fn new(name: &str, key_pem: &str) -> anyhow::Result<Self> {
-        Ok(Self(Issuer::new(authority_params(name), KeyPair::from_pem(key_pem)?)))
+        let key = KeyPair::from_pem(key_pem)?;
+        Ok(Self(Issuer::new(authority_params(name, &key), key)))
     }
 
     /// A certificate, followed by its new key.
@@ -71,8 +72,10 @@ impl Signer {
     }
 }
 
-fn authority_params(name: &str) -> CertificateParams {
-    let mut params = named(CertificateParams::default(), name, AUTHORITY_LIFETIME);
+/// A revocation list is matched to its authority by name, so a node can trust two only if their names differ.
+fn authority_params(name: &str, key: &KeyPair) -> CertificateParams {
+    let tag = u32::from_be_bytes(*key.public_key_raw().last_chunk().expect("a key is longer than that"));
+    let mut params = named(CertificateParams::default(), &format!("{name} {tag:08x}"), AUTHORITY_LIFETIME);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures::FutureExt;
 use safezone_protocol::wire::Message;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
@@ -14,7 +13,7 @@ use super::greeting::MAX_GREETING_BYTES;
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::Security;
 use crate::security::Certified;
-use crate::socket::{self, Accepted, Port};
+use crate::socket::{self, Accepted, Hangup, Port};
 
 /// Room for 10,000 sites, each with a dead link that has not been noticed yet.
 const MAX_CONNECTIONS: usize = 32_768;
@@ -76,6 +75,7 @@ impl Listener {
 async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Result<Incoming, LinkError> {
     let Accepted { tcp, remote, seat } = accepted;
     socket::tune(&tcp, WRITE_PATIENCE)?;
+    let hangup = Hangup::watch(&tcp)?;
     let (stream, certified) = security.accept_link(tcp).await?;
     let mut frames = Frames::new(stream);
     let greeting = frames.reader.read(MAX_GREETING_BYTES).await?;
@@ -91,8 +91,8 @@ async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Resu
     }
     let hello = hello?;
     // A coordinator that wakes from a pause finds the hellos of attempts that were given up long ago. Admitting one
-    // would displace that site's live link. A dialer that is still waiting has sent nothing more.
-    if frames.reader.read(0).now_or_never().is_some() {
+    // would displace that site's live link.
+    if hangup.has_come() {
         return Err(LinkError::Closed);
     }
     if hello.role == Role::Site {

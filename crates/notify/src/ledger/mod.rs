@@ -119,15 +119,17 @@ impl Ledger {
             for (kind, watch) in
                 Kind::ALL.into_iter().zip(self.watches.get_mut(&rule.name).into_iter().flatten())
             {
-                let Some(on) = watch.damper.poll_turn(now_ms, kind.delays(rule)) else { continue };
+                let due_ms = watch.damper.due_ms(kind.delays(rule));
+                let Some(due_ms) = due_ms.filter(|due_ms| *due_ms <= now_ms) else { continue };
                 let evidence = watch.evidence.clone().expect("a damper turns only on a known input");
-                if on {
-                    turned.push(firing(now_ms, kind, rule, evidence));
+                if watch.damper.turn() {
+                    turned.push(firing(due_ms, kind, rule, evidence));
                 } else if let Some(alert) = find_firing(&mut self.alerts, kind, rule) {
-                    turned.push(resolved(now_ms, alert, evidence));
+                    turned.push(resolved(due_ms, alert, evidence));
                 }
             }
         }
+        turned.sort_by_key(|alert| alert.ends_at_unix_ms.unwrap_or(alert.starts_at_unix_ms));
         self.announce(turned)
     }
 
