@@ -28,6 +28,11 @@ impl Interval {
         if value == 0.0 { Self::ZERO } else { Self::outward(value, value) }
     }
 
+    /// `10^-decimals`.
+    pub fn unit(decimals: u32) -> Self {
+        Self::point(10.0).powi(-i64::from(decimals))
+    }
+
     fn outward(lo: f64, hi: f64) -> Self {
         let wider = Self { lo: lo.next_down(), hi: hi.next_up() };
         if wider.is_known() { wider } else { Self::UNKNOWN }
@@ -51,8 +56,13 @@ impl Interval {
         Self { lo: self.lo.min(other.lo), hi: self.hi.max(other.hi) }
     }
 
+    pub fn max(self, other: Self) -> Self {
+        let greater = Self { lo: self.lo.max(other.lo), hi: self.hi.max(other.hi) };
+        if greater.is_known() { greater } else { Self::UNKNOWN }
+    }
+
     pub fn at_least(self, least: f64) -> Self {
-        if self.is_known() { Self { lo: self.lo.max(least), hi: self.hi.max(least) } } else { Self::UNKNOWN }
+        self.max(least.into())
     }
 
     pub fn at_most(self, most: f64) -> Self {

@@ -10,6 +10,7 @@ mod derive;
 mod expr;
 mod interval;
 mod judge;
+mod smooth;
 mod statistic;
 #[cfg(test)]
 mod tests;

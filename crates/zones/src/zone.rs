@@ -118,12 +118,12 @@ fn root(a: f64, b: f64) -> f64 {
 ///
 /// It also covers a step's best `t` being off by a rounding, since that costs only the rounding squared.
 fn add_up(a: f64, b: f64) -> f64 {
-    never_nan(a + b + 8.0 * f64::EPSILON * (a.abs() + b.abs()) + TINY)
+    finite_or_top(a + b + 8.0 * f64::EPSILON * (a.abs() + b.abs()) + TINY)
 }
 
-/// `f64::max` drops a NaN, which would turn an overflow into a pass.
-fn never_nan(bound: f64) -> f64 {
-    if bound.is_nan() { f64::INFINITY } else { bound }
+/// An overflow bounds nothing. As −∞, or as a NaN that `f64::max` drops, it would pass for safe.
+fn finite_or_top(bound: f64) -> f64 {
+    if bound.is_finite() { bound } else { f64::INFINITY }
 }
 
 /// Most drifts fit 64 bits, which the processor converts by itself.
@@ -170,7 +170,7 @@ impl Blend {
             sum += term.weight * value;
             error += term.slop * value.abs();
         }
-        never_nan(sum + error)
+        finite_or_top(sum + error)
     }
 
     pub fn slots_mut(&mut self) -> impl Iterator<Item = &mut usize> {

@@ -5,11 +5,11 @@
 //! for its curvature. The box over which a curvature is bounded is on the operand, not on the means, so a
 //! variance may be a small difference of two large means and still get room of its own size.
 
-use super::curvature::{Bound, FREE_REACH, Smooth};
-use super::{Goal, Risk, unit};
+use super::{Goal, Risk};
 use crate::builder::Builder;
 use crate::convex::Convex;
 use crate::interval::Interval;
+use crate::smooth::{Bound, FREE_REACH, Smooth};
 use crate::{Binary, Expr, Unary};
 
 /// Bounds on a part f of the formula: `−fall ≤ n (f − centre) ≤ rise`, wherever the guards hold.
@@ -101,7 +101,7 @@ impl Walk<'_, '_> {
     }
 
     fn mean(&self, term: usize) -> Option<Part> {
-        let (unit, index) = (unit(*self.decimals.get(term)?), term + 1);
+        let (unit, index) = (Interval::unit(*self.decimals.get(term)?), term + 1);
         let mean = self.zone.mean(index);
         let shift = (self.zone.sum(index) - self.zone.n() * mean) * unit;
         let spread = self.zone.spread(index) * unit.mid();
@@ -151,7 +151,7 @@ impl Walk<'_, '_> {
     /// A maximum is at least the operand that leads at the reference, and at most the greater bound.
     fn max(&mut self, a: Part, b: Part) -> Part {
         if a.is_constant() && b.is_constant() {
-            return Part::constant(a.centre + (b.centre - a.centre).at_least(0.0));
+            return Part::constant(a.centre.max(b.centre));
         }
         let (leader, other) = if a.centre.mid() >= b.centre.mid() { (a, b) } else { (b, a) };
         let overtaking = other.rise + self.zone.n() * (other.centre - leader.centre);

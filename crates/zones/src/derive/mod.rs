@@ -3,7 +3,6 @@
 //! Each derivation returns a risk: a convex function that is negative only on the goal's side of the limit,
 //! given its guards. Constants picked from the reference only tune the zone, so they need not be exact.
 
-pub(crate) mod curvature;
 mod expression;
 mod mix;
 mod moments;
@@ -12,6 +11,7 @@ mod quantile;
 use crate::builder::Builder;
 use crate::convex::{Convex, Linear};
 use crate::interval::Interval;
+use crate::smooth::{self, Bound};
 use crate::{Condition, Finding, Limit, Statistic, Undefined, Zone};
 
 /// At the reference a guard is worth this many times the value's scale, so that it seldom binds.
@@ -71,17 +71,12 @@ impl Risk {
     }
 }
 
-/// `10^-decimals`.
-fn unit(decimals: u32) -> Interval {
-    Interval::point(10.0).powi(-i64::from(decimals))
-}
-
 pub(crate) fn zone(condition: &Condition, reference: &[i128]) -> Option<Zone> {
-    zone_with(condition, reference, curvature::bound)
+    zone_with(condition, reference, smooth::curvature)
 }
 
 /// Takes the bound on curvature as an argument, so that a test can show that a wrong one is caught.
-pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: curvature::Bound) -> Option<Zone> {
+pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: Bound) -> Option<Zone> {
     let (least, counted_dims) = (condition.least_records(), condition.statistic.counted_dims());
     let value = match condition.judge(reference) {
         Finding::Safe(value) | Finding::Across(value) => value,
@@ -100,7 +95,8 @@ pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: curvat
     builder.finish(risk.function, GUARD_WEIGHT * (goal.scale() + risk.spread))
 }
 
-fn risk(zone: &mut Builder, statistic: &Statistic, goal: Goal, bound: curvature::Bound) -> Option<Risk> {
+fn risk(zone: &mut Builder, statistic: &Statistic, goal: Goal, bound: Bound) -> Option<Risk> {
+    let unit = Interval::unit;
     Some(match statistic {
         Statistic::Mean { decimals } => moments::mean(zone, goal, unit(*decimals)),
         Statistic::Ratio { decimals: [x, y] } => moments::ratio(zone, goal, unit(*x) / unit(*y)),

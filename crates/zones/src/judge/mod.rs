@@ -1,23 +1,21 @@
 //! The value of a statistic.
 //!
 //! It is the exact value, rounded once to the nearest `f64`. So a mean of exactly three fifths equals the
-//! limit `0.6`, and is not across it. Only entropy and divergence take a shortcut, away from the limit.
+//! limit `0.6`, and is not across it. Only logarithms take a shortcut, away from the limit.
 
 mod real;
+mod shortcut;
 
 use self::real::Real;
 use crate::statistic::buckets;
 use crate::{Binary, Expr, Statistic, Unary, Undefined};
-
-/// The relative error allowed to a shortcut.
-const SHORTCUT_ERROR: f64 = 1e-10;
 
 /// The value at `sums`, which are as many as the statistic needs and count at least one record.
 pub(crate) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Result<f64, Undefined> {
     if sums[..statistic.counted_dims()].iter().any(|count| *count < 0) {
         return Err(Undefined::OutOfDomain);
     }
-    if let Some(value) = shortcut(statistic, sums, limit) {
+    if let Some(value) = shortcut::value(statistic, sums, limit) {
         return Ok(value);
     }
     let window =
@@ -28,25 +26,6 @@ pub(crate) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Result<
         Statistic::Slope { .. } if !varies(1, 3) => Err(Undefined::NoVariance),
         _ => window.exact(statistic).map(|value| value.to_f64()).ok_or(Undefined::OutOfDomain),
     }
-}
-
-/// Entropy or divergence in floating point, if that is accurate enough and clear of the limit.
-fn shortcut(statistic: &Statistic, counts: &[i128], limit: f64) -> Option<f64> {
-    let (mix, sign) = match statistic {
-        Statistic::Entropy { .. } => (None, -1.0),
-        Statistic::Divergence { mix } => (Some((mix, mix.iter().sum::<f64>())), 1.0),
-        _ => return None,
-    };
-    let n: f64 = counts.iter().map(|count| *count as f64).sum();
-    let (mut value, mut size) = (0.0, 0.0);
-    for (index, count) in counts.iter().enumerate().filter(|(_, count)| **count > 0) {
-        let p = *count as f64 / n;
-        let term = p * libm::log2(mix.map_or(p, |(mix, total)| p * total / mix[index]));
-        value += sign * term;
-        size += term.abs();
-    }
-    let error = 2.0 * (counts.len() + 4) as f64 * f64::EPSILON * (size + 2.0);
-    (error < SHORTCUT_ERROR * value.abs() && error < (value - limit).abs()).then_some(value)
 }
 
 struct Window<'a> {

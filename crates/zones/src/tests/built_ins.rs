@@ -112,7 +112,10 @@ fn no_zone_accepts_a_count_on_the_other_side_of_min_records() {
 #[test]
 fn every_defined_reference_has_a_zone() {
     for_every_built_in(|statistic, case| {
-        if textbook_value(statistic, &case.before).is_some() && case.offset.abs() > 1e-3 {
+        // One record can make such a quantile jump over empty buckets, so it has no room at all.
+        let on_a_bound = textbook_value(statistic, &case.before)
+            .map(|value| matches!(statistic, Statistic::Quantile { bounds, .. } if bounds.contains(&value)));
+        if on_a_bound == Some(false) && case.offset.abs() > 1e-3 {
             prop_assert!(case.zone(statistic, 1).is_some());
         }
         Ok(())

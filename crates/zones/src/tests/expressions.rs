@@ -7,7 +7,7 @@ use proptest::strategy::ValueTree;
 use proptest::test_runner::{TestCaseResult, TestRunner};
 
 use super::{Fleet, condition, difference, fleet, limit_between};
-use crate::derive::curvature::{self, Bound};
+use crate::smooth::{Bound, curvature};
 use crate::{Binary, Expr, Finding, Limit, Statistic, Unary, derive};
 
 const DECIMALS: [u32; 3] = [0, 1, 3];
@@ -149,15 +149,14 @@ fn cases() -> impl Iterator<Item = Case> {
 
 #[test]
 fn ten_thousand_random_expressions_accept_no_point_across_the_limit() {
-    let check =
-        |case: Case| case.check_soundness(curvature::bound).unwrap_or_else(|why| panic!("{why}\n{case:?}"));
+    let check = |case: Case| case.check_soundness(curvature).unwrap_or_else(|why| panic!("{why}\n{case:?}"));
     let with_zones = cases().take(20_000).map(check).filter(|zones| *zones > 0).take(10_000).count();
     assert_eq!(with_zones, 10_000, "too few expressions have zones for this to mean much");
 }
 
 #[test]
 fn a_curvature_bound_a_tenth_too_small_is_caught() {
-    let planted: Bound = |function, centre, reach| curvature::bound(function, centre, reach) * 0.9;
+    let planted: Bound = |function, centre, reach| curvature(function, centre, reach) * 0.9;
     assert!(cases().take(100).any(|case| case.check_soundness(planted).is_err()));
 }
 

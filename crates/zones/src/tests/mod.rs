@@ -1,5 +1,7 @@
 //! Tests of the mathematics. `docs/convexity.md` says what each kind proves.
 
+#![allow(clippy::disallowed_methods, reason = "the platform's logarithm is independent of libm's")]
+
 mod built_ins;
 mod expressions;
 mod intervals;

@@ -13,10 +13,10 @@ const DECIMALS: [u32; 2] = [1, 2];
 /// Some copies of one record.
 #[derive(Clone, Copy, Debug)]
 pub struct Record {
-    x: i128,
-    y: i128,
-    category: usize,
-    copies: i128,
+    pub x: i128,
+    pub y: i128,
+    pub category: usize,
+    pub copies: i128,
 }
 
 pub fn built_ins() -> Vec<Statistic> {
@@ -41,7 +41,7 @@ pub fn ordinary_window() -> Vec<Record> {
     let record = |i: i128| Record {
         x: 200 + i * 37 % 301,
         y: 1000 + i * 37 % 301 * 3 + i * 91 % 1103,
-        category: (i * i / 7 % 5) as usize,
+        category: if i % 50 == 0 { 4 } else { (i * i / 7 % 4) as usize },
         copies: 1_000_000,
     };
     (0..200).map(record).collect()

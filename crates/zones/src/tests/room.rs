@@ -1,6 +1,6 @@
 //! A zone that accepted nothing would be sound. These tests show that ours are worth having.
 
-use super::records::{built_ins, ordinary_window, sums, textbook_value};
+use super::records::{Record, built_ins, ordinary_window, sums, textbook_value};
 use super::{condition, correlation_as_expression};
 use crate::{Limit, Statistic, Zone};
 
@@ -28,10 +28,11 @@ fn the_margin_at_the_reference_is_the_distance_to_the_limit() {
 #[test]
 fn next_to_the_limit_a_margin_still_follows_the_value() {
     let before = ordinary_window();
-    let arrived = &before[3..5];
+    // A thousandth of the window, which moves the value by far more than the slack.
+    let arrived = &[Record { copies: 200_000, ..before[3] }];
     for (statistic, zone, distance) in zones(1e-8) {
         let value = |window: &[_]| textbook_value(&statistic, window).expect("defined");
-        let gain = (value(&before) - value(&[&before, arrived].concat())) * distance.signum();
+        let gain = (value(&before) - value(&[&before[..], arrived].concat())) * distance.signum();
         let margin = zone.margin(1.0, &sums(&statistic, arrived));
         assert!((margin / gain - 1.0).abs() < 0.1, "{statistic:?}: {margin}, not {gain}");
     }

@@ -5,7 +5,7 @@ use crate::interval::Interval;
 /// The part of the way to a pole, or to the end of its domain, that an operand may go.
 const TOWARD_ZERO: f64 = 0.75;
 /// How many times its size an operand may move where the curvature does not grow, so that room is free.
-pub(super) const FREE_REACH: f64 = 64.0;
+pub(crate) const FREE_REACH: f64 = 64.0;
 /// How far the operand of `exp` may move.
 const EXP_REACH: f64 = 2.0;
 /// Taylor's remainder is an integral, and is enclosed in this many pieces.
@@ -66,14 +66,14 @@ fn whole(exponent: f64) -> Option<i64> {
     (exponent.fract() == 0.0 && exponent.abs() < 1e15).then_some(exponent as i64)
 }
 
-/// The type of [`bound`].
+/// The type of [`curvature`].
 pub(crate) type Bound = fn(Smooth, Interval, f64) -> Interval;
 
 /// Encloses `(g(c + δ) − g(c) − g′(c) δ) / δ²` for every δ between 0 and `reach`, of either sign.
 ///
 /// By Taylor's theorem that is `∫ (1 − s) g″(c + sδ) ds` over `0 ≤ s ≤ 1`. The far end, where `g″` may be
 /// much larger, has little weight, so pieces give a far tighter bound than `g″ / 2` over the whole range.
-pub(crate) fn bound(function: Smooth, centre: Interval, reach: f64) -> Interval {
+pub(crate) fn curvature(function: Smooth, centre: Interval, reach: f64) -> Interval {
     let piece = |index: u32| {
         let (start, end) = (f64::from(index) / f64::from(PIECES), f64::from(index + 1) / f64::from(PIECES));
         // Sixteenths and their products are exact.
