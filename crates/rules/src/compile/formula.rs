@@ -1,0 +1,134 @@
+//! Arithmetic over means: every `value` that is not one built-in statistic.
+
+use safezone_zones::{Binary, Expr, Statistic, Unary};
+
+use super::builtin::{X, XX, XY, Y, YY};
+use super::function::Function;
+use super::{Compiler, Moment, Reading, too_large};
+use crate::error::{Mistake, Span};
+use crate::syntax::{Ast, Call, Form, Operator};
+
+impl Compiler<'_> {
+    pub(super) fn formula(&mut self, value: &Ast) -> Result<(Statistic, Reading), Mistake> {
+        let mut builder = Formula { compiler: self, means: Vec::new() };
+        let formula = builder.expression(value)?;
+        if builder.means.is_empty() {
+            let help = "use a statistic, such as mean(x) or entropy(category)";
+            return Err(Mistake::new(&value.span, "this value does not depend on the records", help));
+        }
+        let decimals = builder.means.iter().map(|mean| mean.value.decimals().0).collect();
+        Ok((Statistic::Expression { decimals, formula }, Reading::Moments(builder.means)))
+    }
+}
+
+struct Formula<'a, 'b> {
+    compiler: &'a mut Compiler<'b>,
+    /// The distinct terms whose means it has used so far.
+    means: Vec<Moment>,
+}
+
+impl Formula<'_, '_> {
+    fn expression(&mut self, ast: &Ast) -> Result<Expr, Mistake> {
+        let mistake = |message: &str, help: &str| Err(Mistake::new(&ast.span, message, help));
+        match &ast.form {
+            _ if ast.is_test() => mistake(
+                "a value is a number, not a comparison",
+                "put the limit in `above` or `below`; for a share of the records, write mean(x > 5)",
+            ),
+            Form::Number(text) => match text.parse::<f64>() {
+                Ok(number) if number.is_finite() => Ok(Expr::Constant(number)),
+                _ => mistake(
+                    &format!("`{text}` is not a number"),
+                    "write one with no unit, such as 0.25 or 1e6",
+                ),
+            },
+            Form::Name(name) => {
+                let statistic = if self.compiler.category(ast)?.is_some() { "entropy" } else { "mean" };
+                let message = format!("`{name}` differs from record to record");
+                mistake(&message, &format!("use a statistic of it, such as {statistic}({name})"))
+            }
+            Form::Negate(operand) => Ok(self.expression(operand)?.unary(Unary::Neg)),
+            Form::Binary(Operator::Power, base, exponent) => self.power(base, exponent),
+            Form::Binary(operator, left, right) => {
+                let function = match operator {
+                    Operator::Add => Binary::Add,
+                    Operator::Subtract => Binary::Sub,
+                    Operator::Divide => Binary::Div,
+                    _ => Binary::Mul,
+                };
+                Ok(self.expression(left)?.binary(function, self.expression(right)?))
+            }
+            Form::Call(call) => self.call(call),
+            _ => mistake("expected a number", "use a statistic, such as mean(x), or a constant"),
+        }
+    }
+
+    fn power(&mut self, base: &Ast, exponent: &Ast) -> Result<Expr, Mistake> {
+        let base = self.expression(base)?;
+        let (numerator, denominator) = self.compiler.constant(exponent).map_err(|_| {
+            Mistake::new(&exponent.span, "an exponent must be a constant", "write a^b as exp(b * log(a))")
+        })?;
+        Ok(base.unary(Unary::Pow(numerator as f64 / denominator as f64)))
+    }
+
+    fn call(&mut self, call: &Call) -> Result<Expr, Mistake> {
+        let function = Function::of(call)?;
+        let mut argument = |index: usize| self.expression(&call.arguments[index]);
+        match function {
+            Function::Sqrt => Ok(argument(0)?.unary(Unary::Sqrt)),
+            Function::Log => Ok(argument(0)?.unary(Unary::Log)),
+            Function::Exp => Ok(argument(0)?.unary(Unary::Exp)),
+            Function::Abs => Ok(argument(0)?.unary(Unary::Abs)),
+            Function::Min => Ok(argument(0)?.binary(Binary::Min, argument(1)?)),
+            Function::Max => Ok(argument(0)?.binary(Binary::Max, argument(1)?)),
+            Function::Entropy | Function::Herfindahl | Function::Divergence | Function::Quantile => {
+                let message = format!("`{}` must be a rule's whole value", call.name);
+                Err(Mistake::new(&call.name_span, message, "move the arithmetic to the limit"))
+            }
+            _ => self.statistic(function, call),
+        }
+    }
+
+    /// A statistic over numbers, spelled out in means.
+    fn statistic(&mut self, function: Function, call: &Call) -> Result<Expr, Mistake> {
+        let moments = self.compiler.moments(function, call)?;
+        let mut mean = |powers| {
+            let moment = self.compiler.monomial(&moments, powers)?;
+            self.mean(moment, &call.name_span)
+        };
+        let mut central = |product, a, b| {
+            let (product, of_a, of_b) = (mean(product)?, mean(a)?, mean(b)?);
+            let means = if a == b { of_a.unary(Unary::Pow(2.0)) } else { of_a.binary(Binary::Mul, of_b) };
+            Ok::<_, Mistake>(product.binary(Binary::Sub, means))
+        };
+        let normalised =
+            |xy: Expr, xx: Expr, yy| xy.binary(Binary::Div, xx.binary(Binary::Mul, yy).unary(Unary::Sqrt));
+        Ok(match function {
+            Function::Variance => central(XX, X, X)?,
+            Function::StdDev => central(XX, X, X)?.unary(Unary::Sqrt),
+            Function::Covariance => central(XY, X, Y)?,
+            Function::Correlation => normalised(central(XY, X, Y)?, central(XX, X, X)?, central(YY, Y, Y)?),
+            Function::Slope => central(XY, X, Y)?.binary(Binary::Div, central(XX, X, X)?),
+            Function::Cosine => normalised(mean(XY)?, mean(XX)?, mean(YY)?),
+            Function::Ratio => mean(X)?.binary(Binary::Div, mean(Y)?),
+            _ => mean(X)?,
+        })
+    }
+
+    fn mean(&mut self, moment: Moment, span: &Span) -> Result<Expr, Mistake> {
+        /// The integers that a formula's constants hold exactly.
+        const MAX_DIVISOR: i128 = 1 << f64::MANTISSA_DIGITS;
+        let (decimals, divisor) = moment.value.decimals();
+        let same =
+            |known: &Moment| known.value.term == moment.value.term && known.value.decimals().0 == decimals;
+        let index = self.means.iter().position(same).unwrap_or(self.means.len());
+        if index == self.means.len() {
+            self.means.push(moment);
+        }
+        match divisor {
+            1 => Ok(Expr::Mean(index)),
+            ..=MAX_DIVISOR => Ok(Expr::Mean(index).binary(Binary::Div, Expr::Constant(divisor as f64))),
+            _ => Err(too_large(span)),
+        }
+    }
+}

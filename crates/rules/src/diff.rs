@@ -1,0 +1,177 @@
+//! What changes from one rule set to another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use safezone_zones::Limit;
+use serde::{Deserialize, Serialize};
+
+use crate::file::TICK_MS;
+use crate::{Decimal, FieldKind, Rule, RuleSet};
+
+/// A part of a configuration.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    /// The settings at the top of the file.
+    Fleet,
+    /// The field of this name.
+    Field(String),
+    /// The rule of this name.
+    Rule(String),
+}
+
+/// A setting that differs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// Its name.
+    pub setting: String,
+    /// What it was, if it was set.
+    pub from: Option<String>,
+    /// What it becomes, if it stays set.
+    pub to: Option<String>,
+}
+
+/// A part that is added, removed or changed. It displays as a few lines of text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Difference {
+    /// The part.
+    pub subject: Subject,
+    /// Its settings that differ.
+    pub edits: Vec<Edit>,
+    /// Whether it is there before.
+    pub before: bool,
+    /// Whether it is there after.
+    pub after: bool,
+    /// Whether it is a rule with sums that the sites do not keep yet, and must fill from their logs.
+    pub needs_new_sums: bool,
+}
+
+type Settings = BTreeMap<String, String>;
+
+impl RuleSet {
+    /// What applying `next` would change. Comments, layout and the rules' order make no difference.
+    pub fn diff(&self, next: &Self) -> Vec<Difference> {
+        let (before, after) = (self.settings(), next.settings());
+        let kept: BTreeSet<u64> = self.pane_keys().iter().copied().collect();
+        let needs_new_sums = |subject: &Subject| {
+            let rule =
+                next.rules.iter().find(|rule| matches!(subject, Subject::Rule(name) if *name == rule.name));
+            rule.is_some_and(|rule| {
+                rule.pane_indexes.iter().any(|&index| !kept.contains(&next.pane_keys()[index]))
+            })
+        };
+        let difference = |(subject, from, to): (&Subject, Option<&Settings>, Option<&Settings>)| Difference {
+            subject: subject.clone(),
+            edits: edits(from.unwrap_or(&Settings::new()), to.unwrap_or(&Settings::new())),
+            before: from.is_some(),
+            after: to.is_some(),
+            needs_new_sums: needs_new_sums(subject),
+        };
+        side_by_side(&before, &after)
+            .map(difference)
+            .filter(|d| !d.edits.is_empty() || d.needs_new_sums)
+            .collect()
+    }
+
+    fn settings(&self) -> BTreeMap<Subject, Settings> {
+        let fleet = (Subject::Fleet, Settings::from([("lease".to_owned(), duration(self.lease_ms))]));
+        let fields = (0..self.fields.len())
+            .map(|i| (Subject::Field(self.fields[i].name.clone()), self.field_settings(i)));
+        let rules = self.rules.iter().map(|rule| (Subject::Rule(rule.name.clone()), rule_settings(rule)));
+        [fleet].into_iter().chain(fields).chain(rules).collect()
+    }
+
+    fn field_settings(&self, index: usize) -> Settings {
+        let field = &self.fields[index];
+        let mut settings = match field.kind {
+            FieldKind::Number { decimals } => vec![
+                ("decimals", decimals.to_string()),
+                // No one writes this, but a new rule can lower it, and then sites turn larger records away.
+                ("largest accepted", Decimal { units: self.max_magnitudes[index], decimals }.to_string()),
+            ],
+            FieldKind::Category { ref values } => vec![("values", values.join(", "))],
+        };
+        settings.extend((field.path != field.name).then(|| ("path", field.path.clone())));
+        settings.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+    }
+}
+
+/// The settings that are not at their defaults.
+fn rule_settings(rule: &Rule) -> Settings {
+    let (side, limit) = side_and_limit(rule.condition.limit);
+    let min_records = rule.condition.min_records;
+    let delay = |ms: u64| (ms > 0).then(|| duration(ms));
+    let own = [
+        ("value", Some(rule.value.clone())),
+        (side, Some(limit.to_string())),
+        ("where", rule.filter.clone()),
+        ("window", Some(duration(rule.window_ticks * TICK_MS))),
+        ("min_records", (min_records > 1).then(|| min_records.to_string())),
+        ("for", delay(rule.for_ms)),
+        ("keep_firing_for", delay(rule.keep_firing_for_ms)),
+        ("uncertain_for", delay(rule.uncertain_for_ms)),
+    ];
+    let labels = rule.labels.iter().map(|(name, value)| (format!("labels.{name}"), value.clone()));
+    let annotations =
+        rule.annotations.iter().map(|(name, value)| (format!("annotations.{name}"), value.clone()));
+    own.into_iter()
+        .filter_map(|(name, value)| Some((name.to_owned(), value?)))
+        .chain(labels)
+        .chain(annotations)
+        .collect()
+}
+
+fn edits(before: &Settings, after: &Settings) -> Vec<Edit> {
+    side_by_side(before, after)
+        .filter(|(_, from, to)| from != to)
+        .map(|(setting, from, to)| Edit { setting: setting.clone(), from: from.cloned(), to: to.cloned() })
+        .collect()
+}
+
+/// Each key of either map, with its value in both.
+fn side_by_side<'a, K: Ord, V>(
+    before: &'a BTreeMap<K, V>,
+    after: &'a BTreeMap<K, V>,
+) -> impl Iterator<Item = (&'a K, Option<&'a V>, Option<&'a V>)> {
+    let keys: BTreeSet<&K> = before.keys().chain(after.keys()).collect();
+    keys.into_iter().map(|key| (key, before.get(key), after.get(key)))
+}
+
+pub(crate) fn side_and_limit(limit: Limit) -> (&'static str, f64) {
+    match limit {
+        Limit::Above(limit) => ("above", limit),
+        Limit::Below(limit) => ("below", limit),
+    }
+}
+
+pub(crate) fn duration(ms: u64) -> String {
+    humantime::format_duration(Duration::from_millis(ms)).to_string()
+}
+
+impl fmt::Display for Difference {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sign = match (self.before, self.after) {
+            (false, _) => '+',
+            (_, false) => '-',
+            _ => '~',
+        };
+        match &self.subject {
+            Subject::Fleet => write!(f, "{sign} fleet")?,
+            Subject::Field(name) => write!(f, "{sign} field {name}")?,
+            Subject::Rule(name) => write!(f, "{sign} rule {name}")?,
+        }
+        for Edit { setting, from, to } in self.edits.iter().filter(|_| self.after) {
+            let [from, to] = [from, to].map(|value| value.as_deref().unwrap_or("(not set)"));
+            match self.before {
+                true => write!(f, "\n    {setting}: {from} -> {to}")?,
+                false => write!(f, "\n    {setting}: {to}")?,
+            }
+        }
+        if self.needs_new_sums {
+            write!(f, "\n    (UNCERTAIN until every site has filled its window from its log)")?;
+        }
+        Ok(())
+    }
+}

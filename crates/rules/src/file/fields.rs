@@ -1,0 +1,86 @@
+//! The `[fields]` table.
+
+use std::collections::BTreeSet;
+
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::Text;
+use crate::error::Mistake;
+use crate::{Decimal, Field, FieldKind};
+
+const MAX_VALUES: usize = 4096;
+const MAX_PATH_KEYS: usize = 16;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = r#"a table such as { type = "number" }"#)]
+pub(super) struct FieldEntry {
+    r#type: Type,
+    path: Option<Text>,
+    decimals: Option<Spanned<i64>>,
+    values: Option<Spanned<Vec<Text>>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Type {
+    Number,
+    Category,
+}
+
+impl FieldEntry {
+    pub fn check(&self, name: &Text) -> Result<Field, Mistake> {
+        let path = self.path.as_ref().unwrap_or(name);
+        let keys = || path.get_ref().split('.');
+        if keys().any(str::is_empty) || keys().count() > MAX_PATH_KEYS {
+            let message = format!("a path is 1 to {MAX_PATH_KEYS} keys with a dot between them");
+            return Err(Mistake::new(&path.span(), message, r#"write one such as "upstream.status""#));
+        }
+        let kind = match self.r#type {
+            Type::Number => self.number()?,
+            Type::Category => self.category(name)?,
+        };
+        Ok(Field { name: name.get_ref().clone(), path: path.get_ref().clone(), kind })
+    }
+
+    fn number(&self) -> Result<FieldKind, Mistake> {
+        if let Some(values) = &self.values {
+            return Err(Mistake::new(&values.span(), "a number has no `values`", r#"use type = "category""#));
+        }
+        let Some(written) = &self.decimals else { return Ok(FieldKind::Number { decimals: 0 }) };
+        match u8::try_from(*written.get_ref()) {
+            Ok(decimals @ ..=Decimal::MAX_DECIMALS) => Ok(FieldKind::Number { decimals }),
+            _ => {
+                let message = format!("`decimals` goes from 0 to {}", Decimal::MAX_DECIMALS);
+                Err(Mistake::new(&written.span(), message, "3 keeps the milliseconds of a time in seconds"))
+            }
+        }
+    }
+
+    fn category(&self, name: &Text) -> Result<FieldKind, Mistake> {
+        if let Some(decimals) = &self.decimals {
+            return Err(Mistake::new(
+                &decimals.span(),
+                "a category has no `decimals`",
+                r#"use type = "number""#,
+            ));
+        }
+        let values = self.values.as_ref().map_or(&[][..], |values| values.get_ref());
+        if !(1..=MAX_VALUES).contains(&values.len()) {
+            let help =
+                r#"list those that matter, as in values = ["east", "west"]; the rest count as "other""#;
+            return Err(Mistake::new(&name.span(), format!("a category has 1 to {MAX_VALUES} values"), help));
+        }
+        let mut seen = BTreeSet::new();
+        for value in values {
+            let message = match value.get_ref().as_str() {
+                "" => "an empty field is absent, so it cannot be a value",
+                FieldKind::OTHER => "every value that is not listed already counts as \"other\"",
+                text if !seen.insert(text) => "this value is listed twice",
+                _ => continue,
+            };
+            return Err(Mistake::new(&value.span(), message, "remove it"));
+        }
+        Ok(FieldKind::Category { values: values.iter().map(|value| value.get_ref().clone()).collect() })
+    }
+}

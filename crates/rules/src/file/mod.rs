@@ -1,0 +1,117 @@
+//! The configuration file: its TOML, and the checks on each setting.
+
+mod fields;
+mod rules;
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use toml::Spanned;
+
+use self::fields::FieldEntry;
+use self::rules::{RuleEntry, Rules};
+use crate::RuleSet;
+use crate::error::Mistake;
+
+const DEFAULT_WINDOW_TICKS: u64 = 6000;
+const DEFAULT_LEASE_MS: u64 = 10_000;
+/// A shorter lease could end while a healthy site's heartbeat is on its way.
+const MIN_LEASE_MS: u64 = 1000;
+const MAX_DURATION_MS: u64 = 30 * 24 * 3600 * 1000;
+const MAX_FILE_BYTES: usize = 512 << 10;
+
+/// The length of a tick, in which windows are measured.
+pub(crate) const TICK_MS: u64 = 100;
+
+type Text = Spanned<String>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    window: Option<Text>,
+    lease: Option<Text>,
+    #[serde(default)]
+    fields: BTreeMap<Text, FieldEntry>,
+    #[serde(default)]
+    rule: Vec<RuleEntry>,
+}
+
+/// The rule set, or the first mistake of each part that has one.
+pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
+    if source.len() > MAX_FILE_BYTES {
+        let message = format!("the file is larger than {} KiB", MAX_FILE_BYTES >> 10);
+        return Err(vec![Mistake::new(&(0..0), message, "every site gets a copy: remove rules or comments")]);
+    }
+    let file: File = toml::from_str(source).map_err(|error| vec![from_toml(&error)])?;
+    let fields = all(file.fields.iter().map(|(name, entry)| entry.check(name)))?;
+    let window_ticks =
+        file.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks).map_err(|m| vec![m])?;
+    let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
+
+    let mut compiled = Rules::new(source, &fields, window_ticks);
+    let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
+    let plan = compiled.into_plan();
+    let max_magnitudes = (0..fields.len()).map(|field| plan.max_magnitude(field)).collect();
+    Ok(RuleSet { source: source.to_owned(), lease_ms, fields, max_magnitudes, rules, plan })
+}
+
+/// Every result's value, or else every mistake.
+fn all<T>(results: impl Iterator<Item = Result<T, Mistake>>) -> Result<Vec<T>, Vec<Mistake>> {
+    let mut mistakes = Vec::new();
+    let values = results.filter_map(|result| result.map_err(|mistake| mistakes.push(mistake)).ok()).collect();
+    if mistakes.is_empty() { Ok(values) } else { Err(mistakes) }
+}
+
+fn from_toml(error: &toml::de::Error) -> Mistake {
+    let (span, message) = (error.span().unwrap_or_default(), error.message());
+    // Serde says "unknown field `abov`, expected one of `name`, `value`, …", and has no other way to tell.
+    let mut quoted = message.split('`').skip(1).step_by(2);
+    match quoted.next() {
+        Some(name) if message.starts_with("unknown field") => {
+            Mistake::unknown(&span, "setting", name, quoted)
+        }
+        Some(name) if message.starts_with("unknown variant") => Mistake::unknown(&span, "type", name, quoted),
+        Some(name) if message.starts_with("missing field") => {
+            Mistake::new(&span, format!("`{name}` is missing"), format!("add {name} = \"…\""))
+        }
+        _ => Mistake { span, message: message.to_owned(), help: None },
+    }
+}
+
+fn duration_ms(text: &Text) -> Result<u64, Mistake> {
+    let mistake =
+        |message: String| Mistake::new(&text.span(), message, r#"write one such as "500ms", "30s" or "10m""#);
+    let duration = humantime::parse_duration(text.get_ref())
+        .map_err(|_| mistake(format!("`{}` is not a duration", text.get_ref())))?;
+    match u64::try_from(duration.as_millis()) {
+        _ if duration.subsec_nanos() % 1_000_000 != 0 => {
+            Err(mistake("a duration is in whole milliseconds".into()))
+        }
+        Ok(ms @ ..=MAX_DURATION_MS) => Ok(ms),
+        _ => Err(mistake("a duration is at most 30 days".into())),
+    }
+}
+
+fn window_ticks(text: &Text) -> Result<u64, Mistake> {
+    let ms = duration_ms(text)?;
+    if ms == 0 || ms % TICK_MS != 0 {
+        let message = format!("a window is a whole number of {TICK_MS} ms ticks");
+        return Err(Mistake::new(
+            &text.span(),
+            message,
+            format!("try \"{}ms\"", (ms / TICK_MS + 1) * TICK_MS),
+        ));
+    }
+    Ok(ms / TICK_MS)
+}
+
+fn lease_ms(text: &Text) -> Result<u64, Mistake> {
+    match duration_ms(text)? {
+        ms @ MIN_LEASE_MS.. => Ok(ms),
+        _ => Err(Mistake::new(
+            &text.span(),
+            "a lease under 1 s could end while a healthy site's heartbeat is on its way",
+            r#"use "1s" or more; the default is "10s""#,
+        )),
+    }
+}

@@ -1,0 +1,219 @@
+//! What is computed for each record: integer terms and true-or-false tests, each distinct one held once.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Field, FieldKind};
+
+/// A node's place in its graph. It is above the places of the node's inputs.
+pub(super) type NodeId = usize;
+
+/// A node that gives each record an integer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Term(NodeId);
+
+/// A node that each record passes or fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Test(NodeId);
+
+impl Term {
+    pub(super) fn id(self) -> NodeId {
+        self.0
+    }
+}
+
+impl Test {
+    pub(super) fn id(self) -> NodeId {
+        self.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Min,
+    Max,
+}
+
+impl Arithmetic {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Add => "add",
+            Self::Subtract => "subtract",
+            Self::Multiply => "multiply",
+            Self::Min => "min",
+            Self::Max => "max",
+        }
+    }
+
+    fn fold(self, a: i128, b: i128) -> Option<i128> {
+        match self {
+            Self::Add => a.checked_add(b),
+            Self::Subtract => a.checked_sub(b),
+            Self::Multiply => a.checked_mul(b),
+            Self::Min => Some(a.min(b)),
+            Self::Max => Some(a.max(b)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Node {
+    /// A field's value, or 0 where it is absent.
+    Field(usize),
+    Constant(i128),
+    Arithmetic(Arithmetic, NodeId, NodeId),
+    /// 1 where the test passes, and 0 elsewhere.
+    Indicator(NodeId),
+    /// How many of the rising bounds are below the term.
+    Bucket(NodeId, Vec<i128>),
+    Always,
+    Present(usize),
+    /// Whether the term lies between the two ends, inclusive.
+    Within(NodeId, i128, i128),
+    Not(NodeId),
+    And(NodeId, NodeId),
+    Or(NodeId, NodeId),
+}
+
+impl Node {
+    pub(super) fn inputs(&self) -> impl Iterator<Item = NodeId> {
+        let inputs = match *self {
+            Self::Field(_) | Self::Constant(_) | Self::Always | Self::Present(_) => [None, None],
+            Self::Indicator(a) | Self::Bucket(a, _) | Self::Within(a, ..) | Self::Not(a) => [Some(a), None],
+            Self::Arithmetic(_, a, b) | Self::And(a, b) | Self::Or(a, b) => [Some(a), Some(b)],
+        };
+        inputs.into_iter().flatten()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Graph {
+    pub(super) nodes: Vec<Node>,
+    /// For each node, a hash of what it computes. Unlike its place, it does not depend on the other rules.
+    keys: Vec<u64>,
+    places: BTreeMap<Node, NodeId>,
+}
+
+impl Graph {
+    pub fn field(&mut self, index: usize, field: &Field) -> Term {
+        Term(self.intern(Node::Field(index), "field", [field_key(field)]))
+    }
+
+    pub fn constant(&mut self, value: i128) -> Term {
+        Term(self.intern(Node::Constant(value), "constant", [value]))
+    }
+
+    pub fn arithmetic(&mut self, operation: Arithmetic, a: Term, b: Term) -> Term {
+        let constants = (self.as_constant(a), self.as_constant(b));
+        if let Some(value) = constants.0.zip(constants.1).and_then(|(a, b)| operation.fold(a, b)) {
+            return self.constant(value);
+        }
+        let (a, b) = match (operation, constants) {
+            (Arithmetic::Multiply, (Some(1), _)) => return b,
+            (Arithmetic::Multiply, (_, Some(1))) => return a,
+            (Arithmetic::Subtract, _) => (a.0, b.0),
+            _ => self.in_order(a.0, b.0),
+        };
+        Term(self.intern(Node::Arithmetic(operation, a, b), operation.name(), []))
+    }
+
+    pub fn indicator(&mut self, test: Test) -> Term {
+        Term(self.intern(Node::Indicator(test.0), "indicator", []))
+    }
+
+    pub fn bucket(&mut self, term: Term, bounds: Vec<i128>) -> Term {
+        Term(self.intern(Node::Bucket(term.0, bounds.clone()), "bucket", bounds))
+    }
+
+    pub fn always(&mut self) -> Test {
+        Test(self.intern(Node::Always, "always", []))
+    }
+
+    pub fn present(&mut self, index: usize, field: &Field) -> Test {
+        Test(self.intern(Node::Present(index), "present", [field_key(field)]))
+    }
+
+    pub fn within(&mut self, term: Term, range: RangeInclusive<i128>) -> Test {
+        let (low, high) = range.into_inner();
+        Test(self.intern(Node::Within(term.0, low, high), "within", [low, high]))
+    }
+
+    pub fn not(&mut self, test: Test) -> Test {
+        Test(self.intern(Node::Not(test.0), "not", []))
+    }
+
+    pub fn and(&mut self, a: Test, b: Test) -> Test {
+        match (&self.nodes[a.0], &self.nodes[b.0]) {
+            (Node::Always, _) => b,
+            (_, Node::Always) => a,
+            _ => {
+                let (a, b) = self.in_order(a.0, b.0);
+                Test(self.intern(Node::And(a, b), "and", []))
+            }
+        }
+    }
+
+    pub fn or(&mut self, a: Test, b: Test) -> Test {
+        let (a, b) = self.in_order(a.0, b.0);
+        Test(self.intern(Node::Or(a, b), "or", []))
+    }
+
+    pub fn as_constant(&self, term: Term) -> Option<i128> {
+        if let Node::Constant(value) = self.nodes[term.0] { Some(value) } else { None }
+    }
+
+    pub(super) fn as_indicator(&self, term: Term) -> Option<Test> {
+        if let Node::Indicator(test) = self.nodes[term.0] { Some(Test(test)) } else { None }
+    }
+
+    pub(super) fn key(&self, id: NodeId) -> u64 {
+        self.keys[id]
+    }
+
+    /// The `roots` and everything that they are computed from, each after its inputs.
+    pub(super) fn needed_by(&self, roots: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+        let mut needed = vec![false; self.nodes.len()];
+        roots.for_each(|root| needed[root] = true);
+        for (id, node) in self.nodes.iter().enumerate().rev() {
+            if needed[id] {
+                node.inputs().for_each(|input| needed[input] = true);
+            }
+        }
+        (0..self.nodes.len()).filter(|&id| needed[id]).collect()
+    }
+
+    /// Orders the operands of an operation that commutes, so that `x * y` and `y * x` are one node.
+    fn in_order(&self, a: NodeId, b: NodeId) -> (NodeId, NodeId) {
+        if self.keys[a] <= self.keys[b] { (a, b) } else { (b, a) }
+    }
+
+    fn intern(&mut self, node: Node, kind: &str, details: impl IntoIterator<Item = i128>) -> NodeId {
+        *self.places.entry(node).or_insert_with_key(|node| {
+            let key = key_of(kind, node.inputs().map(|input| i128::from(self.keys[input])).chain(details));
+            self.keys.push(key);
+            self.nodes.push(node.clone());
+            self.nodes.len() - 1
+        })
+    }
+}
+
+/// Keys outlive a process, so they are hashes of bytes that are spelled out here.
+pub(super) fn key_of(kind: &str, parts: impl Iterator<Item = i128>) -> u64 {
+    let bytes: Vec<u8> = kind.bytes().chain([0]).chain(parts.flat_map(i128::to_le_bytes)).collect();
+    xxh3_64(&bytes)
+}
+
+/// Covers all that gives a column's integers their meaning.
+fn field_key(field: &Field) -> i128 {
+    let hash = |text: &String| i128::from(xxh3_64(text.as_bytes()));
+    let name = std::iter::once(hash(&field.name));
+    i128::from(match &field.kind {
+        FieldKind::Number { decimals } => key_of("number", name.chain([i128::from(*decimals)])),
+        FieldKind::Category { values } => key_of("category", name.chain(values.iter().map(hash))),
+    })
+}
