@@ -65,7 +65,7 @@ impl ConfigError {
     /// Each mistake with the line that holds it, for a file called `name`.
     pub fn render(&self, name: &str, colour: bool) -> String {
         let theme = if colour { GraphicalTheme::unicode() } else { GraphicalTheme::none() };
-        let handler = GraphicalReportHandler::new_themed(theme).with_context_lines(0).with_width(110);
+        let handler = GraphicalReportHandler::new_themed(theme).with_context_lines(1).with_width(110);
         let mut text = String::new();
         for mistake in &self.mistakes {
             let report = self.report(mistake, name);

@@ -38,7 +38,14 @@ pub struct RuleSet {
 impl RuleSet {
     /// Checks and compiles a configuration file's text.
     pub fn parse(source: &str) -> Result<Self, ConfigError> {
-        file::parse(source).map_err(|mistakes| ConfigError::new(source, mistakes))
+        file::parse(source, |_| true).map_err(|mistakes| ConfigError::new(source, mistakes))
+    }
+
+    /// The rules at these indexes alone, over the same fields, for summing no more than they need.
+    /// Its source and digest are still those of the whole file.
+    pub fn only(&self, rules: &[usize]) -> Self {
+        let wanted = |name: &str| rules.iter().any(|&index| self.rules[index].name == name);
+        file::parse(&self.source, wanted).expect("a part of a valid file is valid")
     }
 
     /// The text that it was compiled from.
@@ -75,6 +82,17 @@ impl RuleSet {
     /// A sum has the same key in every rule set that needs it.
     pub fn pane_keys(&self) -> &[u64] {
         self.plan.keys()
+    }
+
+    /// For each sum of a pane, the first rule that needs it and what it adds up: `slow: sum(latency_ms)`.
+    pub fn pane_names(&self) -> Vec<String> {
+        let mut names = vec![String::new(); self.pane_keys().len()];
+        for rule in self.rules.iter().rev() {
+            for (&index, sum) in rule.pane_indexes.iter().zip(&rule.sum_names) {
+                names[index] = format!("{}: {sum}", rule.name);
+            }
+        }
+        names
     }
 
     /// Adds a batch's records to a pane.

@@ -36,8 +36,8 @@ struct File {
     rule: Vec<RuleEntry>,
 }
 
-/// The rule set, or the first mistake of each part that has one.
-pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
+/// The set of the rules whose names are `wanted`, or the first mistake of each part that has one.
+pub(crate) fn parse(source: &str, wanted: impl Fn(&str) -> bool) -> Result<RuleSet, Vec<Mistake>> {
     if source.len() > MAX_FILE_BYTES {
         let message = format!("the file is larger than {} KiB", MAX_FILE_BYTES >> 10);
         return Err(vec![Mistake::new(&(0..0), message, "every site gets a copy: remove rules or comments")]);
@@ -49,7 +49,8 @@ pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
     let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
 
     let mut compiled = Rules::new(source, &fields, window_ticks);
-    let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
+    let rules =
+        all(file.rule.iter().filter(|entry| wanted(entry.name.get_ref())).map(|entry| compiled.add(entry)))?;
     let plan = compiled.into_plan();
     let max_magnitudes = (0..fields.len()).map(|field| plan.max_magnitude(field)).collect();
     Ok(RuleSet { source: source.to_owned(), lease_ms, fields, max_magnitudes, rules, plan })

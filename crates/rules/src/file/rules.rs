@@ -21,7 +21,7 @@ const MAX_SUMS: usize = 1 << 15;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[rule]] table")]
 pub(super) struct RuleEntry {
-    name: Text,
+    pub name: Text,
     value: Text,
     above: Option<Spanned<f64>>,
     below: Option<Spanned<f64>>,

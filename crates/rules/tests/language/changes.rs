@@ -1,0 +1,31 @@
+//! From one rule set to the next.
+
+use safezone_rules::RuleSet;
+
+use crate::{compile, value};
+
+#[test]
+fn a_diff_shows_each_setting_and_which_rules_need_new_sums() {
+    let before = compile(&[&value("mean(x)"), &value("mean(y)"), &value("entropy(origin)")]);
+    let after = compile(&["value = 'mean(x)'\nfor = '1m'\nlabels.team = 'edge'", &value("variance(y)")]);
+    let lines: Vec<String> = before.diff(&after).iter().map(ToString::to_string).collect();
+    insta::assert_snapshot!(lines.join("\n"));
+}
+
+#[test]
+fn comments_make_no_difference() {
+    let before = compile(&[&value("mean(x)")]);
+    assert_eq!(before.diff(&RuleSet::parse(&format!("# Note\n{}", before.source())).unwrap()), []);
+}
+
+#[test]
+fn a_fingerprint_changes_with_the_meaning_and_not_with_the_paging() {
+    let base = compile(&[&value("mean(y)")]);
+    let changes = |from: &str, to: &str| {
+        let edited = RuleSet::parse(&base.source().replace(from, to)).unwrap();
+        edited.rules()[0].fingerprint != base.rules()[0].fingerprint
+    };
+    assert!(changes("above = 1", "above = 2") && changes("decimals = 1", "decimals = 2"));
+    assert!(changes("above", "window = '1m'\nabove") && changes("above", "where = 'y > 0'\nabove"));
+    assert!(!changes("above", "for = '1m'\nabove") && !changes("mean(y)", "mean( y )"));
+}

@@ -1,0 +1,72 @@
+//! What an operator is told about a bad file.
+
+use safezone_rules::RuleSet;
+
+use crate::{FIELDS, parse, value};
+
+fn told<T: std::fmt::Debug>(result: Result<T, safezone_rules::ConfigError>) -> String {
+    result.unwrap_err().render("rules.toml", false) + "\n\n"
+}
+
+#[test]
+fn a_mistake_in_an_expression_is_underlined_with_a_suggestion() {
+    let values = [
+        "entropy(orign)",
+        "corelation(x, y)",
+        "avg(x)",
+        "correlation(x)",
+        "mean(x",
+        "mean(x ** 2)",
+        "x / mean(y)",
+        "mean(x) > 5",
+        "mean(x / y)",
+        "mean(log(x))",
+        "mean(origin)",
+        r#"mean(origin == \"east\" or origin == \"wset\")"#,
+        "mean(1 < x < 5)",
+        "mean(x > 10ms)",
+        "mean((y^16)^2)",
+        "1 + entropy(origin)",
+        "kl_divergence(origin, {east: 1, west: 1})",
+        "quantile(x, 99, [1, 2])",
+    ];
+    insta::assert_snapshot!(values.map(|text| told(parse(&[&value(text)]))).concat());
+}
+
+#[test]
+fn a_mistake_in_a_setting_is_underlined_with_a_suggestion() {
+    let of_rules = ["min_record = 5", "below = 0", "window = '150ms'", "for = '5'", "where = 'x = 1'"]
+        .map(|setting| told(parse(&[&format!("value = 'mean(x)'\n{setting}")])));
+    let of_files = [
+        "lease = '500ms'",
+        "window = ",
+        "[fields]\nx = { type = 'numbr' }",
+        "[fields]\nx = { type = 'category', values = ['a', 'a'] }",
+        "[[rule]]\nname = 'a'",
+    ]
+    .map(|file| told(RuleSet::parse(file)));
+    insta::assert_snapshot!(of_rules.concat() + &of_files.concat());
+}
+
+#[test]
+fn every_bad_rule_is_reported_at_once() {
+    let text = parse(&[&value("mean(a)"), &value("mean(x)"), &value("mean(b)")]).unwrap_err().to_string();
+    assert!(
+        text.contains("line 8: unknown field `a`") && text.contains("line 16: unknown field `b`"),
+        "{text}"
+    );
+}
+
+#[test]
+fn a_very_deep_expression_is_refused_before_it_exhausts_the_stack() {
+    for text in ["(".repeat(100_000), "mean(x) + ".repeat(20_000) + "1"] {
+        assert!(told(parse(&[&value(&text)])).contains("operations deep"));
+    }
+}
+
+#[test]
+fn a_file_needs_no_rules_and_no_settings() {
+    assert_eq!(RuleSet::parse("").unwrap().lease_ms(), 10_000);
+    assert!(RuleSet::parse(FIELDS).unwrap().rules().is_empty());
+    assert_eq!(parse(&[&value("mean(x)")]).unwrap().rules()[0].window_ticks, 6000);
+}
