@@ -124,20 +124,15 @@ impl Demand {
         }
     }
 
-    /// Moves on to a step. False if it was there already.
-    pub fn advance(&mut self, stage: &Stage, step: u64) -> bool {
-        if step < self.next_step {
-            return false;
-        }
-        for _ in self.next_step..=step {
-            self.rate_noise.iter_mut().chain(&mut self.mix_noise).for_each(Wander::step);
-        }
-        self.next_step = step + 1;
+    /// Moves on to the next step.
+    pub fn step(&mut self, stage: &Stage) {
+        let step = self.next_step;
+        self.next_step += 1;
+        self.rate_noise.iter_mut().chain(&mut self.mix_noise).for_each(Wander::step);
         let rate_noise: f64 = self.rate_noise.iter().map(|noise| noise.levels[0]).sum();
         self.size = stage.sites[self.site].size_at(step * STEP_TICKS) * rate_noise.exp();
         self.remix(stage);
         self.follow_story(stage, step);
-        true
     }
 
     /// Each kind's part of the records. The parts of each facet add up to 1.

@@ -114,7 +114,7 @@ fn number(sample: usize, samples: usize, nth: usize, bad: bool) -> f64 {
 }
 
 /// A step that visits the unit interval evenly, and is unrelated to the steps of other indexes.
-pub fn stride(index: usize) -> f64 {
+fn stride(index: usize) -> f64 {
     const PRIMES: [f64; 12] = [7.0, 2.0, 3.0, 5.0, 11.0, 13.0, 19.0, 23.0, 29.0, 31.0, 41.0, 43.0];
     (PRIMES[index % PRIMES.len()].sqrt() * (index / PRIMES.len() + 1) as f64).fract()
 }

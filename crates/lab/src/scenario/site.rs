@@ -3,21 +3,21 @@
 use std::iter::repeat_n;
 use std::sync::Arc;
 
+use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
 use safezone_protocol::TICK_MS;
 use safezone_rules::Batch;
 
 use super::demand::Demand;
-use super::facet::stride;
+use super::facet::Facet;
 use super::noise::{normal, rng_for};
 use super::{STEP_TICKS, Traffic};
 
 /// Below this mean, rounding at random varies a count enough, and a normal error could make it negative.
 const LEAST_NORMAL_COUNT: f64 = 9.0;
 
-/// One site's traffic. Ask for ticks in rising order; any may be skipped or asked for again.
+/// One site's traffic. Ask for ticks in rising order; any may be skipped, and the last asked for again.
 ///
 /// A tick's traffic depends only on the plan, the site and the tick, and its pane holds exactly the sums
 /// of its batch. So a record of a run need not keep the records.
@@ -25,34 +25,50 @@ const LEAST_NORMAL_COUNT: f64 = 9.0;
 pub struct SiteTraffic {
     traffic: Arc<Traffic>,
     demand: Demand,
-    seed: u64,
+    rng: SmallRng,
+    next_tick: u64,
     /// Each kind's part of the records, in this step.
     parts: Vec<f64>,
-    /// How many records of each kind there are, in the last tick that was drawn.
+    /// How many records there are in the last tick that was drawn, in all and of each kind.
+    records: u32,
     counts: Vec<u32>,
-    scratch: Vec<f64>,
+    /// What rounding has left over, in all and of each kind. Carrying it on keeps low rates on the story.
+    owed_records: f64,
+    owed: Vec<f64>,
+    weights: Vec<f64>,
 }
 
 impl SiteTraffic {
     pub(super) fn new(traffic: Arc<Traffic>, site: usize) -> Self {
-        let (demand, seed) =
-            (Demand::new(&traffic.stage, site), rng_for(traffic.stage.seed, "counts", site).random());
-        Self { traffic, demand, seed, parts: Vec::new(), counts: Vec::new(), scratch: Vec::new() }
+        Self {
+            demand: Demand::new(&traffic.stage, site),
+            rng: rng_for(traffic.stage.seed, "counts", site),
+            next_tick: 0,
+            parts: Vec::new(),
+            records: 0,
+            counts: Vec::new(),
+            owed_records: 0.5,
+            owed: vec![0.0; traffic.stage.kinds.len()],
+            weights: Vec::new(),
+            traffic,
+        }
     }
 
     /// Overwrites `pane` with the sums over one tick, in the order of the rules' `pane_keys`.
     pub fn pane(&mut self, tick: u64, pane: &mut [i128]) {
-        self.draw(tick);
+        self.draw_through(tick);
         pane.fill(0);
-        for (kind, count) in self.traffic.stage.kinds.iter().zip(&self.counts) {
+        for (kind, count) in
+            self.traffic.stage.kinds.iter().zip(&self.counts).filter(|(_, count)| **count > 0)
+        {
             kind.sums.iter().for_each(|(index, amount)| pane[*index] += i128::from(*count) * amount);
         }
     }
 
     /// The records of one tick. Some have the category "other", which has no name in the configuration.
     pub fn batch(&mut self, tick: u64) -> Batch {
-        let (records, mut rng) = self.draw(tick);
-        let stage = &self.traffic.stage;
+        self.draw_through(tick);
+        let (stage, records, mut rng) = (&self.traffic.stage, self.records as usize, self.rng.clone());
         let mut columns = vec![Vec::new(); self.traffic.rules.fields().len()];
         for facet in &stage.facets {
             let mut kinds: Vec<usize> = Vec::with_capacity(records);
@@ -65,49 +81,46 @@ impl SiteTraffic {
         Batch { records, columns }
     }
 
-    /// Fills in `counts`. Gives the number of records, and the tick's generator.
-    fn draw(&mut self, tick: u64) -> (usize, SmallRng) {
+    fn draw_through(&mut self, tick: u64) {
+        assert!(tick + 1 >= self.next_tick, "a site's traffic cannot go back to tick {tick}");
+        while self.next_tick <= tick {
+            self.draw();
+            self.next_tick += 1;
+        }
+    }
+
+    fn draw(&mut self) {
         let stage = &self.traffic.stage;
-        if self.demand.advance(stage, tick / STEP_TICKS) {
+        if self.next_tick.is_multiple_of(STEP_TICKS) {
+            self.demand.step(stage);
             self.parts.clear();
             self.parts.extend(self.demand.parts(stage));
         }
-        let rng = SmallRng::seed_from_u64(self.seed.wrapping_add(tick));
-        let turn = (tick + self.seed % 1_000_000) as f64;
-        let mut dice = Dice { rng, counting: stage.script.noise.counting, turn };
+        let (counting, rng) = (stage.script.noise.counting, &mut self.rng);
         let expected = self.demand.size * self.traffic.rate * TICK_MS as f64 / 1000.0;
-        let records = (dice.vary(expected) + dice.rounding(0)) as u32;
+        self.owed_records += vary(expected, counting, rng);
+        self.records = self.owed_records as u32;
+        self.owed_records -= f64::from(self.records);
 
         self.counts.clear();
-        for (index, facet) in stage.facets.iter().enumerate() {
-            self.scratch.clear();
-            self.scratch.extend(self.parts[facet.kinds()].iter().map(|part| dice.vary(part * expected)));
-            apportion(records, &self.scratch, dice.rounding(index + 1), &mut self.counts);
+        for kinds in stage.facets.iter().map(Facet::kinds) {
+            let means = self.parts[kinds.clone()].iter().map(|part| part * f64::from(self.records));
+            let due = means.clone().zip(&self.owed[kinds.clone()]).map(|(mean, owed)| mean + owed);
+            self.weights.clear();
+            self.weights.extend(due.map(|due| vary(due, counting, rng)));
+            let rounding = if counting == 0.0 { 0.5 } else { rng.random() };
+            apportion(self.records, &self.weights, rounding, &mut self.counts);
+            if counting == 0.0 {
+                kinds
+                    .zip(means)
+                    .for_each(|(kind, mean)| self.owed[kind] += mean - f64::from(self.counts[kind]));
+            }
         }
-        (records as usize, dice.rng)
     }
 }
 
-/// The chance in one tick's counts.
-struct Dice {
-    rng: SmallRng,
-    counting: f64,
-    turn: f64,
-}
-
-impl Dice {
-    fn vary(&mut self, mean: f64) -> f64 {
-        if mean < LEAST_NORMAL_COUNT {
-            return mean;
-        }
-        (mean + self.counting * mean.sqrt() * normal(&mut self.rng)).max(0.0)
-    }
-
-    /// What to add before rounding down. Without noise it covers 0 to 1 evenly over any run of ticks, so
-    /// that rounding errors cancel even at a record or two a tick.
-    fn rounding(&mut self, purpose: usize) -> f64 {
-        if self.counting > 0.0 { self.rng.random() } else { (self.turn * stride(purpose)).fract() }
-    }
+fn vary(mean: f64, counting: f64, rng: &mut SmallRng) -> f64 {
+    if mean < LEAST_NORMAL_COUNT { mean } else { mean + counting * mean.sqrt() * normal(rng) }
 }
 
 /// Appends whole counts in proportion to `weights`, which add up to `records` exactly.
@@ -116,7 +129,7 @@ fn apportion(records: u32, weights: &[f64], rounding: f64, counts: &mut Vec<u32>
     let (mut reached, mut given) = (rounding, 0);
     for weight in &weights[..weights.len() - 1] {
         reached += weight * scale;
-        let through = (reached as u32).min(records);
+        let through = (reached as u32).clamp(given, records);
         counts.push(through - given);
         given = through;
     }

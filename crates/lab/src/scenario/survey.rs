@@ -38,8 +38,8 @@ pub struct Survey<'a> {
 impl<'a> Survey<'a> {
     pub fn take(stage: &Stage, rules: &'a RuleSet, keep_limits: bool) -> Self {
         let mut sites: Vec<Demand> = (0..stage.sites.len()).map(|site| Demand::new(stage, site)).collect();
-        let survey_step = |step| {
-            let tasks = sites.par_chunks_mut(SITES_PER_TASK).map(|sites| expected_kinds(stage, sites, step));
+        let survey_step = |_| {
+            let tasks = sites.par_chunks_mut(SITES_PER_TASK).map(|sites| expected_kinds(stage, sites));
             let (counts, bad_counts): (Vec<_>, Vec<_>) = tasks.unzip();
             (pane_of(stage, rules, &counts), pane_of(stage, rules, &bad_counts))
         };
@@ -151,11 +151,11 @@ impl<'a> Survey<'a> {
     }
 }
 
-/// How many records of each kind some sites expect in a step, and how many if all were bad.
-fn expected_kinds(stage: &Stage, sites: &mut [Demand], step: u64) -> (Vec<f64>, Vec<f64>) {
+/// How many records of each kind some sites expect in their next step, and how many if all were bad.
+fn expected_kinds(stage: &Stage, sites: &mut [Demand]) -> (Vec<f64>, Vec<f64>) {
     let (mut counts, mut bad_counts) = (vec![0.0; stage.kinds.len()], vec![0.0; stage.kinds.len()]);
     for site in sites {
-        site.advance(stage, step);
+        site.step(stage);
         let records = site.size * RECORDS_PER_STEP;
         site.parts(stage).enumerate().for_each(|(kind, part)| counts[kind] += records * part);
         for kind in stage.facets.iter().flat_map(|facet| facet.bad.clone()) {

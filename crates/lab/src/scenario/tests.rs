@@ -91,7 +91,7 @@ fn the_busiest_site_has_twenty_times_the_mean_rate() {
 
 #[test]
 fn a_drained_site_gets_no_records() {
-    let traffic = plan("drain", &Options { sites: Some(20), rate: Some(1000.0), ..Options::default() });
+    let traffic = plan("drain", &Options { sites: Some(20), ..Options::default() });
     let empty_ticks = |site| {
         let mut site = traffic.site(site);
         (0..traffic.ticks()).step_by(100).filter(|tick| site.batch(*tick).records == 0).count()
