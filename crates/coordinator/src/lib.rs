@@ -1,3 +1,24 @@
 //! The coordinator daemon: links, store and API.
+//!
+//! Every decision is made by `safezone_protocol::coordinator`. This crate carries its messages (`links`,
+//! `driver`), makes its claims and commits durable (`store`), and tells clients what is safe to tell
+//! (`replica`, `api`).
 
+mod api;
+mod chores;
+pub mod client;
+mod daemon;
+mod driver;
 pub mod json;
+mod links;
+mod membership;
+mod metrics;
+mod options;
+mod render;
+mod replica;
+mod store;
+mod trends;
+
+pub use daemon::run;
+pub use links::Peer;
+pub use options::Options;

@@ -80,7 +80,7 @@ pub struct Series {
 pub struct Exact {
     /// The value at the latest cut.
     pub exact: Option<Point>,
-    /// Whether that cut is no older than the request. If not, the budget did not allow for another yet.
+    /// Whether that cut is at most 2 s old. If not, the budget did not allow for another yet.
     pub fresh: bool,
 }
 

@@ -19,9 +19,10 @@ macro_rules! commands {
     };
 }
 
-mod certs;
 mod bench;
+mod certs;
 mod completions;
+mod coordinator;
 mod demo;
 mod load;
 mod local;
@@ -31,6 +32,7 @@ mod scenario;
 commands! {
     // Run a fleet.
     Local => local,
+    Coordinator => coordinator,
 
     // Operate it.
     Certs => certs,

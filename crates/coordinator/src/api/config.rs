@@ -1,0 +1,103 @@
+//! Reading and replacing the running configuration.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use safezone_net::http::ApiError;
+use safezone_protocol::store::Stored;
+use safezone_rules::RuleSet;
+use serde::Deserialize;
+use similar::TextDiff;
+use utoipa::IntoParams;
+
+use super::{Answer, Api, Shared};
+use crate::json::{Applied, Config, RuleDifference};
+
+/// The running configuration.
+#[utoipa::path(get, path = "/v1/config", operation_id = "running_config", responses(
+    (status = 200, body = Config), (status = 503, description = "This replica cannot read the store"),
+))]
+pub async fn running(State(api): Shared) -> Answer<Config> {
+    api.replica.confirm().await?;
+    let rules = api.replica.store.stored().rules;
+    Ok(Json(Config { version: rules.version, source: rules.set.source().to_owned() }))
+}
+
+/// The configuration that a change or a cut names. It is retained as long as they are.
+#[utoipa::path(get, path = "/v1/config/{version}", operation_id = "config_version",
+    params(("version" = u64, Path)),
+    responses(
+        (status = 200, body = Config),
+        (status = 404, description = "No such version is retained"),
+        (status = 503, description = "This replica cannot read the store"),
+    ),
+)]
+pub async fn version(State(api): Shared, Path(version): Path<u64>) -> Answer<Config> {
+    api.replica.confirm().await?;
+    let config = api.replica.store.copy().history.config(version).cloned();
+    config.map(Json).ok_or_else(|| ApiError::not_found(format!("configuration {version} is not retained")))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ApplyQuery {
+    /// Give the difference, and change nothing.
+    #[serde(default)]
+    dry_run: bool,
+}
+
+/// Makes a file's rules the running ones. Doing it twice is the same as doing it once. Needs an admin token.
+#[utoipa::path(put, path = "/v1/config", operation_id = "apply_config", params(ApplyQuery),
+    request_body(content = String, content_type = "application/toml"),
+    responses(
+        (status = 200, body = Applied),
+        (status = 400, description = "The file has a mistake, and nothing changed"),
+        (status = 503, description = "The outcome is unknown; make the call again"),
+    ),
+)]
+pub async fn apply(State(api): Shared, Query(query): Query<ApplyQuery>, source: String) -> Answer<Applied> {
+    let parsed = tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await;
+    let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
+    let rules = Arc::new(parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?);
+    api.administer(move |api, stored| replace(api, stored, rules, query.dry_run)).await
+}
+
+async fn replace(
+    api: Arc<Api>,
+    before: Stored,
+    rules: Arc<RuleSet>,
+    dry_run: bool,
+) -> Result<Applied, ApiError> {
+    let running = &before.rules;
+    let diff = TextDiff::from_lines(running.set.source(), rules.source())
+        .unified_diff()
+        .header(&format!("version {}", running.version), "new")
+        .to_string();
+    let difference = compare(&running.set, &rules);
+    let mut version = running.version;
+    if !dry_run && !diff.is_empty() {
+        let wanted = rules.clone();
+        version = api.lead(|machine, now| machine.apply_rules(now, wanted)).await?;
+        let done =
+            |stored: &Stored| stored.rules.version == version && stored.rules.set.source() == rules.source();
+        api.stored(&before, done).await?;
+    }
+    Ok(Applied { version, rules: difference, diff })
+}
+
+fn compare(old: &RuleSet, new: &RuleSet) -> RuleDifference {
+    let mut difference = RuleDifference::default();
+    for rule in new.rules() {
+        let list = match old.rules().iter().find(|before| before.name == rule.name) {
+            None => &mut difference.added,
+            Some(before) if before.fingerprint != rule.fingerprint => &mut difference.changed,
+            Some(_) => &mut difference.kept,
+        };
+        list.push(rule.name.clone());
+    }
+    let removed = old.rules().iter().filter(|before| new.rules().iter().all(|rule| rule.name != before.name));
+    difference.removed = removed.map(|rule| rule.name.clone()).collect();
+    difference
+}

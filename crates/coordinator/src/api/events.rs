@@ -1,0 +1,139 @@
+//! Changes, as server-sent events.
+//!
+//! A stream is only a cursor into the history, moved when its client has room. So a stalled client holds no
+//! queue, and costs the others nothing.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use safezone_net::http::ApiError;
+use safezone_protocol::Epoch;
+use tokio::sync::watch;
+
+use super::{Api, Shared};
+use crate::replica::Vouched;
+use crate::store::{Gone, LocalCopy, Published};
+use crate::{json, render};
+
+/// A comment this often lets a client tell a quiet replica from a lost one.
+const HEARTBEAT: Duration = Duration::from_millis(500);
+const COMMENT: &[u8] = b":\n";
+
+const CHANGES_PER_LOOK: usize = 64;
+
+/// Each change of status, with its epoch as the event's id.
+///
+/// Without `Last-Event-ID`, the stream begins with each rule's current status. It ends when this replica has
+/// been unable to vouch for 2 s.
+#[utoipa::path(get, path = "/v1/events",
+    params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch")),
+    responses(
+        (status = 200, content_type = "text/event-stream", body = json::RuleStatus),
+        (status = 410, description = "Some change after that epoch is no longer retained"),
+        (status = 503, description = "This replica cannot vouch"),
+    ),
+)]
+pub async fn stream(State(api): Shared, headers: HeaderMap) -> Result<Response, ApiError> {
+    let (backlog, cursor) = match last_event_id(&headers)? {
+        Some(cursor) => (Vec::new(), resume(&api, cursor).await?),
+        None => api.replica.vouch(|vouched| Some(current(vouched))).await?,
+    };
+    let stream = futures::stream::unfold(Stream::new(api, backlog, cursor), |mut stream| async move {
+        Some((Ok::<_, Infallible>(stream.next().await?), stream))
+    });
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
+    // nginx would hold events back in its buffer.
+    Ok((headers, [("x-accel-buffering", "no")], Body::from_stream(stream)).into_response())
+}
+
+fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
+    let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) else { return Ok(None) };
+    let epoch = id.to_str().ok().and_then(|id| id.parse().ok());
+    Ok(Some(Epoch(epoch.ok_or_else(|| ApiError::bad_request("Last-Event-ID must be an epoch"))?)))
+}
+
+fn current(vouched: &Vouched) -> (Vec<Arc<Published>>, Epoch) {
+    let of_this_term = vouched.copy.statuses.values().filter(|last| last.stamp.term == vouched.view.term);
+    let mut statuses: Vec<_> = of_this_term.cloned().collect();
+    statuses.sort_by_key(|last| last.change.epoch);
+    (statuses, vouched.copy.stored.epoch)
+}
+
+/// A client that lost the leader comes here in the middle of the failover, and should be here for its end.
+/// So a stream may resume whenever one that was already open would go on.
+async fn resume(api: &Api, cursor: Epoch) -> Result<Epoch, ApiError> {
+    if !*api.replica.in_touch.borrow() {
+        api.replica.vouch(|_| Some(())).await?;
+    }
+    match api.replica.store.copy().history.after(cursor, usize::MAX) {
+        Ok(_) => Ok(cursor),
+        Err(Gone) => Err(ApiError::new(
+            StatusCode::GONE,
+            format!("changes after epoch {cursor} are no longer retained; start again without Last-Event-ID"),
+        )),
+    }
+}
+
+struct Stream {
+    api: Arc<Api>,
+    /// What comes before the changes after `cursor`.
+    backlog: std::vec::IntoIter<Arc<Published>>,
+    cursor: Epoch,
+    copy: watch::Receiver<LocalCopy>,
+    heartbeats: tokio::time::Interval,
+}
+
+impl Stream {
+    fn new(api: Arc<Api>, backlog: Vec<Arc<Published>>, cursor: Epoch) -> Self {
+        api.metrics.streams.inc();
+        let copy = api.replica.store.watch_copy();
+        let mut heartbeats = tokio::time::interval(HEARTBEAT);
+        heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        Self { api, backlog: backlog.into_iter(), cursor, copy, heartbeats }
+    }
+
+    /// The next bytes to send. None if the replica lost touch, or the client fell out of the history.
+    async fn next(&mut self) -> Option<Bytes> {
+        loop {
+            if let Some(published) = self.backlog.next() {
+                return Some(published.event.get_or_init(|| self.event(&published)).clone());
+            }
+            let changes = self.copy.borrow_and_update().history.after(self.cursor, CHANGES_PER_LOOK).ok()?;
+            if let Some(last) = changes.last() {
+                self.cursor = last.change.epoch;
+                self.backlog = changes.into_iter();
+                continue;
+            }
+            let replica = &self.api.replica;
+            let mut in_touch = replica.in_touch.subscribe();
+            // The flag lags a little behind a replica that has just come back.
+            if !*in_touch.borrow() && replica.glance(|_| ()).is_none() {
+                return None;
+            }
+            tokio::select! {
+                _ = self.copy.changed() => {}
+                _ = in_touch.changed() => {}
+                _ = self.heartbeats.tick() => return Some(Bytes::from_static(COMMENT)),
+            }
+        }
+    }
+
+    fn event(&self, published: &Published) -> Bytes {
+        let status = render::change(&published.change, &self.api.replica.store.stored().fleet);
+        let data = serde_json::to_string(&status).expect("a status is plain data");
+        format!("id: {}\ndata: {data}\n\n", status.epoch).into()
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.api.metrics.streams.dec();
+    }
+}

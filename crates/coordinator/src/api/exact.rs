@@ -1,0 +1,66 @@
+//! "The exact value now": the one way in which a viewer can add traffic to the sites.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use safezone_net::now;
+use safezone_protocol::Point;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Answer, Shared, rules};
+use crate::driver::Standing;
+use crate::{json, render};
+
+/// All viewers of all rules together get at most one cut in this time.
+const ASK_EVERY: Duration = Duration::from_secs(10);
+
+/// A value this recent is as good as a new one.
+const FRESH_TICKS: u64 = 20;
+
+/// Time for the next beat, and then for the cut.
+const CUT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A cut that a viewer asked for.
+#[derive(Clone)]
+pub struct Ask {
+    rule: String,
+    at: Instant,
+}
+
+/// Takes a cut for a rule, unless its last is fresh or the budget that all viewers share is spent.
+#[utoipa::path(post, path = "/v1/rules/{name}/exact", operation_id = "exact_value",
+    params(("name" = String, Path)),
+    responses(
+        (status = 200, body = json::Exact),
+        (status = 404, description = "No such rule is running"),
+        (status = 503, description = "The leader cannot be asked"),
+    ),
+)]
+pub async fn ask(State(api): Shared, Path(name): Path<String>) -> Answer<json::Exact> {
+    rules::find(&api.replica.store.stored(), &name)?;
+    let oldest_fresh = now().tick() - FRESH_TICKS;
+    let is_fresh =
+        |standing: &Standing| latest(standing, &name).is_some_and(|point| point.tick >= oldest_fresh);
+    let mut standing = api.replica.driver.standing.clone();
+
+    let mut last_ask = api.last_ask.lock().await;
+    if !is_fresh(&standing.borrow()) && last_ask.as_ref().is_none_or(|ask| ask.at.elapsed() >= ASK_EVERY) {
+        let rule = name.clone();
+        if api.lead(move |machine, now| machine.request_cut(now, &rule)).await? {
+            *last_ask = Some(Ask { rule: name.clone(), at: Instant::now() });
+        }
+    }
+    let coming = last_ask.clone().filter(|ask| ask.rule == name);
+    drop(last_ask);
+
+    if let Some(ask) = coming {
+        let _ = timeout_at(ask.at + CUT_PATIENCE, standing.wait_for(is_fresh)).await;
+    }
+    let standing = standing.borrow();
+    Ok(Json(json::Exact { exact: latest(&standing, &name).map(render::point), fresh: is_fresh(&standing) }))
+}
+
+fn latest(standing: &Standing, rule: &str) -> Option<Point> {
+    standing.view.as_ref()?.rules.iter().find(|live| live.name == rule)?.exact
+}

@@ -1,0 +1,136 @@
+//! Who leads, and how calls reach it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{FromRequest, Request, State};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderMap, HeaderName};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use safezone_net::http::ApiError;
+use safezone_protocol::coordinator::{Coordinator, NotLeader};
+use safezone_protocol::store::Stored;
+use safezone_protocol::{CoordinatorId, Now};
+use tokio::time::timeout;
+
+use super::{Answer, Api, Shared};
+use crate::json;
+use crate::replica::Vouched;
+
+/// Marks a call that has been forwarded, so that two replicas that disagree do not pass it back and forth.
+const FORWARDED: &str = "safezone-forwarded";
+
+/// How long a caller waits for a change of rules or fleet to be stored.
+const STORE_PATIENCE: Duration = Duration::from_secs(3);
+
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The coordinator that leads, as far as this replica knows.
+#[utoipa::path(get, path = "/v1/leader", operation_id = "leader", responses(
+    (status = 200, body = json::Leader), (status = 503, description = "This replica knows of no leader"),
+))]
+pub async fn name(State(api): Shared) -> Answer<json::Leader> {
+    let replica = &api.replica;
+    let leader = |vouched: &Vouched| {
+        Some(json::Leader { name: replica.name_of(vouched.view.leader), term: vouched.view.term.0 })
+    };
+    match replica.glance(leader).flatten() {
+        Some(leader) => Ok(Json(leader)),
+        None => replica.vouch(leader).await.map(Json),
+    }
+}
+
+/// Serves a call here if this coordinator leads, and otherwise has the leader serve it.
+pub async fn forward(State(api): Shared, request: Request, next: Next) -> Result<Response, ApiError> {
+    let leader = api.replica.leader().ok_or_else(changing)?;
+    if leader == api.replica.id {
+        return Ok(next.run(request).await);
+    }
+    if request.headers().contains_key(FORWARDED) {
+        return Err(changing());
+    }
+    tokio::select! {
+        response = api.relay(leader, request) => response,
+        // A leader that was paused would keep the caller waiting.
+        () = api.no_longer_leads(leader) => Err(changing()),
+    }
+}
+
+fn changing() -> ApiError {
+    ApiError::unavailable("the leader is changing; ask again")
+}
+
+fn pick(headers: &HeaderMap, names: [HeaderName; 2]) -> HeaderMap {
+    names.into_iter().filter_map(|name| headers.get(&name).map(|value| (name, value.clone()))).collect()
+}
+
+impl Api {
+    /// Puts a question to the state machine that only the leader's can answer.
+    pub(super) async fn lead<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Coordinator, Now) -> Result<T, NotLeader> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.replica.driver.call(work).await.and_then(Result::ok).ok_or_else(changing)
+    }
+
+    /// Makes a change of rules or fleet, from the store as it is once every earlier one has its outcome.
+    ///
+    /// It goes on if the caller gives up, so that the next is not checked against a state about to be replaced.
+    pub(super) async fn administer<T, F>(
+        self: Arc<Self>,
+        change: impl FnOnce(Arc<Self>, Stored) -> F + Send + 'static,
+    ) -> Answer<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, ApiError>> + Send,
+    {
+        let running = tokio::spawn(async move {
+            let busy = |_| ApiError::unavailable("an earlier change is still being stored; ask again");
+            let _turn = timeout(STORE_PATIENCE, self.administering.lock()).await.map_err(busy)?;
+            self.replica.confirm().await?;
+            change(self.clone(), self.replica.store.stored()).await
+        });
+        let slow =
+            || ApiError::unavailable("the change is not stored yet, but may be; make it again to be sure");
+        timeout(STORE_PATIENCE, running).await.ok().and_then(Result::ok).ok_or_else(slow)?.map(Json)
+    }
+
+    /// Waits until the store is `done`, or the term of `before` is over.
+    pub(super) async fn stored(
+        &self,
+        before: &Stored,
+        done: impl Fn(&Stored) -> bool,
+    ) -> Result<(), ApiError> {
+        let mut stored = self.replica.store.watch_stored();
+        tokio::select! {
+            _ = stored.wait_for(|stored| done(stored) || stored.term != before.term) => {}
+            () = self.no_longer_leads(self.replica.id) => {}
+        }
+        if done(&stored.borrow()) { Ok(()) } else { Err(changing()) }
+    }
+
+    async fn no_longer_leads(&self, leader: CoordinatorId) {
+        let _ =
+            self.replica.driver.standing.clone().wait_for(|standing| standing.leader != Some(leader)).await;
+    }
+
+    async fn relay(&self, leader: CoordinatorId, request: Request) -> Result<Response, ApiError> {
+        let peer = self.replica.peers.get(usize::from(leader.0)).ok_or_else(changing)?;
+        let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
+        let call = self
+            .to_leader
+            .request(request.method().clone(), format!("{}{path}", peer.url))
+            .headers(pick(request.headers(), [AUTHORIZATION, CONTENT_TYPE]))
+            .header(FORWARDED, "1")
+            .timeout(FORWARD_TIMEOUT);
+        let body = Bytes::from_request(request, &()).await;
+        let body = body.map_err(|refusal| ApiError::new(refusal.status(), refusal.body_text()))?;
+        let lost = |error| ApiError::unavailable(format!("cannot reach the leader, {}: {error}", peer.name));
+        let answer = call.body(body).send().await.map_err(lost)?;
+        let (status, headers) = (answer.status(), pick(answer.headers(), [CONTENT_TYPE, RETRY_AFTER]));
+        Ok((status, headers, answer.bytes().await.map_err(lost)?).into_response())
+    }
+}

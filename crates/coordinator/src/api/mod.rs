@@ -1,0 +1,99 @@
+//! The HTTP API. Any replica answers any call; those that only the leader can serve are forwarded to it.
+
+mod config;
+mod cuts;
+mod dashboard;
+mod events;
+mod exact;
+mod leader;
+mod rules;
+mod sites;
+
+use std::sync::Arc;
+
+use axum::routing::{get, post, put};
+use axum::{Json, Router, middleware};
+use safezone_net::http::ApiError;
+use safezone_net::{Scope, Security};
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+
+use crate::links::SiteUrls;
+use crate::metrics::Metrics;
+use crate::replica::Replica;
+use crate::trends::Trends;
+
+/// What the handlers share.
+pub struct Api {
+    replica: Replica,
+    trends: Trends,
+    site_urls: SiteUrls,
+    metrics: Metrics,
+    to_leader: reqwest::Client,
+    /// Held from the check of a change of rules or fleet until its outcome is known.
+    administering: tokio::sync::Mutex<()>,
+    last_ask: tokio::sync::Mutex<Option<exact::Ask>>,
+}
+
+type Shared = axum::extract::State<Arc<Api>>;
+type Answer<T> = Result<Json<T>, ApiError>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "safezone coordinator", description = "A call that fails is answered with `{\"error\": \"…\"}`."),
+    security((), ("token" = [])),
+    paths(
+        rules::list, rules::status, rules::series, rules::history, exact::ask, events::stream, cuts::cut,
+        leader::name, config::running, config::version, config::apply, sites::list, sites::change,
+        sites::traffic,
+    )
+)]
+struct Document;
+
+impl Api {
+    pub fn new(
+        replica: Replica,
+        trends: Trends,
+        site_urls: SiteUrls,
+        metrics: Metrics,
+        to_leader: reqwest::Client,
+    ) -> Self {
+        let (administering, last_ask) = Default::default();
+        Self { replica, trends, site_urls, metrics, to_leader, administering, last_ask }
+    }
+
+    pub fn router(self, security: &Security) -> Router {
+        let api = Arc::new(self);
+        let on_leader = || middleware::from_fn_with_state(api.clone(), leader::forward);
+        let read = Router::new()
+            .route("/v1/rules", get(rules::list))
+            .route("/v1/rules/{name}", get(rules::status))
+            .route("/v1/rules/{name}/series", get(rules::series))
+            .route("/v1/rules/{name}/history", get(rules::history))
+            .route("/v1/rules/{name}/exact", post(exact::ask).route_layer(on_leader()))
+            .route("/v1/events", get(events::stream))
+            .route("/v1/cuts/{epoch}", get(cuts::cut))
+            .route("/v1/leader", get(leader::name))
+            .route("/v1/config", get(config::running))
+            .route("/v1/config/{version}", get(config::version))
+            .route("/v1/sites", get(sites::list).route_layer(on_leader()))
+            .route("/v1/traffic", get(sites::traffic).route_layer(on_leader()));
+        let admin = Router::new()
+            .route("/v1/config", put(config::apply))
+            .route("/v1/sites", post(sites::change))
+            .route_layer(on_leader());
+        Router::new()
+            .merge(security.require(Scope::Read, read))
+            .merge(security.require(Scope::Admin, admin))
+            .route("/openapi.json", get(|| async { Json(document()) }))
+            .with_state(api)
+            .merge(dashboard::router())
+    }
+}
+
+fn document() -> utoipa::openapi::OpenApi {
+    let mut document = Document::openapi();
+    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", token);
+    document
+}

@@ -1,0 +1,133 @@
+//! Rules: their statuses, their values over time, and their past changes.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use safezone_net::http::ApiError;
+use safezone_net::now;
+use safezone_protocol::store::Stored;
+use safezone_protocol::{Mode, TICK_MS, Tick};
+use safezone_rules::Rule;
+use safezone_zones::Limit;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{Answer, Shared};
+use crate::replica::Vouched;
+use crate::{json, render};
+
+const HISTORY_DEFAULT: usize = 100;
+const HISTORY_MAX: usize = 1000;
+
+/// Every running rule, with its definition and its status.
+#[utoipa::path(get, path = "/v1/rules", operation_id = "list_rules", responses(
+    (status = 200, body = json::Rules), (status = 503, description = "This replica cannot vouch"),
+))]
+pub async fn list(State(api): Shared) -> Answer<json::Rules> {
+    let list = |vouched: &Vouched| {
+        let running = &vouched.copy.stored.rules;
+        Some(json::Rules {
+            version: running.version,
+            lease_ms: running.set.lease_ms(),
+            now_unix_ms: now().unix_ms,
+            rules: running.set.rules().iter().map(|rule| describe(rule, vouched)).collect(),
+        })
+    };
+    api.replica.vouch(list).await.map(Json)
+}
+
+/// One rule's status.
+#[utoipa::path(get, path = "/v1/rules/{name}", params(("name" = String, Path)), responses(
+    (status = 200, body = json::RuleStatus),
+    (status = 404, description = "No such rule is running"),
+    (status = 503, description = "This replica cannot vouch"),
+))]
+pub async fn status(State(api): Shared, Path(name): Path<String>) -> Answer<json::RuleStatus> {
+    let status = |vouched: &Vouched| match find(&vouched.copy.stored, &name) {
+        Ok(_) => current(&name, vouched).map(Ok),
+        Err(unknown) => Some(Err(unknown)),
+    };
+    api.replica.vouch(status).await?.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SeriesQuery {
+    /// Only the points after this tick.
+    since_tick: Option<u64>,
+}
+
+/// A rule's value over the last hour, or since this replica started.
+#[utoipa::path(get, path = "/v1/rules/{name}/series", params(("name" = String, Path), SeriesQuery), responses(
+    (status = 200, body = json::Series), (status = 404, description = "No such rule is running"),
+))]
+pub async fn series(
+    State(api): Shared,
+    Path(name): Path<String>,
+    Query(query): Query<SeriesQuery>,
+) -> Answer<json::Series> {
+    let fingerprint = find(&api.replica.store.stored(), &name)?.fingerprint;
+    Ok(Json(api.trends.series(fingerprint, Tick(query.since_tick.unwrap_or(0)))))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// The most changes to give: 100 by default, and 1,000 at most.
+    limit: Option<usize>,
+    /// Only the changes before this epoch.
+    before: Option<u64>,
+}
+
+/// A rule's retained changes, newest first. The rule need not be running any more.
+#[utoipa::path(get, path = "/v1/rules/{name}/history", params(("name" = String, Path), HistoryQuery), responses(
+    (status = 200, body = Vec<json::RuleStatus>), (status = 503, description = "This replica cannot vouch"),
+))]
+pub async fn history(
+    State(api): Shared,
+    Path(name): Path<String>,
+    Query(query): Query<HistoryQuery>,
+) -> Answer<Vec<json::RuleStatus>> {
+    let before = query.before.unwrap_or(u64::MAX);
+    let limit = query.limit.unwrap_or(HISTORY_DEFAULT).min(HISTORY_MAX);
+    let select = |vouched: &Vouched| {
+        let all = vouched.copy.history.newest_first();
+        let wanted = all.filter(|past| past.change.epoch.0 < before && past.change.rule == name);
+        Some((wanted.take(limit).cloned().collect::<Vec<_>>(), vouched.copy.stored.fleet.clone()))
+    };
+    let (changes, fleet) = api.replica.vouch(select).await?;
+    Ok(Json(changes.iter().map(|past| render::change(&past.change, &fleet)).collect()))
+}
+
+pub fn find<'a>(stored: &'a Stored, name: &str) -> Result<&'a Rule, ApiError> {
+    let rule = stored.rules.set.rules().iter().find(|rule| rule.name == name);
+    rule.ok_or_else(|| ApiError::not_found(format!("no rule is named {name:?}; GET /v1/rules lists them")))
+}
+
+fn current(name: &str, vouched: &Vouched) -> Option<json::RuleStatus> {
+    let (last, live) = vouched.status(name)?;
+    Some(render::status(&last.change, live, vouched.view, &vouched.copy.stored.fleet))
+}
+
+fn describe(rule: &Rule, vouched: &Vouched) -> json::Rule {
+    let live = vouched.status(&rule.name).map(|(_, live)| live);
+    let (above, below) = match rule.condition.limit {
+        Limit::Above(limit) => (Some(limit), None),
+        Limit::Below(limit) => (None, Some(limit)),
+    };
+    json::Rule {
+        name: rule.name.clone(),
+        expression: rule.value.clone(),
+        above,
+        below,
+        window_ms: rule.window_ticks * TICK_MS,
+        labels: rule.labels.clone(),
+        annotations: rule.annotations.clone(),
+        current: current(&rule.name, vouched),
+        mode: live.map(|live| match live.mode {
+            Mode::Zone => json::Mode::Zone,
+            Mode::Paced => json::Mode::Paced,
+        }),
+        exact: live.and_then(|live| live.exact).map(render::point),
+        estimate: live.and_then(|live| live.estimate),
+    }
+}

@@ -1,0 +1,62 @@
+//! Work that nothing waits for: the log of what happened, and sweeping the store.
+
+use std::time::Duration;
+
+use safezone_protocol::store::Stored;
+
+use crate::render;
+use crate::replica::Replica;
+
+const SWEEP_EVERY: Duration = Duration::from_secs(30);
+
+/// While this coordinator leads, deletes the records that are past their retention.
+pub async fn sweep(replica: Replica) {
+    loop {
+        tokio::time::sleep(SWEEP_EVERY).await;
+        if replica.leader() == Some(replica.id) {
+            let records = replica.store.sweep().await;
+            tracing::debug!(records, "swept the store");
+        }
+    }
+}
+
+/// Logs each new term, configuration, fleet and status.
+pub async fn narrate(replica: Replica) {
+    let mut copy = replica.store.watch_copy();
+    let mut told = replica.store.stored();
+    while copy.changed().await.is_ok() {
+        let (stored, changes) = {
+            let copy = copy.borrow_and_update();
+            let changes = copy.history.newest_first().take_while(|past| past.change.epoch > told.epoch);
+            (copy.stored.clone(), changes.cloned().collect::<Vec<_>>())
+        };
+        narrate_stored(&replica, &told, &stored);
+        for published in changes.iter().rev() {
+            let status = render::change(&published.change, &stored.fleet);
+            let (rule, epoch, value, reason) = (status.rule, status.epoch, status.value, status.reason);
+            tracing::info!(rule, status = %status.status, epoch, value, reason, "a status changed");
+        }
+        told = stored;
+    }
+}
+
+fn narrate_stored(replica: &Replica, before: &Stored, after: &Stored) {
+    if after.term != before.term {
+        let leader = after.leader.map(|leader| replica.name_of(leader));
+        tracing::info!(term = after.term.0, leader, "a term began");
+    }
+    if after.rules.version != before.rules.version {
+        tracing::info!(
+            version = after.rules.version,
+            rules = after.rules.set.rules().len(),
+            "the rules changed"
+        );
+    }
+    if after.fleet.version != before.fleet.version {
+        tracing::info!(
+            version = after.fleet.version,
+            sites = after.fleet.members().count(),
+            "the fleet changed"
+        );
+    }
+}

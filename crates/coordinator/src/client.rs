@@ -1,0 +1,181 @@
+//! A client for the API that moves between replicas, and rides out a failover.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use reqwest::{RequestBuilder, Response, StatusCode};
+use safezone_net::{ClientArgs, ClientError};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::json::{Applied, FleetChange, FleetVersion, RuleStatus};
+
+/// How long to keep asking: several failovers' worth.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Longer than any replica takes to answer, unless it is paused.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// A stream has a comment twice a second, so one that is silent for this long is lost.
+const STREAM_SILENCE: Duration = Duration::from_millis(1200);
+
+const RETRY: Duration = Duration::from_millis(50);
+
+/// A client for one or more replicas.
+pub struct Client {
+    replicas: Vec<safezone_net::Client>,
+    failures: AtomicUsize,
+}
+
+impl Client {
+    /// A client for the replicas in `--url`, which are separated by commas.
+    pub fn new(args: &ClientArgs) -> anyhow::Result<Self> {
+        let replicas = args.url.split(',').map(|url| ClientArgs { url: url.into(), ..args.clone() }.client());
+        Ok(Self { replicas: replicas.collect::<Result<_, _>>()?, failures: AtomicUsize::new(0) })
+    }
+
+    /// Fetches one of the documents in [`crate::json`].
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.call(|replica| replica.get(path)).await
+    }
+
+    /// Makes a file's rules the running ones, or only compares them.
+    pub async fn apply(&self, source: &str, dry_run: bool) -> Result<Applied, ClientError> {
+        self.call(|replica| replica.put(&format!("/v1/config?dry_run={dry_run}")).body(source.to_owned()))
+            .await
+    }
+
+    /// Adds and retires sites.
+    pub async fn change_fleet(&self, change: &FleetChange) -> Result<FleetVersion, ClientError> {
+        self.call(|replica| replica.post("/v1/sites").json(change)).await
+    }
+
+    /// The changes after an epoch. With none, each rule's current status comes first.
+    pub fn events(&self, after: Option<u64>) -> Events<'_> {
+        Events { client: self, after, response: None, unread: Vec::new(), lost: false }
+    }
+
+    /// Every call of the API may be repeated, so this repeats it until there is a definite answer.
+    async fn call<T: DeserializeOwned>(
+        &self,
+        request: impl Fn(&safezone_net::Client) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let deadline = Instant::now() + PATIENCE;
+        let mut alone_and_first = self.replicas.len() == 1;
+        loop {
+            let replica = self.replica();
+            let attempt = async {
+                let response = replica.send(request(replica).timeout(ATTEMPT_TIMEOUT)).await?;
+                let url = replica.url().to_owned();
+                response.json().await.map_err(|source| ClientError::Unreachable { url, source })
+            };
+            match attempt.await {
+                // With nobody there at all, the address is more likely wrong than the replica restarting.
+                Err(error) if alone_and_first && is_absent(&error) => return Err(error),
+                Err(error) if is_passing(&error) && Instant::now() < deadline => self.move_on().await,
+                outcome => return outcome,
+            }
+            alone_and_first = false;
+        }
+    }
+
+    fn replica(&self) -> &safezone_net::Client {
+        &self.replicas[self.failures.load(Ordering::Relaxed) % self.replicas.len()]
+    }
+
+    async fn move_on(&self) {
+        self.failures.fetch_add(1, Ordering::Relaxed);
+        sleep(RETRY).await;
+    }
+}
+
+fn is_absent(error: &ClientError) -> bool {
+    matches!(error, ClientError::Unreachable { source, .. } if source.is_connect())
+}
+
+fn is_passing(error: &ClientError) -> bool {
+    match error {
+        ClientError::Unreachable { .. } => true,
+        ClientError::Refused { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
+/// What following the changes brings.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The next change.
+    Change(RuleStatus),
+    /// No replica is streaming, so the last status may be stale.
+    ContactLost,
+    /// A replica is streaming again.
+    ContactRegained,
+    /// Some changes are no longer retained. Each rule's current status comes next.
+    HistoryGone,
+}
+
+/// One stream of changes, over any number of connections.
+pub struct Events<'a> {
+    client: &'a Client,
+    after: Option<u64>,
+    response: Option<Response>,
+    unread: Vec<u8>,
+    /// Whether every replica has been tried in vain.
+    lost: bool,
+}
+
+impl Events<'_> {
+    /// The next event, however long that takes. Fails only if asking again cannot help.
+    pub async fn next(&mut self) -> anyhow::Result<Event> {
+        loop {
+            if let Some(change) = self.take_change()? {
+                self.after = Some(change.epoch);
+                return Ok(Event::Change(change));
+            }
+            if let Some(response) = &mut self.response {
+                if let Ok(Ok(Some(chunk))) = timeout(STREAM_SILENCE, response.chunk()).await {
+                    self.unread.extend_from_slice(&chunk);
+                    continue;
+                }
+                (self.response, self.unread) = (None, Vec::new());
+                self.client.move_on().await;
+            }
+            if let Some(event) = self.connect().await? {
+                return Ok(event);
+            }
+        }
+    }
+
+    fn take_change(&mut self) -> anyhow::Result<Option<RuleStatus>> {
+        while let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
+            let line: Vec<u8> = self.unread.drain(..=end).collect();
+            if let Some(data) = line.strip_prefix(b"data:") {
+                return Ok(Some(serde_json::from_slice(data)?));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Tries each replica once.
+    async fn connect(&mut self) -> Result<Option<Event>, ClientError> {
+        for _ in &self.client.replicas {
+            let replica = self.client.replica();
+            let mut request = replica.get("/v1/events");
+            if let Some(epoch) = self.after {
+                request = request.header("last-event-id", epoch);
+            }
+            match timeout(STREAM_SILENCE, replica.send(request)).await {
+                Ok(Ok(response)) => {
+                    self.response = Some(response);
+                    return Ok(std::mem::take(&mut self.lost).then_some(Event::ContactRegained));
+                }
+                Ok(Err(ClientError::Refused { status: StatusCode::GONE, .. })) => {
+                    self.after = None;
+                    return Ok(Some(Event::HistoryGone));
+                }
+                Ok(Err(error)) if !is_passing(&error) => return Err(error),
+                Ok(Err(_)) | Err(_) => self.client.move_on().await,
+            }
+        }
+        Ok((!std::mem::replace(&mut self.lost, true)).then_some(Event::ContactLost))
+    }
+}

@@ -1,0 +1,225 @@
+//! The loop that feeds the protocol's state machine and carries out what it says.
+//!
+//! It has a thread to itself. It never logs, and waits for nothing but its next input.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use safezone_net::now;
+use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
+use safezone_protocol::message::{FromSite, PeerMessage};
+use safezone_protocol::store::{Fleet, Reply, Request, Stored};
+use safezone_protocol::{CoordinatorId, Now, SiteId, View};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::MissedTickBehavior;
+
+use crate::links::{LinkId, Peers, SiteLink};
+use crate::metrics::Metrics;
+use crate::store::{Store, Writer};
+
+/// Room for a whole fleet's answers to a cut. When it is full, links stop reading.
+const INPUTS_MAX: usize = 32_768;
+
+/// A question for the state machine.
+type Call = Box<dyn FnOnce(&mut Coordinator, Now) + Send>;
+
+/// What the driver is told.
+pub enum Input {
+    LinkUp(SiteId, SiteLink),
+    LinkDown(SiteId, LinkId),
+    Site(SiteId, LinkId, FromSite),
+    Peer(CoordinatorId, PeerMessage),
+    /// The outcome of the store request with this serial number.
+    Reply(u64, Reply),
+    Call(Call),
+}
+
+/// What the state machine said at its last step.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Standing {
+    pub leader: Option<CoordinatorId>,
+    pub view: Option<Arc<View>>,
+}
+
+/// How others reach the driver.
+#[derive(Clone)]
+pub struct Handle {
+    pub inputs: mpsc::Sender<Input>,
+    pub standing: watch::Receiver<Standing>,
+}
+
+/// The driver's end of a [`Handle`].
+pub struct Mailbox {
+    handle: Handle,
+    inputs: mpsc::Receiver<Input>,
+    standing: watch::Sender<Standing>,
+}
+
+pub fn channel() -> (Handle, Mailbox) {
+    let (sender, inputs) = mpsc::channel(INPUTS_MAX);
+    let standing = watch::Sender::default();
+    let handle = Handle { inputs: sender, standing: standing.subscribe() };
+    (handle.clone(), Mailbox { handle, inputs, standing })
+}
+
+impl Handle {
+    /// Runs `work` on the state machine. Gives nothing if the driver has stopped.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Coordinator, Now) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        let call: Call = Box::new(move |machine, now| drop(reply.send(work(machine, now))));
+        self.inputs.send(Input::Call(call)).await.ok()?;
+        answer.await.ok()
+    }
+}
+
+pub struct Driver {
+    id: CoordinatorId,
+    machine: Coordinator,
+    mailbox: Mailbox,
+    links: HashMap<SiteId, SiteLink>,
+    peers: Peers,
+    fleet: Arc<Fleet>,
+    stored: watch::Receiver<Stored>,
+    requests: watch::Sender<(u64, Arc<Request>)>,
+    awaits_claim: bool,
+    metrics: Metrics,
+}
+
+impl Driver {
+    /// A driver for a store whose copy is up to date. Call it inside the runtime that is to write the store.
+    pub fn new(id: CoordinatorId, peers: Peers, store: &Store, mailbox: Mailbox, metrics: Metrics) -> Self {
+        let mut stored = store.watch_stored();
+        let first = stored.borrow_and_update().clone();
+        let fleet = first.fleet.clone();
+        let machine = Coordinator::new(now(), id, peers.coordinators(), first);
+        let (requests, pending) = watch::channel((0, Arc::new(Request::Abandon)));
+        let writer = Writer::new(store.clone(), id);
+        tokio::spawn(write(writer, pending, mailbox.handle.inputs.clone(), metrics.clone()));
+        let links = HashMap::new();
+        Self { id, machine, mailbox, links, peers, fleet, stored, requests, awaits_claim: false, metrics }
+    }
+
+    /// Runs until it is dropped.
+    pub async fn run(mut self) {
+        let mut steps = tokio::time::interval(Duration::from_millis(STEP_MS));
+        steps.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            tokio::select! {
+                biased;
+                due = steps.tick() => {
+                    self.step();
+                    self.metrics.step_seconds.observe(due.elapsed().as_secs_f64());
+                }
+                Some(input) = self.mailbox.inputs.recv() => {
+                    self.take(input);
+                }
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        // Only those that are waiting now, so that a flood cannot hold the clock back.
+        for _ in 0..self.mailbox.inputs.len() {
+            let Ok(input) = self.mailbox.inputs.try_recv() else { break };
+            self.take(input);
+        }
+        self.take_stored();
+        self.machine.handle_step(now());
+        self.carry_out();
+        self.metrics.links.set(self.links.len() as i64);
+        let standing = Standing { leader: self.machine.leader(), view: self.machine.view(now()) };
+        self.mailbox.standing.send_if_modified(|last| {
+            let changed = *last != standing;
+            *last = standing;
+            changed
+        });
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::LinkUp(site, link) if link.belongs_to(site, &self.fleet) => {
+                self.links.insert(site, link);
+                self.machine.handle_link(now(), site, true);
+            }
+            Input::LinkDown(site, link) if self.is_current(site, link) => self.close(site),
+            Input::Site(site, link, message) if self.is_current(site, link) => {
+                self.machine.handle_message(now(), site, message);
+            }
+            Input::Peer(peer, message) => self.machine.handle_peer(now(), peer, message),
+            Input::Reply(serial, reply) if serial == self.requests.borrow().0 => {
+                self.awaits_claim = false;
+                self.machine.handle_reply(now(), reply);
+            }
+            Input::Call(call) => call(&mut self.machine, now()),
+            // These speak of a link or a request that has been replaced.
+            Input::LinkUp(..) | Input::LinkDown(..) | Input::Site(..) | Input::Reply(..) => {}
+        }
+        self.carry_out();
+    }
+
+    fn take_stored(&mut self) {
+        // The copy can show this coordinator's own claim before the reply does. The reply goes first.
+        let own_claim = self.awaits_claim && self.stored.borrow().leader == Some(self.id);
+        if own_claim || !self.stored.has_changed().unwrap_or(false) {
+            return;
+        }
+        let stored = self.stored.borrow_and_update().clone();
+        self.fleet = stored.fleet.clone();
+        let strangers = self.links.iter().filter(|(site, link)| !link.belongs_to(**site, &self.fleet));
+        for site in strangers.map(|(site, _)| *site).collect::<Vec<_>>() {
+            self.close(site);
+        }
+        self.machine.handle_stored(now(), stored);
+        self.carry_out();
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(output) = self.machine.poll_output() {
+            match output {
+                Output::Site(site, message) => {
+                    if self.links.get(&site).is_some_and(|link| !link.send(message)) {
+                        self.close(site);
+                    }
+                }
+                Output::Peer(peer, message) => self.peers.send(peer, message),
+                Output::Store(request) => {
+                    self.awaits_claim = matches!(request, Request::Claim { .. });
+                    self.requests.send_modify(|last| *last = (last.0 + 1, Arc::new(request)));
+                }
+            }
+        }
+    }
+
+    fn is_current(&self, site: SiteId, link: LinkId) -> bool {
+        self.links.get(&site).is_some_and(|current| current.id == link)
+    }
+
+    fn close(&mut self, site: SiteId) {
+        self.links.remove(&site);
+        self.machine.handle_link(now(), site, false);
+    }
+}
+
+/// Carries out the latest store request.
+async fn write(
+    mut writer: Writer,
+    mut requests: watch::Receiver<(u64, Arc<Request>)>,
+    inputs: mpsc::Sender<Input>,
+    metrics: Metrics,
+) {
+    while requests.changed().await.is_ok() {
+        let (serial, request) = requests.borrow_and_update().clone();
+        let began = std::time::Instant::now();
+        tokio::select! {
+            Some(reply) = writer.carry_out(&request) => {
+                metrics.write_seconds.observe(began.elapsed().as_secs_f64());
+                let _ = inputs.send(Input::Reply(serial, reply)).await;
+            }
+            _ = requests.changed() => requests.mark_changed(),
+        }
+    }
+}

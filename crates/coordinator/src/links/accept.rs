@@ -1,0 +1,85 @@
+//! Decides who may link, by name.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use safezone_net::link::{Incoming, Listener, Role};
+use safezone_protocol::store::Fleet;
+use safezone_protocol::{CoordinatorId, SiteId};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use super::{LinkId, SiteUrls, peers, site};
+use crate::driver::Input;
+use crate::store::Store;
+
+pub struct Acceptor {
+    store: Store,
+    inputs: mpsc::Sender<Input>,
+    urls: SiteUrls,
+    peer_ids: HashMap<String, CoordinatorId>,
+    peer_links: HashMap<CoordinatorId, AbortHandle>,
+    /// The fleet that `site_ids` was made from.
+    fleet: Arc<Fleet>,
+    site_ids: HashMap<String, SiteId>,
+    links_made: u64,
+}
+
+impl Acceptor {
+    pub fn new(
+        store: Store,
+        inputs: mpsc::Sender<Input>,
+        urls: SiteUrls,
+        peer_ids: HashMap<String, CoordinatorId>,
+    ) -> Self {
+        let (peer_links, fleet, site_ids) = Default::default();
+        Self { store, inputs, urls, peer_ids, peer_links, fleet, site_ids, links_made: 0 }
+    }
+
+    pub async fn run(mut self, mut listener: Listener) {
+        loop {
+            let incoming = listener.accept().await;
+            match incoming.hello.role {
+                Role::Site => self.greet_site(incoming),
+                Role::Peer => self.greet_peer(incoming),
+            }
+        }
+    }
+
+    fn greet_site(&mut self, incoming: Incoming) {
+        let name = &incoming.hello.name;
+        let Some(site) = self.site_id(name) else {
+            let why = format!("{name} is not in the fleet; add it with `safezone sites add {name}`");
+            tokio::spawn(incoming.refuse(why));
+            return;
+        };
+        if let Some(url) = &incoming.hello.url {
+            self.urls.lock().expect("nothing panics with the URLs locked").insert(site, url.clone());
+        }
+        self.links_made += 1;
+        tokio::spawn(site::serve(incoming, site, LinkId(self.links_made), self.inputs.clone()));
+    }
+
+    fn greet_peer(&mut self, incoming: Incoming) {
+        let name = &incoming.hello.name;
+        let Some(&peer) = self.peer_ids.get(name) else {
+            let why =
+                format!("{name} is not among the other coordinators; give them all the same --peer list");
+            tokio::spawn(incoming.refuse(why));
+            return;
+        };
+        let link = tokio::spawn(peers::receive_from(incoming, peer, self.inputs.clone()));
+        if let Some(replaced) = self.peer_links.insert(peer, link.abort_handle()) {
+            replaced.abort();
+        }
+    }
+
+    fn site_id(&mut self, name: &str) -> Option<SiteId> {
+        let fleet = self.store.stored().fleet;
+        if !Arc::ptr_eq(&fleet, &self.fleet) {
+            self.site_ids = fleet.members().map(|(site, name)| (name.to_owned(), site)).collect();
+            self.fleet = fleet;
+        }
+        self.site_ids.get(name).copied()
+    }
+}

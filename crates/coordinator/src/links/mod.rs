@@ -1,0 +1,9 @@
+//! The links to sites and to other coordinators.
+
+mod accept;
+mod peers;
+mod site;
+
+pub use accept::Acceptor;
+pub use peers::{Peer, Peers};
+pub use site::{LinkId, SiteLink, SiteUrls};

@@ -1,0 +1,85 @@
+//! The other coordinators. Each dials every other, and sends only on the links that it dialed.
+
+use std::str::FromStr;
+
+use anyhow::Context;
+use safezone_net::link::{Dialer, Incoming};
+use safezone_protocol::CoordinatorId;
+use safezone_protocol::message::PeerMessage;
+use tokio::sync::mpsc;
+
+use crate::driver::Input;
+
+/// Room for a standby to relay for a whole fleet at once.
+const OUTBOX_MAX: usize = 32_768;
+
+/// One coordinator, as `NAME=LINK_HOST:PORT,URL`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    /// Its name.
+    pub name: String,
+    /// Its link port.
+    pub link: String,
+    /// Its HTTP API.
+    pub url: String,
+}
+
+impl FromStr for Peer {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let parts = text.split_once('=').and_then(|(name, rest)| Some((name, rest.split_once(',')?)));
+        let (name, (link, url)) = parts.context("write it as NAME=LINK_HOST:PORT,URL")?;
+        anyhow::ensure!(url.starts_with("http"), "{url:?} must begin with http:// or https://");
+        Ok(Self { name: name.into(), link: link.into(), url: url.trim_end_matches('/').into() })
+    }
+}
+
+/// The queues to the coordinators, by id.
+pub struct Peers(Vec<Option<mpsc::Sender<PeerMessage>>>);
+
+impl Peers {
+    /// Starts to dial. This coordinator's own place has no dialer.
+    pub fn dial(dialers: impl Iterator<Item = Option<Dialer>>) -> Self {
+        let start = |dialer| {
+            let (outbox, queued) = mpsc::channel(OUTBOX_MAX);
+            tokio::spawn(send_to(dialer, queued));
+            outbox
+        };
+        Self(dialers.map(|dialer| dialer.map(start)).collect())
+    }
+
+    /// How many coordinators there are, this one included.
+    pub fn coordinators(&self) -> u8 {
+        self.0.len() as u8
+    }
+
+    /// Queues a message, or drops it if the link is stuck. A stuck link is about to be reset anyway.
+    pub fn send(&self, peer: CoordinatorId, message: PeerMessage) {
+        if let Some(Some(outbox)) = self.0.get(usize::from(peer.0)) {
+            let _ = outbox.try_send(message);
+        }
+    }
+}
+
+async fn send_to(mut dialer: Dialer, mut queued: mpsc::Receiver<PeerMessage>) {
+    // Nothing comes back. Reading is only how a closed link is noticed at once.
+    let (unread, _inbox) = mpsc::channel(1);
+    loop {
+        let link = tokio::select! {
+            link = dialer.connect::<PeerMessage, PeerMessage>() => link,
+            // What is said while the link is down would be stale by the time it came up.
+            () = async { while queued.recv().await.is_some() {} } => return,
+        };
+        let error = link.run(&mut queued, &unread, drop).await;
+        tracing::debug!(%error, "a link to a coordinator ended");
+    }
+}
+
+/// Admits a coordinator, and passes on what it says.
+pub async fn receive_from(incoming: Incoming, peer: CoordinatorId, inputs: mpsc::Sender<Input>) {
+    let Ok(link) = incoming.admit::<PeerMessage, PeerMessage>().await else { return };
+    let (_silent, mut nothing) = mpsc::channel(1);
+    let error = link.run(&mut nothing, &inputs, |message| Input::Peer(peer, message)).await;
+    tracing::debug!(%peer, %error, "a link from a coordinator ended");
+}

@@ -1,0 +1,106 @@
+//! A coordinator's flags, and the checks on them.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use safezone_net::SecurityArgs;
+use safezone_protocol::store::{Fleet, Rules, Stored};
+use safezone_protocol::{CoordinatorId, Epoch, Term};
+use safezone_rules::RuleSet;
+
+use crate::json::FleetChange;
+use crate::links::Peer;
+use crate::membership;
+use crate::store::Retention;
+
+/// How to run a coordinator.
+#[derive(Clone, Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("fleet").required(true))]
+pub struct Options {
+    /// This coordinator's name
+    #[arg(long, default_value = "coordinator-0")]
+    pub name: String,
+    /// The first rules. Once the store has rules, only `safezone rules apply` changes them
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// The first fleet: site-0 to site-(N-1). Once the store has a fleet, only `safezone sites` changes it
+    #[arg(long, value_name = "N", group = "fleet")]
+    pub sites: Option<u32>,
+    /// A member of the first fleet. Repeat it for each
+    #[arg(long = "site", value_name = "NAME", group = "fleet")]
+    pub site_names: Vec<String>,
+    /// Where a lone coordinator keeps its store. Replicas keep nothing but what is in etcd
+    #[arg(long, value_name = "DIR", required_unless_present = "etcd")]
+    pub data: Option<PathBuf>,
+    /// Where to serve the API and the dashboard
+    #[arg(long, value_name = "ADDR")]
+    pub listen: SocketAddr,
+    /// Where sites and other coordinators connect
+    #[arg(long, value_name = "ADDR")]
+    pub link: SocketAddr,
+    /// How many changes to retain, with their cuts
+    #[arg(long, value_name = "N", default_value_t = 10_000)]
+    pub retain_changes: usize,
+    /// How much room they may take, in the store and in memory
+    #[arg(long, value_name = "MIB", default_value_t = 64)]
+    pub retain_mib: usize,
+
+    /// A coordinator. List all of them, this one too, in the same order on every node
+    #[arg(long = "peer", value_name = "NAME=LINK_HOST:PORT,URL", help_heading = "Replicas")]
+    pub peers: Vec<Peer>,
+    /// An etcd member's client URL. List all of them
+    #[arg(long, value_name = "URL", help_heading = "Replicas")]
+    pub etcd: Vec<String>,
+    /// What the names of the keys in etcd begin with
+    #[arg(long, value_name = "PREFIX", default_value = "safezone/", help_heading = "Replicas")]
+    pub etcd_prefix: String,
+
+    /// Certificates and tokens.
+    #[command(flatten)]
+    pub security: SecurityArgs,
+}
+
+impl Options {
+    /// This coordinator's place among the coordinators.
+    pub(crate) fn id(&self) -> anyhow::Result<CoordinatorId> {
+        if self.peers.is_empty() {
+            return Ok(CoordinatorId(0));
+        }
+        let names: HashSet<_> = self.peers.iter().map(|peer| &peer.name).collect();
+        ensure!(names.len() == self.peers.len(), "--peer names a coordinator twice");
+        ensure!(
+            names.len() == 1 || !self.etcd.is_empty(),
+            "several coordinators must share a store: add --etcd"
+        );
+        u8::try_from(names.len()).context("--peer lists too many coordinators")?;
+        let place = self.peers.iter().position(|peer| peer.name == self.name);
+        let place =
+            place.with_context(|| format!("--peer must list this coordinator, {}, too", self.name))?;
+        Ok(CoordinatorId(place as u8))
+    }
+
+    /// What stands in for an empty store.
+    pub(crate) fn seed(&self) -> anyhow::Result<Stored> {
+        let path = self.config.display();
+        let source = std::fs::read_to_string(&self.config).with_context(|| format!("cannot read {path}"))?;
+        let set = RuleSet::parse(&source).with_context(|| format!("{path} has a mistake"))?;
+        let numbered = (0..self.sites.unwrap_or(0)).map(|index| format!("site-{index}"));
+        let add = numbered.chain(self.site_names.iter().cloned()).collect();
+        let fleet = membership::changed(&Fleet::default(), &FleetChange { add, retire: Vec::new() })?;
+        Ok(Stored {
+            term: Term(0),
+            leader: None,
+            epoch: Epoch(0),
+            rules: Rules { version: 1, set: Arc::new(set) },
+            fleet: Arc::new(fleet),
+            marks: Arc::default(),
+        })
+    }
+
+    pub(crate) fn retention(&self) -> Retention {
+        Retention { changes: self.retain_changes, bytes: self.retain_mib.saturating_mul(1 << 20) }
+    }
+}

@@ -1,0 +1,143 @@
+//! From the protocol's types to the API's.
+
+use safezone_protocol::store::Fleet;
+use safezone_protocol::{Caveat, Change, Inputs, Point, Reason, RuleView, SiteId, Status, Tick, View};
+use safezone_zones::Undefined;
+
+use crate::json::{self, ReasonCode, State};
+
+/// How many missing sites a reason names. `missing_sites` has them all.
+const NAMES_IN_REASON: usize = 3;
+
+/// A change, as it was when it was decided.
+pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
+    let (status, why, missing) = match &change.status {
+        Status::Safe(_) => (State::Safe, None, &[][..]),
+        Status::Firing(_) => (State::Firing, None, &[][..]),
+        Status::Uncertain { reason, missing, .. } => (State::Uncertain, Some(reason), &missing[..]),
+    };
+    let decision = change.status.decision();
+    let cut_tick = decision.map(|decision| decision.cut.tick.0);
+    let (whole, partial) = if why.is_none() { (decision, None) } else { (None, decision) };
+    json::RuleStatus {
+        rule: change.rule.clone(),
+        status,
+        epoch: change.epoch.0,
+        value: whole.map(|decision| decision.value),
+        checked_through_tick: cut_tick.unwrap_or((Tick::at(change.at_unix_ms) - 1).0),
+        reason: why.map(|why| explain(why, missing, fleet)),
+        reason_code: why.map(code),
+        missing_sites: names(missing, fleet),
+        partial: partial.map(|decision| json::Partial { across: decision.across, value: decision.value }),
+        cut_tick,
+        rules_version: change.rules_version,
+        changed_at_unix_ms: change.at_unix_ms,
+    }
+}
+
+/// A rule's last change, brought up to date by the leader's view.
+pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> json::RuleStatus {
+    let mut status = change(last, fleet);
+    if view.epoch < last.epoch {
+        return status;
+    }
+    status.checked_through_tick = live.checked_through.0.max(status.cut_tick.unwrap_or(0));
+    // The view can see a site come or go just before the change that follows from it is stored.
+    if let (State::Uncertain, Some(why)) = (status.status, &live.reason) {
+        status.reason = Some(explain(why, &view.missing, fleet));
+        status.reason_code = Some(code(why));
+        status.missing_sites = names(&view.missing, fleet);
+    }
+    status
+}
+
+/// The cut behind a change, if it has one.
+pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cut> {
+    let decision = change.status.decision()?;
+    let site = |inputs: &Inputs| json::CutSite {
+        site: name(inputs.site, fleet),
+        log: inputs.log.to_string(),
+        first: inputs.span.map(|span| span.first),
+        last: inputs.span.map(|span| span.last),
+    };
+    let movers = decision.movers.iter();
+    Some(json::Cut {
+        rule: change.rule.clone(),
+        epoch: change.epoch.0,
+        tick: decision.cut.tick.0,
+        value: decision.value,
+        across: decision.across,
+        partial: matches!(change.status, Status::Uncertain { .. }),
+        rules_version: change.rules_version,
+        fleet_version: decision.cut.fleet_version,
+        sites: inputs.iter().map(site).collect(),
+        movers: movers
+            .map(|mover| json::Mover { site: name(mover.site, fleet), moved_by: mover.moved_by })
+            .collect(),
+        moved_since_tick: decision.moved_since.map(|tick| tick.0),
+    })
+}
+
+pub fn point(point: Point) -> json::Point {
+    json::Point { tick: point.tick.0, value: point.value }
+}
+
+pub fn name(site: SiteId, fleet: &Fleet) -> String {
+    fleet.sites.get(site.0 as usize).map_or_else(|| format!("#{site}"), |member| member.name.clone())
+}
+
+fn names(sites: &[SiteId], fleet: &Fleet) -> Vec<String> {
+    sites.iter().map(|&site| name(site, fleet)).collect()
+}
+
+fn code(reason: &Reason) -> ReasonCode {
+    match reason {
+        Reason::MissingSites => ReasonCode::MissingSites,
+        Reason::DuplicateSite(_) => ReasonCode::DuplicateSite,
+        Reason::Incomplete(_, Caveat::Filling) => ReasonCode::Filling,
+        Reason::Incomplete(_, Caveat::LacksField(_)) => ReasonCode::LacksField,
+        Reason::Incomplete(_, Caveat::ShortLog) => ReasonCode::ShortLog,
+        Reason::Incomplete(_, Caveat::LostInput) => ReasonCode::LostInput,
+        Reason::Flapping(_) => ReasonCode::Flapping,
+        Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
+        Reason::Undefined(Undefined::NoVariance) => ReasonCode::NoVariance,
+        Reason::Undefined(Undefined::OutOfDomain) => ReasonCode::OutOfDomain,
+    }
+}
+
+fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
+    let name = |site: &SiteId| name(*site, fleet);
+    match reason {
+        Reason::MissingSites => explain_missing(missing, fleet),
+        Reason::DuplicateSite(site) => format!("two processes claim to be {}", name(site)),
+        Reason::Incomplete(site, Caveat::Filling) => {
+            format!("{} is still filling this rule's window from its log", name(site))
+        }
+        Reason::Incomplete(site, Caveat::LacksField(field)) => {
+            format!("the older part of {}'s log lacks the field {field}", name(site))
+        }
+        Reason::Incomplete(site, Caveat::ShortLog) => {
+            format!("the window reaches back further than {}'s log", name(site))
+        }
+        Reason::Incomplete(site, Caveat::LostInput) => {
+            format!("{} lost acknowledged input that is still in the window", name(site))
+        }
+        Reason::Flapping(site) => format!("{} keeps dropping out, so SAFE is held back", name(site)),
+        Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),
+        Reason::Undefined(Undefined::NoVariance) => "a field that must vary has no variance".into(),
+        Reason::Undefined(Undefined::OutOfDomain) => {
+            "the value is undefined: a denominator is zero, or a root or logarithm is out of range".into()
+        }
+    }
+}
+
+fn explain_missing(missing: &[SiteId], fleet: &Fleet) -> String {
+    let (named, others) = missing.split_at(missing.len().min(NAMES_IN_REASON));
+    let named = names(named, fleet).join(", ");
+    match (missing.len(), others.len()) {
+        (0, _) => "sites were missing, and no cut has covered them since".into(),
+        (1, _) => format!("{named} is missing"),
+        (_, 0) => format!("{named} are missing"),
+        (_, others) => format!("{named} and {others} more are missing"),
+    }
+}

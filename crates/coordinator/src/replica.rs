@@ -1,0 +1,116 @@
+//! What this coordinator can tell clients, and when it may.
+//!
+//! A stored status is only the last thing that was decided. Serving it takes two more things: the leader's
+//! unexpired word that it is still right, and proof that no other replica has served a later one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use safezone_net::http::ApiError;
+use safezone_net::now;
+use safezone_protocol::{CoordinatorId, RuleView, View};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+use crate::driver::Handle;
+use crate::links::Peer;
+use crate::store::{LocalCopy, Published, Store};
+
+/// How long a request waits for this replica to be able to vouch, before it gets a 503.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+/// How long event streams outlive the leader's word. A failover within its budget ends none.
+const STREAM_GRACE: Duration = Duration::from_secs(2);
+
+const CHECK_EVERY: Duration = Duration::from_millis(20);
+
+#[derive(Clone)]
+pub struct Replica {
+    pub id: CoordinatorId,
+    /// All coordinators, by id.
+    pub peers: Arc<[Peer]>,
+    pub store: Store,
+    pub driver: Handle,
+    /// Whether this replica could vouch at some time in the last [`STREAM_GRACE`].
+    pub in_touch: watch::Sender<bool>,
+}
+
+/// A copy of the store, and the leader's word that covers it.
+pub struct Vouched<'a> {
+    pub view: &'a View,
+    pub copy: &'a LocalCopy,
+}
+
+impl<'a> Vouched<'a> {
+    /// A rule's last change. One from an earlier term is not covered: the store may have gone backward since.
+    pub fn status(&self, rule: &str) -> Option<(&'a Arc<Published>, &'a RuleView)> {
+        let live = self.view.rules.iter().find(|live| live.name == rule)?;
+        let last = self.copy.statuses.get(rule).filter(|last| last.stamp.term == self.view.term)?;
+        Some((last, live))
+    }
+}
+
+impl Replica {
+    pub fn leader(&self) -> Option<CoordinatorId> {
+        self.driver.standing.borrow().leader
+    }
+
+    pub fn name_of(&self, id: CoordinatorId) -> String {
+        self.peers.get(usize::from(id.0)).map_or_else(|| format!("#{id}"), |peer| peer.name.clone())
+    }
+
+    /// Reads what the leader's word covers at this instant. Another replica may know of later changes.
+    pub fn glance<T>(&self, read: impl FnOnce(&Vouched) -> T) -> Option<T> {
+        let view = self.driver.standing.borrow().view.clone()?;
+        let copy = self.store.copy();
+        let covered = copy.stored.term == view.term && copy.stored.epoch >= view.epoch;
+        (covered && now().unix_ms < view.until_unix_ms).then(|| read(&Vouched { view: &view, copy: &copy }))
+    }
+
+    /// Reads what is no older than anything that any replica served before this call. Waits briefly for that,
+    /// and for `read` to find what it wants.
+    pub async fn vouch<T>(&self, read: impl Fn(&Vouched) -> Option<T>) -> Result<T, ApiError> {
+        let deadline = Instant::now() + PATIENCE;
+        self.confirm().await?;
+        let (mut standing, mut copy) = (self.driver.standing.clone(), self.store.watch_copy());
+        loop {
+            let why_not = match self.glance(&read) {
+                Some(Some(answer)) => return Ok(answer),
+                Some(None) => "the leader has no status for this rule yet; ask again",
+                None => "this replica has no current word from a leader; ask again, or ask another",
+            };
+            let news = async {
+                tokio::select! {
+                    Ok(()) = standing.changed() => {}
+                    _ = copy.changed() => {}
+                }
+            };
+            if timeout_at(deadline, news).await.is_err() || Instant::now() >= deadline {
+                return Err(ApiError::unavailable(why_not));
+            }
+        }
+    }
+
+    /// Waits briefly until the copy holds everything that was committed before this call.
+    pub async fn confirm(&self) -> Result<(), ApiError> {
+        let confirmed = tokio::time::timeout(PATIENCE, self.store.confirm()).await;
+        confirmed.map_err(|_| {
+            ApiError::unavailable("this replica cannot read the store; ask again, or ask another")
+        })
+    }
+
+    /// Keeps `in_touch` right.
+    pub async fn keep_in_touch(self) {
+        let mut last_vouched_ms = None;
+        let mut checks = tokio::time::interval(CHECK_EVERY);
+        checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+        loop {
+            checks.tick().await;
+            let now_ms = now().steady_ms;
+            last_vouched_ms = self.glance(|_| now_ms).or(last_vouched_ms);
+            let in_touch =
+                last_vouched_ms.is_some_and(|ms| Duration::from_millis(now_ms - ms) < STREAM_GRACE);
+            self.in_touch.send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
+        }
+    }
+}

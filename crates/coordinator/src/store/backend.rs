@@ -1,0 +1,32 @@
+//! The little that the store asks of a database.
+
+use async_trait::async_trait;
+use safezone_protocol::Term;
+
+use super::record::{Packed, Stamp};
+
+/// A durable log of records, with a **head** that names the last one. It feeds the copy by itself.
+///
+/// No method fails: each tries until it has an answer, or until its future is dropped. So each must be
+/// harmless when repeated, and when it takes effect long after it was given up.
+#[async_trait]
+pub trait Backend: Send + Sync {
+    /// The head, at some instant during the call.
+    async fn head(&self) -> Stamp;
+
+    /// Appends a record if the head is still `expected`. Gives the head afterward, which is `stamp` if this
+    /// call or an earlier try succeeded.
+    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Stamp;
+
+    /// The records that it holds.
+    async fn stamps(&self) -> Vec<Stamp>;
+
+    /// Deletes records, and frees the space of everything deleted or replaced so far.
+    async fn remove(&self, stamps: &[Stamp]);
+
+    /// The one value that is kept beside the log.
+    async fn note(&self) -> Option<Vec<u8>>;
+
+    /// Replaces that value, if the head is of `term`.
+    async fn set_note(&self, term: Term, note: Vec<u8>) -> bool;
+}

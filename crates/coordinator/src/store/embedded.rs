@@ -1,0 +1,151 @@
+//! A lone coordinator's database: one redb file.
+
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Context;
+use async_trait::async_trait;
+use bytes::Bytes;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use safezone_protocol::Term;
+
+use super::backend::Backend;
+use super::copy::SharedCopy;
+use super::record::{Packed, Stamp};
+
+const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
+const NOTE: TableDefinition<(), &[u8]> = TableDefinition::new("note");
+
+/// Each record is read once, so a cache earns nothing.
+const CACHE_BYTES: usize = 4 << 20;
+
+const RETRY: Duration = Duration::from_millis(250);
+
+pub struct Embedded {
+    path: PathBuf,
+    /// None after a failure: redb must be opened again before it takes another write.
+    database: Arc<Mutex<Option<Database>>>,
+    copy: SharedCopy,
+}
+
+impl Embedded {
+    /// Opens or creates the database in a directory, and fills the copy from it.
+    pub fn open(directory: &Path, copy: SharedCopy) -> anyhow::Result<Self> {
+        let path = directory.join("store.redb");
+        let load = || {
+            std::fs::create_dir_all(directory)?;
+            let database = open_database(&path)?;
+            // redb syncs the file, but not its name.
+            std::fs::File::open(directory)?.sync_all()?;
+            feed(&copy, &database).map(|()| database)
+        };
+        let database = load().with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Self { path, database: Arc::new(Mutex::new(Some(database))), copy })
+    }
+
+    /// Runs a transaction off the runtime, until it is durable.
+    async fn transact<T, F>(&self, work: F) -> T
+    where
+        T: Send + 'static,
+        F: Fn(&WriteTransaction) -> anyhow::Result<T> + Clone + Send + 'static,
+    {
+        loop {
+            let (slot, path, work) = (self.database.clone(), self.path.clone(), work.clone());
+            let copy = self.copy.clone();
+            let attempt = tokio::task::spawn_blocking(move || {
+                let mut slot = slot.lock().expect("no transaction panics");
+                let database = slot.take().map_or_else(|| open_database(&path), Ok)?;
+                let transaction = database.begin_write()?;
+                let outcome = work(&transaction)?;
+                transaction.commit()?;
+                // Here, because the caller may have stopped waiting.
+                feed(&copy, &database)?;
+                *slot = Some(database);
+                anyhow::Ok(outcome)
+            });
+            match attempt.await.map_err(anyhow::Error::from).flatten() {
+                Ok(outcome) => return outcome,
+                Err(error) => {
+                    tracing::error!("cannot write {}: {error:#}; is the disk full?", self.path.display());
+                    tokio::time::sleep(RETRY).await;
+                }
+            }
+        }
+    }
+}
+
+fn open_database(path: &Path) -> anyhow::Result<Database> {
+    let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+    let transaction = database.begin_write()?;
+    transaction.open_table(RECORDS)?;
+    transaction.commit()?;
+    Ok(database)
+}
+
+fn feed(copy: &SharedCopy, database: &Database) -> anyhow::Result<()> {
+    let records = database.begin_read()?.open_table(RECORDS)?;
+    let last = copy.stamp().to_string();
+    let rows = records.range::<&str>((Bound::Excluded(last.as_str()), Bound::Unbounded))?;
+    let records = rows.map(|row| anyhow::Ok(Packed(Bytes::copy_from_slice(row?.1.value()))));
+    copy.take_in(records.collect::<Result<_, _>>()?)
+}
+
+/// The last record is never removed, so it can serve as the head.
+fn head_of(records: &impl ReadableTable<&'static str, &'static [u8]>) -> anyhow::Result<Stamp> {
+    records.last()?.map_or(Ok(Stamp::default()), |(key, _)| key.value().parse())
+}
+
+#[async_trait]
+impl Backend for Embedded {
+    async fn head(&self) -> Stamp {
+        // Nobody learns of a record but through this one copy.
+        self.copy.stamp()
+    }
+
+    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Stamp {
+        self.transact(move |transaction| {
+            let mut records = transaction.open_table(RECORDS)?;
+            if head_of(&records)? == expected {
+                records.insert(stamp.to_string().as_str(), &record.0[..])?;
+            }
+            head_of(&records)
+        })
+        .await
+    }
+
+    async fn stamps(&self) -> Vec<Stamp> {
+        self.transact(|transaction| {
+            transaction.open_table(RECORDS)?.iter()?.map(|row| row?.0.value().parse()).collect()
+        })
+        .await
+    }
+
+    async fn remove(&self, stamps: &[Stamp]) {
+        let keys: Arc<[String]> = stamps.iter().map(Stamp::to_string).collect();
+        self.transact(move |transaction| {
+            let mut records = transaction.open_table(RECORDS)?;
+            keys.iter().try_for_each(|key| Ok(records.remove(key.as_str()).map(drop)?))
+        })
+        .await
+    }
+
+    async fn note(&self) -> Option<Vec<u8>> {
+        self.transact(|transaction| {
+            Ok(transaction.open_table(NOTE)?.get(())?.map(|row| row.value().to_vec()))
+        })
+        .await
+    }
+
+    async fn set_note(&self, term: Term, note: Vec<u8>) -> bool {
+        self.transact(move |transaction| {
+            let current = head_of(&transaction.open_table(RECORDS)?)?.term == term;
+            if current {
+                transaction.open_table(NOTE)?.insert((), &note[..])?;
+            }
+            Ok(current)
+        })
+        .await
+    }
+}

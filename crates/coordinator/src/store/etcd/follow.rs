@@ -1,0 +1,76 @@
+//! Keeps the copy up to date from one member.
+//!
+//! Every member is followed at once, so losing one costs no time. A watch only says when to look. What to
+//! read is decided by stamps and never by etcd's revisions, which start again when etcd is restored or wiped.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use super::Keys;
+use super::gateway::{Member, Range, encode};
+use crate::store::copy::SharedCopy;
+use crate::store::record::Packed;
+
+/// How long to trust a silent watch before looking anyway.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// A watch can die without a word, so one that has been silent for this many looks is replaced.
+const SILENT_LOOKS_MAX: u32 = 5;
+
+const RETRY: Duration = Duration::from_millis(100);
+
+/// Small, since one record can hold a cut of 10,000 sites.
+const RECORDS_PER_PAGE: u32 = 64;
+
+pub async fn follow(member: Member, keys: Keys, copy: SharedCopy) {
+    let mut failing = false;
+    loop {
+        if let Err(error) = watch(&member, &keys, &copy, &mut failing).await {
+            if !std::mem::replace(&mut failing, true) {
+                tracing::warn!(member = member.url, "cannot follow an etcd member: {error:#}");
+            }
+            sleep(RETRY).await;
+        }
+    }
+}
+
+async fn watch(member: &Member, keys: &Keys, copy: &SharedCopy, failing: &mut bool) -> anyhow::Result<()> {
+    let mut writes = member.watch(&keys.head()).await?;
+    let mut silent_looks = 0;
+    while silent_looks < SILENT_LOOKS_MAX {
+        match timeout(LOOK_EVERY, writes.chunk()).await {
+            Ok(chunk) => silent_looks = chunk?.map(|_| 0).context("it ended the watch")?,
+            Err(_) => silent_looks += 1,
+        }
+        look(member, keys, copy).await?;
+        if std::mem::take(failing) {
+            tracing::info!(member = member.url, "following an etcd member again");
+        }
+    }
+    Ok(())
+}
+
+/// Reads what the member has after the copy's last record. It has only committed records, however stale it is.
+async fn look(member: &Member, keys: &Keys, copy: &SharedCopy) -> anyhow::Result<()> {
+    let mut after = keys.record(copy.stamp()).into_bytes();
+    let mut records = Vec::new();
+    loop {
+        let request = json!({
+            "key": encode([&after[..], b"\0"].concat()),
+            "range_end": encode(keys.records_end()),
+            "limit": RECORDS_PER_PAGE,
+            "serializable": true,
+        });
+        let page: Range = member.call("kv/range", &request).await?;
+        for pair in page.kvs {
+            after = pair.key;
+            records.push(Packed(pair.value.into()));
+        }
+        if !page.more {
+            return copy.take_in(records);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The durable log of claims and commits, and this replica's copy of it.
+//!
+//! Safety rests on one transaction: append a record if the head is still the one that I know.
+
+mod backend;
+mod copy;
+mod embedded;
+mod etcd;
+mod history;
+mod record;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use safezone_protocol::Term;
+use safezone_protocol::store::Stored;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+use self::backend::Backend;
+pub use self::copy::LocalCopy;
+use self::copy::SharedCopy;
+use self::embedded::Embedded;
+pub use self::etcd::Etcd;
+pub use self::history::{Gone, Published, Retention};
+use self::record::Stamp;
+pub use self::writer::Writer;
+
+/// The most callers that wait for one read of the head.
+const CONFIRMATIONS_MAX: usize = 4096;
+
+/// How long to wait for the copy to reach a head before asking again: the store may have lost that head.
+const CATCH_UP: Duration = Duration::from_millis(200);
+
+/// A handle on the store. Opening one starts tasks that run as long as the runtime does.
+#[derive(Clone)]
+pub struct Store {
+    backend: Arc<dyn Backend>,
+    copy: SharedCopy,
+    confirmations: mpsc::Sender<oneshot::Sender<Stamp>>,
+}
+
+impl Store {
+    /// A lone coordinator's store, in a directory. `seed` stands in while it is empty.
+    pub fn embedded(directory: &Path, seed: Stored, retention: Retention) -> anyhow::Result<Self> {
+        let copy = SharedCopy::new(seed, retention);
+        Ok(Self::new(Arc::new(Embedded::open(directory, copy.clone())?), copy))
+    }
+
+    /// The store that replicas share. `seed` stands in while it is empty.
+    pub fn etcd(etcd: Etcd, seed: Stored, retention: Retention) -> Self {
+        let copy = SharedCopy::new(seed, retention);
+        etcd.feed(&copy);
+        Self::new(Arc::new(etcd), copy)
+    }
+
+    fn new(backend: Arc<dyn Backend>, copy: SharedCopy) -> Self {
+        let (confirmations, waiting) = mpsc::channel(CONFIRMATIONS_MAX);
+        tokio::spawn(read_heads(backend.clone(), waiting));
+        Self { backend, copy, confirmations }
+    }
+
+    /// The copy, locked for reading. Let go of it soon.
+    pub fn copy(&self) -> watch::Ref<'_, LocalCopy> {
+        self.copy.whole.borrow()
+    }
+
+    /// The copy, with word of each record.
+    pub fn watch_copy(&self) -> watch::Receiver<LocalCopy> {
+        self.copy.whole.subscribe()
+    }
+
+    /// The copy without its history.
+    pub fn stored(&self) -> Stored {
+        self.copy.stored.borrow().clone()
+    }
+
+    /// The same, with word of each new term, rules, fleet or marks.
+    pub fn watch_stored(&self) -> watch::Receiver<Stored> {
+        self.copy.stored.subscribe()
+    }
+
+    /// Waits until the copy holds everything that was committed before this call.
+    pub async fn confirm(&self) {
+        loop {
+            let (reply, head) = oneshot::channel();
+            let _ = self.confirmations.send(reply).await;
+            // No reply comes only when the runtime is stopping.
+            let Ok(head) = head.await else { return std::future::pending().await };
+            if self.catch_up(head).await {
+                return;
+            }
+        }
+    }
+
+    /// Deletes the records that the copy has let go of. Gives their number.
+    pub async fn sweep(&self) -> usize {
+        let mut stamps = self.backend.stamps().await;
+        {
+            let copy = self.copy();
+            // A store that went backward lacks the records that made these ones needless.
+            if !stamps.contains(&copy.stamp) {
+                return 0;
+            }
+            stamps.retain(|&stamp| stamp < copy.stamp && !copy.history.holds(stamp));
+        }
+        self.backend.remove(&stamps).await;
+        stamps.len()
+    }
+
+    /// What the last leader noted about its pages.
+    pub async fn note(&self) -> Option<Vec<u8>> {
+        self.backend.note().await
+    }
+
+    /// Replaces the note, if `term` is the stored term. A late write may put an earlier note of that term back.
+    pub async fn set_note(&self, term: Term, note: Vec<u8>) -> bool {
+        self.backend.set_note(term, note).await
+    }
+
+    async fn catch_up(&self, head: Stamp) -> bool {
+        timeout(CATCH_UP, self.watch_copy().wait_for(|copy| copy.stamp >= head)).await.is_ok()
+    }
+}
+
+/// One read of the head answers everyone who asked before it began.
+async fn read_heads(backend: Arc<dyn Backend>, mut waiting: mpsc::Receiver<oneshot::Sender<Stamp>>) {
+    let mut batch = Vec::new();
+    while waiting.recv_many(&mut batch, CONFIRMATIONS_MAX).await > 0 {
+        let head = backend.head().await;
+        for reply in batch.drain(..) {
+            let _ = reply.send(head);
+        }
+    }
+}

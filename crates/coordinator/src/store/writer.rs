@@ -1,0 +1,97 @@
+//! Turns the protocol's claims and commits into records.
+
+use safezone_protocol::store::{Commit, Reply, Request, Stored};
+use safezone_protocol::{CoordinatorId, Epoch, Term};
+
+use super::Store;
+use super::record::{Record, Stamp};
+
+/// One coordinator's way of writing to the store.
+pub struct Writer {
+    store: Store,
+    author: CoordinatorId,
+    records_tried: u64,
+    /// The last term that this process tried to claim.
+    tried: Option<Term>,
+}
+
+impl Writer {
+    pub fn new(store: Store, author: CoordinatorId) -> Self {
+        Self { store, author, records_tried: 0, tried: None }
+    }
+
+    /// Tries until there is an outcome. If the future is dropped, the request may still take effect, but
+    /// only before any later one does.
+    pub async fn carry_out(&mut self, request: &Request) -> Option<Reply> {
+        match request {
+            &Request::Claim { expected, term } => Some(self.claim(expected, term).await),
+            Request::Commit(commit) => Some(self.commit(commit).await),
+            Request::Abandon => None,
+        }
+    }
+
+    async fn claim(&mut self, expected: Term, term: Term) -> Reply {
+        let mut lost_back_to = None;
+        loop {
+            let (known, stored) = self.look();
+            if self.owns(known, term) {
+                return Reply::Claimed(stored);
+            }
+            if known.term > expected || known.term >= term {
+                return Reply::Refused(stored);
+            }
+            self.tried = Some(term);
+            // A claim restates all that is in force. That seeds an empty store, mends one that went
+            // backward, and brings every copy to agree with the new leader's.
+            let Stored { rules, fleet, marks, epoch, .. } = stored;
+            let restated = Commit {
+                term,
+                changes: Vec::new(),
+                rules: Some(rules),
+                fleet: Some(fleet),
+                marks: Some(marks),
+            };
+            let head = self.append(lost_back_to.unwrap_or(known), epoch, &restated).await.err();
+            lost_back_to = head.filter(|&head| head <= known);
+        }
+    }
+
+    async fn commit(&mut self, commit: &Commit) -> Reply {
+        loop {
+            let (known, stored) = self.look();
+            if !self.owns(known, commit.term) {
+                return Reply::Refused(stored);
+            }
+            match self.append(known, stored.epoch, commit).await {
+                Ok(()) => return Reply::Committed,
+                // The store has lost commits of this term. Only a new claim mends that.
+                Err(head) if head < known => return Reply::Refused(self.store.stored()),
+                // Another's claim got in first, or a request of ours that had been given up.
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn look(&self) -> (Stamp, Stored) {
+        let copy = self.store.copy();
+        (copy.stamp, copy.stored.clone())
+    }
+
+    fn owns(&self, head: Stamp, term: Term) -> bool {
+        head.term == term && head.author == self.author && self.tried == Some(term)
+    }
+
+    /// Appends a record after `expected`, or gives the head that stood in the way.
+    async fn append(&mut self, expected: Stamp, previous: Epoch, commit: &Commit) -> Result<(), Stamp> {
+        self.records_tried += 1;
+        let stamp = Stamp { term: commit.term, number: self.records_tried, author: self.author };
+        let record = Record::new(stamp, previous, commit).pack();
+        let head = self.store.backend.append(expected, stamp, record.clone()).await;
+        if head == stamp {
+            self.store.copy.take_in(vec![record]).expect("a coordinator can read what it wrote");
+            return Ok(());
+        }
+        self.store.catch_up(head).await;
+        Err(head)
+    }
+}
