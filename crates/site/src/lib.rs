@@ -1,7 +1,36 @@
 //! The site daemon: ingest, log, window and uplink.
 //!
-//! [`window`] and [`ledger`] have no I/O, so that the simulator drives the same code as the daemon.
+//! Three parts run on threads of their own, so that none waits for another's work:
+//!
+//! - `http` turns request bodies into packed columns and sums.
+//! - `writer` stamps those in groups, appends them to the `log`, and answers once they are durable.
+//!   It alone writes to the disk.
+//! - `uplink` seals each tick and runs the protocol.
+//!
+//! They meet in the [`ledger`], which holds the [`window`]. Those two have no I/O, and the simulator drives them too.
 
+pub mod audit;
+mod clock;
+mod daemon;
+mod files;
+mod http;
+mod keys;
 pub mod ledger;
+mod log;
+mod metrics;
+mod recovery;
+mod shared;
+mod state;
+mod uplink;
 mod varint;
 pub mod window;
+mod writer;
+
+use std::sync::{Mutex, MutexGuard};
+
+pub use daemon::{SiteArgs, run};
+pub use http::ingest::Answer;
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds a lock")
+}

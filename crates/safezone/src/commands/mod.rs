@@ -27,10 +27,12 @@ mod demo;
 mod load;
 mod local;
 mod scenario;
+mod site;
 
 // In the order of `--help`.
 commands! {
     // Run a fleet.
+    Site => site,
     Local => local,
     Coordinator => coordinator,
 

@@ -1,6 +1,7 @@
 //! A bound on the ticks that have been sealed, which outlives a crash without an fsync for every tick.
 
 use safezone_protocol::{Now, TICK_MS, Tick};
+use serde::{Deserialize, Serialize};
 
 /// How far ahead a horizon is put. A site that reboots faster than this waits for the rest of it.
 pub(crate) const AHEAD_TICKS: u64 = 100;
@@ -8,7 +9,7 @@ pub(crate) const AHEAD_TICKS: u64 = 100;
 const GAIN_MS: i64 = 3;
 
 /// A site's durable word that it will seal no tick beyond these two bounds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Horizon {
     /// No later tick is sealed. This is all that is known after a reboot.
     pub through: Tick,
@@ -27,6 +28,12 @@ impl Horizon {
         let due =
             now.tick() + AHEAD_TICKS / 2 > self.through || offset_ms > self.offset_ms.saturating_add(GAIN_MS);
         due.then(|| Self { through: now.tick() + AHEAD_TICKS, offset_ms })
+    }
+
+    /// How long it is until the next tick may be sealed, unless a renewal comes first.
+    pub fn next_seal_in_ms(self, now: Now) -> u64 {
+        let behind_ms = offset_ms(now).saturating_sub(self.offset_ms).clamp(0, GAIN_MS);
+        TICK_MS - now.unix_ms.saturating_sub(behind_ms as u64) % TICK_MS
     }
 
     /// The last tick that may be sealed at a reading of the steady clock.

@@ -19,7 +19,7 @@ pub use proof::{Ack, Synced, Unsynced};
 use crate::window::{self, Window};
 
 /// After a pause or a restart, only this many of the ticks that are due are given out.
-const CATCH_UP_TICKS: u64 = 30;
+pub(crate) const CATCH_UP_TICKS: u64 = 30;
 
 /// The order of one site's input.
 #[derive(Debug)]
@@ -155,6 +155,11 @@ impl Ledger {
     /// A horizon is durable. Nothing is sealed before the first.
     pub fn handle_horizon(&mut self, horizon: Horizon) {
         self.horizon = horizon;
+    }
+
+    /// The horizon that seals are held to.
+    pub fn horizon(&self) -> Horizon {
+        self.horizon
     }
 
     /// The next tick that is over and durable.

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use safezone_protocol::{Caveat, Span, Tick};
-use safezone_rules::{Rule, RuleSet};
+use safezone_protocol::{Span, Tick};
+use safezone_rules::RuleSet;
 
+use super::Gaps;
 use super::era::Era;
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
@@ -14,12 +15,13 @@ use super::era::Era;
 pub struct Fill {
     pub(super) era: Era,
     ticks: Range<Tick>,
-    gaps: Vec<(Caveat, Tick)>,
+    /// What the log could not say.
+    pub gaps: Gaps,
 }
 
 impl Fill {
     pub(super) fn new(rules: Arc<RuleSet>, ticks: Range<Tick>) -> Self {
-        Self { era: Era::new(rules, Tick(0)), ticks, gaps: Vec::new() }
+        Self { era: Era::new(rules, Tick(0)), ticks, gaps: Gaps::default() }
     }
 
     /// The rules that its panes must be made for.
@@ -36,22 +38,5 @@ impl Fill {
     pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
         self.era.push(tick, span, pane);
-    }
-
-    /// Records that the log cannot say all that is needed about `through`, and perhaps about earlier ticks.
-    pub fn note_gap(&mut self, caveat: Caveat, through: Tick) {
-        match self.gaps.iter_mut().find(|(known, _)| *known == caveat) {
-            Some((_, tick)) => *tick = through.max(*tick),
-            None => self.gaps.push((caveat, through)),
-        }
-    }
-
-    /// The gaps that concern a rule of `set`.
-    pub(super) fn gaps_of(&self, set: &RuleSet, rule: &Rule) -> Vec<(Caveat, Tick)> {
-        let concerns = |caveat: &Caveat| match caveat {
-            Caveat::LacksField(name) => rule.fields.iter().any(|&field| set.fields()[field].name == *name),
-            _ => true,
-        };
-        self.gaps.iter().filter(|(caveat, _)| concerns(caveat)).cloned().collect()
     }
 }

@@ -6,6 +6,7 @@
 
 mod era;
 mod fill;
+mod gaps;
 mod panes;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use safezone_rules::{Rule, RuleSet};
 pub(crate) use era::add;
 use era::{Era, Lookup};
 pub use fill::Fill;
+pub use gaps::Gaps;
 
 /// Every rule's window at one site.
 #[derive(Clone, Debug)]
@@ -30,7 +32,8 @@ pub struct Window {
     /// The latest tick that has been pushed or sealed.
     tick: Tick,
     position: u64,
-    lost_through: Option<Tick>,
+    /// What no rule can know.
+    gaps: Gaps,
 }
 
 /// How one rule's window is put together.
@@ -40,8 +43,7 @@ struct Plan {
     eras: Vec<Lookup>,
     /// The fill that comes before those eras, by index.
     fill: Option<(usize, Lookup)>,
-    /// Each caveat holds while the window reaches back to its tick.
-    gaps: Vec<(Caveat, Tick)>,
+    gaps: Gaps,
 }
 
 impl Window {
@@ -49,7 +51,7 @@ impl Window {
     pub fn new(rules: Arc<RuleSet>, log: LogId) -> Self {
         let eras = vec![Era::new(rules, Tick(0))];
         let (fills, plans) = (Vec::new(), Vec::new());
-        let mut window = Self { log, eras, fills, plans, tick: Tick(0), position: 0, lost_through: None };
+        let mut window = Self { log, eras, fills, plans, tick: Tick(0), position: 0, gaps: Gaps::default() };
         window.replan();
         window
     }
@@ -86,7 +88,8 @@ impl Window {
         let mut caveats = Vec::new();
         for (index, (rule, plan)) in rules.rules().iter().zip(&self.plans).enumerate() {
             spans.push(self.add_up(plan, &mut sums[rule.range.clone()]));
-            caveats.extend(self.caveat(rule, plan).map(|caveat| (index, caveat)));
+            let caveat = self.gaps.within(rule, tick).or(plan.gaps.within(rule, tick));
+            caveats.extend(caveat.map(|caveat| (index, caveat.clone())));
         }
         SealedTick { tick, rules, sums, spans, caveats, log: self.log, position: self.position }
     }
@@ -104,22 +107,19 @@ impl Window {
 
     /// Records that acknowledged input of this tick, or of earlier ones, is gone.
     pub fn note_loss(&mut self, through: Tick) {
-        self.lost_through = self.lost_through.max(Some(through));
+        self.gaps.note(Caveat::LostInput, through);
     }
 
-    /// Records that the log once held batches that were not pushed, because they are older than the
-    /// running rules' windows. Rules installed later may reach further back, and will then ask for a fill.
-    pub fn note_position(&mut self, position: u64) {
-        self.position = self.position.max(position);
+    /// Records, before the first push, that the log's batches up to this one were removed for their age.
+    pub fn note_removed(&mut self, through: Tick, position: u64) {
+        self.gaps.note(Caveat::ShortLog, through);
+        self.position = position;
     }
 
     /// What must be read from the log, if any rule is [`Caveat::Filling`].
     pub fn wanted_fill(&self) -> Option<Fill> {
         let mut rules = self.rules().rules().iter().zip(&self.plans);
-        let filling = rules.any(|(rule, plan)| {
-            plan.gaps.iter().any(|(caveat, tick)| *caveat == Caveat::Filling && self.reaches(rule, *tick))
-        });
-        filling.then(|| {
+        rules.any(|(rule, plan)| plan.gaps.within(rule, self.tick) == Some(&Caveat::Filling)).then(|| {
             let until = self.running().from;
             Fill::new(Arc::clone(self.rules()), until - longest_ticks(self.rules())..until)
         })
@@ -134,10 +134,6 @@ impl Window {
 
     fn running(&self) -> &Era {
         self.eras.last().expect("there is always a running era")
-    }
-
-    fn reaches(&self, rule: &Rule, tick: Tick) -> bool {
-        tick + rule.window_ticks > self.tick
     }
 
     fn slide_to(&mut self, tick: Tick) {
@@ -158,13 +154,6 @@ impl Window {
         let newest_first = self.eras.iter().rev().zip(&plan.eras).chain(fill);
         let spans = newest_first.filter_map(|(era, lookup)| era.add_to(lookup, sums));
         spans.reduce(|newer, older| Span { first: older.first, last: newer.last })
-    }
-
-    fn caveat(&self, rule: &Rule, plan: &Plan) -> Option<Caveat> {
-        if self.lost_through.is_some_and(|tick| self.reaches(rule, tick)) {
-            return Some(Caveat::LostInput);
-        }
-        plan.gaps.iter().find(|(_, tick)| self.reaches(rule, *tick)).map(|(caveat, _)| caveat.clone())
     }
 
     /// Plans every rule afresh, and frees the eras and fills that none of them needs.
@@ -193,8 +182,8 @@ impl Window {
             let Some(lookup) = era.lookup(rules, rule) else { break };
             eras.push(lookup);
             starts.push(era.from);
-            if era.from == Tick(0) || !self.reaches(rule, era.from - 1) {
-                return Plan { eras, fill: None, gaps: Vec::new() };
+            if era.from == Tick(0) || era.from + rule.window_ticks <= self.tick + 1 {
+                return Plan { eras, fill: None, gaps: Gaps::default() };
             }
         }
         for (index, fill) in self.fills.iter().enumerate() {
@@ -202,11 +191,13 @@ impl Window {
             if let Some((joint, lookup)) = joint.zip(fill.era.lookup(rules, rule)) {
                 // Several eras may begin at one tick. All but the newest of them are empty.
                 eras.truncate(joint + 1);
-                return Plan { eras, fill: Some((index, lookup)), gaps: fill.gaps_of(rules, rule) };
+                return Plan { eras, fill: Some((index, lookup)), gaps: fill.gaps.of(rules, rule) };
             }
         }
         let known_from = *starts.last().expect("the running era keeps every running rule's sums");
-        Plan { eras, fill: None, gaps: vec![(Caveat::Filling, known_from - 1)] }
+        let mut gaps = Gaps::default();
+        gaps.note(Caveat::Filling, known_from - 1);
+        Plan { eras, fill: None, gaps }
     }
 }
 

@@ -1,0 +1,141 @@
+//! The site's process: its flags, its threads, its start and its end.
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use prometheus_client::registry::Registry;
+use safezone_ingest::Limits;
+use safezone_net::SecurityArgs;
+use safezone_net::http::Server;
+use safezone_net::link::{Dialer, Hello, Traffic};
+use safezone_protocol::TICK_MS;
+use safezone_rules::RuleSet;
+use tokio::runtime::Builder;
+use tokio_util::sync::CancellationToken;
+
+use crate::metrics::Metrics;
+use crate::writer::{Retention, Writer};
+use crate::{files, http, uplink};
+
+/// The flags of `safezone site`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct SiteArgs {
+    /// This site's name in the fleet
+    #[arg(long)]
+    pub name: String,
+    /// The fields and rules to use until a coordinator has sent others
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Where the log is kept
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// Where records are taken
+    #[arg(long, value_name = "ADDR")]
+    pub listen: SocketAddr,
+    /// A coordinator's link address; give every one, in the order of their --peer flags
+    #[arg(long = "coordinator", value_name = "HOST:PORT")]
+    pub coordinators: Vec<String>,
+    /// Where `safezone audit` finds this site [default: from --listen]
+    #[arg(long, value_name = "URL")]
+    pub advertise_url: Option<String>,
+    /// How long records are kept for audits once they have left the window
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+    pub audit_retention: Duration,
+    /// While the log is larger, nothing is kept for audits; the window is always kept
+    #[arg(long, value_name = "SIZE", default_value = "4GiB")]
+    pub max_log_size: ByteSize,
+    /// The largest request body, before and after decompression
+    #[arg(long, value_name = "SIZE", default_value = "32MiB")]
+    pub max_body_size: ByteSize,
+    /// The most idempotency keys to hold, at about 50 bytes each; beyond that, new keys get 429
+    #[arg(long, value_name = "N", default_value_t = 4_000_000)]
+    pub max_keys: u32,
+    /// How many threads parse records
+    #[arg(long, value_name = "N", default_value = "2")]
+    pub threads: NonZero<usize>,
+    #[command(flatten)]
+    #[expect(missing_docs, reason = "clap would print it as the command's help")]
+    pub security: SecurityArgs,
+}
+
+/// Runs a site until SIGTERM or SIGINT.
+pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
+    anyhow::ensure!(args.max_body_size <= ByteSize::mib(256), "--max-body-size may be at most 256MiB");
+    let runtime = Builder::new_multi_thread().worker_threads(args.threads.get()).enable_all().build()?;
+    let _entered = runtime.enter();
+    let shutdown = safezone_net::shutdown_signal();
+    let security = args.security.load()?;
+    let mut registry = Registry::default();
+    let traffic = Traffic::register(&mut registry);
+
+    let started = Instant::now();
+    let cannot_open = || format!("cannot open --data {}", args.data.display());
+    files::create_dir(&args.data).with_context(cannot_open)?;
+    let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
+    let metrics = Metrics::register(&mut registry);
+    let writer =
+        Writer::open(&args.data, args.rules()?, args.retention(), metrics).with_context(cannot_open)?;
+    let shared = Arc::clone(&writer.shared);
+
+    let server = Server::bind(args.listen, &security)?;
+    let url = args.advertise_url.clone().unwrap_or_else(|| server.url());
+    tracing::info!(site = args.name, url, recovery_ms = started.elapsed().as_millis() as u64, "serving");
+    let limits = Limits { max_bytes: args.max_body_size.as_u64() as usize, ..Limits::default() };
+    let router = http::router(Arc::clone(&shared), &security, registry, limits);
+    let dialers = || {
+        let dialer = |address| Dialer::new(&security, address, Hello::site(&args.name, &url), &traffic);
+        args.coordinators.iter().map(dialer).collect()
+    };
+
+    let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
+    thread::scope(|scope| {
+        let writer = spawn(scope, "writer", &shutdown, || writer.run())?;
+        spawn(scope, "uplink", &shutdown, || {
+            uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(Arc::clone(&shared), dialers)));
+        })?;
+        runtime.block_on(server.serve(router, shutdown.clone()));
+        shared.inbox.ask(|wishes| wishes.stop = true);
+        writer.join().expect("the writer does not panic")
+    })?;
+    // An audit or a name lookup that is still running is not worth waiting for.
+    drop(_entered);
+    uplink_runtime.shutdown_background();
+    runtime.shutdown_background();
+    Ok(())
+}
+
+/// Starts a thread without which the site must not go on.
+fn spawn<'scope, T: Send + 'scope>(
+    scope: &'scope thread::Scope<'scope, '_>,
+    name: &str,
+    shutdown: &CancellationToken,
+    work: impl FnOnce() -> T + Send + 'scope,
+) -> std::io::Result<thread::ScopedJoinHandle<'scope, T>> {
+    let stop_the_site = shutdown.clone().drop_guard();
+    thread::Builder::new().name(name.into()).spawn_scoped(scope, move || {
+        let _on_return = stop_the_site;
+        work()
+    })
+}
+
+impl SiteArgs {
+    fn rules(&self) -> anyhow::Result<RuleSet> {
+        let path = self.config.display();
+        let source = std::fs::read_to_string(&self.config).with_context(|| format!("cannot read {path}"))?;
+        RuleSet::parse(&source).with_context(|| format!("cannot use {path}"))
+    }
+
+    fn retention(&self) -> Retention {
+        Retention {
+            audit_ticks: self.audit_retention.as_millis() as u64 / TICK_MS,
+            max_log_bytes: self.max_log_size.as_u64(),
+            max_keys: self.max_keys as usize,
+        }
+    }
+}

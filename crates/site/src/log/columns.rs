@@ -1,0 +1,125 @@
+//! A batch's columns, bit-packed.
+//!
+//! Each block of values is its minimum, a width, and every value less that minimum in that many bits.
+//! Blocks are short, so that one outlier widens few values.
+
+use safezone_rules::Batch;
+
+use crate::varint;
+
+const BLOCK_VALUES: usize = 128;
+/// Set in a block's width if its largest code stands for an absent value.
+const HAS_ABSENT: u8 = 0x80;
+
+pub fn pack(batch: &Batch) -> Vec<u8> {
+    let mut out = Vec::with_capacity(batch.records * batch.columns.len() * 2);
+    for block in batch.columns.iter().flat_map(|column| column.chunks(BLOCK_VALUES)) {
+        pack_block(block, &mut out);
+    }
+    out
+}
+
+/// Reads what [`pack`] wrote into `batch`, whose columns are reused.
+pub fn unpack(mut bytes: &[u8], records: usize, fields: usize, batch: &mut Batch) -> Option<()> {
+    batch.records = records;
+    batch.columns.resize_with(fields, Vec::new);
+    for column in &mut batch.columns {
+        column.clear();
+        while column.len() < records {
+            unpack_block(&mut bytes, BLOCK_VALUES.min(records - column.len()), column)?;
+        }
+    }
+    bytes.is_empty().then_some(())
+}
+
+fn pack_block(block: &[i64], out: &mut Vec<u8>) {
+    let (mut min, max) = block.iter().fold((i64::MAX, i64::MIN), |(lo, hi), &v| (lo.min(v), hi.max(v)));
+    let has_absent = min == Batch::ABSENT;
+    if has_absent {
+        min = block.iter().copied().filter(|&value| value != Batch::ABSENT).min().unwrap_or(max);
+    }
+    let width = u64::BITS - (max.abs_diff(min) + u64::from(has_absent)).leading_zeros();
+    varint::put_signed(out, min.into());
+    out.push(width as u8 | if has_absent { HAS_ABSENT } else { 0 });
+
+    let (mut word, mut used) = (0u64, 0);
+    for &value in block {
+        let code = if value == Batch::ABSENT { largest_code(width) } else { value.wrapping_sub(min) as u64 };
+        word |= code << used;
+        used += width;
+        if used >= u64::BITS {
+            out.extend_from_slice(&word.to_le_bytes());
+            used -= u64::BITS;
+            word = code.unbounded_shr(width - used);
+        }
+    }
+    out.extend_from_slice(&word.to_le_bytes()[..used.div_ceil(8) as usize]);
+}
+
+fn unpack_block(bytes: &mut &[u8], values: usize, column: &mut Vec<i64>) -> Option<()> {
+    let min = i64::try_from(varint::take_signed(bytes)?).ok()?;
+    let flags = *bytes.split_off_first()?;
+    let width = Some(u32::from(flags & !HAS_ABSENT)).filter(|&width| width <= u64::BITS)?;
+    let packed = bytes.split_off(..(values * width as usize).div_ceil(8))?;
+
+    // With padding, every value can be read with one load.
+    let mut padded = [0; BLOCK_VALUES * 8 + 16];
+    padded[..packed.len()].copy_from_slice(packed);
+    let largest = largest_code(width);
+    column.extend((0..values).map(|index| {
+        let bit = index * width as usize;
+        let word = u128::from_le_bytes(*padded[bit / 8..].first_chunk().expect("it is padded"));
+        match (word >> (bit % 8)) as u64 & largest {
+            code if flags & HAS_ABSENT != 0 && code == largest => Batch::ABSENT,
+            code => min.wrapping_add(code as i64),
+        }
+    }));
+    Some(())
+}
+
+fn largest_code(width: u32) -> u64 {
+    u64::MAX.unbounded_shr(u64::BITS - width)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn column() -> impl Strategy<Value = Vec<i64>> {
+        (0..64u32, any::<bool>()).prop_flat_map(|(shift, sparse)| {
+            let value = (any::<i64>(), 0..4).prop_map(move |(value, dice)| match dice {
+                0 if sparse => Batch::ABSENT,
+                _ => value >> shift,
+            });
+            prop::collection::vec(value, 0..300)
+        })
+    }
+
+    fn round_trip(column: Vec<i64>) {
+        let batch = Batch { records: column.len(), columns: vec![column.clone(), column] };
+        let mut read = Batch::default();
+        assert_eq!(unpack(&pack(&batch), batch.records, 2, &mut read), Some(()));
+        assert_eq!(read, batch);
+    }
+
+    #[test]
+    fn extreme_columns_come_back_as_they_were() {
+        round_trip(vec![i64::MAX, Batch::ABSENT, i64::MIN + 1]);
+        round_trip(vec![Batch::ABSENT; 200]);
+        round_trip(vec![7; 200]);
+    }
+
+    proptest! {
+        #[test]
+        fn any_column_comes_back_as_it_was(column in column()) {
+            round_trip(column);
+        }
+
+        #[test]
+        fn any_bytes_can_be_offered(bytes in prop::collection::vec(any::<u8>(), 0..200), records in 0..300usize) {
+            unpack(&bytes, records, 2, &mut Batch::default());
+        }
+    }
+}

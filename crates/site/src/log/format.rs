@@ -1,0 +1,175 @@
+//! What a segment's frames hold: a header, and then one frame for each group of batches.
+//!
+//! A group is written and synced as a whole, so a crash can tear the last frame and no other.
+
+use safezone_protocol::{Span, Tick};
+use safezone_rules::RuleSet;
+
+use super::frame;
+use crate::keys::Key;
+use crate::varint;
+
+const HEADER: u8 = b'H';
+const GROUP: u8 = b'G';
+
+/// Says how to read a segment, whatever rules are running by then.
+#[derive(Clone, Copy, Debug)]
+pub struct Header<'a> {
+    /// The configuration that its batches were taken under. Its fields are their columns.
+    pub source: &'a str,
+    /// Stands for the order and meaning of the sums in its panes, which another release may choose otherwise.
+    pub layout: u64,
+}
+
+/// Batches with one stamp that became durable together.
+#[derive(Clone, Debug)]
+pub struct Group<'a> {
+    pub tick: Tick,
+    pub first: u64,
+    /// The sums of this segment's batches of the tick before, or nothing. It spares a restart from reading them.
+    pub previous_pane: &'a [u8],
+    /// Never empty.
+    pub batches: Vec<Logged<'a>>,
+}
+
+/// One batch, with what is needed to answer for it again.
+#[derive(Clone, Copy, Debug)]
+pub struct Logged<'a> {
+    pub key: Option<Key>,
+    pub accepted: u32,
+    pub rejected: u32,
+    pub columns: &'a [u8],
+}
+
+/// All that can be read of a segment.
+#[derive(Debug, Default)]
+pub struct Contents<'a> {
+    pub header: Option<Header<'a>>,
+    pub groups: Vec<Group<'a>>,
+    /// Where the last of those groups ends.
+    pub intact_bytes: usize,
+    /// What comes after that.
+    pub tail: Tail,
+}
+
+/// The end of a segment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Tail {
+    #[default]
+    Clean,
+    /// What a crash during a write leaves.
+    Torn,
+    /// What it does not.
+    Damaged,
+}
+
+impl<'a> Header<'a> {
+    pub fn of(rules: &'a RuleSet) -> Self {
+        let keys: Vec<u8> = rules.pane_keys().iter().flat_map(|key| key.to_le_bytes()).collect();
+        Self { source: rules.source(), layout: xxhash_rust::xxh3::xxh3_64(&keys) }
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>) {
+        frame::put(out, |out| {
+            out.push(HEADER);
+            varint::put(out, self.layout);
+            out.extend_from_slice(self.source.as_bytes());
+        });
+    }
+
+    fn parse(payload: &'a [u8]) -> Option<Self> {
+        let mut bytes = payload.strip_prefix(&[HEADER])?;
+        Some(Self { layout: varint::take(&mut bytes)?, source: str::from_utf8(bytes).ok()? })
+    }
+}
+
+impl<'a> Group<'a> {
+    pub fn span(&self) -> Span {
+        Span { first: self.first, last: self.first + self.batches.len() as u64 - 1 }
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>) {
+        frame::put(out, |out| {
+            out.push(GROUP);
+            varint::put(out, self.tick.0);
+            varint::put(out, self.first);
+            put_bytes(out, self.previous_pane);
+            for batch in &self.batches {
+                put_bytes(out, batch.key.as_ref().map_or(&[], |key| &key.0));
+                varint::put(out, batch.accepted.into());
+                varint::put(out, batch.rejected.into());
+                put_bytes(out, batch.columns);
+            }
+        });
+    }
+
+    fn parse(payload: &'a [u8]) -> Option<Self> {
+        let bytes = &mut payload.strip_prefix(&[GROUP])?;
+        let (tick, first) = (Tick(take_count(bytes)?), take_count(bytes)?);
+        let mut group = Self { tick, first, previous_pane: take_bytes(bytes)?, batches: Vec::new() };
+        while !bytes.is_empty() {
+            group.batches.push(Logged {
+                key: take_bytes(bytes)?.try_into().ok().map(Key),
+                accepted: varint::take(bytes)?.try_into().ok()?,
+                rejected: varint::take(bytes)?.try_into().ok()?,
+                columns: take_bytes(bytes)?,
+            });
+        }
+        (first > 0 && !group.batches.is_empty()).then_some(group)
+    }
+}
+
+impl<'a> Contents<'a> {
+    /// Reads every intact group. Damage between groups shows as a gap in their positions.
+    pub fn parse(file: &'a [u8]) -> Self {
+        let mut rest = file;
+        let Some(header) = frame::take(&mut rest).and_then(Header::parse) else {
+            let torn = frame::could_be_torn(file, 0);
+            return Self { tail: if torn { Tail::Torn } else { Tail::Damaged }, ..Self::default() };
+        };
+        let mut contents =
+            Self { header: Some(header), intact_bytes: file.len() - rest.len(), ..Self::default() };
+        while !rest.is_empty() {
+            let start = rest;
+            if let Some(group) = frame::take(&mut rest).and_then(Group::parse) {
+                contents.groups.push(group);
+                contents.intact_bytes = file.len() - rest.len();
+            } else {
+                rest = frame::skip_to_intact(&start[1..]).unwrap_or_default();
+            }
+        }
+        contents.tail = match &file[contents.intact_bytes..] {
+            [] => Tail::Clean,
+            tail if frame::could_be_torn(tail, contents.intact_bytes) => Tail::Torn,
+            _ => Tail::Damaged,
+        };
+        contents
+    }
+}
+
+pub fn put_pane(out: &mut Vec<u8>, pane: &[i128]) {
+    pane.iter().for_each(|&sum| varint::put_signed(out, sum));
+}
+
+pub fn parse_pane(mut bytes: &[u8], sums: usize) -> Option<Vec<i128>> {
+    let mut pane = Vec::with_capacity(sums);
+    for _ in 0..sums {
+        pane.push(varint::take_signed(&mut bytes)?);
+    }
+    bytes.is_empty().then_some(pane)
+}
+
+fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    varint::put(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = varint::take(bytes)?.try_into().ok()?;
+    bytes.split_off(..length)
+}
+
+/// A tick or a position, small enough that adding to it cannot overflow.
+fn take_count(bytes: &mut &[u8]) -> Option<u64> {
+    varint::take(bytes).filter(|&count| count < 1 << 53)
+}

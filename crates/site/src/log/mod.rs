@@ -1,0 +1,180 @@
+//! The log: every acknowledged batch's declared fields, in checksummed segments. `docs/site.md` has the format.
+
+pub mod columns;
+pub mod format;
+pub mod frame;
+pub mod reread;
+mod segment;
+mod translate;
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use format::{Group, Header, Logged};
+use safezone_protocol::Tick;
+use safezone_rules::RuleSet;
+pub use segment::{Place, Segment};
+
+use crate::ledger::Unsynced;
+use crate::{lock, window};
+
+/// A segment is read whole, so this is also the memory that a restart or an audit takes.
+const SEGMENT_BYTES: u64 = 4 << 20;
+/// A quiet site closes its segments too, so that old records are removed.
+const SEGMENT_TICKS: u64 = 600;
+/// A tick's pane is logged only where it is small beside the records that it spares a restart from summing.
+const PANE_BYTES_PER_RECORD: usize = 4;
+
+/// What the log holds. Readers take a copy.
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    /// Oldest first.
+    pub segments: VecDeque<Segment>,
+    /// The last batch that was removed for its age.
+    pub removed: Option<Place>,
+}
+
+impl Catalog {
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.bytes).sum()
+    }
+
+    /// The last batch of the segments that should go: those that end before `keep_from`, and, while the log is
+    /// larger than `max_bytes`, those that end before `need_from`.
+    pub fn removable(&self, keep_from: Tick, need_from: Tick, max_bytes: u64) -> Option<Place> {
+        let mut bytes = self.bytes();
+        let old = self.segments.iter().take_while(|segment| {
+            let limit = if bytes > max_bytes { need_from } else { keep_from };
+            bytes -= segment.bytes;
+            segment.last.tick < limit
+        });
+        old.last().map(|segment| segment.last)
+    }
+}
+
+/// The end of the log that is written.
+#[derive(Debug)]
+pub struct Log {
+    dir: PathBuf,
+    catalog: Arc<Mutex<Catalog>>,
+    open: Option<Open>,
+    /// The segment that a failed write may have left bytes in, as it was before.
+    spoiled: Option<Segment>,
+    buffer: Vec<u8>,
+}
+
+#[derive(Debug)]
+struct Open {
+    file: File,
+    segment: Segment,
+    rules: Arc<RuleSet>,
+    /// The sums and the count of this segment's records of its last tick.
+    pane: Vec<i128>,
+    records: usize,
+}
+
+impl Log {
+    /// Goes on after the segments in `catalog`. It never appends to one of them.
+    pub fn new(dir: PathBuf, catalog: Arc<Mutex<Catalog>>) -> Self {
+        Self { dir, catalog, open: None, spoiled: None, buffer: Vec::new() }
+    }
+
+    /// Writes a group and syncs it. After an error, nothing more is written until [`Self::repair`] succeeds.
+    pub fn append(
+        &mut self,
+        stamp: &Unsynced,
+        rules: &Arc<RuleSet>,
+        batches: Vec<Logged<'_>>,
+        pane: &[i128],
+    ) -> io::Result<()> {
+        assert!(self.spoiled.is_none(), "the log must be repaired first");
+        let (tick, span) = (stamp.tick(), stamp.span());
+        self.buffer.clear();
+        let mut open = match self.open.take().filter(|open| open.takes(tick, rules)) {
+            Some(open) => open,
+            None => self.create(Place { tick, position: span.first }, rules)?,
+        };
+        let previous_pane = open.turn_to(tick);
+        window::add(&mut open.pane, pane);
+        open.records += batches.iter().map(|batch| batch.accepted as usize).sum::<usize>();
+        Group { tick, first: span.first, previous_pane: &previous_pane, batches }.put(&mut self.buffer);
+
+        let is_new = open.segment.bytes == 0;
+        let written = open.file.write_all(&self.buffer).and_then(|()| open.file.sync_data());
+        if let Err(error) = written.and_then(|()| if is_new { open.segment.sync_directory() } else { Ok(()) })
+        {
+            self.spoiled = Some(open.segment);
+            return Err(error);
+        }
+        open.segment.last = Place { tick, position: span.last };
+        open.segment.bytes += self.buffer.len() as u64;
+        self.publish(&open.segment, is_new);
+        self.open = Some(open);
+        Ok(())
+    }
+
+    /// Durably removes whatever a failed write left, so that a restart cannot find a batch that was refused.
+    /// Says whether there had been one.
+    pub fn repair(&mut self) -> io::Result<bool> {
+        self.spoiled.as_ref().map_or(Ok(()), Segment::trim)?;
+        Ok(self.spoiled.take().is_some())
+    }
+
+    /// Removes the segments up to a batch. The caller has saved that they were meant to go.
+    pub fn remove_through(&mut self, last: Place) -> io::Result<()> {
+        self.open.take_if(|open| open.segment.first.position <= last.position);
+        let old: Vec<Segment> = {
+            let mut catalog = lock(&self.catalog);
+            catalog.removed = Some(last);
+            let count = catalog.segments.partition_point(|segment| segment.first.position <= last.position);
+            catalog.segments.drain(..count).collect()
+        };
+        old.iter().try_for_each(Segment::remove)
+    }
+
+    fn create(&mut self, first: Place, rules: &Arc<RuleSet>) -> io::Result<Open> {
+        let segment = Segment::new(&self.dir, first);
+        let file = File::create(&segment.path).inspect_err(|_| self.spoiled = Some(segment.clone()))?;
+        Header::of(rules).put(&mut self.buffer);
+        Ok(Open {
+            file,
+            segment,
+            rules: Arc::clone(rules),
+            pane: vec![0; rules.pane_keys().len()],
+            records: 0,
+        })
+    }
+
+    fn publish(&self, segment: &Segment, is_new: bool) {
+        let mut catalog = lock(&self.catalog);
+        match catalog.segments.back_mut() {
+            Some(last) if !is_new => (last.last, last.bytes) = (segment.last, segment.bytes),
+            _ => catalog.segments.push_back(segment.clone()),
+        }
+    }
+}
+
+impl Open {
+    fn takes(&self, tick: Tick, rules: &Arc<RuleSet>) -> bool {
+        Arc::ptr_eq(rules, &self.rules)
+            && self.segment.bytes < SEGMENT_BYTES
+            && tick < self.segment.first.tick + SEGMENT_TICKS
+    }
+
+    /// If `tick` is a new one, gives the pane of the last, where that is worth logging.
+    fn turn_to(&mut self, tick: Tick) -> Vec<u8> {
+        let mut previous = Vec::new();
+        if tick != self.segment.last.tick {
+            format::put_pane(&mut previous, &self.pane);
+            if previous.len() > self.records * PANE_BYTES_PER_RECORD {
+                previous.clear();
+            }
+            self.pane.fill(0);
+            self.records = 0;
+        }
+        previous
+    }
+}

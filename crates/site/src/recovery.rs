@@ -1,0 +1,228 @@
+//! From a data directory to a ledger, after a start.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use safezone_protocol::site::Boot;
+use safezone_protocol::{Now, Span, Tick};
+use safezone_rules::{Batch, RuleSet};
+
+use crate::clock::Clock;
+use crate::keys::{Keys, Receipt};
+use crate::ledger::Ledger;
+use crate::ledger::horizon::{AHEAD_TICKS, offset_ms};
+use crate::log::format::{self, Contents, Group, Header, Tail};
+use crate::log::{Catalog, Place, Segment, columns};
+use crate::shared::Core;
+use crate::state::{self, State, StateFile};
+use crate::window::{self, Window};
+
+pub struct Recovered {
+    pub core: Core,
+    pub keys: Keys,
+    pub catalog: Catalog,
+}
+
+/// Reads and checks the whole log, and trims what a crash tore. Any other loss is saved in `state` first.
+pub fn recover(
+    dir: &Path,
+    rules: &Arc<RuleSet>,
+    state: &mut StateFile,
+    machine: Now,
+) -> anyhow::Result<Recovered> {
+    let mut replay = Replay::new(rules, state.get());
+    let mut buffer = Vec::new();
+    for segment in Segment::list(dir)? {
+        let path = segment.path.clone();
+        replay.read(segment, &mut buffer).with_context(|| format!("cannot recover {}", path.display()))?;
+    }
+    let (sealed, mut clock) = time_of(state.get(), machine);
+    let now = clock.read(machine);
+
+    if let Some(loss) = replay.news_of_loss(state.get(), sealed + 1) {
+        let in_window = loss.tick + window::longest_ticks(rules) > now.tick();
+        tracing::error!(through_tick = %loss.tick, in_window, "acknowledged input is damaged or gone");
+        state.save(|state| {
+            state.note_loss(loss);
+            if in_window {
+                state.renew_log();
+            }
+        })?;
+    }
+    replay.trim_tail().context("cannot trim the log's tail")?;
+
+    let Replay { mut ledger, keys, catalog, last, .. } = replay;
+    let state = state.get();
+    if ledger.rules(at(last.tick)).source() != rules.source() {
+        ledger.install(Arc::clone(rules));
+        ledger.rules(at(last.tick + 1));
+    }
+    ledger.resume(sealed, last.position.max(state.position));
+    ledger.window().renew_log(state.log);
+    if let Some(lost) = state.lost {
+        ledger.window().note_loss(lost.tick);
+    }
+    let boot = Some(Boot {
+        incarnation: rand::random(),
+        tick: ledger.open_tick().max(now.tick()),
+        position: ledger.position(),
+        term: state.term,
+        rules: Arc::clone(ledger.rules(now)),
+    });
+    Ok(Recovered { core: Core { ledger, clock, boot }, keys, catalog })
+}
+
+/// The last tick that an earlier process can have sealed, and a clock that goes on from that process's.
+fn time_of(state: &State, machine: Now) -> (Tick, Clock) {
+    let (sealed, offset_ms) = if state.boot.is_some() && state.boot == state::boot_id() {
+        (state.horizon.sealable(machine.steady_ms), state.horizon.offset_ms)
+    } else {
+        let unix_ms = machine.unix_ms.max((state.horizon.through - AHEAD_TICKS - 1).end_ms());
+        (state.horizon.through, offset_ms(Now { unix_ms, ..machine }))
+    };
+    (sealed.max(state.open - 1), Clock::new(offset_ms))
+}
+
+/// An instant in a tick of the past.
+fn at(tick: Tick) -> Now {
+    Now { unix_ms: tick.end_ms() - 1, steady_ms: 0 }
+}
+
+/// Takes the ledger through the log's history, changes of rules included.
+struct Replay {
+    ledger: Ledger,
+    keys: Keys,
+    catalog: Catalog,
+    /// The last batch that has been read or was removed.
+    last: Place,
+    /// The last batch that is missing before it. Its tick is the latest that it can have had.
+    gap: Option<Place>,
+    /// The ends of the segments since that last batch, its own included.
+    tails: Vec<Tail>,
+}
+
+impl Replay {
+    fn new(rules: &Arc<RuleSet>, state: &State) -> Self {
+        let mut window = Window::new(Arc::clone(rules), state.log);
+        if let Some(removed) = state.removed {
+            window.note_removed(removed.tick, removed.position);
+        }
+        Self {
+            ledger: Ledger::new(window),
+            keys: Keys::default(),
+            catalog: Catalog { removed: state.removed, ..Catalog::default() },
+            last: state.removed.unwrap_or_default(),
+            gap: None,
+            tails: Vec::new(),
+        }
+    }
+
+    fn read(&mut self, mut segment: Segment, buffer: &mut Vec<u8>) -> anyhow::Result<()> {
+        if self.catalog.removed.is_some_and(|removed| segment.first.position <= removed.position) {
+            return Ok(segment.remove()?);
+        }
+        segment.read(buffer)?;
+        let contents = Contents::parse(buffer);
+        if let (Some(header), Some(first)) = (contents.header, contents.groups.first()) {
+            self.check_order(&contents.groups)?;
+            let rules = self.follow_rules(&segment, header, first.tick)?;
+            let whole = self.gap.is_none_or(|gap| gap.position < segment.first.position);
+            self.sum_up(&contents.groups, &rules, whole && header.layout == Header::of(&rules).layout)?;
+            (segment.last, segment.bytes) = (self.last, contents.intact_bytes as u64);
+            self.tails.clear();
+        } else {
+            segment.bytes = 0;
+        }
+        if contents.tail != Tail::Clean {
+            tracing::warn!(segment = %segment.path.display(), tail = ?contents.tail, "a segment ends badly");
+        }
+        self.tails.push(contents.tail);
+        self.catalog.segments.push_back(segment);
+        Ok(())
+    }
+
+    /// Notes the groups' keys, and any gap between them.
+    fn check_order(&mut self, groups: &[Group<'_>]) -> anyhow::Result<()> {
+        for group in groups {
+            ensure!(
+                group.first > self.last.position && group.tick >= self.last.tick,
+                "batch {} is out of order, so files of two logs are mixed; empty the data directory",
+                group.first
+            );
+            if group.first > self.last.position + 1 {
+                tracing::warn!(first = self.last.position + 1, last = group.first - 1, "batches are missing");
+                self.gap = Some(Place { tick: group.tick, position: group.first - 1 });
+            }
+            for (batch, position) in group.batches.iter().zip(group.first..) {
+                let (accepted, rejected, tick) = (batch.accepted, batch.rejected, group.tick);
+                if let Some(key) = batch.key {
+                    self.keys.insert(key, Receipt { accepted, rejected, tick, position });
+                }
+                self.last = Place { tick, position };
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_rules(
+        &mut self,
+        segment: &Segment,
+        header: Header<'_>,
+        tick: Tick,
+    ) -> anyhow::Result<Arc<RuleSet>> {
+        let rules = segment.rules(header, self.ledger.rules(at(tick)))?;
+        if !Arc::ptr_eq(&rules, self.ledger.rules(at(tick))) {
+            self.ledger.install(Arc::clone(&rules));
+            ensure!(Arc::ptr_eq(&rules, self.ledger.rules(at(tick))), "the rules change within tick {tick}");
+        }
+        Ok(rules)
+    }
+
+    fn sum_up(&mut self, groups: &[Group<'_>], rules: &RuleSet, trust_panes: bool) -> anyhow::Result<()> {
+        let mut ticks = groups.chunk_by(|a, b| a.tick == b.tick).peekable();
+        while let Some(groups) = ticks.next() {
+            let logged = ticks.peek().filter(|_| trust_panes).map(|next| next[0].previous_pane);
+            let pane = logged.and_then(|bytes| format::parse_pane(bytes, rules.pane_keys().len()));
+            let pane =
+                pane.or_else(|| sum_records(groups, rules)).context("a batch does not fit its fields")?;
+            let span = Span { first: groups[0].first, last: groups[groups.len() - 1].span().last };
+            self.ledger.replay(groups[0].tick, span, pane);
+        }
+        Ok(())
+    }
+
+    /// The loss that the log shows and the state does not yet. A lost end can have had ticks up to `open`.
+    fn news_of_loss(&self, state: &State, open: Tick) -> Option<Place> {
+        let known = state.lost.map_or(0, |lost| lost.position);
+        let end = Place { tick: open.max(self.last.tick), position: self.last.position.max(state.position) };
+        // A segment is begun only when the one before is whole, so a crash tears the very last alone.
+        let tail_is_damaged = self.tails.split_last().is_some_and(|(last, earlier)| {
+            *last == Tail::Damaged || earlier.iter().any(|tail| *tail != Tail::Clean)
+        });
+        if tail_is_damaged || state.position > self.last.position.max(known) {
+            return Some(end);
+        }
+        self.gap.filter(|gap| gap.position > known)
+    }
+
+    /// Also syncs what the last process wrote and did not live to sync, since it will now be counted.
+    fn trim_tail(&mut self) -> std::io::Result<()> {
+        let segments = &mut self.catalog.segments;
+        for segment in segments.iter().rev().take(self.tails.len()) {
+            segment.trim()?;
+            segment.sync_directory()?;
+        }
+        while segments.pop_back_if(|segment| segment.bytes == 0).is_some() {}
+        Ok(())
+    }
+}
+
+fn sum_records(groups: &[Group<'_>], rules: &RuleSet) -> Option<Vec<i128>> {
+    let (mut pane, mut records) = (vec![0; rules.pane_keys().len()], Batch::default());
+    for batch in groups.iter().flat_map(|group| &group.batches) {
+        columns::unpack(batch.columns, batch.accepted as usize, rules.fields().len(), &mut records)?;
+        rules.accumulate(&records, &mut pane);
+    }
+    Some(pane)
+}

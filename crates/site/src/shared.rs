@@ -1,0 +1,65 @@
+//! What the site's threads share. No lock here is held across I/O, or while records are parsed.
+
+use std::sync::{Arc, Mutex};
+
+use safezone_protocol::site::Boot;
+use safezone_protocol::{Now, SealedTick};
+use safezone_rules::RuleSet;
+use tokio::sync::Notify;
+
+use crate::clock::Clock;
+use crate::ledger::Ledger;
+use crate::lock;
+use crate::log::Catalog;
+use crate::metrics::Metrics;
+use crate::writer::Inbox;
+
+pub struct Shared {
+    pub core: Mutex<Core>,
+    pub catalog: Arc<Mutex<Catalog>>,
+    /// Work for the writer.
+    pub inbox: Inbox,
+    /// Wakes the uplink when a tick that was waiting for the disk can be sealed.
+    pub sealable: Notify,
+    /// The window at the last seal.
+    pub sealed: Mutex<Option<Arc<SealedTick>>>,
+    /// Why the disk takes no batches, while that is so.
+    pub fault: Mutex<Option<String>>,
+    pub metrics: Metrics,
+}
+
+pub struct Core {
+    pub ledger: Ledger,
+    pub clock: Clock,
+    /// Set whenever the ledger is a new one. The uplink takes it, and starts the protocol afresh.
+    pub boot: Option<Boot>,
+}
+
+impl Core {
+    pub fn now(&mut self) -> Now {
+        self.clock.read(safezone_net::now())
+    }
+}
+
+impl Shared {
+    pub fn new(core: Core, catalog: Arc<Mutex<Catalog>>, metrics: Metrics) -> Self {
+        let (inbox, sealable, sealed, fault) = Default::default();
+        Self { core: Mutex::new(core), catalog, inbox, sealable, sealed, fault, metrics }
+    }
+
+    /// The rules that a batch must be summed for, as of now.
+    pub fn rules(&self) -> Arc<RuleSet> {
+        let mut core = lock(&self.core);
+        let now = core.now();
+        Arc::clone(core.ledger.rules(now))
+    }
+
+    /// Logs a fault when it begins and when it ends.
+    pub fn set_fault(&self, fault: Option<String>) {
+        match (std::mem::replace(&mut *lock(&self.fault), fault.clone()), fault) {
+            (None, Some(fault)) => tracing::error!(fault, "refusing batches"),
+            (Some(_), None) => tracing::info!("taking batches again"),
+            _ => {}
+        }
+    }
+}

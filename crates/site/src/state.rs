@@ -1,0 +1,102 @@
+//! The few facts that a site keeps beside its log.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use safezone_protocol::{LogId, Term, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::ledger::Horizon;
+use crate::log::{Place, frame};
+
+/// One page, so that a torn write of one slot cannot touch the other.
+const SLOT_BYTES: usize = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub log: LogId,
+    /// The highest term that a leader has told of.
+    pub term: Term,
+    /// The boot of the machine that `horizon` was measured in.
+    pub boot: Option<String>,
+    pub horizon: Horizon,
+    /// No earlier tick takes a batch. It outlasts a horizon that was lowered to follow the clock.
+    pub open: Tick,
+    /// The log has held this position, so that a shorter log is noticed.
+    pub position: u64,
+    /// The last batch that was removed for its age.
+    pub removed: Option<Place>,
+    /// Input up to here may have been lost, and that has been made known.
+    pub lost: Option<Place>,
+}
+
+impl State {
+    pub fn renew_log(&mut self) {
+        self.log = LogId(rand::random());
+    }
+
+    pub fn note_loss(&mut self, loss: Place) {
+        let known = self.lost.unwrap_or_default();
+        self.lost =
+            Some(Place { tick: loss.tick.max(known.tick), position: loss.position.max(known.position) });
+    }
+}
+
+/// Two slots that are overwritten in turn. A save needs no free space, so a full disk stops no seal.
+#[derive(Debug)]
+pub struct StateFile {
+    file: File,
+    /// How many saves there have been. The newer slot has the higher count.
+    saves: u64,
+    state: State,
+}
+
+impl StateFile {
+    /// Opens the file. Where there is none, or neither slot is intact, makes one with a new log id, which
+    /// tells the coordinator that nothing about the old log can be taken for granted.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let content = files::read_if_present(path)?.unwrap_or_default();
+        let slots = content.chunks(SLOT_BYTES).filter_map(|mut slot| frame::take(&mut slot));
+        let found = slots.filter_map(|json| serde_json::from_slice::<(u64, State)>(json).ok());
+        let newest = found.max_by_key(|(saves, _)| *saves);
+        let is_new = newest.is_none();
+        let (saves, mut state) = newest.unwrap_or_default();
+        if is_new {
+            state.renew_log();
+            files::replace(path, &slot(saves, &state).repeat(2))?;
+        }
+        Ok(Self { file: File::options().write(true).open(path)?, saves, state })
+    }
+
+    /// What was last saved.
+    pub fn get(&self) -> &State {
+        &self.state
+    }
+
+    /// Makes a change durable, or else leaves [`Self::get`] as it was. A retry writes the whole slot afresh.
+    pub fn save(&mut self, change: impl FnOnce(&mut State)) -> io::Result<()> {
+        let (saves, mut state) = (self.saves + 1, self.state.clone());
+        change(&mut state);
+        self.file.write_all_at(&slot(saves, &state), saves % 2 * SLOT_BYTES as u64)?;
+        self.file.sync_data()?;
+        (self.saves, self.state) = (saves, state);
+        Ok(())
+    }
+}
+
+fn slot(saves: u64, state: &State) -> Vec<u8> {
+    let mut slot = Vec::with_capacity(SLOT_BYTES);
+    frame::put(&mut slot, |out| {
+        serde_json::to_writer(out, &(saves, state)).expect("a vector takes any write")
+    });
+    slot.resize(SLOT_BYTES, 0);
+    slot
+}
+
+/// Names this boot of the machine, where the system tells. The steady clock runs on within one boot.
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().to_owned())
+}

@@ -1,0 +1,176 @@
+//! Seals each tick as it ends, and carries the protocol's messages. It has a thread of its own and never touches
+//! the disk, so neither ingest nor a fill can delay it.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use safezone_net::link::Dialer;
+use safezone_protocol::message::{FromSite, ToSite};
+use safezone_protocol::site::{Output, Site};
+use safezone_protocol::{Caveat, CoordinatorId, Now, SealedTick};
+use safezone_rules::RuleSet;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::lock;
+use crate::log::reread;
+use crate::shared::Shared;
+
+/// A link that falls this many messages behind is dropped. The protocol restates what matters on the next one.
+const QUEUE_MESSAGES: usize = 256;
+const FILL_RETRY: Duration = Duration::from_secs(5);
+
+enum Event {
+    Up(mpsc::Sender<FromSite>),
+    Message(ToSite),
+    Down,
+}
+
+struct Uplink {
+    shared: Arc<Shared>,
+    site: Site,
+    /// For each coordinator, the way into its link while that is up.
+    outboxes: Vec<Option<mpsc::Sender<FromSite>>>,
+    /// The newest rules, which may not be running yet.
+    rules: Arc<RuleSet>,
+    filler: Option<thread::JoinHandle<()>>,
+}
+
+/// Runs until it is dropped. `dialers` makes one for each coordinator, in their order.
+pub async fn run(shared: Arc<Shared>, dialers: impl Fn() -> Vec<Dialer>) {
+    loop {
+        let boot = lock(&shared.core).boot.take().expect("a new ledger comes with its boot");
+        let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
+        let links = (0..).map(CoordinatorId).zip(dialers());
+        let links: JoinSet<()> = links.map(|(id, dialer)| keep_link(id, dialer, events.clone())).collect();
+        let mut uplink = Uplink {
+            shared: Arc::clone(&shared),
+            rules: Arc::clone(&boot.rules),
+            site: Site::new(boot),
+            outboxes: vec![None; links.len()],
+            filler: None,
+        };
+        let mut event = None;
+        while let Some(pause) = uplink.turn(event) {
+            event = tokio::select! {
+                event = inbox.recv() => event,
+                () = shared.sealable.notified() => None,
+                () = tokio::time::sleep(pause) => None,
+            };
+        }
+    }
+}
+
+async fn keep_link(id: CoordinatorId, mut dialer: Dialer, events: mpsc::Sender<(CoordinatorId, Event)>) {
+    // Sending fails only once the uplink is gone, and this task is aborted then.
+    loop {
+        let link = dialer.connect().await;
+        let (outbox, mut queued) = mpsc::channel(QUEUE_MESSAGES);
+        let _ = events.send((id, Event::Up(outbox))).await;
+        let error = link.run(&mut queued, &events, |message| (id, Event::Message(message))).await;
+        tracing::warn!(coordinator = id.0, %error, "a link went down");
+        let _ = events.send((id, Event::Down)).await;
+    }
+}
+
+impl Uplink {
+    /// Does all that is due, and says how long nothing will be; or nothing, if the ledger has been replaced.
+    fn turn(&mut self, event: Option<(CoordinatorId, Event)>) -> Option<Duration> {
+        // Seals come first, so that a message is answered from the newest ticks.
+        let (now, horizon) = loop {
+            let mut core = lock(&self.shared.core);
+            if core.boot.is_some() {
+                return None;
+            }
+            let now = core.now();
+            let Some(sealed) = core.ledger.poll_sealed(now) else { break (now, core.ledger.horizon()) };
+            drop(core);
+            self.handle_sealed(now, sealed);
+        };
+        if horizon.renewal(now).is_some() {
+            self.shared.inbox.wake();
+        }
+        if let Some((from, event)) = event {
+            self.handle_event(now, from, event);
+        }
+        if self.site.poll_timeout().is_some_and(|due_ms| due_ms <= now.steady_ms) {
+            self.site.handle_timeout(now);
+            self.flush();
+        }
+        let timeout_in_ms =
+            self.site.poll_timeout().map_or(u64::MAX, |due| due.saturating_sub(now.steady_ms));
+        Some(Duration::from_millis(horizon.next_seal_in_ms(now).min(timeout_in_ms).max(1)))
+    }
+
+    fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
+        let metrics = &self.shared.metrics;
+        metrics.sealed_tick.set(sealed.tick.0 as i64);
+        metrics.seal_delay_seconds.observe(now.unix_ms.saturating_sub(sealed.tick.end_ms()) as f64 / 1000.0);
+        metrics.incomplete_rules.set(sealed.caveats.len() as i64);
+        if sealed.caveats.iter().any(|(_, caveat)| *caveat == Caveat::Filling) {
+            self.start_fill();
+        }
+        *lock(&self.shared.sealed) = Some(Arc::new(sealed.clone()));
+        self.site.handle_sealed(now, sealed);
+        self.flush();
+    }
+
+    fn handle_event(&mut self, now: Now, from: CoordinatorId, event: Event) {
+        let outbox = &mut self.outboxes[usize::from(from.0)];
+        match event {
+            Event::Message(message) => self.site.handle_message(now, from, message),
+            Event::Up(sender) => {
+                *outbox = Some(sender);
+                self.site.handle_link(now, from, true);
+            }
+            Event::Down => {
+                *outbox = None;
+                self.site.handle_link(now, from, false);
+            }
+        }
+        self.shared.metrics.links.set(self.outboxes.iter().flatten().count() as i64);
+        self.flush();
+    }
+
+    fn flush(&mut self) {
+        while let Some(output) = self.site.poll_output() {
+            match output {
+                Output::Send(to, message) => {
+                    let Some(outbox) = self.outboxes.get_mut(usize::from(to.0)) else { continue };
+                    outbox.take_if(|link| link.try_send(message).is_err());
+                }
+                Output::SaveTerm(term) => {
+                    self.shared.inbox.ask(|wishes| wishes.term = wishes.term.max(Some(term)))
+                }
+                Output::RenewLog(log) => self.shared.inbox.ask(|wishes| wishes.renew_log = Some(log)),
+                Output::Install(rules) if rules.source() == self.rules.source() => {}
+                Output::Install(rules) => {
+                    tracing::info!(rules = rules.rules().len(), "installing new rules");
+                    lock(&self.shared.core).ledger.install(Arc::clone(&rules));
+                    self.rules = Arc::clone(&rules);
+                    self.shared.inbox.ask(|wishes| wishes.rules = Some(rules));
+                }
+            }
+        }
+    }
+
+    /// One fill runs at a time. If it turns out not to be enough, the next seal starts another.
+    fn start_fill(&mut self) {
+        if self.filler.as_ref().is_some_and(|filler| !filler.is_finished()) {
+            return;
+        }
+        let Some(fill) = lock(&self.shared.core).ledger.window().wanted_fill() else { return };
+        let shared = Arc::clone(&self.shared);
+        self.filler = Some(thread::spawn(move || {
+            let catalog = lock(&shared.catalog).clone();
+            match reread::fill(&catalog, fill) {
+                Ok(fill) => lock(&shared.core).ledger.window().handle_filled(fill),
+                Err(error) => {
+                    tracing::error!(error = format!("{error:#}"), "cannot fill new rules from the log");
+                    thread::sleep(FILL_RETRY);
+                }
+            }
+        }));
+    }
+}

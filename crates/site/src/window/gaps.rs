@@ -1,0 +1,33 @@
+//! What is not known about the past.
+
+use safezone_protocol::{Caveat, Tick};
+use safezone_rules::{Rule, RuleSet};
+
+/// Caveats, each with the last tick that it concerns. One holds until that tick has left the window.
+#[derive(Clone, Debug, Default)]
+pub struct Gaps(Vec<(Caveat, Tick)>);
+
+impl Gaps {
+    /// Records that something is not known about `through`, and perhaps about earlier ticks.
+    pub fn note(&mut self, caveat: Caveat, through: Tick) {
+        match self.0.iter_mut().find(|(known, _)| *known == caveat) {
+            Some((_, tick)) => *tick = through.max(*tick),
+            None => self.0.push((caveat, through)),
+        }
+    }
+
+    /// Those that concern a rule of `set`.
+    pub fn of(&self, set: &RuleSet, rule: &Rule) -> Self {
+        let concerns = |caveat: &Caveat| match caveat {
+            Caveat::LacksField(name) => rule.fields.iter().any(|&field| set.fields()[field].name == *name),
+            _ => true,
+        };
+        Self(self.0.iter().filter(|(caveat, _)| concerns(caveat)).cloned().collect())
+    }
+
+    /// The one that will last longest in a rule's window at `tick`, if any is in it.
+    pub fn within(&self, rule: &Rule, tick: Tick) -> Option<&Caveat> {
+        let (caveat, through) = self.0.iter().max_by_key(|(_, through)| *through)?;
+        (*through + rule.window_ticks > tick).then_some(caveat)
+    }
+}

@@ -1,0 +1,211 @@
+//! The writer's other work: opening the data directory, saving state, following the clock, removing what is old.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use anyhow::Context;
+use safezone_protocol::{Now, Tick};
+use safezone_rules::RuleSet;
+
+use super::Writer;
+use super::inbox::Wishes;
+use crate::clock::Clock;
+use crate::ledger::horizon::offset_ms;
+use crate::ledger::{CATCH_UP_TICKS, Horizon};
+use crate::log::{Log, Place};
+use crate::metrics::Metrics;
+use crate::recovery::{self, Recovered};
+use crate::shared::Shared;
+use crate::state::{self, State, StateFile};
+use crate::{files, lock, window};
+
+const LOG_DIR: &str = "log";
+const RULES_FILE: &str = "rules.toml";
+const STATE_FILE: &str = "state";
+
+/// If the clock is further behind the last seal than this and a window, waiting costs more than a new log does.
+const MAX_WAIT_TICKS: u64 = 6000;
+
+/// How much of the past is kept.
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    /// How long batches and their keys outlive the longest window…
+    pub audit_ticks: u64,
+    /// …as long as the log is no larger than this…
+    pub max_log_bytes: u64,
+    /// …and there is room for more keys.
+    pub max_keys: usize,
+}
+
+impl Writer {
+    /// Recovers a data directory that the caller has locked. Installed rules win over the `configured` ones.
+    pub fn open(
+        data: &Path,
+        configured: RuleSet,
+        retention: Retention,
+        metrics: Metrics,
+    ) -> anyhow::Result<Self> {
+        files::create_dir(&data.join(LOG_DIR))?;
+        let rules = Arc::new(saved_rules(data)?.unwrap_or(configured));
+        let mut state = StateFile::open(&data.join(STATE_FILE))?;
+        let Recovered { core, keys, catalog } =
+            recovery::recover(&data.join(LOG_DIR), &rules, &mut state, safezone_net::now())?;
+        let catalog = Arc::new(Mutex::new(catalog));
+        let log = Log::new(data.join(LOG_DIR), Arc::clone(&catalog));
+        let shared = Arc::new(Shared::new(core, catalog, metrics));
+        let data = data.to_owned();
+        let mut writer = Self { shared, data, retention, state, log, keys, rules, rules_are_saved: true };
+        writer.renew_horizon(Horizon::default())?;
+        Ok(writer)
+    }
+
+    /// Does what is asked, and what must not wait. A failure here costs time and never input, so it is only logged.
+    pub(super) fn keep_state(&mut self, wishes: &Wishes) {
+        let renewed = self.renew_horizon(self.state.get().horizon);
+        self.complain("renew the horizon, so no more ticks are sealed", renewed);
+        if let Some(term) = wishes.term.filter(|&term| term > self.state.get().term) {
+            let saved = self.state.save(|state| state.term = term);
+            self.complain("save the term", saved);
+        }
+        if wishes.renew_log == Some(self.state.get().log) {
+            tracing::error!("the coordinator has seen this log reach further; it gets a new id");
+            let saved = self.state.save(State::renew_log);
+            self.complain("save the log's new id", saved);
+            lock(&self.shared.core).ledger.window().renew_log(self.state.get().log);
+        }
+        if let Some(rules) = &wishes.rules {
+            (self.rules, self.rules_are_saved) = (Arc::clone(rules), false);
+            self.save_rules();
+        }
+    }
+
+    pub(super) fn tidy(&mut self) -> anyhow::Result<()> {
+        match self.repair() {
+            // A site that is not ready may be sent nothing, and would never find out that there is room again.
+            Ok(()) if has_room(&self.data) => self.shared.set_fault(None),
+            repaired => self.complain("repair the log, so no more ticks are sealed", repaired),
+        }
+        self.save_rules();
+        self.follow_clock().context("cannot follow a step of the clock")?;
+        self.remove_old_segments(self.retention.max_log_bytes);
+
+        let crowded = self.keys.count() >= self.retention.max_keys / 2;
+        self.keys.forget_before(self.oldest_needed() - if crowded { 0 } else { self.retention.audit_ticks });
+        self.shared.metrics.keys.set(self.keys.count() as i64);
+        self.shared.metrics.log_bytes.set(lock(&self.shared.catalog).bytes() as i64);
+        Ok(())
+    }
+
+    pub(super) fn save_position(&mut self) -> io::Result<()> {
+        let position = self.durable_position();
+        self.state.save(|state| state.position = position)
+    }
+
+    pub(super) fn remove_old_segments(&mut self, max_bytes: u64) {
+        let needed = self.oldest_needed();
+        let last =
+            lock(&self.shared.catalog).removable(needed - self.retention.audit_ticks, needed, max_bytes);
+        if let Some(last) = last {
+            let saved = self.state.save(|state| state.removed = Some(last));
+            let removed = saved.and_then(|()| self.log.remove_through(last));
+            self.complain("remove old segments", removed);
+        }
+    }
+
+    /// The first tick of any window that may yet be sealed, here or after a restart.
+    fn oldest_needed(&self) -> Tick {
+        let longest = window::longest_ticks(&self.rules).max(window::longest_ticks(&self.shared.rules()));
+        lock(&self.shared.core).now().tick() - longest - 2 * CATCH_UP_TICKS
+    }
+
+    fn durable_position(&self) -> u64 {
+        let logged = lock(&self.shared.catalog).segments.back().map(|segment| segment.last.position);
+        logged.unwrap_or(0).max(self.state.get().position)
+    }
+
+    fn renew_horizon(&mut self, current: Horizon) -> io::Result<()> {
+        let (now, open) = {
+            let mut core = lock(&self.shared.core);
+            (core.now(), core.ledger.open_tick())
+        };
+        let Some(horizon) = current.renewal(now) else { return Ok(()) };
+        let (boot, position) = (state::boot_id(), self.durable_position());
+        self.state.save(|state| *state = State { boot, horizon, open, position, ..state.clone() })?;
+        lock(&self.shared.core).ledger.handle_horizon(horizon);
+        self.shared.sealable.notify_one();
+        Ok(())
+    }
+
+    fn save_rules(&mut self) {
+        if !self.rules_are_saved {
+            let saved = files::replace(&self.data.join(RULES_FILE), self.rules.source().as_bytes());
+            self.rules_are_saved = saved.is_ok();
+            self.complain("save the rules", saved);
+        }
+    }
+
+    /// Follows a large step that has lasted. `docs/site.md` has the cases.
+    fn follow_clock(&mut self) -> anyhow::Result<()> {
+        let machine = safezone_net::now();
+        let (old, open) = {
+            let mut core = lock(&self.shared.core);
+            if !core.clock.must_follow(machine) {
+                return Ok(());
+            }
+            (core.clock.read(machine), core.ledger.open_tick())
+        };
+        tracing::warn!(step_ms = offset_ms(machine) - offset_ms(old), "following the clock's step");
+        let longest = window::longest_ticks(&self.rules);
+        if machine.tick() + longest.max(MAX_WAIT_TICKS) < open {
+            return self.begin_new_log(machine);
+        }
+        // A step forward pushes input out of the window before its time.
+        let newest = lock(&self.shared.catalog).segments.back().map(|segment| segment.last.tick);
+        if machine.unix_ms > old.unix_ms && newest.is_some_and(|tick| tick + longest > old.tick()) {
+            self.state.save(|state| state.note_loss(Place { tick: machine.tick(), position: 0 }))?;
+            lock(&self.shared.core).ledger.window().note_loss(machine.tick());
+        }
+        lock(&self.shared.core).clock = Clock::new(offset_ms(machine));
+        Ok(())
+    }
+
+    /// Gives up a log whose ticks lie far in the future. They cannot change, so the ticks to come get a new one.
+    fn begin_new_log(&mut self, machine: Now) -> anyhow::Result<()> {
+        tracing::error!("the sealed ticks are far ahead of the clock; beginning a new log");
+        self.repair()?;
+        let end = Some(Place { tick: machine.tick(), position: self.durable_position() });
+        self.state.save(|state| {
+            *state = State { term: state.term, removed: end, lost: end, ..State::default() };
+            state.renew_log();
+        })?;
+        let dir = self.data.join(LOG_DIR);
+        let Recovered { core, keys, catalog } =
+            recovery::recover(&dir, &self.rules, &mut self.state, machine)?;
+        (*lock(&self.shared.catalog), self.keys) = (catalog, keys);
+        self.log = Log::new(dir, Arc::clone(&self.shared.catalog));
+        *lock(&self.shared.core) = core;
+        Ok(self.renew_horizon(Horizon::default())?)
+    }
+
+    fn complain(&self, task: &str, outcome: io::Result<()>) {
+        if let Err(error) = outcome {
+            self.shared.metrics.disk_errors.inc();
+            tracing::error!(%error, data = %self.data.display(), "cannot {task}");
+        }
+    }
+}
+
+fn saved_rules(data: &Path) -> anyhow::Result<Option<RuleSet>> {
+    let path = data.join(RULES_FILE);
+    let Some(source) = files::read_if_present(&path)? else { return Ok(None) };
+    let rules = RuleSet::parse(&String::from_utf8_lossy(&source));
+    rules
+        .map(Some)
+        .with_context(|| format!("{} is damaged; remove it to start from --config", path.display()))
+}
+
+fn has_room(data: &Path) -> bool {
+    const ROOM_BYTES: u64 = 1 << 20;
+    rustix::fs::statvfs(data).is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= ROOM_BYTES)
+}

@@ -1,0 +1,73 @@
+//! What the other threads ask of the writer. Asking never waits for the disk.
+
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
+
+use safezone_protocol::{LogId, Term};
+use safezone_rules::RuleSet;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::keys::{Key, Receipt};
+use crate::lock;
+
+/// A batch that is ready for the log.
+pub struct Submission {
+    pub key: Option<Key>,
+    /// The rules that `columns` and `pane` were made for.
+    pub rules: Arc<RuleSet>,
+    pub accepted: u32,
+    pub rejected: u32,
+    pub columns: Vec<u8>,
+    pub pane: Vec<i128>,
+    pub reply: oneshot::Sender<Outcome>,
+    /// Its share of the memory for requests, which is what bounds the inbox. A client that hangs up does not free it.
+    pub _room: Arc<OwnedSemaphorePermit>,
+}
+
+pub type Outcome = Result<(LogId, Receipt), Refusal>;
+
+/// Why a batch was not logged.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("the rules changed while the batch was being read; send it again")]
+    RulesChanged,
+    #[error("the site holds --max-keys idempotency keys; send fewer and larger batches")]
+    TooManyKeys,
+    #[error("the site's disk is full; free some space and send the batch again")]
+    DiskFull,
+    #[error("the site cannot write its log ({0}); send the batch again with the same key")]
+    Disk(String),
+}
+
+/// Each wish but `batches` replaces the one before it.
+#[derive(Default)]
+pub struct Wishes {
+    pub batches: Vec<Submission>,
+    pub term: Option<Term>,
+    pub rules: Option<Arc<RuleSet>>,
+    pub renew_log: Option<LogId>,
+    pub stop: bool,
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    wishes: Mutex<Option<Wishes>>,
+    changed: Condvar,
+}
+
+impl Inbox {
+    pub fn ask(&self, wish: impl FnOnce(&mut Wishes)) {
+        wish(lock(&self.wishes).get_or_insert_default());
+        self.changed.notify_one();
+    }
+
+    /// Has the writer look at its chores.
+    pub fn wake(&self) {
+        self.ask(|_| ());
+    }
+
+    pub(super) fn take(&self, patience: Duration) -> Wishes {
+        let waited = self.changed.wait_timeout_while(lock(&self.wishes), patience, |wishes| wishes.is_none());
+        waited.expect("no thread panics while it holds a lock").0.take().unwrap_or_default()
+    }
+}

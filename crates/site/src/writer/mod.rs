@@ -1,0 +1,180 @@
+//! The thread that writes to the disk: group commit here, and everything else in `chores`.
+
+mod chores;
+mod inbox;
+
+use std::collections::HashSet;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub use chores::Retention;
+pub use inbox::{Inbox, Outcome, Refusal, Submission};
+use safezone_rules::RuleSet;
+
+use crate::keys::{Keys, Receipt};
+use crate::ledger::{Ack, Unsynced};
+use crate::log::Log;
+use crate::log::format::Logged;
+use crate::shared::Shared;
+use crate::state::StateFile;
+use crate::{lock, window};
+
+/// How often an idle writer looks at its chores, and how often a failed one is tried again.
+const CHORE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Writer {
+    pub shared: Arc<Shared>,
+    data: PathBuf,
+    retention: Retention,
+    state: StateFile,
+    log: Log,
+    keys: Keys,
+    /// The newest rules, which may not be running yet.
+    rules: Arc<RuleSet>,
+    rules_are_saved: bool,
+}
+
+/// Batches that share a stamp, a write and an fsync.
+struct Group {
+    stamp: Unsynced,
+    batches: Vec<Submission>,
+    pane: Vec<i128>,
+}
+
+impl Writer {
+    /// Runs until it is told to stop, or its log has to be begun again and cannot be.
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let mut tidied = Instant::now();
+        loop {
+            let mut wishes = self.shared.inbox.take(CHORE_INTERVAL);
+            self.keep_state(&wishes);
+            let mut batches = std::mem::take(&mut wishes.batches);
+            while !batches.is_empty() {
+                batches = self.commit(batches);
+            }
+            if wishes.stop {
+                return Ok(self.save_position()?);
+            }
+            if tidied.elapsed() >= CHORE_INTERVAL {
+                self.tidy()?;
+                tidied = Instant::now();
+            }
+        }
+    }
+
+    /// Answers the batches, but for those that share a key with another of them. Those are given back,
+    /// since their answer is that other's.
+    fn commit(&mut self, batches: Vec<Submission>) -> Vec<Submission> {
+        let (mut fresh, mut twins, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
+        for batch in batches {
+            match batch.key {
+                None => fresh.push(batch),
+                Some(key) if seen.contains(&key) => twins.push(batch),
+                Some(key) => {
+                    if let Some(receipt) = self.keys.get(key) {
+                        self.shared.metrics.repeats.inc();
+                        batch.answer(Ok((self.state.get().log, receipt)));
+                    } else if self.keys.count() + seen.len() >= self.retention.max_keys {
+                        batch.answer(Err(Refusal::TooManyKeys));
+                    } else {
+                        seen.insert(key);
+                        fresh.push(batch);
+                    }
+                }
+            }
+        }
+        if let Err(error) = self.repair() {
+            self.refuse(fresh, &error);
+        } else if let Some(group) = self.stamp(fresh) {
+            self.write(group);
+        }
+        twins
+    }
+
+    fn stamp(&self, mut batches: Vec<Submission>) -> Option<Group> {
+        let mut core = lock(&self.shared.core);
+        let now = core.now();
+        let rules = core.ledger.rules(now);
+        for stale in batches.extract_if(.., |batch| !Arc::ptr_eq(&batch.rules, rules)) {
+            stale.answer(Err(Refusal::RulesChanged));
+        }
+        let mut pane = std::mem::take(&mut batches.first_mut()?.pane);
+        batches[1..].iter().for_each(|batch| window::add(&mut pane, &batch.pane));
+        Some(Group { stamp: core.ledger.stamp(now, batches.len() as u64, pane.clone()), batches, pane })
+    }
+
+    fn write(&mut self, Group { stamp, batches, pane }: Group) {
+        let started = Instant::now();
+        let logged = batches.iter().map(Submission::logged).collect();
+        let synced = match stamp.sync(|stamp| self.log.append(stamp, &batches[0].rules, logged, &pane)) {
+            Ok(synced) => synced,
+            Err(error) => {
+                // If the repair fails too, the group stays in the ledger, and holds up its tick's seal.
+                let error = self.repair().err().unwrap_or(error);
+                return self.refuse(batches, &error);
+            }
+        };
+        let (ack, now) = {
+            let mut core = lock(&self.shared.core);
+            core.ledger.handle_synced(synced);
+            (core.ledger.poll_ack().expect("a synced group is acknowledged"), core.now())
+        };
+        if ack.tick < now.tick() {
+            self.shared.sealable.notify_one();
+        }
+        self.acknowledge(ack, batches);
+        self.shared.metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
+        self.shared.set_fault(None);
+    }
+
+    fn acknowledge(&mut self, ack: Ack, batches: Vec<Submission>) {
+        let metrics = &self.shared.metrics;
+        for (batch, position) in batches.into_iter().zip(ack.span.first..) {
+            let receipt =
+                Receipt { accepted: batch.accepted, rejected: batch.rejected, tick: ack.tick, position };
+            if let Some(key) = batch.key {
+                self.keys.insert(key, receipt);
+            }
+            metrics.batches.inc();
+            metrics.records_accepted.inc_by(batch.accepted.into());
+            metrics.records_rejected.inc_by(batch.rejected.into());
+            batch.answer(Ok((ack.log, receipt)));
+        }
+    }
+
+    /// Clears away a group that failed, if there is one: first from the disk, and only then from the ledger.
+    fn repair(&mut self) -> io::Result<()> {
+        if self.log.repair()? {
+            lock(&self.shared.core).ledger.handle_discarded();
+            self.shared.sealable.notify_one();
+        }
+        Ok(())
+    }
+
+    fn refuse(&mut self, batches: Vec<Submission>, error: &io::Error) {
+        let refusal = match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                // Records that only an audit could need give way to new ones.
+                self.remove_old_segments(0);
+                Refusal::DiskFull
+            }
+            _ => Refusal::Disk(error.to_string()),
+        };
+        self.shared.metrics.disk_errors.inc();
+        self.shared.set_fault(Some(refusal.to_string()));
+        batches.into_iter().for_each(|batch| batch.answer(Err(refusal.clone())));
+    }
+}
+
+impl Submission {
+    fn logged(&self) -> Logged<'_> {
+        Logged { key: self.key, accepted: self.accepted, rejected: self.rejected, columns: &self.columns }
+    }
+
+    fn answer(self, outcome: Outcome) {
+        // A client that has hung up will ask again with its key.
+        let _ = self.reply.send(outcome);
+    }
+}
