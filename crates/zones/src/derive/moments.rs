@@ -105,13 +105,11 @@ pub(super) fn covariance(zone: &mut Builder, goal: Goal, unit: Interval) -> Risk
     Risk::new(product * scale + goal.risk_of_ratio(x.times(y, zone, 3) * scale, zone.n()), 0.0)
 }
 
-/// The slope is above T exactly when x varies and `cov(x, y − Tx)` is positive.
+/// The slope is above T exactly when `cov(x, y − Tx)` is positive, which also shows that x varies.
 pub(super) fn slope(zone: &mut Builder, goal: Goal, unit: Interval) -> Risk {
     let (x, mut y) = (Standard::new(zone, 1, 3), Standard::guessed(zone, 2));
     y.spread = y.spread.max(goal.scale() * x.spread / unit.mid());
     let scale = unit * y.spread / x.spread;
-    let minus_variance = x.minus_variance(zone, 3);
-    zone.require(minus_variance);
     let residual = y.sum(zone) - x.sum(zone) * goal.limit / scale;
     let product = product_at_most(zone, x.sum(zone), residual * goal.sign());
     let tangent = goal.risk_of_ratio(x.times(y, zone, 4) * scale, x.times(x, zone, 3));
