@@ -1,0 +1,184 @@
+//! Notifiers that share a pretend store, and page real HTTP receivers.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use axum::{Json, Router};
+use prometheus_client::registry::Registry;
+use reqwest::Url;
+use safezone_notify::{News, Notifier, NotifyArgs, Source};
+use safezone_protocol::store::Fleet;
+use safezone_protocol::{Change, Cut, Decision, Epoch, Status, Term, Tick};
+use safezone_rules::RuleSet;
+use serde_json::Value;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+const CONFIG: &str = "[fields]\nms = { type = \"number\" }\n[[rule]]\nname = \"slow\"\nvalue = \"mean(ms)\"\nabove = 5";
+
+/// Shorter than any request's timeout, so that waiting behind a hung receiver fails a test.
+const PATIENCE: Duration = Duration::from_millis(1900);
+
+#[derive(Default)]
+struct Store {
+    term: AtomicU64,
+    down: AtomicBool,
+    changes: Mutex<Vec<Arc<Change>>>,
+    saved: Mutex<Option<Vec<u8>>>,
+}
+
+impl Store {
+    /// Commits the next change. Odd epochs are FIRING, and even ones SAFE.
+    fn flip(&self) {
+        let mut changes = self.changes.lock().unwrap();
+        let across = changes.len().is_multiple_of(2);
+        let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, inputs: Vec::new() });
+        let decision = Decision { value: 9.0, across, cut, movers: Vec::new(), moved_since: None };
+        let status = if across { Status::Firing(decision) } else { Status::Safe(decision) };
+        let (epoch, at_unix_ms) = (Epoch(changes.len() as u64 + 1), safezone_net::now().unix_ms);
+        changes.push(Arc::new(Change { epoch, rule: "slow".into(), rules_version: 1, at_unix_ms, status }));
+    }
+
+    /// Starts a new leader. The old one runs on.
+    fn elect(self: &Arc<Self>, args: &NotifyArgs) {
+        let term = Term(self.term.fetch_add(1, SeqCst) + 1);
+        let leader = Leader { store: self.clone(), term, rules: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
+        let notifier = Notifier::new(args, &format!("http://leader-{term}"), &mut Registry::default()).unwrap();
+        tokio::spawn(notifier.run(Arc::new(leader)));
+    }
+}
+
+struct Leader {
+    store: Arc<Store>,
+    term: Term,
+    rules: Arc<RuleSet>,
+}
+
+impl Source for Leader {
+    fn leading(&self) -> Option<Term> {
+        (self.store.term.load(SeqCst) == self.term.0).then_some(self.term)
+    }
+
+    fn news(&self, after: Epoch) -> News {
+        let changes = self.store.changes.lock().unwrap()[after.0 as usize..].to_vec();
+        News { rules: self.rules.clone(), fleet: Arc::new(Fleet::default()), changes }
+    }
+
+    fn explain(&self, _: &Change) -> Option<String> {
+        None
+    }
+
+    async fn load(&self) -> anyhow::Result<Option<Vec<u8>>> {
+        Ok(self.store.saved.lock().unwrap().clone())
+    }
+
+    async fn save(&self, term: Term, ledger: Vec<u8>) -> anyhow::Result<()> {
+        anyhow::ensure!(self.leading() == Some(term) && !self.store.down.load(SeqCst), "not saved");
+        *self.store.saved.lock().unwrap() = Some(ledger);
+        Ok(())
+    }
+}
+
+/// Reports every request, and fails them while `broken`.
+struct Receiver {
+    url: Url,
+    broken: Arc<AtomicBool>,
+    bodies: mpsc::UnboundedReceiver<Value>,
+}
+
+impl Receiver {
+    async fn start() -> Self {
+        let (listener, url) = listen().await;
+        let (broken, (sender, bodies)) = (Arc::new(AtomicBool::new(false)), mpsc::unbounded_channel());
+        let is_broken = broken.clone();
+        let router = Router::new().fallback(async move |Json(body): Json<Value>| {
+            let status = if is_broken.load(SeqCst) { StatusCode::BAD_GATEWAY } else { StatusCode::OK };
+            let _ = sender.send(body);
+            status
+        });
+        tokio::spawn(axum::serve(listener, router).into_future());
+        Self { url, broken, bodies }
+    }
+
+    async fn next(&mut self) -> Value {
+        timeout(PATIENCE, self.bodies.recv()).await.expect("a request comes").unwrap()
+    }
+}
+
+async fn listen() -> (TcpListener, Url) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    (listener, url)
+}
+
+#[tokio::test]
+async fn a_hung_receiver_holds_up_no_other() {
+    let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
+    let (mut webhook, mut alertmanager) = (Receiver::start().await, Receiver::start().await);
+    store.flip();
+    store.elect(&NotifyArgs {
+        alertmanager: vec![hung_url.clone(), alertmanager.url.clone()],
+        webhook: vec![hung_url, webhook.url.clone()],
+        ..NotifyArgs::default()
+    });
+    assert_eq!(alertmanager.next().await[0]["annotations"]["cut"], "http://leader-1/v1/cuts/1");
+    assert_eq!(webhook.next().await["state"], "firing");
+    store.flip();
+    assert_eq!(webhook.next().await["state"], "resolved");
+}
+
+#[tokio::test]
+async fn a_new_leader_delivers_in_order_what_the_old_one_could_not() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };
+    webhook.broken.store(true, SeqCst);
+    store.flip();
+    store.elect(&args);
+    let refused = webhook.next().await;
+    (0..3).for_each(|_| store.flip());
+
+    store.elect(&args);
+    webhook.broken.store(false, SeqCst);
+
+    let mut pages = vec![webhook.next().await];
+    while pages.last().unwrap()["epoch"] != 4 {
+        pages.push(webhook.next().await);
+    }
+    assert_eq!(pages[0]["id"], refused["id"]);
+    let mut epochs: Vec<_> = pages.iter().map(|page| page["epoch"].as_u64().unwrap()).collect();
+    epochs.dedup();
+    assert_eq!(epochs, [1, 2, 3, 4]);
+}
+
+#[tokio::test]
+async fn only_the_last_page_can_come_twice() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };
+    store.flip();
+    store.elect(&args);
+    let first = webhook.next().await;
+    store.down.store(true, SeqCst);
+    store.flip();
+    assert!(timeout(Duration::from_millis(200), webhook.bodies.recv()).await.is_err(), "an unsaved page left");
+
+    store.elect(&args);
+    store.down.store(false, SeqCst);
+
+    assert_eq!(webhook.next().await["id"], first["id"]);
+    assert_eq!(webhook.next().await["epoch"], 2);
+}
+
+#[tokio::test]
+async fn alertmanager_is_told_of_a_resolved_alert_again_and_again() {
+    let (store, mut alertmanager) = (Arc::new(Store::default()), Receiver::start().await);
+    (0..2).for_each(|_| store.flip());
+    store.elect(&NotifyArgs { alertmanager: vec![alertmanager.url.clone()], ..NotifyArgs::default() });
+    let (first, second) = (alertmanager.next().await, alertmanager.next().await);
+    assert_eq!(first[0]["annotations"]["status"], "SAFE");
+    assert_eq!(first[0], second[0]);
+    assert_eq!(second[1]["labels"]["alertname"], "SafezoneWatchdog");
+    assert!(first[1]["endsAt"].as_str() < second[1]["endsAt"].as_str());
+}

@@ -1,0 +1,18 @@
+# Alerts on safezone's own health. Its rules' alerts go to Alertmanager directly.
+groups:
+  - name: safezone
+    rules:
+      - alert: SafezoneCoordinatorDown
+        expr: up{job="safezone-coordinator"} == 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} is down, so the fleet has one standby fewer."
+      - alert: SafezoneCannotPage
+        expr: rate(safezone_notify_failures_total[5m]) / rate(safezone_notify_requests_total[5m]) > 0.5
+        for: 5m
+        annotations:
+          summary: "Pages are not reaching {{ $labels.destination }}."
+      - alert: SafezoneCertificateEndsSoon
+        expr: safezone_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days: run `safezone certs renew`."

@@ -1,0 +1,28 @@
+# NOT RUN: written from Vector's reference. Vector sends no idempotency key, so a retry can count a batch twice.
+# Copy ca.pem from the site's credentials, and set SAFEZONE_TOKEN to the text of its ingest.token.
+sources:
+  nginx:
+    type: file
+    include: [/var/log/nginx/safezone.log]
+    # A site counts a record when it arrives, so old lines would pass for new ones.
+    read_from: end
+    # Two files may begin with the same line, which is what Vector tells them apart by unless told this.
+    fingerprint: { strategy: device_and_inode }
+
+transforms:
+  records:
+    type: remap
+    inputs: [nginx]
+    source: . = object!(parse_json!(.message))
+    drop_on_error: true
+
+sinks:
+  safezone:
+    type: http
+    inputs: [records]
+    uri: https://localhost:9100/v1/records
+    encoding: { codec: json }
+    compression: gzip
+    batch: { timeout_secs: 0.1 }
+    auth: { strategy: bearer, token: "${SAFEZONE_TOKEN}" }
+    tls: { ca_file: /etc/vector/ca.pem }
