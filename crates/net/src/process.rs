@@ -8,6 +8,7 @@ use safezone_protocol::Now;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing::Level;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -16,6 +17,8 @@ use tracing_subscriber::prelude::*;
 const STEADY: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const STEADY: ClockId = ClockId::Monotonic;
+
+const MAX_QUEUED_LINES: usize = 2048;
 
 /// Reads both clocks.
 pub fn now() -> Now {
@@ -29,17 +32,23 @@ pub fn now() -> Now {
 
 /// Sends logs to standard error: as text to a terminal, and as JSON lines to anything else.
 ///
-/// `SAFEZONE_LOG` sets the levels, such as `debug` or `info,safezone_net=debug`. A second call does nothing.
-pub fn init_logging() {
+/// `SAFEZONE_LOG` sets the levels, such as `debug` or `info,safezone_net=debug`. Keep the guard until the
+/// process ends: dropping it writes the last lines.
+#[must_use]
+pub fn init_logging() -> WorkerGuard {
+    // Lines are dropped once the queue is full, so that a stuck reader of the log cannot stall a link.
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINES).finish(std::io::stderr());
     let levels = std::env::var("SAFEZONE_LOG").ok().and_then(|levels| levels.parse().ok());
     let levels = levels.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
-    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
     let lines = if std::io::stderr().is_terminal() {
         lines.boxed()
     } else {
         lines.json().flatten_event(true).boxed()
     };
     let _ = tracing_subscriber::registry().with(levels).with(lines).try_init();
+    guard
 }
 
 /// A token that SIGTERM or SIGINT cancels. Call it inside a runtime.

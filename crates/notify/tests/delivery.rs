@@ -17,7 +17,8 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-const CONFIG: &str = "[fields]\nms = { type = \"number\" }\n[[rule]]\nname = \"slow\"\nvalue = \"mean(ms)\"\nabove = 5";
+const CONFIG: &str =
+    "[fields]\nms = { type = \"number\" }\n[[rule]]\nname = \"slow\"\nvalue = \"mean(ms)\"\nabove = 5";
 
 /// Shorter than any request's timeout, so that waiting behind a hung receiver fails a test.
 const PATIENCE: Duration = Duration::from_millis(1900);
@@ -46,7 +47,8 @@ impl Store {
     fn elect(self: &Arc<Self>, args: &NotifyArgs) {
         let term = Term(self.term.fetch_add(1, SeqCst) + 1);
         let leader = Leader { store: self.clone(), term, rules: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
-        let notifier = Notifier::new(args, &format!("http://leader-{term}"), &mut Registry::default()).unwrap();
+        let notifier =
+            Notifier::new(args, &format!("http://leader-{term}"), &mut Registry::default()).unwrap();
         tokio::spawn(notifier.run(Arc::new(leader)));
     }
 }
@@ -162,7 +164,10 @@ async fn only_the_last_page_can_come_twice() {
     let first = webhook.next().await;
     store.down.store(true, SeqCst);
     store.flip();
-    assert!(timeout(Duration::from_millis(200), webhook.bodies.recv()).await.is_err(), "an unsaved page left");
+    assert!(
+        timeout(Duration::from_millis(200), webhook.bodies.recv()).await.is_err(),
+        "an unsaved page left"
+    );
 
     store.elect(&args);
     store.down.store(false, SeqCst);

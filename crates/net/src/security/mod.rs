@@ -75,14 +75,9 @@ impl Security {
         client(self.current().map(|credentials| credentials.https_client.clone()))
     }
 
-    /// A client for etcd.
+    /// A client for etcd. Its certificate follows renewals.
     pub fn etcd_client(&self) -> reqwest::ClientBuilder {
-        client(self.etcd_tls())
-    }
-
-    /// The TLS settings for etcd, if the node has a coordinator's credentials. They follow renewals.
-    pub fn etcd_tls(&self) -> Option<rustls::ClientConfig> {
-        tls::etcd_client(self.credentials.as_ref()?)
+        client(self.credentials.as_ref().and_then(tls::etcd_client))
     }
 
     pub(crate) fn allow_listening(&self, address: SocketAddr) -> anyhow::Result<()> {

@@ -8,6 +8,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    safezone_net::init_logging();
+    let _logging = safezone_net::init_logging();
     safezone_site::run(&args.site)
 }
