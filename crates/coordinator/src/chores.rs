@@ -27,11 +27,10 @@ pub async fn narrate(replica: Replica) {
     while copy.changed().await.is_ok() {
         let (stored, changes) = {
             let copy = copy.borrow_and_update();
-            let changes = copy.history.newest_first().take_while(|past| past.change.epoch > told.epoch);
-            (copy.stored.clone(), changes.cloned().collect::<Vec<_>>())
+            (copy.stored.clone(), copy.history.held_after(told.epoch).cloned().collect::<Vec<_>>())
         };
         narrate_stored(&replica, &told, &stored);
-        for published in changes.iter().rev() {
+        for published in changes {
             let status = render::change(&published.change, &stored.fleet);
             let (rule, epoch, value, reason) = (status.rule, status.epoch, status.value, status.reason);
             tracing::info!(rule, status = %status.status, epoch, value, reason, "a status changed");

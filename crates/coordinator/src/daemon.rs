@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use safezone_net::Security;
 use safezone_net::http::{Server, operations};
 use safezone_net::link::{Dialer, Hello, Listener, Traffic};
+use safezone_notify::Notifier;
 use safezone_protocol::CoordinatorId;
 use safezone_protocol::store::Stored;
 use tokio::runtime::{Builder, Runtime};
@@ -72,6 +73,8 @@ async fn serve(options: &Options, core: &tokio::runtime::Handle) -> anyhow::Resu
     let driving =
         protocol.start(core.clone(), security.clone(), traffic, site_urls.clone(), shutdown.clone())?;
 
+    let notifier = Notifier::new(&options.pages, &replica.peers[usize::from(id.0)].url, &mut registry)?;
+    tokio::spawn(notifier.run(Arc::new(replica.clone())));
     registry.register_collector(Box::new(Scrape(replica.clone())));
     let to_leader = security.peer_client().build()?;
     let api = Api::new(replica.clone(), trends, site_urls, metrics, to_leader);

@@ -14,6 +14,7 @@ mod links;
 mod membership;
 mod metrics;
 mod options;
+mod pages;
 mod render;
 mod replica;
 mod store;

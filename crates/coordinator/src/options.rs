@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use safezone_net::SecurityArgs;
+use safezone_notify::NotifyArgs;
 use safezone_protocol::store::{Fleet, Rules, Stored};
 use safezone_protocol::{CoordinatorId, Epoch, Term};
 use safezone_rules::RuleSet;
@@ -58,6 +59,10 @@ pub struct Options {
     #[arg(long, value_name = "PREFIX", default_value = "safezone/", help_heading = "Replicas")]
     pub etcd_prefix: String,
 
+    /// Where pages go.
+    #[command(flatten)]
+    pub pages: NotifyArgs,
+
     /// Certificates and tokens.
     #[command(flatten)]
     pub security: SecurityArgs,
@@ -86,7 +91,9 @@ impl Options {
     pub(crate) fn seed(&self) -> anyhow::Result<Stored> {
         let path = self.config.display();
         let source = std::fs::read_to_string(&self.config).with_context(|| format!("cannot read {path}"))?;
-        let set = RuleSet::parse(&source).with_context(|| format!("{path} has a mistake"))?;
+        let set = RuleSet::parse(&source).map_err(|mistakes| {
+            anyhow!("{path} cannot be used\n{}", mistakes.render(&path.to_string(), false))
+        })?;
         let numbered = (0..self.sites.unwrap_or(0)).map(|index| format!("site-{index}"));
         let add = numbered.chain(self.site_names.iter().cloned()).collect();
         let fleet = membership::changed(&Fleet::default(), &FleetChange { add, retire: Vec::new() })?;

@@ -3,6 +3,7 @@
 mod commands;
 mod exit;
 mod files;
+mod print;
 mod runtime;
 
 use std::process::ExitCode;

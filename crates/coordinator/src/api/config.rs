@@ -8,11 +8,10 @@ use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
 use safezone_rules::RuleSet;
 use serde::Deserialize;
-use similar::TextDiff;
 use utoipa::IntoParams;
 
 use super::{Answer, Api, Shared};
-use crate::json::{Applied, Config, RuleDifference};
+use crate::json::{Applied, Config};
 
 /// The running configuration.
 #[utoipa::path(get, path = "/v1/config", operation_id = "running_config", responses(
@@ -71,33 +70,15 @@ async fn replace(
     dry_run: bool,
 ) -> Result<Applied, ApiError> {
     let running = &before.rules;
-    let diff = TextDiff::from_lines(running.set.source(), rules.source())
-        .unified_diff()
-        .header(&format!("version {}", running.version), "new")
-        .to_string();
-    let difference = compare(&running.set, &rules);
+    let already_running = running.set.source() == rules.source();
+    let differences = running.set.diff(&rules);
     let mut version = running.version;
-    if !dry_run && !diff.is_empty() {
+    if !dry_run && !already_running {
         let wanted = rules.clone();
         version = api.lead(|machine, now| machine.apply_rules(now, wanted)).await?;
         let done =
             |stored: &Stored| stored.rules.version == version && stored.rules.set.source() == rules.source();
         api.stored(&before, done).await?;
     }
-    Ok(Applied { version, rules: difference, diff })
-}
-
-fn compare(old: &RuleSet, new: &RuleSet) -> RuleDifference {
-    let mut difference = RuleDifference::default();
-    for rule in new.rules() {
-        let list = match old.rules().iter().find(|before| before.name == rule.name) {
-            None => &mut difference.added,
-            Some(before) if before.fingerprint != rule.fingerprint => &mut difference.changed,
-            Some(_) => &mut difference.kept,
-        };
-        list.push(rule.name.clone());
-    }
-    let removed = old.rules().iter().filter(|before| new.rules().iter().all(|rule| rule.name != before.name));
-    difference.removed = removed.map(|rule| rule.name.clone()).collect();
-    difference
+    Ok(Applied { version, already_running, differences })
 }

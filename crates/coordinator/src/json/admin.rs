@@ -1,5 +1,6 @@
 //! The leader, the configuration and the fleet.
 
+use safezone_rules::Difference;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,28 +22,16 @@ pub struct Config {
     pub source: String,
 }
 
-/// How one configuration's rules differ from another's, by name.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct RuleDifference {
-    /// New rules.
-    pub added: Vec<String>,
-    /// Rules that watch something else than before.
-    pub changed: Vec<String>,
-    /// Rules that stop.
-    pub removed: Vec<String>,
-    /// Rules that watch the same as before, though their labels or damping may differ.
-    pub kept: Vec<String>,
-}
-
 /// The outcome of `PUT /v1/config`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Applied {
     /// The version that is running now.
     pub version: u64,
-    /// How the file's rules differ from those that ran before.
-    pub rules: RuleDifference,
-    /// The text's difference, in unified form. Empty if the file was already running.
-    pub diff: String,
+    /// Whether the file was already running, to the letter.
+    pub already_running: bool,
+    /// How the file's meaning differs from what ran before.
+    #[schema(value_type = Vec<Object>)]
+    pub differences: Vec<Difference>,
 }
 
 /// The fleet, as the leader sees it.

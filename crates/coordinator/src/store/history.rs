@@ -24,7 +24,7 @@ pub struct Retention {
 #[derive(Debug)]
 pub struct Published {
     /// The change. Its cut's inputs are left packed: see [`Self::inputs`].
-    pub change: Change,
+    pub change: Arc<Change>,
     /// The change as a server-sent event, made once for all streams.
     pub event: OnceLock<Bytes>,
     /// The record that holds it.
@@ -85,6 +85,11 @@ impl History {
         self.changes.values().rev()
     }
 
+    /// The changes after `cursor` that are still held, oldest first.
+    pub fn held_after(&self, cursor: Epoch) -> impl Iterator<Item = &Arc<Published>> {
+        self.changes.range((Bound::Excluded(cursor), Bound::Unbounded)).map(|(_, change)| change)
+    }
+
     pub fn config(&self, version: u64) -> Option<&Config> {
         self.records.values().rev().filter_map(|entry| entry.config.as_ref()).find(|c| c.version == version)
     }
@@ -92,11 +97,11 @@ impl History {
     /// The first `limit` changes after `cursor`, with none left out.
     pub fn after(&self, mut cursor: Epoch, limit: usize) -> Result<Vec<Arc<Published>>, Gone> {
         let mut found = Vec::new();
-        for (&epoch, change) in self.changes.range((Bound::Excluded(cursor), Bound::Unbounded)).take(limit) {
+        for change in self.held_after(cursor).take(limit) {
             if !change.follows(cursor) {
                 return Err(Gone);
             }
-            cursor = epoch;
+            cursor = change.change.epoch;
             found.push(change.clone());
         }
         if found.len() < limit && cursor < self.epoch { Err(Gone) } else { Ok(found) }
@@ -110,6 +115,7 @@ impl History {
         for (change, index) in record.changes {
             let epoch = change.epoch;
             if epoch > self.epoch {
+                let change = Arc::new(change);
                 let inputs = index.map(|index| (packed.clone(), index));
                 let published =
                     Arc::new(Published { change, event: OnceLock::new(), stamp, previous, inputs });

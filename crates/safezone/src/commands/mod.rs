@@ -26,8 +26,12 @@ mod coordinator;
 mod demo;
 mod load;
 mod local;
+mod rules;
 mod scenario;
 mod site;
+mod sites;
+mod status;
+mod watch;
 
 // In the order of `--help`.
 commands! {
@@ -37,6 +41,10 @@ commands! {
     Coordinator => coordinator,
 
     // Operate it.
+    Status => status,
+    Watch => watch,
+    Rules => rules,
+    Sites => sites,
     Certs => certs,
 
     // Try it and measure it.

@@ -1,0 +1,55 @@
+//! `safezone rules apply`.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use safezone_coordinator::client::Client;
+use safezone_coordinator::json::Applied;
+use safezone_net::ClientArgs;
+
+use crate::print;
+
+/// Make a file's rules the running ones. Any coordinator will do, and a file with a mistake changes nothing
+#[derive(clap::Args)]
+pub struct Args {
+    /// The whole configuration. A running rule that it lacks is removed
+    file: PathBuf,
+    /// Show the difference, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let rules = super::read(&args.file)?;
+    let applied = crate::runtime::block_on(async {
+        let client = Client::new(&args.client)?;
+        // The difference is fetched first: a call that is repeated after a failover may find none left.
+        let mut applied = client.apply(rules.source(), true).await?;
+        if !args.dry_run {
+            applied.version = client.apply(rules.source(), false).await?.version;
+        }
+        Ok(applied)
+    })?;
+    if args.json { print::json(&applied) } else { show(&applied, args.dry_run) }
+}
+
+fn show(Applied { version, already_running, differences }: &Applied, dry_run: bool) -> anyhow::Result<()> {
+    let mut out = std::io::stdout().lock();
+    for difference in differences {
+        writeln!(out, "{}", difference.to_string().trim_end())?;
+    }
+    if differences.is_empty() && !already_running {
+        writeln!(out, "only comments, layout or order differ")?;
+    }
+    match (already_running, dry_run) {
+        (true, _) => writeln!(out, "this file is already running, as version {version}")?,
+        (false, true) => writeln!(out, "nothing was changed; version {version} is running")?,
+        (false, false) => writeln!(out, "version {version} is running")?,
+    }
+    Ok(())
+}
