@@ -17,6 +17,13 @@ pub struct Decoded {
 impl Decoded {
     /// Keeps the answer to a body full of rubbish small.
     pub const MAX_REJECTIONS: usize = 20;
+
+    pub(crate) fn reject(&mut self, line: usize, reason: impl FnOnce() -> String) {
+        self.rejected += 1;
+        if self.rejections.len() < Self::MAX_REJECTIONS {
+            self.rejections.push(Rejection { line, reason: reason() });
+        }
+    }
 }
 
 /// A record that was turned away.

@@ -1,0 +1,170 @@
+//! Arrow IPC streams, column by column.
+//!
+//! `arrow-ipc` verifies each message's metadata. Its reader is not used, because it panics on some damaged
+//! streams: the buffers are read here, in place, with every offset checked.
+
+mod array;
+mod schema;
+
+use std::collections::BTreeMap;
+
+use arrow_ipc::{DictionaryBatch, Message, MessageHeader, RecordBatch};
+use safezone_rules::Batch;
+
+use self::array::{Array, arrays};
+use self::schema::{Column, Source};
+use crate::slot::{Cell, Flaw};
+use crate::{DecodeError, Decoded, Decoder};
+
+const CONTINUATION: [u8; 4] = [0xff; 4];
+const FILE_MAGIC: &[u8] = b"ARROW1";
+
+pub(crate) fn decode(decoder: &Decoder, mut body: &[u8]) -> Result<Decoded, DecodeError> {
+    if body.starts_with(FILE_MAGIC) {
+        return Err(unsupported(
+            "Arrow's file format",
+            "the stream format, as pyarrow.ipc.new_stream writes it",
+        ));
+    }
+    let schema = take_message(&mut body)?.and_then(|(message, _)| message.header_as_schema());
+    let columns =
+        schema::flatten(decoder, schema.ok_or_else(|| malformed("it does not start with a schema"))?)?;
+    let mut table = Table::new(decoder, &columns);
+    while let Some((message, data)) = take_message(&mut body)? {
+        match (message.header_as_record_batch(), message.header_as_dictionary_batch()) {
+            (Some(batch), _) => table.append(batch, data)?,
+            (_, Some(dictionary)) => table.define(dictionary, data)?,
+            _ if message.header_type() == MessageHeader::Schema => {
+                return Err(malformed("it has two schemas"));
+            }
+            _ => return Err(malformed("a message is neither records nor a dictionary")),
+        }
+    }
+    if !body.is_empty() {
+        return Err(malformed("there are bytes after the end of the stream"));
+    }
+    Ok(table.finish())
+}
+
+/// The next message and its data, or `None` at the end of the stream.
+fn take_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8])>, DecodeError> {
+    let cut_short = || malformed("a message is cut short");
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    let framed = rest.strip_prefix(&CONTINUATION).unwrap_or(rest);
+    let (length, after) = framed.split_first_chunk().ok_or_else(cut_short)?;
+    *rest = after;
+    let metadata = match u32::from_le_bytes(*length) {
+        0 => return Ok(None),
+        length => rest.split_off(..length as usize).ok_or_else(cut_short)?,
+    };
+    let message =
+        arrow_ipc::root_as_message(metadata).map_err(|_| malformed("a message's metadata is damaged"))?;
+    let data = usize::try_from(message.bodyLength()).ok().and_then(|length| rest.split_off(..length));
+    Ok(Some((message, data.ok_or_else(cut_short)?)))
+}
+
+/// The records so far, flawed ones included.
+struct Table<'a> {
+    decoder: &'a Decoder,
+    columns: &'a [Column],
+    /// For each slot, the last column that holds its field.
+    sources: Vec<Option<&'a Source>>,
+    /// For each slot whose column has a dictionary, the cell for each of its entries.
+    dictionaries: Vec<Vec<Cell>>,
+    batch: Batch,
+    /// Each flawed record, with a slot that is at fault.
+    flaws: BTreeMap<usize, (usize, Flaw)>,
+}
+
+impl<'a> Table<'a> {
+    fn new(decoder: &'a Decoder, columns: &'a [Column]) -> Self {
+        let slots = decoder.slots.len();
+        let mut sources = vec![None; slots];
+        for source in columns.iter().filter_map(|column| column.source.as_ref()) {
+            source.slots.iter().for_each(|&slot| sources[slot] = Some(source));
+        }
+        let batch = Batch { records: 0, columns: vec![Vec::new(); slots] };
+        Self {
+            decoder,
+            columns,
+            sources,
+            dictionaries: vec![Vec::new(); slots],
+            batch,
+            flaws: BTreeMap::new(),
+        }
+    }
+
+    /// Converts a dictionary's entries once, so that each record costs only a look-up.
+    fn define(&mut self, dictionary: DictionaryBatch, data: &[u8]) -> Result<(), DecodeError> {
+        let batch = dictionary.data().ok_or_else(|| malformed("a dictionary has no data"))?;
+        for (slot, source) in self.sources.iter().enumerate() {
+            let uses_it = |source: &&Source| source.dictionary.is_some_and(|(id, _)| id == dictionary.id());
+            let Some(source) = source.filter(uses_it) else { continue };
+            let entries = arrays(&[source.values.buffers()], batch, data)?.remove(0);
+            let cells = &mut self.dictionaries[slot];
+            if !dictionary.isDelta() {
+                cells.clear();
+            }
+            self.decoder.limits.check_records(cells.len().saturating_add(entries.length))?;
+            entries.read(source.values, &self.decoder.slots[slot], |cell| cells.push(cell))?;
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, batch: RecordBatch, data: &[u8]) -> Result<(), DecodeError> {
+        let length =
+            usize::try_from(batch.length()).map_err(|_| malformed("a batch has a negative length"))?;
+        let records = self.batch.records.saturating_add(length);
+        self.decoder.limits.check_records(records)?;
+        let arrays =
+            arrays(&self.columns.iter().map(|column| column.buffers).collect::<Vec<_>>(), batch, data)?;
+        for slot in 0..self.sources.len() {
+            if let Some(source) = self.sources[slot] {
+                let parents = source.parents.iter().map(|&parent| &arrays[parent]);
+                self.append_column(slot, source, &arrays[source.column].within(parents, length)?)?;
+            }
+            self.batch.columns[slot].resize(records, Batch::ABSENT);
+        }
+        self.batch.records = records;
+        Ok(())
+    }
+
+    fn append_column(&mut self, slot: usize, source: &Source, array: &Array) -> Result<(), DecodeError> {
+        let (column, flaws) = (&mut self.batch.columns[slot], &mut self.flaws);
+        column.reserve(array.length);
+        let push = |cell: Cell| {
+            let value = cell.unwrap_or_else(|flaw| {
+                flaws.entry(column.len()).or_insert((slot, flaw));
+                Batch::ABSENT
+            });
+            column.push(value);
+        };
+        match source.dictionary {
+            Some((_, indexes)) => array.look_up(indexes, &self.dictionaries[slot], push),
+            None => array.read(source.values, &self.decoder.slots[slot], push),
+        }
+    }
+
+    fn finish(self) -> Decoded {
+        let mut decoded = Decoded { batch: self.batch, ..Decoded::default() };
+        for (&record, &(slot, flaw)) in &self.flaws {
+            decoded.reject(record + 1, || self.decoder.slots[slot].reason(flaw));
+        }
+        for column in decoded.batch.columns.iter_mut().filter(|_| !self.flaws.is_empty()) {
+            let (mut records, mut flawed) = (0.., self.flaws.keys().copied().peekable());
+            column.retain(|_| records.next().is_some_and(|record| flawed.next_if_eq(&record).is_none()));
+        }
+        decoded.batch.records -= decoded.rejected;
+        decoded
+    }
+}
+
+fn malformed(reason: &str) -> DecodeError {
+    DecodeError::Malformed { format: "Arrow", reason: reason.to_owned() }
+}
+
+fn unsupported(what: impl Into<String>, instead: &'static str) -> DecodeError {
+    DecodeError::Unsupported { what: what.into(), instead }
+}

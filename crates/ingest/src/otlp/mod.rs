@@ -1,0 +1,157 @@
+//! OpenTelemetry's logs, as OTLP/HTTP sends them.
+//!
+//! The request is walked where it lies rather than decoded into structures, in which two bytes of
+//! protobuf could become hundreds in memory.
+
+mod json;
+mod protobuf;
+
+use std::borrow::Cow;
+
+pub(crate) use self::json::Json;
+pub(crate) use self::protobuf::Protobuf;
+use crate::paths::Place;
+use crate::records::{Records, Row};
+use crate::slot::Flaw;
+use crate::{DecodeError, Decoded, Decoder, Format, Rejection};
+
+/// A member of a message: its number in protobuf, and its name in JSON.
+type Member = (u64, &'static str);
+
+const RESOURCE_LOGS: Member = (1, "resourceLogs");
+const RESOURCE: Member = (1, "resource");
+const RESOURCE_ATTRIBUTES: Member = (1, "attributes");
+const SCOPE_LOGS: Member = (2, "scopeLogs");
+const SCOPE: Member = (1, "scope");
+const SCOPE_ATTRIBUTES: Member = (3, "attributes");
+const LOG_RECORDS: Member = (2, "logRecords");
+const SEVERITY_TEXT: Member = (3, "severityText");
+const BODY: Member = (5, "body");
+const LOG_ATTRIBUTES: Member = (6, "attributes");
+const KEY: Member = (1, "key");
+const VALUE: Member = (2, "value");
+const STRING: Member = (1, "stringValue");
+const BOOL: Member = (2, "boolValue");
+const INT: Member = (3, "intValue");
+const DOUBLE: Member = (4, "doubleValue");
+const ARRAY: Member = (5, "arrayValue");
+const MAP: Member = (6, "kvlistValue");
+const BYTES: Member = (7, "bytesValue");
+const MAP_ENTRIES: Member = (1, "values");
+
+/// A member's value. In JSON they are all bytes: a message or a number as written, or a string's content.
+pub(crate) enum Item<'a> {
+    Bytes(Cow<'a, [u8]>),
+    Varint(u64),
+    Fixed64(u64),
+}
+
+type Walk = Result<(), DecodeError>;
+
+/// One of the two ways to write a message.
+pub(crate) trait Syntax {
+    /// Visits each value of the `wanted` members, in order.
+    fn visit<'a>(message: &'a [u8], wanted: &[Member], visit: impl FnMut(Member, Item<'a>) -> Walk) -> Walk;
+
+    /// Visits each message or string that is a value of `member`.
+    fn each(message: &[u8], member: Member, mut visit: impl FnMut(&[u8]) -> Walk) -> Walk {
+        Self::visit(message, &[member], |_, item| match item {
+            Item::Bytes(bytes) => visit(&bytes),
+            _ => Err(malformed(format!("`{}` has the wrong type", member.1))),
+        })
+    }
+}
+
+/// A log record's fields are looked for in its resource, scope, body and attributes. The later wins.
+pub(crate) fn decode<S: Syntax>(decoder: &Decoder, request: &[u8]) -> Result<Decoded, DecodeError> {
+    let (mut records, root) = (Records::new(decoder), decoder.paths.root());
+    S::each(request, RESOURCE_LOGS, |resource_logs| {
+        let mut of_resource = Row::new(decoder);
+        S::each(resource_logs, RESOURCE, |resource| {
+            entries::<S>(resource, RESOURCE_ATTRIBUTES, root, &mut of_resource)
+        })?;
+        S::each(resource_logs, SCOPE_LOGS, |scope_logs| {
+            let mut of_scope = of_resource.clone();
+            S::each(scope_logs, SCOPE, |scope| entries::<S>(scope, SCOPE_ATTRIBUTES, root, &mut of_scope))?;
+            S::each(scope_logs, LOG_RECORDS, |log| {
+                records.push(records.next_number(), &log_record::<S>(log, &of_scope)?)
+            })
+        })
+    })?;
+    Ok(records.finish())
+}
+
+fn log_record<'a, S: Syntax>(log: &[u8], inherited: &Row<'a>) -> Result<Row<'a>, DecodeError> {
+    let (mut row, paths) = (inherited.clone(), &inherited.decoder.paths);
+    if let Some(place) = paths.follow(paths.root(), b"severity_text") {
+        S::each(log, SEVERITY_TEXT, |text| {
+            row.set(place, |slot| slot.text(text));
+            Ok(())
+        })?;
+    }
+    S::each(log, BODY, |value| body::<S>(value, &mut row))?;
+    entries::<S>(log, LOG_ATTRIBUTES, paths.root(), &mut row)?;
+    Ok(row)
+}
+
+/// A body has fields if it is a map, or a line of JSON that a collector passed on unparsed.
+fn body<S: Syntax>(value: &[u8], row: &mut Row) -> Walk {
+    S::visit(value, &[STRING, MAP], |member, item| match (member, item) {
+        (MAP, Item::Bytes(map)) => entries::<S>(&map, MAP_ENTRIES, row.decoder.paths.root(), row),
+        (STRING, Item::Bytes(text)) if text.starts_with(b"{") => {
+            let mut with_body = row.clone();
+            if crate::json::read_record(&text, &mut with_body).is_ok() {
+                *row = with_body;
+            }
+            Ok(())
+        }
+        _ => Ok(()),
+    })
+}
+
+/// Reads the key-value pairs in `member`, as the keys of an object at `object`.
+fn entries<S: Syntax>(message: &[u8], member: Member, object: &Place, row: &mut Row) -> Walk {
+    S::each(message, member, |entry| {
+        let (mut place, mut found) = (None, Cow::default());
+        S::visit(entry, &[KEY, VALUE], |member, item| {
+            match (member, item) {
+                (KEY, Item::Bytes(key)) => place = row.decoder.paths.follow(object, &key),
+                (_, Item::Bytes(value)) => found = value,
+                _ => return Err(malformed("an attribute has the wrong type")),
+            }
+            Ok(())
+        })?;
+        place.filter(|_| !found.is_empty()).map_or(Ok(()), |place| any_value::<S>(&found, place, row))
+    })
+}
+
+fn any_value<S: Syntax>(value: &[u8], place: &Place, row: &mut Row) -> Walk {
+    S::visit(value, &[STRING, BOOL, INT, DOUBLE, ARRAY, MAP, BYTES], |member, item| {
+        row.set(place, |slot| match (member, &item) {
+            (DOUBLE, Item::Bytes(text)) if **text == *b"NaN" => slot.float(f64::NAN),
+            (STRING | BOOL | INT | DOUBLE, Item::Bytes(text)) => slot.text(text),
+            (BOOL, &Item::Varint(value)) => slot.boolean(value != 0),
+            (INT, &Item::Varint(value)) => slot.integer(value.cast_signed()),
+            (DOUBLE, &Item::Fixed64(bits)) => slot.float(f64::from_bits(bits)),
+            _ => Err(Flaw::Compound),
+        });
+        match (member, item) {
+            (MAP, Item::Bytes(map)) if place.leads_further() => entries::<S>(&map, MAP_ENTRIES, place, row),
+            _ => Ok(()),
+        }
+    })
+}
+
+fn malformed(reason: impl ToString) -> DecodeError {
+    DecodeError::Malformed { format: "OTLP", reason: reason.to_string() }
+}
+
+/// The `Content-Type` and body that answer an OTLP request of which `rejected` records were turned away.
+pub fn otlp_response(format: Format, rejected: usize, rejections: &[Rejection]) -> (&'static str, Vec<u8>) {
+    let first = rejections.first().map(|Rejection { line, reason }| format!("record {line}: {reason}"));
+    let message = first.unwrap_or_default();
+    match format {
+        Format::OtlpProtobuf => ("application/x-protobuf", protobuf::response(rejected, &message)),
+        _ => ("application/json", json::response(rejected, &message)),
+    }
+}

@@ -1,0 +1,61 @@
+//! Where in a record the declared fields are.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_rules::Field;
+
+/// A place in a record that is some field's path, or on the way to one.
+#[derive(Debug, Default)]
+pub(crate) struct Place {
+    /// The columns that take the value found here.
+    pub slots: Vec<usize>,
+    /// The keys that lead further, and to which place.
+    keys: Vec<(Box<[u8]>, usize)>,
+}
+
+impl Place {
+    pub fn leads_further(&self) -> bool {
+        !self.keys.is_empty()
+    }
+}
+
+/// Every declared path. `a.b` is found both in `{"a": {"b": 1}}` and in `{"a.b": 1}`.
+#[derive(Debug)]
+pub(crate) struct Paths {
+    places: Vec<Place>,
+}
+
+impl Paths {
+    pub fn new(fields: &[Field]) -> Self {
+        let all: BTreeSet<&str> =
+            fields.iter().flat_map(|field| ancestors(&field.path).chain([&*field.path])).collect();
+        let numbers: BTreeMap<&str, usize> = all.into_iter().zip(1..).collect();
+        let mut places: Vec<Place> = (0..=numbers.len()).map(|_| Place::default()).collect();
+        for (&path, &number) in &numbers {
+            places[0].keys.push((path.as_bytes().into(), number));
+            for ancestor in ancestors(path) {
+                places[numbers[ancestor]].keys.push((path.as_bytes()[ancestor.len() + 1..].into(), number));
+            }
+        }
+        for (slot, field) in fields.iter().enumerate() {
+            places[numbers[&*field.path]].slots.push(slot);
+        }
+        Self { places }
+    }
+
+    /// The record itself.
+    pub fn root(&self) -> &Place {
+        &self.places[0]
+    }
+
+    /// Where `key` leads from an object at `from`, if anywhere that matters.
+    #[inline]
+    pub fn follow(&self, from: &Place, key: &[u8]) -> Option<&Place> {
+        from.keys.iter().find(|(known, _)| **known == *key).map(|&(_, number)| &self.places[number])
+    }
+}
+
+/// `a` and `a.b`, for `a.b.c`.
+fn ancestors(path: &str) -> impl Iterator<Item = &str> {
+    path.match_indices('.').map(|(dot, _)| &path[..dot])
+}

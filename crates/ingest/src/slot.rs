@@ -1,0 +1,154 @@
+//! From a field's value, in whatever type it came, to the integer that a batch holds.
+
+use foldhash::HashMap;
+use safezone_rules::{Batch, Decimal, Field, FieldKind, NumberError};
+
+/// No honest number is longer. Arrow can repeat one long text a million times in a few bytes.
+const MAX_NUMBER_BYTES: usize = 1024;
+
+/// Why a field's value spoils its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    NotANumber,
+    TooLarge,
+    /// An object, a list or raw bytes.
+    Compound,
+}
+
+/// What a column gets for a record.
+pub(crate) type Cell = Result<i64, Flaw>;
+
+pub(crate) const ABSENT: Cell = Ok(Batch::ABSENT);
+
+/// A declared field, ready to take values.
+#[derive(Debug)]
+pub(crate) struct Slot {
+    path: String,
+    kind: Kind,
+}
+
+#[derive(Debug)]
+enum Kind {
+    Number { decimals: u8, units_in_one: i64, max_units: i64 },
+    Category { indexes: HashMap<Box<[u8]>, i64>, longest_bytes: usize },
+}
+
+impl Slot {
+    pub fn new(field: &Field, max_units: i64) -> Self {
+        let kind = match field.kind {
+            FieldKind::Number { decimals } => {
+                Kind::Number { decimals, units_in_one: 10i64.pow(decimals.into()), max_units }
+            }
+            FieldKind::Category { ref values } => Kind::Category {
+                indexes: values.iter().map(|value| value.as_bytes().into()).zip(0..).collect(),
+                longest_bytes: values.iter().map(String::len).max().unwrap_or(0),
+            },
+        };
+        Self { path: field.path.clone(), kind }
+    }
+
+    /// A string, or the text of a number or a boolean.
+    #[inline]
+    pub fn text(&self, text: &[u8]) -> Cell {
+        match self.kind {
+            _ if text.is_empty() => ABSENT,
+            // Web servers write a dash for a number that they do not have.
+            Kind::Number { .. } if text == b"-" => ABSENT,
+            Kind::Number { .. } if text.len() > MAX_NUMBER_BYTES => Err(Flaw::NotANumber),
+            Kind::Number { decimals, max_units, .. } => match Decimal::round(text, decimals) {
+                Ok(number) => bounded(Some(number.units), max_units),
+                Err(NumberError::TooLarge) => Err(Flaw::TooLarge),
+                Err(NumberError::Malformed) => Err(Flaw::NotANumber),
+            },
+            Kind::Category { ref indexes, longest_bytes } => {
+                let declared = (text.len() <= longest_bytes).then(|| indexes.get(text)).flatten();
+                Ok(declared.copied().unwrap_or(indexes.len() as i64))
+            }
+        }
+    }
+
+    pub fn boolean(&self, value: bool) -> Cell {
+        self.text(if value { b"true" } else { b"false" })
+    }
+
+    #[inline]
+    pub fn integer(&self, value: impl itoa::Integer + TryInto<i64>) -> Cell {
+        match self.kind {
+            Kind::Number { units_in_one, max_units, .. } => {
+                bounded(value.try_into().ok().and_then(|value| value.checked_mul(units_in_one)), max_units)
+            }
+            Kind::Category { .. } => self.text(itoa::Buffer::new().format(value).as_bytes()),
+        }
+    }
+
+    /// A float stands for the shortest decimal that prints it, as it would in JSON. NaN is how data frames
+    /// say that a value is missing.
+    #[inline]
+    pub fn float<F: Float>(&self, value: F) -> Cell {
+        let wide: f64 = value.into();
+        if let Kind::Number { units_in_one, max_units, .. } = self.kind {
+            // Far from a tie, the float and its decimal round alike, and printing it would be wasted.
+            let scaled = wide * units_in_one as f64;
+            let nearest = (scaled + 0.5f64.copysign(scaled)) as i64;
+            if (scaled - nearest as f64).abs() + scaled.abs() * F::DOUBT < 0.5 {
+                return bounded(Some(nearest), max_units);
+            }
+        }
+        if wide.is_nan() { ABSENT } else { self.text(value.to_string().as_bytes()) }
+    }
+
+    pub fn reason(&self, flaw: Flaw) -> String {
+        match (flaw, &self.kind) {
+            (Flaw::TooLarge, &Kind::Number { decimals, max_units, .. }) => {
+                let limit = Decimal { units: max_units, decimals };
+                format!(
+                    "`{}` is beyond ±{limit}, where the rules' sums could overflow; use a larger unit",
+                    self.path
+                )
+            }
+            (_, Kind::Number { .. }) => format!("`{}` is not a number", self.path),
+            (_, Kind::Category { .. }) => {
+                format!("`{}` is not a single value, as a category must be", self.path)
+            }
+        }
+    }
+}
+
+#[inline]
+fn bounded(units: Option<i64>, max_units: i64) -> Cell {
+    units.filter(|units| (-max_units..=max_units).contains(units)).ok_or(Flaw::TooLarge)
+}
+
+pub(crate) trait Float: Copy + Into<f64> + ToString {
+    /// A generous bound on the relative gap between a float, once scaled, and its shortest decimal.
+    const DOUBT: f64;
+}
+
+impl Float for f32 {
+    const DOUBT: f64 = 2.0 * Self::EPSILON as f64;
+}
+
+impl Float for f64 {
+    const DOUBT: f64 = 4.0 * Self::EPSILON;
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_float_gives_what_its_text_would(digits in any::<i32>(), exponent in -9i32..12, decimals in 0u8..7) {
+            let field = Field { name: "x".into(), path: "x".into(), kind: FieldKind::Number { decimals } };
+            let slot = Slot::new(&field, i64::MAX);
+            // The second is a tie in decimal, which a float only comes near.
+            for text in [format!("{digits}e{exponent}"), format!("{}5e-{}", digits / 999, decimals + 1)] {
+                let (double, single) = (text.parse::<f64>()?, text.parse::<f32>()?);
+                prop_assert_eq!(slot.float(double), slot.text(text.as_bytes()));
+                prop_assert_eq!(slot.float(single), slot.text(single.to_string().as_bytes()));
+            }
+        }
+    }
+}

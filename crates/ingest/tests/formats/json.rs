@@ -1,0 +1,75 @@
+//! JSON as shippers and web servers write it.
+
+use safezone_ingest::{DecodeError, Decoded, Encoding, Format, Limits};
+
+use crate::{ABSENT, OTHER, decoder, records};
+
+fn decode(format: Format, body: impl AsRef<[u8]>) -> Result<Decoded, DecodeError> {
+    decoder(Limits::default()).decode(format, Encoding::Identity, body.as_ref())
+}
+
+fn rejected_lines(decoded: &Decoded) -> Vec<usize> {
+    decoded.rejections.iter().map(|rejection| rejection.line).collect()
+}
+
+#[test]
+fn a_malformed_line_is_reported_and_the_rest_are_taken() {
+    let lines = [
+        "[1, 2]",
+        r#"{"size": 1}"#,
+        r#"{"origin": "west", "size": 2"#,
+        "\r",
+        "{\"size\": 3}\r",
+        r#"{"size": "many"}"#,
+        r#"{"size": 4} {"size": 5}"#,
+        r#"{"origin": ["east"]}"#,
+        r#"{"size": true}"#,
+        r#"{"size": 6}"#,
+    ];
+    let decoded = decode(Format::Ndjson, lines.join("\n")).unwrap();
+    assert_eq!(records(&decoded), [1, 3, 6].map(|size| [ABSENT, ABSENT, size]));
+    assert_eq!(rejected_lines(&decoded), [1, 3, 6, 7, 8, 9]);
+    assert_eq!(decoded.rejections[2].reason, "`size` is not a number");
+}
+
+#[test]
+fn a_missing_null_or_empty_field_is_absent_and_not_other() {
+    let body = r#"[{}, {"origin": null, "size": null, "http": null}, {"origin": "", "size": "", "http.latency_s": "-"}]"#;
+    assert_eq!(records(&decode(Format::Json, body).unwrap()), [[ABSENT; 3]; 3]);
+}
+
+#[test]
+fn quotes_escapes_and_nesting_do_not_change_a_value() {
+    let body = r#"[
+        {"http.latency_s": "0.0025", "origin": 503, "size": "2.5e1"},
+        {"http": {"size": 1, "latency_s": 25e-4}, "origin": "5\u00303", "\u0073ize": 25, "more": {"size": 1}}
+    ]"#;
+    assert_eq!(records(&decode(Format::Json, body).unwrap()), [[2, 3, 25]; 2]);
+}
+
+#[test]
+fn bytes_that_are_not_utf8_spoil_no_record() {
+    let decoded =
+        decode(Format::Ndjson, b"{\"agent\": \"\xff\", \"origin\": \"\xfe\\n\", \"size\": 1}").unwrap();
+    assert_eq!(records(&decoded), [[ABSENT, OTHER, 1]]);
+}
+
+#[test]
+fn a_mislabelled_body_is_read_for_what_it_is() {
+    for body in ["[{\"size\": 1},\n{\"size\": 1}]", "\u{feff}{\"size\": 1}\n{\"size\": 1}\n"] {
+        for format in [Format::Ndjson, Format::Json] {
+            assert_eq!(
+                records(&decode(format, body).unwrap()),
+                [[ABSENT, ABSENT, 1]; 2],
+                "{format:?} {body}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_bad_value_spoils_one_record_of_an_array_and_bad_syntax_spoils_them_all() {
+    let decoded = decode(Format::Json, r#"[{"size": {}}, 7, {"size": 1}]"#).unwrap();
+    assert_eq!((decoded.batch.records, rejected_lines(&decoded)), (1, vec![1, 2]));
+    assert_eq!(decode(Format::Json, r#"[{"size": 1}, {"size": }]"#).unwrap_err().http_status(), 400);
+}
