@@ -11,8 +11,10 @@ mod explain;
 mod field;
 mod file;
 mod rule;
-mod sums;
+pub mod sums;
 mod syntax;
+
+use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,7 +24,7 @@ pub use crate::error::ConfigError;
 pub use crate::explain::Explanation;
 pub use crate::field::{Batch, Field, FieldKind};
 pub use crate::rule::Rule;
-use crate::sums::Plan;
+use crate::sums::{Node, Plan, Tally};
 
 /// A configuration file, checked and compiled.
 #[derive(Debug)]
@@ -93,6 +95,12 @@ impl RuleSet {
             }
         }
         names
+    }
+
+    /// What a pane's sums are, for a checker that adds records up by its own code: the nodes, each after its
+    /// inputs, and every tally over them with the place of its first sum.
+    pub fn definitions(&self) -> (&[Node], &BTreeMap<Tally, usize>) {
+        (&self.plan.graph.nodes, &self.plan.tallies)
     }
 
     /// Adds a batch's records to a pane.

@@ -61,9 +61,7 @@ impl<'a> Compiler<'a> {
         };
         let counted = self.counted(filter);
         let (tallies, sum_names) = match reading {
-            Reading::Counts(term, names) => {
-                (vec![Tally::Histogram { test: counted, term, bins: names.len() }], names)
-            }
+            Reading::Counts(term, names) => (vec![Tally::Histogram(counted, term, names.len())], names),
             Reading::Moments(moments) => {
                 let total = |moment: Moment| {
                     (Tally::total(self.graph, counted, moment.value.term), format!("sum({})", moment.name))

@@ -162,7 +162,7 @@ impl<L: Lane> Columns<L> {
                     self.masks[test.id()].for_each(&self.values[term.id()], |value| total += value.as_term());
                     pane[start] += total;
                 }
-                Tally::Histogram { test, term, bins: count } => {
+                Tally::Histogram(test, term, count) => {
                     let bins = &mut bins[start..start + count];
                     let add = |value: L| bins[value.as_bin().min(count - 1)] += 1;
                     self.masks[test.id()].for_each(&self.values[term.id()], add);

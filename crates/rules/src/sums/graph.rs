@@ -8,30 +8,34 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Field, FieldKind};
 
 /// A node's place in its graph. It is above the places of the node's inputs.
-pub(super) type NodeId = usize;
+pub type NodeId = usize;
 
 /// A node that gives each record an integer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Term(NodeId);
+pub struct Term(NodeId);
 
 /// A node that each record passes or fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Test(NodeId);
+pub struct Test(NodeId);
 
 impl Term {
-    pub(super) fn id(self) -> NodeId {
+    /// Its place in the graph.
+    pub fn id(self) -> NodeId {
         self.0
     }
 }
 
 impl Test {
-    pub(super) fn id(self) -> NodeId {
+    /// Its place in the graph.
+    pub fn id(self) -> NodeId {
         self.0
     }
 }
 
+/// An operation on two integers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Arithmetic {
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Arithmetic {
     Add,
     Subtract,
     Multiply,
@@ -61,22 +65,30 @@ impl Arithmetic {
     }
 }
 
+/// One thing that is computed for each record. The first five are terms, and the rest are tests.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Node {
+pub enum Node {
     /// A field's value, or 0 where it is absent.
     Field(usize),
+    /// The same for every record.
     Constant(i128),
+    /// An operation on two terms.
     Arithmetic(Arithmetic, NodeId, NodeId),
     /// 1 where the test passes, and 0 elsewhere.
     Indicator(NodeId),
     /// How many of the rising bounds are below the term.
     Bucket(NodeId, Vec<i128>),
+    /// Every record passes.
     Always,
+    /// Whether the record has this field.
     Present(usize),
     /// Whether the term lies between the two ends, inclusive.
     Within(NodeId, i128, i128),
+    /// Whether the test fails.
     Not(NodeId),
+    /// Whether both tests pass.
     And(NodeId, NodeId),
+    /// Whether either test passes.
     Or(NodeId, NodeId),
 }
 
@@ -93,7 +105,7 @@ impl Node {
 
 #[derive(Debug, Default)]
 pub(crate) struct Graph {
-    pub(super) nodes: Vec<Node>,
+    pub nodes: Vec<Node>,
     /// For each node, a hash of what it computes. Unlike its place, it does not depend on the other rules.
     keys: Vec<u64>,
     places: BTreeMap<Node, NodeId>,

@@ -8,23 +8,24 @@ mod mask;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub(crate) use self::graph::{Arithmetic, Graph, Term, Test};
-use self::graph::{NodeId, key_of};
+pub(crate) use self::graph::Graph;
+use self::graph::key_of;
+pub use self::graph::{Arithmetic, Node, NodeId, Term, Test};
 
 /// One walk over a batch, which yields one sum, or one for each bin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Tally {
+pub enum Tally {
     /// How many records pass the test.
     Count(Test),
     /// The total of a term over the records that pass.
     Total(Test, Term),
-    /// For each value of the term below `bins`, how many records that pass have it.
-    Histogram { test: Test, term: Term, bins: usize },
+    /// For each value of the term below this many bins, how many records that pass have it.
+    Histogram(Test, Term, usize),
 }
 
 impl Tally {
     /// The total of `term` over the records that pass `test`, in its cheapest form.
-    pub fn total(graph: &mut Graph, test: Test, term: Term) -> Self {
+    pub(crate) fn total(graph: &mut Graph, test: Test, term: Term) -> Self {
         match graph.as_indicator(term) {
             Some(inner) => Self::Count(graph.and(test, inner)),
             None => Self::Total(test, term),
@@ -34,14 +35,14 @@ impl Tally {
     fn sums(self) -> usize {
         match self {
             Self::Count(_) | Self::Total(..) => 1,
-            Self::Histogram { bins, .. } => bins,
+            Self::Histogram(.., bins) => bins,
         }
     }
 
     fn inputs(self) -> impl Iterator<Item = NodeId> {
         let (test, term) = match self {
             Self::Count(test) => (test, None),
-            Self::Total(test, term) | Self::Histogram { test, term, .. } => (test, Some(term.id())),
+            Self::Total(test, term) | Self::Histogram(test, term, _) => (test, Some(term.id())),
         };
         std::iter::once(test.id()).chain(term)
     }
@@ -50,7 +51,7 @@ impl Tally {
         let kind = match self {
             Self::Count(_) => "count",
             Self::Total(..) => "total",
-            Self::Histogram { .. } => "histogram",
+            Self::Histogram(..) => "histogram",
         };
         key_of(kind, self.inputs().map(|id| i128::from(graph.key(id))).chain([bin as i128]))
     }
@@ -61,7 +62,7 @@ impl Tally {
 pub(crate) struct Plan {
     pub graph: Graph,
     /// Each tally, and where its sums start in a pane.
-    tallies: BTreeMap<Tally, usize>,
+    pub tallies: BTreeMap<Tally, usize>,
     keys: Vec<u64>,
     /// The nodes that some tally needs, each after its inputs.
     steps: Vec<NodeId>,
