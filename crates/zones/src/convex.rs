@@ -35,7 +35,12 @@ impl Convex {
         self.0.is_empty()
     }
 
-    pub fn into_blend(mut self) -> Blend {
+    pub fn into_blend(self) -> Blend {
+        Blend::new(&self.merged().0)
+    }
+
+    /// With one term for each slot.
+    fn merged(mut self) -> Self {
         self.0.sort_by_key(|&(slot, _)| slot);
         self.0.dedup_by(|next, kept| {
             let same_slot = next.0 == kept.0;
@@ -44,7 +49,7 @@ impl Convex {
             }
             same_slot
         });
-        Blend::new(&self.0)
+        self
     }
 }
 
@@ -124,7 +129,12 @@ impl<T: Into<Interval>> Mul<T> for Convex {
 
     /// A negative factor counts as 0.
     fn mul(self, factor: T) -> Self {
-        Linear(self.0).mul(factor.into().at_least(0.0)).into()
+        let factor = factor.into().at_least(0.0);
+        if factor == Interval::ZERO {
+            return Self::default();
+        }
+        // Terms that cancel must do so first, or the factor's uncertainty would apply to each in full.
+        Linear(self.merged().0).mul(factor).into()
     }
 }
 

@@ -59,3 +59,10 @@ fn an_empty_window_has_a_zone_that_the_first_record_breaks() {
         assert!(zone.margin(1.0, &sums) < 0.0);
     }
 }
+
+#[test]
+fn an_expression_keeps_its_zone_when_a_variance_is_a_millionth_of_its_mean_squared() {
+    let sums = [601, 600, 832 + 600 * 825, 600, 832 * 832 + 600 * 825 * 825, 600 * 825];
+    let zone = condition(&correlation_as_expression(), Limit::Above(-0.99)).zone(&sums).expect("a zone");
+    assert!((zone.margin(1.0, &[0; 6]) - 0.01).abs() < 1e-6);
+}
