@@ -3,9 +3,11 @@
 mod background;
 pub mod bench;
 pub mod clock;
+pub mod backtest;
 pub mod cluster;
 pub mod demo;
 pub mod load;
 pub mod oracle;
 pub mod promises;
+mod rivals;
 pub mod scenario;

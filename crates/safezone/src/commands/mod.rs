@@ -21,6 +21,7 @@ macro_rules! commands {
 
 mod bench;
 mod certs;
+mod backtest;
 mod completions;
 mod coordinator;
 mod demo;
@@ -51,6 +52,7 @@ commands! {
     Demo => demo,
     Load => load,
     Bench => bench,
+    Backtest => backtest,
     Scenario => scenario,
 
     // The shell.

@@ -1,0 +1,41 @@
+//! What the simulated network asks of a protocol. Only encoded bytes cross it, so no protocol can cheat.
+
+use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId};
+
+use super::report::Change;
+
+/// One site's state machine, with its end of every link.
+pub(crate) trait Edge: Send {
+    fn handle_sealed(&mut self, now: Now, sealed: &SealedTick);
+    fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool);
+    fn handle_bytes(&mut self, now: Now, from: CoordinatorId, bytes: &[u8]);
+    fn poll_send(&mut self) -> Option<(CoordinatorId, Vec<u8>)>;
+    fn handle_timeout(&mut self, _now: Now) {}
+    fn poll_timeout(&self) -> Option<u64> {
+        None
+    }
+}
+
+/// All the coordinators, and their store.
+pub(crate) trait Hub: Send {
+    fn coordinators(&self) -> u8;
+    fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, site: SiteId, up: bool);
+    fn handle_bytes(&mut self, now: Now, to: CoordinatorId, from: SiteId, bytes: &[u8]);
+    /// Called every millisecond, after that millisecond's messages.
+    fn advance(&mut self, now: Now);
+    fn poll_output(&mut self) -> Option<HubOutput>;
+}
+
+pub(crate) enum HubOutput {
+    Send(CoordinatorId, SiteId, Vec<u8>),
+    /// A change is in the store, where clients can see it.
+    Publish(Change),
+}
+
+/// How long a write to the store takes.
+pub(crate) const COMMIT_MS: u64 = 5;
+
+/// In simulated time every clock is right, and starts at 0.
+pub(crate) fn at(ms: u64) -> Now {
+    Now { unix_ms: ms, steady_ms: ms }
+}

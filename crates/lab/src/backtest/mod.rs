@@ -1,0 +1,173 @@
+//! Replays a trace through a protocol in simulated time, counts its traffic, and checks every answer.
+//!
+//! The network here has delays and sites that drop out, and no other fault. That is what makes it fast.
+
+mod audit;
+mod fleet;
+pub(crate) mod machine;
+mod meter;
+mod network;
+mod product;
+mod report;
+pub mod text;
+pub mod trace;
+mod truth;
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use safezone_protocol::{SiteId, TICK_MS, Tick};
+use safezone_rules::RuleSet;
+use serde::Serialize;
+
+use self::audit::{Audit, Findings};
+use self::fleet::Fleet;
+use self::machine::{Edge, Hub};
+use self::network::Network;
+use self::product::{ProductEdge, ProductHub};
+pub use self::report::{Change, Report, State};
+use self::trace::{Shape, Trace};
+use self::truth::Truth;
+use crate::rivals::{self, Fgm, Push};
+
+/// Sites see this many ticks before they have links, as a running site would have.
+const WARM_UP_TICKS: u64 = 400;
+/// The time from a tick's end until its batches are durable.
+const SEAL_MS: u64 = 3;
+
+/// A way to monitor a fleet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    /// Fixed zones, a rebalance when a check fails, and a resync when that is not enough.
+    #[default]
+    Classic,
+    /// Sites count how far their margins fall, and only the sum is kept positive.
+    Fgm,
+    /// Every site sends its sums every 1.5 s.
+    Push,
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// How to replay.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Each of these gets the same panes and the same round trips.
+    pub protocols: Vec<Protocol>,
+    /// Each site's round trip is drawn from this, once.
+    pub round_trip_ms: RangeInclusive<u64>,
+    /// Seeds that draw.
+    pub seed: u64,
+    /// How many coordinators the product runs. A rival always has one.
+    pub coordinators: u8,
+}
+
+/// What a replay found.
+#[derive(Debug)]
+pub struct Outcome {
+    /// One for each protocol, in the order asked for.
+    pub reports: Vec<Report>,
+    rules: Arc<RuleSet>,
+    shape: Shape,
+    origin: Option<Tick>,
+    truth: Truth,
+}
+
+/// Replays a whole trace. `progress` is called after each tick.
+pub fn replay(trace: &mut dyn Trace, options: &Options, progress: impl Fn()) -> Result<Outcome> {
+    let (rules, shape) = (trace.rules().clone(), trace.shape());
+    let mut fleet = Fleet::new(&rules, shape.sites);
+    let mut truth = Truth::new(trace);
+    let mut networks = networks(&rules, shape, &fleet, options);
+    let mut panes = vec![0; shape.sites * rules.pane_keys().len()];
+    for tick in 0..shape.ticks {
+        trace.read(tick, &mut panes)?;
+        // The last tick ends with the replay, so no protocol sees it.
+        let seen = tick + WARM_UP_TICKS >= shape.fill_ticks && tick + 1 < shape.ticks;
+        rayon::join(|| truth.push(&panes), || fleet.push(tick, &panes, seen));
+        if seen {
+            networks.par_iter_mut().for_each(|network| play(network, tick, shape, &fleet, &truth));
+        }
+        progress();
+    }
+    let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
+    outcome.reports = outcome.judge(&options.protocols, networks);
+    Ok(outcome)
+}
+
+fn networks(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<Network> {
+    let mut rng = StdRng::seed_from_u64(options.seed);
+    let round_trips_ms: Vec<_> =
+        (0..shape.sites).map(|_| rng.random_range(options.round_trip_ms.clone())).collect();
+    let start = machine::at(shape.fill_ticks * TICK_MS);
+    let network = |protocol: &Protocol| {
+        let (hub, edges) = match protocol {
+            Protocol::Classic => {
+                let hub = ProductHub::new(start, rules.clone(), shape.sites, options.coordinators);
+                let edge = |(id, rules): (u32, &Arc<RuleSet>)| -> Box<dyn Edge> {
+                    Box::new(ProductEdge::new(SiteId(id), rules.clone(), options.coordinators))
+                };
+                (Box::new(hub) as Box<dyn Hub>, (0..).zip(fleet.rules()).map(edge).collect())
+            }
+            Protocol::Fgm => rivals::fleet::<Fgm>(start, rules, shape.sites),
+            Protocol::Push => rivals::fleet::<Push>(start, rules, shape.sites),
+        };
+        Network::new(hub, edges, &round_trips_ms, start.unix_ms)
+    };
+    options.protocols.iter().map(network).collect()
+}
+
+/// Seals a tick, and runs the 100 ms after its end. Links come up once the window is full.
+fn play(network: &mut Network, tick: u64, shape: Shape, fleet: &Fleet, truth: &Truth) {
+    let end_ms = Tick(tick).end_ms();
+    network.run_until(end_ms + SEAL_MS);
+    network.seal(end_ms + SEAL_MS, &fleet.sealed);
+    let down = &truth.down[tick as usize];
+    if tick + 1 == shape.fill_ticks {
+        let sites = (0..shape.sites as u32).filter(|site| !down.contains(site));
+        sites.for_each(|site| network.set_up(SiteId(site), true));
+    } else if tick >= shape.fill_ticks {
+        let before = &truth.down[tick as usize - 1];
+        down.iter()
+            .filter(|site| !before.contains(site))
+            .for_each(|&site| network.set_up(SiteId(site), false));
+        before.iter().filter(|site| !down.contains(site)).for_each(|&site| network.reconnect(SiteId(site)));
+    }
+    network.run_until(end_ms + TICK_MS);
+}
+
+impl Outcome {
+    fn judge(&self, protocols: &[Protocol], networks: Vec<Network>) -> Vec<Report> {
+        let Shape { sites, fill_ticks, ticks } = self.shape;
+        let audit = |rule| Audit::new(rule, &self.truth, fill_ticks - 1..ticks - 1, self.rules.lease_ms());
+        let audits: Vec<_> = self.rules.rules().par_iter().map(audit).collect();
+        let report = |(&protocol, Network { meter, changes, .. }): (&Protocol, Network)| {
+            let mut findings = Findings::default();
+            findings.broken_promises.extend(audit::check_epochs(&changes));
+            audits.iter().for_each(|audit| audit.check(&changes, &mut findings));
+            Report {
+                protocol,
+                sites,
+                seconds: ((ticks - fill_ticks) * TICK_MS) as f64 / 1e3,
+                messages: meter.messages_per_tick.iter().sum(),
+                worst_10s_messages: meter.worst_10s_messages(),
+                wire_bytes: meter.wire_bytes,
+                alert_delays_ms: findings.alert_delays_ms,
+                broken_promises: findings.broken_promises,
+                changes,
+                messages_per_tick: meter.messages_per_tick,
+            }
+        };
+        protocols.iter().zip(networks).map(report).collect()
+    }
+}

@@ -1,0 +1,224 @@
+//! The product's own state machines and wire format, with a store that never fails.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
+use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
+use safezone_protocol::site::{self, Boot, Site};
+use safezone_protocol::store::{Commit, Fleet, Reply, Request, Rules, Stored};
+use safezone_protocol::wire::{Codec, Message};
+use safezone_protocol::{CoordinatorId, Epoch, Now, SealedTick, SiteId, Status, Term, Tick};
+use safezone_rules::RuleSet;
+
+use super::machine::{COMMIT_MS, Edge, Hub, HubOutput};
+use super::report::{Change, State};
+
+/// One end of one link.
+struct End<Out, In>(Codec<Out>, Codec<In>);
+
+impl<Out: Message, In: Message> End<Out, In> {
+    fn new() -> Self {
+        Self(Codec::default(), Codec::default())
+    }
+
+    fn encode(&mut self, message: &Out) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.0.encode(message, &mut bytes);
+        bytes
+    }
+
+    fn decode(&mut self, bytes: &[u8]) -> In {
+        self.1.decode(bytes).expect("the other end's codec wrote this")
+    }
+}
+
+pub(super) struct ProductEdge {
+    site: Site,
+    ends: Vec<End<FromSite, ToSite>>,
+}
+
+impl ProductEdge {
+    pub fn new(id: SiteId, rules: Arc<RuleSet>, coordinators: u8) -> Self {
+        let boot = Boot { incarnation: id.0.into(), tick: Tick(0), position: 0, term: Term(0), rules };
+        Self { site: Site::new(boot), ends: (0..coordinators).map(|_| End::new()).collect() }
+    }
+}
+
+impl Edge for ProductEdge {
+    fn handle_sealed(&mut self, now: Now, sealed: &SealedTick) {
+        self.site.handle_sealed(now, sealed.clone());
+    }
+
+    fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool) {
+        self.ends[usize::from(coordinator.0)] = End::new();
+        self.site.handle_link(now, coordinator, up);
+    }
+
+    fn handle_bytes(&mut self, now: Now, from: CoordinatorId, bytes: &[u8]) {
+        let message = self.ends[usize::from(from.0)].decode(bytes);
+        self.site.handle_message(now, from, message);
+    }
+
+    /// No site restarts or changes its rules here, so nothing else that it asks for matters.
+    fn poll_send(&mut self) -> Option<(CoordinatorId, Vec<u8>)> {
+        std::iter::from_fn(|| self.site.poll_output()).find_map(|output| match output {
+            site::Output::Send(to, message) => Some((to, self.ends[usize::from(to.0)].encode(&message))),
+            _ => None,
+        })
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        self.site.handle_timeout(now);
+    }
+
+    fn poll_timeout(&self) -> Option<u64> {
+        self.site.poll_timeout()
+    }
+}
+
+struct Replica {
+    coordinator: Coordinator,
+    ends: Vec<End<ToSite, FromSite>>,
+    /// The store request under way, and when it will be done.
+    request: Option<(u64, Request)>,
+}
+
+pub(super) struct ProductHub {
+    replicas: Vec<Replica>,
+    stored: Stored,
+    /// From, to and what. Coordinators are a millisecond apart.
+    between_peers: Vec<(CoordinatorId, CoordinatorId, PeerMessage)>,
+    outputs: VecDeque<HubOutput>,
+}
+
+impl ProductHub {
+    pub fn new(now: Now, rules: Arc<RuleSet>, sites: usize, coordinators: u8) -> Self {
+        let stored = Stored {
+            term: Term(0),
+            leader: None,
+            epoch: Epoch(0),
+            rules: Rules { version: 1, set: rules },
+            fleet: Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}")))),
+            marks: Arc::default(),
+        };
+        let replica = |id| Replica {
+            coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone()),
+            ends: (0..sites).map(|_| End::new()).collect(),
+            request: None,
+        };
+        let replicas = (0..coordinators).map(replica).collect();
+        Self { replicas, stored, between_peers: Vec::new(), outputs: VecDeque::new() }
+    }
+
+    /// Gives a coordinator one input, and carries out what it asks for.
+    fn drive(&mut self, now: Now, id: CoordinatorId, input: impl FnOnce(&mut Replica)) {
+        let replica = &mut self.replicas[usize::from(id.0)];
+        input(replica);
+        while let Some(output) = replica.coordinator.poll_output() {
+            match output {
+                coordinator::Output::Site(site, message) => {
+                    let bytes = replica.ends[site.0 as usize].encode(&message);
+                    self.outputs.push_back(HubOutput::Send(id, site, bytes));
+                }
+                coordinator::Output::Peer(to, message) => self.between_peers.push((id, to, message)),
+                coordinator::Output::Store(request) => {
+                    replica.request = Some((now.steady_ms + COMMIT_MS, request))
+                }
+            }
+        }
+    }
+
+    fn serve(&mut self, now: Now, id: CoordinatorId, request: Request) {
+        let reply = match request {
+            Request::Abandon => return,
+            Request::Claim { expected, term } if expected == self.stored.term => {
+                (self.stored.term, self.stored.leader) = (term, Some(id));
+                Reply::Claimed(self.stored.clone())
+            }
+            Request::Commit(commit) if commit.term == self.stored.term => {
+                self.commit(now, commit);
+                Reply::Committed
+            }
+            _ => Reply::Refused(self.stored.clone()),
+        };
+        let claimed = matches!(reply, Reply::Claimed(_));
+        self.drive(now, id, |replica| replica.coordinator.handle_reply(now, reply));
+        for other in (0..self.coordinators()).map(CoordinatorId).filter(|&other| claimed && other != id) {
+            let stored = self.stored.clone();
+            self.drive(now, other, |replica| replica.coordinator.handle_stored(now, stored));
+        }
+    }
+
+    fn commit(&mut self, now: Now, commit: Commit) {
+        if let Some(marks) = commit.marks {
+            self.stored.marks = marks;
+        }
+        for change in commit.changes {
+            self.stored.epoch = change.epoch;
+            let decision = change.status.decision();
+            let covered = |site: &u32| {
+                decision.is_none_or(|it| it.cut.inputs.binary_search_by_key(site, |of| of.site.0).is_ok())
+            };
+            self.outputs.push_back(HubOutput::Publish(Change {
+                epoch: change.epoch.0,
+                status: match change.status {
+                    Status::Safe(_) => State::Safe,
+                    Status::Firing(_) => State::Firing,
+                    Status::Uncertain { .. } => State::Uncertain,
+                },
+                at_ms: now.unix_ms,
+                cut_tick: decision.map(|decision| decision.cut.tick.0),
+                value: decision.map(|decision| decision.value),
+                across: decision.map(|decision| decision.across),
+                left_out: self
+                    .stored
+                    .fleet
+                    .members()
+                    .map(|(site, _)| site.0)
+                    .filter(|site| !covered(site))
+                    .collect(),
+                rule: change.rule,
+            }));
+        }
+    }
+}
+
+impl Hub for ProductHub {
+    fn coordinators(&self) -> u8 {
+        self.replicas.len() as u8
+    }
+
+    fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, site: SiteId, up: bool) {
+        self.drive(now, coordinator, |replica| {
+            replica.ends[site.0 as usize] = End::new();
+            replica.coordinator.handle_link(now, site, up);
+        });
+    }
+
+    fn handle_bytes(&mut self, now: Now, to: CoordinatorId, from: SiteId, bytes: &[u8]) {
+        self.drive(now, to, |replica| {
+            let message = replica.ends[from.0 as usize].decode(bytes);
+            replica.coordinator.handle_message(now, from, message);
+        });
+    }
+
+    fn advance(&mut self, now: Now) {
+        for (from, to, message) in std::mem::take(&mut self.between_peers) {
+            self.drive(now, to, |replica| replica.coordinator.handle_peer(now, from, message));
+        }
+        for id in (0..self.coordinators()).map(CoordinatorId) {
+            let request = &mut self.replicas[usize::from(id.0)].request;
+            if let Some((_, request)) = request.take_if(|(done_ms, _)| *done_ms <= now.steady_ms) {
+                self.serve(now, id, request);
+            }
+            if now.steady_ms.is_multiple_of(STEP_MS) {
+                self.drive(now, id, |replica| replica.coordinator.handle_step(now));
+            }
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<HubOutput> {
+        self.outputs.pop_front()
+    }
+}

@@ -1,0 +1,146 @@
+//! `safezone backtest`
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, ValueEnum};
+use indicatif::ProgressBar;
+use safezone_lab::backtest::trace::{Logs, Npy, Statistic, Story, Trace};
+use safezone_lab::backtest::{self, Protocol, text};
+use safezone_lab::scenario::{self, Scenario};
+use safezone_rules::RuleSet;
+use safezone_zones::Limit;
+
+const DEFAULT_LEASE: Duration = Duration::from_secs(10);
+
+/// Replay traffic in simulated time: when would the rules have fired, and at what cost?
+///
+/// It runs the product's own site and coordinator logic, and checks every answer against the true value.
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("input").required(true)), group(ArgGroup::new("limit")))]
+pub struct Args {
+    /// A .npy array of int64 shaped (ticks, sites, dims), or - for standard input
+    #[arg(long, value_name = "FILE", group = "input", requires = "statistic", requires = "limit")]
+    panes: Option<PathBuf>,
+    /// What the array's sums are for
+    #[arg(long, conflicts_with_all = ["scenario", "records"])]
+    statistic: Option<Statistic>,
+    /// Fire above this value
+    #[arg(long, value_name = "X", group = "limit", requires = "statistic", allow_hyphen_values = true)]
+    above: Option<f64>,
+    /// Fire below this value
+    #[arg(long, value_name = "X", group = "limit", requires = "statistic", allow_hyphen_values = true)]
+    below: Option<f64>,
+
+    /// A built-in scenario, such as calm, slow-correlation or hover, or a scenario file
+    #[arg(long, value_name = "NAME|FILE", group = "input")]
+    scenario: Option<String>,
+    /// How many sites the scenario has
+    #[arg(long, value_name = "N", conflicts_with_all = ["panes", "records"])]
+    sites: Option<usize>,
+    /// How long the scenario's story takes
+    #[arg(long, value_parser = humantime::parse_duration, conflicts_with_all = ["panes", "records"])]
+    duration: Option<Duration>,
+
+    /// Recorded request logs: one file of NDJSON for each site
+    #[arg(long, value_name = "LOG", num_args = 1.., group = "input", requires = "config")]
+    records: Vec<PathBuf>,
+    /// The field of a record that holds its time, as RFC 3339 or Unix seconds
+    #[arg(long, value_name = "NAME", default_value = "time")]
+    time_field: String,
+    /// The fields and rules to try on the records, or on the scenario instead of its own
+    #[arg(long, value_name = "FILE", conflicts_with = "panes")]
+    config: Option<PathBuf>,
+
+    /// The protocol to run
+    #[arg(long, value_name = "NAME", default_value_t)]
+    protocol: Protocol,
+    /// Run every protocol on the same traffic
+    #[arg(long, conflicts_with = "protocol")]
+    compare: bool,
+    /// How long a site may be silent [default: the configuration's, or 10s]
+    #[arg(long, value_parser = humantime::parse_duration, conflicts_with = "records")]
+    lease: Option<Duration>,
+    /// The range that each site's round trip is drawn from
+    #[arg(long, default_value = "20ms..200ms", value_parser = parse_round_trips)]
+    rtt: RangeInclusive<u64>,
+    /// How many coordinators there are
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    coordinators: u8,
+    /// Seeds the round trips and the scenario
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+    /// Print one line of JSON for each protocol
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut trace = args.trace()?;
+    let options = backtest::Options {
+        protocols: if args.compare { Protocol::value_variants().to_vec() } else { vec![args.protocol] },
+        round_trip_ms: args.rtt.clone(),
+        seed: args.seed,
+        coordinators: args.coordinators,
+    };
+    let progress = ProgressBar::new(trace.shape().ticks);
+    let outcome = backtest::replay(trace.as_mut(), &options, || progress.inc(1));
+    progress.finish_and_clear();
+    let outcome = outcome?;
+    trace.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    let mut out = io::stdout().lock();
+    if args.json {
+        for report in &outcome.reports {
+            writeln!(out, "{}", serde_json::to_string(report)?)?;
+        }
+    } else {
+        writeln!(out, "{}", text::describe(&outcome))?;
+    }
+    Ok(())
+}
+
+impl Args {
+    fn trace(&self) -> Result<Box<dyn Trace>> {
+        let read = |path: &PathBuf| std::fs::read_to_string(path).with_context(|| cannot_read(path));
+        let config = self.config.as_ref().map(read).transpose()?;
+        let limit = self.above.map(Limit::Above).or(self.below.map(Limit::Below));
+        if let (Some(path), Some(statistic), Some(limit)) = (&self.panes, self.statistic, limit) {
+            let input: Box<dyn Read + Send> = if path == Path::new("-") {
+                Box::new(io::stdin())
+            } else {
+                Box::new(File::open(path).with_context(|| cannot_read(path))?)
+            };
+            Ok(Box::new(Npy::open(input, statistic, limit, self.lease.unwrap_or(DEFAULT_LEASE))?))
+        } else if let Some(name) = &self.scenario {
+            let Self { seed, sites, duration, lease, .. } = *self;
+            let options = scenario::Options { seed, sites, duration, lease, config, ..Default::default() };
+            Ok(Box::new(Story::new(Scenario::load(name)?.plan(&options)?)))
+        } else {
+            let rules = RuleSet::parse(&config.context("--records needs --config")?)?;
+            Ok(Box::new(Logs::open(Arc::new(rules), &self.records, &self.time_field)?))
+        }
+    }
+}
+
+fn cannot_read(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+fn parse_round_trips(text: &str) -> Result<RangeInclusive<u64>> {
+    let range = parse_range(text, |end| Ok(humantime::parse_duration(end)?.as_millis().try_into()?))?;
+    ensure!(*range.end() <= 60_000, "a round trip is at most a minute");
+    Ok(range)
+}
+
+/// `A..B`, both included, or just `A`.
+fn parse_range(text: &str, parse: impl Fn(&str) -> Result<u64>) -> Result<RangeInclusive<u64>> {
+    let (low, high) = text.split_once("..").unwrap_or((text, text));
+    let range = parse(low)?..=parse(high)?;
+    ensure!(!range.is_empty(), "the lower end comes first");
+    Ok(range)
+}
