@@ -1,9 +1,9 @@
 //! Scenarios, the oracle, the promise checker, the simulator and rival protocols.
 
 mod background;
+pub mod backtest;
 pub mod bench;
 pub mod clock;
-pub mod backtest;
 pub mod cluster;
 pub mod demo;
 pub mod load;

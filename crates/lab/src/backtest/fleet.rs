@@ -1,5 +1,6 @@
 //! Every site's window, kept by the site's own code. All the protocols of one replay share them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
@@ -8,13 +9,14 @@ use safezone_rules::RuleSet;
 use safezone_site::window::Window;
 
 /// Sites are handed to threads this many at a time.
-pub(super) const SHARD_SITES: usize = 32;
+pub(super) const SHARD_SITES: usize = 100;
+
+/// For each site, some consecutive ticks.
+pub(super) type Block = Vec<Vec<SealedTick>>;
 
 pub(super) struct Fleet {
     windows: Vec<Window>,
     pane_len: usize,
-    /// The latest sealed tick of each site.
-    pub sealed: Vec<SealedTick>,
 }
 
 impl Fleet {
@@ -24,9 +26,8 @@ impl Fleet {
             let rules = Arc::new(RuleSet::parse(rules.source()).expect("these rules compiled before"));
             (first..sites.min(first + SHARD_SITES)).map(move |site| Window::new(rules.clone(), log_of(site)))
         };
-        let windows: Vec<_> = (0..sites).step_by(SHARD_SITES).flat_map(shard).collect();
-        let sealed = windows.iter().map(|window| window.clone().seal(Tick(0))).collect();
-        Self { windows, pane_len: rules.pane_keys().len(), sealed }
+        let windows = (0..sites).step_by(SHARD_SITES).flat_map(shard).collect();
+        Self { windows, pane_len: rules.pane_keys().len() }
     }
 
     /// The rules as each site holds them.
@@ -34,14 +35,16 @@ impl Fleet {
         self.windows.iter().map(Window::rules)
     }
 
-    /// Adds one tick, as one batch at each site. Sealing can be left out while nobody looks.
-    pub fn push(&mut self, tick: u64, panes: &[i128], seal: bool) {
-        let span = Span { first: tick + 1, last: tick + 1 };
-        let sites = (&mut self.windows, panes.par_chunks(self.pane_len), &mut self.sealed).into_par_iter();
-        sites.with_min_len(SHARD_SITES).for_each(|(window, pane, sealed)| {
-            window.push(Tick(tick), span, pane);
-            if seal {
-                *sealed = window.seal(Tick(tick));
+    /// Adds each pane as one batch, and replaces `block` with the ticks that lie in `seen`.
+    pub fn push(&mut self, ticks: Range<u64>, panes: &[i128], seen: &Range<u64>, block: &mut Block) {
+        block.resize(self.windows.len(), Vec::new());
+        let panes = panes.par_chunks(panes.len() / self.windows.len());
+        let sites = (&mut self.windows, panes, block).into_par_iter().with_min_len(SHARD_SITES / 2);
+        sites.for_each(|(window, panes, sealed)| {
+            sealed.clear();
+            for (tick, pane) in ticks.clone().zip(panes.chunks(self.pane_len)) {
+                window.push(Tick(tick), Span { first: tick + 1, last: tick + 1 }, pane);
+                sealed.extend(seen.contains(&tick).then(|| window.seal(Tick(tick))));
             }
         });
     }

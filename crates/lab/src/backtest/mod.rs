@@ -26,7 +26,7 @@ use safezone_rules::RuleSet;
 use serde::Serialize;
 
 use self::audit::{Audit, Findings};
-use self::fleet::Fleet;
+use self::fleet::{Block, Fleet};
 use self::machine::{Edge, Hub};
 use self::network::Network;
 use self::product::{ProductEdge, ProductHub};
@@ -39,6 +39,9 @@ use crate::rivals::{self, Fgm, Push};
 const WARM_UP_TICKS: u64 = 400;
 /// The time from a tick's end until its batches are durable.
 const SEAL_MS: u64 = 3;
+/// Ticks are made in blocks of about this many sums, so that threads seldom wait for each other.
+const BLOCK_SUMS: usize = 1 << 22;
+const MAX_BLOCK_TICKS: usize = 20;
 
 /// A way to monitor a fleet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -70,6 +73,8 @@ pub struct Options {
     pub seed: u64,
     /// How many coordinators the product runs. A rival always has one.
     pub coordinators: u8,
+    /// How many threads to use. The result does not depend on it.
+    pub threads: usize,
 }
 
 /// What a replay found.
@@ -83,26 +88,42 @@ pub struct Outcome {
     truth: Truth,
 }
 
-/// Replays a whole trace. `progress` is called after each tick.
-pub fn replay(trace: &mut dyn Trace, options: &Options, progress: impl Fn()) -> Result<Outcome> {
-    let (rules, shape) = (trace.rules().clone(), trace.shape());
-    let mut fleet = Fleet::new(&rules, shape.sites);
-    let mut truth = Truth::new(trace);
-    let mut networks = networks(&rules, shape, &fleet, options);
-    let mut panes = vec![0; shape.sites * rules.pane_keys().len()];
-    for tick in 0..shape.ticks {
-        trace.read(tick, &mut panes)?;
+/// Replays a whole trace. `progress` is told of each run of ticks that is done.
+pub fn replay(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64) + Send) -> Result<Outcome> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build()?;
+    pool.install(move || {
+        let (rules, shape) = (trace.rules().clone(), trace.shape());
+        let mut fleet = Fleet::new(&rules, shape.sites);
+        let mut truth = Truth::new(trace);
+        let mut networks = networks(&rules, shape, &fleet, options);
         // The last tick ends with the replay, so no protocol sees it.
-        let seen = tick + WARM_UP_TICKS >= shape.fill_ticks && tick + 1 < shape.ticks;
-        rayon::join(|| truth.push(&panes), || fleet.push(tick, &panes, seen));
-        if seen {
-            networks.par_iter_mut().for_each(|network| play(network, tick, shape, &fleet, &truth));
+        let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
+        let tick_sums = shape.sites * rules.pane_keys().len().max(1);
+        let block_ticks = (BLOCK_SUMS / tick_sums).clamp(1, MAX_BLOCK_TICKS);
+        let (mut panes, mut ready, mut next) = (Vec::new(), Block::new(), Block::new());
+        let down = truth.down.clone();
+        let play = |networks: &mut [Network], block: &Block| {
+            networks.par_iter_mut().for_each(|network| play(network, block, shape, &down));
+        };
+        // One block is made while the one before it is played.
+        for first in (0..shape.ticks).step_by(block_ticks) {
+            let ticks = first..shape.ticks.min(first + block_ticks as u64);
+            let count = ticks.end - first;
+            let make = || -> Result<()> {
+                panes.resize(tick_sums * count as usize, 0);
+                trace.read(ticks.clone(), &mut panes)?;
+                rayon::join(|| truth.push(&panes), || fleet.push(ticks, &panes, &seen, &mut next));
+                Ok(())
+            };
+            rayon::join(make, || play(&mut networks, &ready)).0?;
+            std::mem::swap(&mut ready, &mut next);
+            progress(count);
         }
-        progress();
-    }
-    let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
-    outcome.reports = outcome.judge(&options.protocols, networks);
-    Ok(outcome)
+        play(&mut networks, &ready);
+        let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
+        outcome.reports = outcome.judge(&options.protocols, networks);
+        Ok(outcome)
+    })
 }
 
 fn networks(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<Network> {
@@ -127,23 +148,28 @@ fn networks(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options
     options.protocols.iter().map(network).collect()
 }
 
-/// Seals a tick, and runs the 100 ms after its end. Links come up once the window is full.
-fn play(network: &mut Network, tick: u64, shape: Shape, fleet: &Fleet, truth: &Truth) {
-    let end_ms = Tick(tick).end_ms();
-    network.run_until(end_ms + SEAL_MS);
-    network.seal(end_ms + SEAL_MS, &fleet.sealed);
-    let down = &truth.down[tick as usize];
-    if tick + 1 == shape.fill_ticks {
-        let sites = (0..shape.sites as u32).filter(|site| !down.contains(site));
-        sites.for_each(|site| network.set_up(SiteId(site), true));
-    } else if tick >= shape.fill_ticks {
-        let before = &truth.down[tick as usize - 1];
-        down.iter()
-            .filter(|site| !before.contains(site))
-            .for_each(|&site| network.set_up(SiteId(site), false));
-        before.iter().filter(|site| !down.contains(site)).for_each(|&site| network.reconnect(SiteId(site)));
+/// Seals each tick of a block, and runs the 100 ms after its end. Links come up once the window is full.
+fn play(network: &mut Network, block: &Block, shape: Shape, down: &[Vec<u32>]) {
+    for (index, sealed) in block.first().into_iter().flatten().enumerate() {
+        let (tick, end_ms) = (sealed.tick.0, sealed.tick.end_ms());
+        network.run_until(end_ms + SEAL_MS);
+        network.seal(end_ms + SEAL_MS, block, index);
+        let now = &down[tick as usize];
+        if tick + 1 == shape.fill_ticks {
+            let sites = (0..shape.sites as u32).filter(|site| !now.contains(site));
+            sites.for_each(|site| network.set_up(SiteId(site), true));
+        } else if tick >= shape.fill_ticks {
+            let before = &down[tick as usize - 1];
+            now.iter()
+                .filter(|site| !before.contains(site))
+                .for_each(|&site| network.set_up(SiteId(site), false));
+            before
+                .iter()
+                .filter(|site| !now.contains(site))
+                .for_each(|&site| network.reconnect(SiteId(site)));
+        }
+        network.run_until(end_ms + TICK_MS);
     }
-    network.run_until(end_ms + TICK_MS);
 }
 
 impl Outcome {

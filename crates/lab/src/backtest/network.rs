@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use safezone_protocol::{CoordinatorId, SealedTick, SiteId};
+use safezone_protocol::{CoordinatorId, SiteId};
 
-use super::fleet::SHARD_SITES;
+use super::fleet::{Block, SHARD_SITES};
 use super::machine::{Edge, Hub, HubOutput, at};
 use super::meter::Meter;
 use super::report::Change;
@@ -64,13 +64,13 @@ impl Network {
         Self { meter, changes: Vec::new(), stations, hub, events: BTreeMap::new(), now_ms: start_ms }
     }
 
-    /// Hands every site its sealed tick.
-    pub fn seal(&mut self, now_ms: u64, sealed: &[SealedTick]) {
-        let shards = self.stations.par_chunks_mut(SHARD_SITES).zip(sealed.par_chunks(SHARD_SITES));
+    /// Hands every site one tick of a block.
+    pub fn seal(&mut self, now_ms: u64, block: &Block, index: usize) {
+        let shards = self.stations.par_chunks_mut(SHARD_SITES).zip(block.par_chunks(SHARD_SITES));
         let due = shards.map(|(stations, sealed)| {
             let mut due = Vec::new();
             for (station, sealed) in stations.iter_mut().zip(sealed) {
-                station.edge.handle_sealed(at(now_ms), sealed);
+                station.edge.handle_sealed(at(now_ms), &sealed[index]);
                 station.drain(now_ms, &mut due);
             }
             due

@@ -28,6 +28,7 @@ impl Running {
 
 #[derive(Debug)]
 pub(super) struct Truth {
+    sites: usize,
     pane_len: usize,
     fleet: Running,
     /// Only a site that goes down may be left out of a cut, so only those need totals of their own.
@@ -40,16 +41,27 @@ impl Truth {
     pub fn new(trace: &dyn Trace) -> Self {
         let down: Vec<_> = (0..trace.shape().ticks).map(|tick| trace.down(tick)).collect();
         let fallible = down.iter().flatten().map(|&site| (site, Running::default())).collect();
-        Self { pane_len: trace.rules().pane_keys().len(), fleet: Running::default(), fallible, down }
+        Self {
+            sites: trace.shape().sites,
+            pane_len: trace.rules().pane_keys().len(),
+            fleet: Running::default(),
+            fallible,
+            down,
+        }
     }
 
+    /// Takes the next ticks, as a [`Trace`] lays them out.
     pub fn push(&mut self, panes: &[i128]) {
-        let zero = || vec![0; self.pane_len];
-        let shards = panes.par_chunks(self.pane_len * SHARD_SITES * 4);
-        let totals = shards.map(|panes| panes.chunks(self.pane_len).fold(zero(), added));
-        self.fleet.push(&totals.reduce(zero, |total, more| added(total, &more)));
+        let site_len = panes.len() / self.sites;
+        let zero = || vec![0; site_len];
+        let shards = panes.par_chunks(site_len * SHARD_SITES);
+        let totals = shards.map(|panes| panes.chunks(site_len).fold(zero(), added));
+        let totals = totals.reduce(zero, |total, more| added(total, &more));
+        totals.chunks(self.pane_len).for_each(|pane| self.fleet.push(pane));
         for (&site, running) in &mut self.fallible {
-            running.push(&panes[site as usize * self.pane_len..][..self.pane_len]);
+            panes[site as usize * site_len..][..site_len]
+                .chunks(self.pane_len)
+                .for_each(|pane| running.push(pane));
         }
     }
 

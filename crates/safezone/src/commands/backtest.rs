@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use safezone_rules::RuleSet;
 use safezone_zones::Limit;
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
+/// Sites wait for the coordinator at every tick, so more threads than this mostly idle.
+const DEFAULT_THREADS: usize = 8;
 
 /// Replay traffic in simulated time: when would the rules have fired, and at what cost?
 ///
@@ -75,6 +78,9 @@ pub struct Args {
     /// Seeds the round trips and the scenario
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
+    /// How many threads to use [default: one for each core, up to 8]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
     /// Print one line of JSON for each protocol
     #[arg(long)]
     json: bool,
@@ -87,9 +93,10 @@ pub fn run(args: Args) -> Result<()> {
         round_trip_ms: args.rtt.clone(),
         seed: args.seed,
         coordinators: args.coordinators,
+        threads: args.threads.map_or_else(|| cores().min(DEFAULT_THREADS), usize::from),
     };
     let progress = ProgressBar::new(trace.shape().ticks);
-    let outcome = backtest::replay(trace.as_mut(), &options, || progress.inc(1));
+    let outcome = backtest::replay(trace.as_mut(), &options, |ticks| progress.inc(ticks));
     progress.finish_and_clear();
     let outcome = outcome?;
     trace.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -125,6 +132,10 @@ impl Args {
             Ok(Box::new(Logs::open(Arc::new(rules), &self.records, &self.time_field)?))
         }
     }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn cannot_read(path: &Path) -> String {

@@ -19,9 +19,9 @@ macro_rules! commands {
     };
 }
 
+mod backtest;
 mod bench;
 mod certs;
-mod backtest;
 mod completions;
 mod coordinator;
 mod demo;

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Split};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -70,16 +71,18 @@ impl Trace for Logs {
         self.shape
     }
 
-    fn read(&mut self, tick: u64, panes: &mut [i128]) -> Result<()> {
+    fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> Result<()> {
         let format = Format::of_records(Some("application/x-ndjson"))?;
-        let panes = panes.par_chunks_mut(self.rules.pane_keys().len());
-        self.logs.par_iter_mut().zip(panes).try_for_each(|(log, pane)| {
-            pane.fill(0);
-            while let Some(lines) = log.lines_through(self.first + tick)? {
-                let decoded = self.decoder.decode(format, Encoding::of(None)?, &lines);
-                let decoded = decoded.with_context(|| format!("in {}", log.path.display()))?;
-                log.skipped += decoded.rejected;
-                self.rules.accumulate(&decoded.batch, pane);
+        panes.fill(0);
+        let panes = panes.par_chunks_mut(panes.len() / self.logs.len());
+        self.logs.par_iter_mut().zip(panes).try_for_each(|(log, panes)| {
+            for (tick, pane) in ticks.clone().zip(panes.chunks_mut(self.rules.pane_keys().len())) {
+                while let Some(lines) = log.lines_through(self.first + tick)? {
+                    let decoded = self.decoder.decode(format, Encoding::of(None)?, &lines);
+                    let decoded = decoded.with_context(|| format!("in {}", log.path.display()))?;
+                    log.skipped += decoded.rejected;
+                    self.rules.accumulate(&decoded.batch, pane);
+                }
             }
             Ok(())
         })

@@ -4,6 +4,7 @@ mod logs;
 mod npy;
 mod story;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use safezone_protocol::Tick;
@@ -32,8 +33,9 @@ pub trait Trace: Send {
     /// Its size.
     fn shape(&self) -> Shape;
 
-    /// Overwrites `panes` with every site's pane, end to end. Ticks are read once each, in order.
-    fn read(&mut self, tick: u64, panes: &mut [i128]) -> anyhow::Result<()>;
+    /// Overwrites `panes` with these ticks of the first site, then of the second, and so on.
+    /// Ticks are read once each, in order.
+    fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> anyhow::Result<()>;
 
     /// The sites that no coordinator can reach after this tick, in order.
     fn down(&self, _tick: u64) -> Vec<u32> {

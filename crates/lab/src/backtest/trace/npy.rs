@@ -1,6 +1,7 @@
 //! Panes from a NumPy array of little-endian int64, shaped (ticks, sites, dims), read as a stream.
 
 use std::io::{self, Read};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
@@ -12,7 +13,6 @@ use safezone_rules::RuleSet;
 use safezone_zones::Limit;
 
 use super::{Shape, Trace};
-use crate::backtest::fleet::SHARD_SITES;
 
 const WINDOW_TICKS: u64 = 6_000;
 const CORRELATION_DIMS: u64 = 6;
@@ -86,18 +86,28 @@ impl Trace for Npy {
         self.shape
     }
 
-    fn read(&mut self, tick: u64, panes: &mut [i128]) -> Result<()> {
-        let ticks = self.shape.ticks;
-        let bytes =
-            self.ticks.recv()?.with_context(|| format!("the array stops in tick {tick} of {ticks}"))?;
+    fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> Result<()> {
+        let all = self.shape.ticks;
+        let receive = |tick| {
+            Ok((
+                tick,
+                self.ticks.recv()?.with_context(|| format!("the array stops in tick {tick} of {all}"))?,
+            ))
+        };
+        let ticks: Vec<_> = ticks.map(receive).collect::<Result<_>>()?;
         let (indexes, counts) = (&self.rules.rules()[0].pane_indexes, self.counts);
-        let rows = bytes.as_chunks().0.par_chunks(indexes.len());
-        let sites = panes.par_chunks_mut(panes.len() / self.shape.sites).zip(rows).enumerate();
-        sites.with_min_len(SHARD_SITES * 4).try_for_each(|(site, (pane, row))| {
-            for (dim, (&index, &bytes)) in indexes.iter().zip(row).enumerate() {
-                let sum = i64::from_le_bytes(bytes);
-                ensure!(sum >= 0 || dim >= counts, "the count at [{tick}, {site}, {dim}] is negative: {sum}");
-                pane[index] = sum.into();
+        let pane_len = self.rules.pane_keys().len();
+        panes.par_chunks_mut(pane_len * ticks.len()).enumerate().try_for_each(|(site, panes)| {
+            for ((tick, bytes), pane) in ticks.iter().zip(panes.chunks_mut(pane_len)) {
+                let row = &bytes.as_chunks().0[site * indexes.len()..];
+                for (dim, (&index, &bytes)) in indexes.iter().zip(row).enumerate() {
+                    let sum = i64::from_le_bytes(bytes);
+                    ensure!(
+                        sum >= 0 || dim >= counts,
+                        "the count at [{tick}, {site}, {dim}] is negative: {sum}"
+                    );
+                    pane[index] = sum.into();
+                }
             }
             Ok(())
         })

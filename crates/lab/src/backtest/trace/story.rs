@@ -1,12 +1,12 @@
 //! Panes from a scenario's generator.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
 use safezone_rules::RuleSet;
 
 use super::{Shape, Trace};
-use crate::backtest::fleet::SHARD_SITES;
 use crate::scenario::{SiteTraffic, Traffic};
 
 /// A scenario being played.
@@ -31,10 +31,12 @@ impl Trace for Story {
         Shape { sites: self.sites.len(), fill_ticks: self.traffic.fill_ticks(), ticks: self.traffic.ticks() }
     }
 
-    fn read(&mut self, tick: u64, panes: &mut [i128]) -> anyhow::Result<()> {
-        let panes = panes.par_chunks_mut(self.rules().pane_keys().len());
-        let sites = self.sites.par_iter_mut().zip(panes).with_min_len(SHARD_SITES);
-        sites.for_each(|(site, pane)| site.pane(tick, pane));
+    fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> anyhow::Result<()> {
+        let pane_len = self.rules().pane_keys().len();
+        let panes = panes.par_chunks_mut(panes.len() / self.sites.len());
+        self.sites.par_iter_mut().zip(panes).for_each(|(site, panes)| {
+            ticks.clone().zip(panes.chunks_mut(pane_len)).for_each(|(tick, pane)| site.pane(tick, pane));
+        });
         Ok(())
     }
 
