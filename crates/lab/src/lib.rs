@@ -11,3 +11,9 @@ pub mod oracle;
 pub mod promises;
 mod rivals;
 pub mod scenario;
+pub mod testbed;
+
+/// A panic ends the run, so no lock is ever found poisoned.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}

@@ -15,16 +15,16 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::clock;
 use crate::promises::{Channel, Sighting};
+use crate::{clock, lock};
 
 const POLL_PAUSE: Duration = Duration::from_millis(50);
-const POLL_PATIENCE: Duration = Duration::from_millis(500);
+const POLL_PATIENCE: Duration = Duration::from_secs(1);
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const ROAMING_STAY: Duration = Duration::from_secs(2);
 /// A stream from a machine that was lost never ends by itself.
 const LOYAL_STAY: Duration = Duration::from_secs(30);
-const CUT_PATIENCE: Duration = Duration::from_secs(1);
+const CUT_PATIENCE: Duration = Duration::from_secs(2);
 const CUT_ATTEMPTS: usize = 100;
 
 /// Something that a client got back.
@@ -141,9 +141,7 @@ impl Clients {
 
     fn sight(self: &Arc<Self>, client: usize, channel: Channel, status: RuleStatus) {
         let at_ms = clock::unix_ms();
-        if status.cut_tick.is_some()
-            && self.epochs_seen.lock().expect("no holder panics").insert(status.epoch)
-        {
+        if status.cut_tick.is_some() && lock(&self.epochs_seen).insert(status.epoch) {
             self.fetches.spawn(Arc::clone(self).fetch_cut(status.epoch));
         }
         (self.record)(Seen::Status(Sighting { client, channel, at_ms, status }));

@@ -1,6 +1,6 @@
 //! What the nodes spend: processor time, memory, and traffic as they and as the kernel count it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use super::sockets::Sockets;
 use crate::clock;
 use crate::cluster::Node;
 
-const SCRAPE_PATIENCE: Duration = Duration::from_millis(500);
+const SCRAPE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What one node spent since its last reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub enum Spent {
 #[derive(Default)]
 pub struct Meter {
     cpu_ms: HashMap<u32, u64>,
-    link: HashMap<u32, (u64, u64)>,
+    link: BTreeMap<Node, (u64, u64)>,
     sockets: Sockets,
 }
 
@@ -82,11 +82,12 @@ impl Meter {
     }
 
     /// A coordinator's own count. What it spends between its last reading and a crash is lost.
-    pub async fn link(&mut self, node: Node, pid: u32, client: &Client) -> Option<Reading> {
+    pub async fn link(&mut self, node: Node, client: &Client) -> Option<Reading> {
         let answer = client.send(client.get("/metrics").timeout(SCRAPE_PATIENCE)).await.ok()?;
         let text = answer.text().await.ok()?;
         let now = (total(&text, "safezone_link_messages_total"), total(&text, "safezone_link_bytes_total"));
-        let before = self.link.insert(pid, now).unwrap_or_default();
+        // A count that fell has started again, as Prometheus would assume.
+        let before = self.link.insert(node, now).filter(|before| before.0 <= now.0).unwrap_or_default();
         let (messages, bytes) = (now.0.saturating_sub(before.0), now.1.saturating_sub(before.1));
         Some(reading(node, Spent::Link { messages, bytes }))
     }

@@ -117,6 +117,8 @@ impl Evidence {
 
         let (changes, costs) = (timeline::changes(&record), Costs::new(record.sites, readings));
         stretches.extend(timeline::steadiest(&record, &changes).map(|ms| ("steady".into(), ms)));
+        stretches.iter_mut().for_each(|(_, ms)| ms.end = ms.end.min(record.until_ms));
+        stretches.retain(|(_, ms)| !ms.is_empty());
         let figures = |ms: &Range<u64>| Stretch {
             from_unix_ms: ms.start,
             acked_records_per_s: intake.records_per_s(ms),

@@ -1,7 +1,7 @@
 //! A cluster under load, watched by clients, with a record of all that was sent and seen.
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -16,12 +16,12 @@ use super::harm::Harm;
 use super::meter::{Meter, Reading};
 use super::report::{Evidence, Intake};
 use crate::background::Background;
-use crate::clock;
 use crate::cluster::{Cluster, Node, Role, Spec, wait_until};
 use crate::load::{Delivery, Encoder, Feed, Format};
 use crate::oracle::Ledger;
 use crate::promises::{Applied, Fault, FaultKind, Record, Sighting};
 use crate::scenario::Traffic;
+use crate::{clock, lock};
 
 /// From the start of a trial to its first batch.
 const LEAD_MS: u64 = 300;
@@ -203,6 +203,8 @@ impl Trial {
         }
         self.cluster.all_still_run()?;
         let from_ms = self.time_of(self.traffic.fill_ticks()).min(until_ms);
+        let in_ms = |ticks: Range<u64>| self.time_of(ticks.start)..self.time_of(ticks.end);
+        let stretches = self.traffic.stretches().map(|(name, ticks)| (name.into(), in_ms(ticks))).collect();
         let shared = Arc::into_inner(self.shared).context("a task of the trial outlived it")?;
         let (ledger, intake) = shared.sent.into_inner().expect("no holder panics");
         let (sightings, cuts) = Seen::separate(std::mem::take(&mut lock(&shared.seen)));
@@ -213,7 +215,7 @@ impl Trial {
             Record { sites, coordinators, configs, from_ms, until_ms, ledger, sightings, cuts, faults };
         let readings = std::mem::take(&mut *lock(&shared.readings));
         let harms = self.harms.into_iter().map(|(at_ms, harm)| (at_ms, format!("{harm:?}"))).collect();
-        Ok((Evidence { record, intake, readings, harms, stretches: Vec::new() }, self.cluster))
+        Ok((Evidence { record, intake, readings, harms, stretches }, self.cluster))
     }
 }
 
@@ -228,10 +230,8 @@ async fn meter(
         let last = stop.run_until_cancelled(seconds.tick()).await.is_none();
         let pids = lock(&shared.pids).clone();
         let mut readings = meter.processes(&pids);
-        for &(node, pid) in &pids {
-            if let Node::Coordinator(index) = node {
-                readings.extend(meter.link(node, pid, &coordinators[index]).await);
-            }
+        for (index, client) in coordinators.iter().enumerate() {
+            readings.extend(meter.link(Node::Coordinator(index), client).await);
         }
         if last || second % SECONDS_PER_KERNEL_READING == 0 {
             readings.extend(meter.kernel(&pids, &ports));
@@ -242,8 +242,4 @@ async fn meter(
         }
     }
     Ok(())
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
 }

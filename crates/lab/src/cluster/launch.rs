@@ -15,6 +15,12 @@ pub struct Endpoint {
     pub url: String,
 }
 
+impl Endpoint {
+    fn listen_url(&self) -> String {
+        format!("{}://{}", if self.url.starts_with("https:") { "https" } else { "http" }, self.listen)
+    }
+}
+
 impl From<SocketAddr> for Endpoint {
     fn from(listen: SocketAddr) -> Self {
         Self { listen, url: format!("http://{listen}") }
@@ -75,16 +81,17 @@ impl Launcher {
 
     /// Member `index` of an etcd whose members reach each other at `peers`.
     pub fn etcd(&self, index: usize, client: Endpoint, peers: &[Endpoint]) -> Entry {
-        let name = format!("etcd-{index}");
-        let members: Vec<_> = peers.iter().enumerate().map(|(i, p)| format!("etcd-{i}={}", p.url)).collect();
+        let name = etcd_name(index);
+        let members: Vec<_> =
+            peers.iter().enumerate().map(|(i, p)| format!("{}={}", etcd_name(i), p.url)).collect();
         let data = self.dir.join(&name);
         let argv = vec!["etcd".into(), "--pre-vote".into()];
         let mut entry = Entry { role: Role::Etcd, name, pid: 0, url: client.url.clone(), data, argv };
         entry.flag("--name", entry.name.clone());
         entry.flag("--data-dir", entry.data.clone().display());
-        entry.flag("--listen-client-urls", format!("http://{}", client.listen));
+        entry.flag("--listen-client-urls", client.listen_url());
         entry.flag("--advertise-client-urls", client.url);
-        entry.flag("--listen-peer-urls", format!("http://{}", peers[index].listen));
+        entry.flag("--listen-peer-urls", peers[index].listen_url());
         entry.flag("--initial-advertise-peer-urls", &peers[index].url);
         entry.flag("--initial-cluster", members.join(","));
         // The failover budget gives etcd 0.7 s to elect.
@@ -121,6 +128,11 @@ pub fn site_name(index: usize) -> String {
 /// The name of a coordinator.
 pub fn coordinator_name(index: usize) -> String {
     format!("coordinator-{index}")
+}
+
+/// The name of a member of etcd.
+pub fn etcd_name(index: usize) -> String {
+    format!("etcd-{index}")
 }
 
 /// The number at the end of such a name.

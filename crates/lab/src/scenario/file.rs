@@ -1,5 +1,6 @@
 //! The form of a scenario file. `docs/scenarios.md` describes it for people who write one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer};
@@ -21,6 +22,10 @@ pub struct Script {
     pub rate: f64,
     pub busiest: f64,
     pub duration: Ticks,
+    /// Replaces the configuration's.
+    pub window: Option<Ticks>,
+    /// Parts of the story that a report gives figures for: each from one phase to another.
+    pub stretches: BTreeMap<String, [f64; 2]>,
     pub noise: Noisiness,
     pub moves: Moves,
     pub push: Vec<Push>,
@@ -40,6 +45,8 @@ impl Default for Script {
             rate: 150_000.0,
             busiest: 20.0,
             duration: Ticks(12_000),
+            window: None,
+            stretches: BTreeMap::new(),
             noise: Noisiness::default(),
             moves: Moves { sites: 0.1, amount: 0.3, lasting: 0.2 },
             push: Vec::new(),

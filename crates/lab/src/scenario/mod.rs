@@ -15,12 +15,14 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
+use serde::{Deserialize, Serialize};
 
 use self::demand::Stage;
 use self::file::Script;
@@ -32,7 +34,7 @@ use self::survey::Survey;
 const STEP_TICKS: u64 = 10;
 
 /// What to change in a scenario. `None` leaves a setting as the scenario has it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Options {
     /// Decides everything that is random.
     pub seed: u64,
@@ -83,7 +85,9 @@ impl Scenario {
     pub fn plan(&self, options: &Options) -> anyhow::Result<Arc<Traffic>> {
         let source = options.config.as_ref().unwrap_or(&self.config);
         let mut config: toml::Table = source.parse().context("the configuration is not TOML")?;
-        for (key, duration) in [("window", options.window), ("lease", options.lease)] {
+        let own_window = self.script.window.filter(|_| options.config.is_none());
+        let window = options.window.or(own_window.map(|ticks| Duration::from_millis(ticks.0 * TICK_MS)));
+        for (key, duration) in [("window", window), ("lease", options.lease)] {
             if let Some(duration) = duration {
                 config.insert(key.into(), humantime::format_duration(duration).to_string().into());
             }
@@ -129,6 +133,16 @@ impl Traffic {
     /// How many ticks there are in all. The traffic goes on past them, as it was at the end.
     pub fn ticks(&self) -> u64 {
         self.stage.timeline.ticks()
+    }
+
+    /// The named parts of the story.
+    pub fn stretches(&self) -> impl Iterator<Item = (&str, Range<u64>)> {
+        let at = |phase: f64| self.fill_ticks() + (phase * self.stage.timeline.story_ticks as f64) as u64;
+        self.stage
+            .script
+            .stretches
+            .iter()
+            .map(move |(name, [from, until])| (name.as_str(), at(*from)..at(*until)))
     }
 
     /// A site's usual records a second.

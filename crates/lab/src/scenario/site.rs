@@ -65,6 +65,11 @@ impl SiteTraffic {
         }
     }
 
+    /// How many records there were in the tick that was last asked for.
+    pub fn records(&self) -> usize {
+        self.records as usize
+    }
+
     /// The records of one tick. Some have the category "other", which has no name in the configuration.
     pub fn batch(&mut self, tick: u64) -> Batch {
         self.draw_through(tick);

@@ -33,6 +33,7 @@ mod site;
 mod sites;
 mod status;
 mod watch;
+mod testbed;
 
 // In the order of `--help`.
 commands! {
@@ -53,6 +54,7 @@ commands! {
     Load => load,
     Bench => bench,
     Backtest => backtest,
+    Testbed => testbed,
     Scenario => scenario,
 
     // The shell.

@@ -1,0 +1,78 @@
+//! The file in which whoever hurt the hosts says what they did.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::Deserialize;
+
+use super::Plan;
+use super::plan::on;
+use crate::promises::{Fault, FaultKind};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    fault: Vec<HostFault>,
+}
+
+/// Hosts that were dead, paused or cut off. Times are Unix seconds.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostFault {
+    /// For the report.
+    pub what: String,
+    hosts: Vec<String>,
+    from: f64,
+    /// Never, unless given.
+    until: Option<f64>,
+    /// How far off either time may be, which includes the time that a node takes to start.
+    #[serde(default = "two_seconds")]
+    give_or_take: f64,
+}
+
+fn two_seconds() -> f64 {
+    2.0
+}
+
+pub fn read(path: &Path) -> anyhow::Result<Vec<HostFault>> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(toml::from_str::<File>(&text).with_context(|| format!("in {}", path.display()))?.fault)
+}
+
+impl HostFault {
+    pub fn began_ms(&self) -> u64 {
+        ms(self.from)
+    }
+
+    /// What it means for the promises. Near either end, a site may or may not be reachable.
+    pub fn faults(&self, plan: &Plan) -> anyhow::Result<Vec<Fault>> {
+        let (from, until, slack) = (self.from, self.until.unwrap_or(f64::INFINITY), self.give_or_take);
+        let fault = |kind, from, until| Fault { from_ms: ms(from), until_ms: ms(until), kind };
+        let mut faults = Vec::new();
+        for host in &self.hosts {
+            let before = faults.len();
+            faults.extend(
+                on(&plan.coordinators, host)
+                    .map(|index| fault(FaultKind::CoordinatorLost(index), from, until)),
+            );
+            for site in on(&plan.sites, host) {
+                faults.push(fault(FaultKind::Impaired(site), from - slack, from + slack));
+                faults.push(fault(FaultKind::Impaired(site), until - slack, until + slack));
+                if from + slack < until - slack {
+                    faults.push(fault(FaultKind::Unreachable(site), from + slack, until - slack));
+                }
+            }
+            ensure!(
+                faults.len() > before,
+                "{:?} names {host}, which has no site and no coordinator",
+                self.what
+            );
+        }
+        Ok(faults)
+    }
+}
+
+fn ms(seconds: f64) -> u64 {
+    (seconds * 1000.0) as u64
+}

@@ -1,0 +1,154 @@
+//! Merges the hosts' records into the evidence of one run.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use flate2::read::DeflateDecoder;
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use safezone_protocol::TICK_MS;
+
+use super::tape::{self, Entry, Playback, Sent};
+use super::{Plan, faults};
+use crate::bench::clients::Seen;
+use crate::bench::meter::Reading;
+use crate::bench::{Evidence, Intake};
+use crate::clock;
+use crate::oracle::Ledger;
+use crate::promises::{Applied, Record};
+use crate::scenario::Traffic;
+
+/// How deep below a directory tapes are looked for.
+const DEPTH: usize = 4;
+
+/// All the tapes' entries, by kind.
+#[derive(Default)]
+struct Merged {
+    plan: Option<Plan>,
+    sent: BTreeMap<usize, Vec<Sent>>,
+    seen: Vec<Seen>,
+    readings: Vec<Reading>,
+    harms: Vec<(u64, String)>,
+}
+
+/// Reads every tape under `dirs`. Those of a run that is still going are judged as far as they all reach.
+pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Evidence> {
+    let (start_ms, Merged { plan, sent, seen, readings, mut harms }) = merge(dirs)?;
+    let plan = plan.context("no observer's record is among these")?;
+    let traffic = plan.story.traffic()?;
+    let time_of = |tick: u64| start_ms + tick * TICK_MS;
+
+    let (mut sightings, cuts) = Seen::separate(seen);
+    let mut until_ms =
+        time_of(traffic.ticks()).min(sightings.last().context("the observers saw nothing")?.at_ms);
+    for (site, host) in plan.sites.iter().enumerate() {
+        let last = sent.get(&site).and_then(|batches| batches.last());
+        let last =
+            last.with_context(|| format!("no batch of site-{site} is on record; is {host}'s record here?"))?;
+        until_ms = until_ms.min((last.ack.tick - 1).end_ms());
+    }
+    if until_ms + 1000 < time_of(traffic.ticks()) {
+        eprintln!(
+            "Some records end early: judging only up to start + {} s.",
+            until_ms.saturating_sub(start_ms) / 1000
+        );
+    }
+    sightings.retain(|sighting| sighting.at_ms < until_ms);
+
+    let mut faults = Vec::new();
+    for fault in faults_file.map(faults::read).transpose()?.unwrap_or_default() {
+        faults.extend(fault.faults(&plan)?);
+        harms.push((fault.began_ms(), fault.what));
+    }
+    let (ledger, intake) = regenerate(&traffic, &sent)?;
+    let (sites, coordinators, configs) = (plan.sites.len(), plan.coordinators.len(), vec![Applied::FIRST]);
+    let from_ms = time_of(traffic.fill_ticks());
+    let record = Record { sites, coordinators, configs, from_ms, until_ms, ledger, sightings, cuts, faults };
+    let stretches =
+        traffic.stretches().map(|(name, ticks)| (name.into(), time_of(ticks.start)..time_of(ticks.end)));
+    Ok(Evidence { record, intake, readings, harms, stretches: stretches.collect() })
+}
+
+fn merge(dirs: &[PathBuf]) -> anyhow::Result<(u64, Merged)> {
+    let mut paths = Vec::new();
+    dirs.iter().try_for_each(|dir| find_tapes(dir, DEPTH, &mut paths))?;
+    let (mut start_ms, mut merged) = (None, Merged::default());
+    for path in paths {
+        let Playback { label, sent, others, .. } = Playback::read(&path)?;
+        let is_same_run = *start_ms.get_or_insert(label.start_unix_ms) == label.start_unix_ms;
+        ensure!(is_same_run, "{} is of a run with another start", path.display());
+        for (site, batches) in sent {
+            ensure!(merged.sent.insert(site, batches).is_none(), "{}'s record is here twice", label.host);
+        }
+        others.into_iter().try_for_each(|entry| merged.add(entry))?;
+    }
+    Ok((start_ms.context("there is no host's record in those directories")?, merged))
+}
+
+impl Merged {
+    fn add(&mut self, entry: Entry) -> anyhow::Result<()> {
+        match entry {
+            Entry::Plan(plan) => self.plan = Some(plan),
+            Entry::Reading(reading) => self.readings.push(reading),
+            Entry::Seen(packed) => {
+                let json = std::io::read_to_string(DeflateDecoder::new(&packed[..]))?;
+                self.seen.extend(serde_json::from_str::<Vec<Seen>>(&json)?);
+            }
+            Entry::Ended { node, at_ms } => self.harms.push((at_ms, format!("{node:?} ended"))),
+            Entry::Label(_) | Entry::Next { .. } | Entry::Batch(_) => {}
+        }
+        Ok(())
+    }
+}
+
+fn find_tapes(dir: &Path, depth: usize, found: &mut Vec<PathBuf>) -> anyhow::Result<()> {
+    for entry in dir.read_dir().with_context(|| format!("cannot list {}", dir.display()))? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == tape::EXTENSION) {
+            found.push(path);
+        } else if depth > 0 && path.is_dir() {
+            find_tapes(&path, depth - 1, found)?;
+        }
+    }
+    Ok(())
+}
+
+/// Works out again what each acknowledged batch held.
+fn regenerate(traffic: &Arc<Traffic>, sent: &BTreeMap<usize, Vec<Sent>>) -> anyhow::Result<(Ledger, Intake)> {
+    let bar = clock::progress("replaying the load", sent.len() as u64);
+    let empty = Ledger::new(&[traffic.rules().source()])?;
+    let nothing = || (empty.clone(), Intake::default());
+    let sites = sent.par_iter().map(|(&site, batches)| replay(traffic, site, batches, nothing(), &bar));
+    sites.try_reduce(nothing, |(mut ledger, mut intake), (more, more_intake)| {
+        ledger.merge(more);
+        more_intake
+            .records
+            .into_iter()
+            .for_each(|(tick, records)| *intake.records.entry(tick).or_default() += records);
+        Ok((ledger, intake))
+    })
+}
+
+fn replay(
+    traffic: &Arc<Traffic>,
+    site: usize,
+    batches: &[Sent],
+    (mut ledger, mut intake): (Ledger, Intake),
+    bar: &ProgressBar,
+) -> anyhow::Result<(Ledger, Intake)> {
+    let (mut source, mut pane) = (traffic.site(site), vec![0; traffic.rules().pane_keys().len()]);
+    for &Sent { tick, ack, digest } in batches {
+        source.pane(tick, &mut pane);
+        let is_same = digest.is_none_or(|digest| digest == tape::digest(&pane));
+        ensure!(
+            is_same,
+            "site-{site} was sent other records at tick {tick}; report with the hosts' own binary"
+        );
+        ledger.add_sums(ack, &pane);
+        *intake.records.entry(ack.tick.0).or_default() += source.records() as u64;
+    }
+    bar.inc(1);
+    Ok((ledger, intake))
+}

@@ -1,0 +1,181 @@
+//! One host's part in a run.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use flate2::Compression;
+use flate2::write::DeflateEncoder;
+use safezone_protocol::TICK_MS;
+use tokio::time::{MissedTickBehavior, interval};
+use tokio_util::sync::CancellationToken;
+
+use super::nodes::Nodes;
+use super::plan::on;
+use super::tape::{Entry, Label, Tape};
+use crate::bench::clients::{Clients, Seen};
+use crate::bench::meter::Meter;
+use crate::cluster::{Group, Node, Process};
+use crate::load::{Delivery, Encoder, Feed, Format};
+use crate::oracle::Summarizer;
+use crate::scenario::Traffic;
+use crate::{clock, lock};
+
+/// The nodes and their load outlast the observers, so that nothing seen is due to the run's end.
+const OVERTIME_MS: u64 = 5000;
+const SECONDS_PER_READING: u64 = 10;
+/// Longer than the 3 s, so that a restart never stands in for a failover.
+const RESTART_PAUSE_MS: u64 = 5000;
+const CLIENTS_PER_OBSERVER: usize = 1000;
+
+/// All that a host is told.
+pub struct Duty {
+    /// The `safezone` program.
+    pub binary: PathBuf,
+    /// The plan's directory.
+    pub plan: PathBuf,
+    /// The name by which the plan knows this host.
+    pub name: String,
+    /// For the nodes' data.
+    pub data: PathBuf,
+    /// For the host's record and the nodes' logs.
+    pub out: PathBuf,
+    /// When the load begins, on every host.
+    pub start_unix_ms: u64,
+}
+
+struct Host {
+    duty: Duty,
+    nodes: Nodes,
+    traffic: Arc<Traffic>,
+    tape: Mutex<Tape>,
+}
+
+/// Plays a host's part to the end of the run. Called again with the same duty, it goes on where it was.
+pub async fn host(duty: Duty) -> anyhow::Result<()> {
+    for dir in [&duty.data, &duty.out] {
+        std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    }
+    let nodes = Nodes::new(&duty.binary, &duty.plan, &duty.data)?;
+    let (entries, observer) = (nodes.on(&duty.name), on(&nodes.plan.observers, &duty.name).next());
+    ensure!(!entries.is_empty() || observer.is_some(), "the plan has no part for a host named {}", duty.name);
+    let tape = Tape::open(&duty.out, &Label { host: duty.name.clone(), start_unix_ms: duty.start_unix_ms })?;
+
+    let (group, mut processes) = (Group::new()?, Vec::new());
+    for (node, entry) in entries {
+        let log = duty.out.join(&entry.name).with_extension("log");
+        let mut process = Process::new(entry, log);
+        process.start(&group)?;
+        processes.push((node, process));
+    }
+    // Working the traffic out takes seconds, and after a power loss the nodes must not wait for that.
+    let host = Host { traffic: nodes.plan.story.traffic()?, nodes, duty, tape: Mutex::new(tape) };
+    let feeds = on(&host.nodes.plan.sites, &host.duty.name).map(|site| host.feed(site));
+    let work = async {
+        tokio::try_join!(futures::future::try_join_all(feeds), host.observe(observer))?;
+        clock::sleep_until(host.end_ms() + OVERTIME_MS).await;
+        Ok(())
+    };
+    tokio::select! {
+        done = work => done,
+        failed = host.supervise(&group, &mut processes) => failed,
+    }
+}
+
+impl Host {
+    fn end_ms(&self) -> u64 {
+        self.duty.start_unix_ms + self.traffic.ticks() * TICK_MS
+    }
+
+    fn append(&self, entries: impl IntoIterator<Item = Entry>) -> anyhow::Result<()> {
+        entries.into_iter().try_for_each(|entry| lock(&self.tape).append(&entry))
+    }
+
+    async fn feed(&self, site: usize) -> anyhow::Result<()> {
+        let feed = Feed {
+            client: self.nodes.shipper(site)?,
+            encoder: Arc::new(Encoder::new(Format::Arrow, self.traffic.rules())),
+            start_unix_ms: self.duty.start_unix_ms,
+            offset_ms: Feed::stagger_ms(site),
+            ticks: lock(&self.tape).next_tick(site)..self.traffic.ticks() + OVERTIME_MS / TICK_MS,
+            join_ticks: false,
+        };
+        let (mut source, summarizer) =
+            (self.traffic.site(site), Summarizer::new(&[self.traffic.rules().source()])?);
+        let record = |Delivery { tick, batch, receipt, .. }: Delivery<'_>| {
+            lock(&self.tape).append_batch(tick, receipt.ack(site)?, || summarizer.sums(batch))
+        };
+        feed.run(|tick| source.batch(tick), &CancellationToken::new(), record).await
+    }
+
+    /// Meters the host's processes, and restarts any that ends, as a service manager would.
+    async fn supervise(&self, group: &Group, processes: &mut [(Node, Process)]) -> anyhow::Result<()> {
+        let (mut meter, mut restarts_ms) = (Meter::default(), vec![u64::MAX; processes.len()]);
+        let mut seconds = every_second();
+        for second in 0_u64.. {
+            seconds.tick().await;
+            let now_ms = clock::unix_ms();
+            for ((node, process), restart_ms) in processes.iter_mut().zip(&mut restarts_ms) {
+                if let Some(status) = process.reap() {
+                    eprintln!("{} ended with {status}:\n{}", process.entry.name, process.log_tail());
+                    self.append([Entry::Ended { node: *node, at_ms: now_ms }])?;
+                    *restart_ms = now_ms + RESTART_PAUSE_MS;
+                } else if !process.is_running() && now_ms >= *restart_ms {
+                    process.start(group)?;
+                }
+            }
+            if second.is_multiple_of(SECONDS_PER_READING) || now_ms >= self.end_ms() {
+                let pids: Vec<_> =
+                    processes.iter().map(|(node, process)| (*node, process.entry.pid)).collect();
+                let readings = [meter.processes(&pids), meter.kernel(&pids, &self.nodes.link_ports())];
+                self.append(readings.concat().into_iter().map(Entry::Reading))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn observe(&self, observer: Option<usize>) -> anyhow::Result<()> {
+        let Some(index) = observer else { return Ok(()) };
+        self.append([Entry::Plan(self.nodes.plan.clone())])?;
+        let (unwritten, stop) = (Arc::new(Mutex::new(Vec::new())), CancellationToken::new());
+        let seen = Arc::clone(&unwritten);
+        let first_id = index * CLIENTS_PER_OBSERVER;
+        let clients = Clients::new(self.nodes.readers()?, self.traffic.rules(), first_id, move |one| {
+            lock(&seen).push(one)
+        });
+        // The fill is not judged, and would only make the record longer.
+        clock::sleep_until(
+            (self.duty.start_unix_ms + self.traffic.fill_ticks() * TICK_MS).saturating_sub(OVERTIME_MS),
+        )
+        .await;
+        let watching = tokio::spawn(clients.run(stop.clone()));
+
+        let (mut meter, readers, mut seconds) = (Meter::default(), self.nodes.readers()?, every_second());
+        while !watching.is_finished() {
+            seconds.tick().await;
+            // A coordinator's counts are kept here, because its own host may be lost with its record.
+            for (coordinator, reader) in readers.iter().enumerate().filter(|_| index == 0) {
+                self.append(meter.link(Node::Coordinator(coordinator), reader).await.map(Entry::Reading))?;
+            }
+            self.append([deflate(std::mem::take(&mut lock(&unwritten)))?])?;
+            if clock::unix_ms() >= self.end_ms() {
+                stop.cancel();
+            }
+        }
+        self.append([deflate(std::mem::take(&mut lock(&unwritten)))?])
+    }
+}
+
+fn every_second() -> tokio::time::Interval {
+    let mut seconds = interval(Duration::from_secs(1));
+    seconds.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    seconds
+}
+
+fn deflate(seen: Vec<Seen>) -> anyhow::Result<Entry> {
+    let mut packed = DeflateEncoder::new(Vec::new(), Compression::default());
+    packed.write_all(&serde_json::to_vec(&seen)?)?;
+    Ok(Entry::Seen(packed.finish()?))
+}

@@ -1,0 +1,79 @@
+//! What the tests share.
+
+use std::process::{Command, Output};
+use std::sync::Arc;
+use std::time::Duration;
+
+use safezone_coordinator::json::{RuleStatus, State};
+use safezone_lab::bench::{self, Report, Trial};
+use safezone_lab::cluster::{Cluster, Spec};
+use safezone_lab::load::Format;
+use safezone_lab::promises::Sighting;
+use safezone_lab::scenario::{Options, Scenario, Traffic};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_safezone");
+/// The rule that crosses.
+pub const RULE: &str = "origin-concentration";
+
+/// Kestrel's two rules over a window of 10 s. [`RULE`] is across from the 2nd to the 7th second of every 10.
+pub fn crossing_traffic(sites: usize) -> Arc<Traffic> {
+    traffic("failover", sites)
+}
+
+/// A scenario with a window of 10 s, after 3 s of filling.
+pub fn traffic(scenario: &str, sites: usize) -> Arc<Traffic> {
+    let options = Options {
+        sites: Some(sites),
+        rate: Some(2000.0),
+        busiest: Some(2.0),
+        fill: Some(Duration::from_secs(3)),
+        window: Some(Duration::from_secs(10)),
+        duration: Some(Duration::from_secs(120)),
+        ..Options::default()
+    };
+    Scenario::load(scenario).unwrap().plan(&options).unwrap()
+}
+
+/// One coordinator for that traffic.
+pub fn lone(traffic: &Traffic) -> Spec {
+    Spec::new(BINARY, traffic.rules().source(), traffic.sites())
+}
+
+/// Starts the load, and waits until the checker has begun to judge.
+pub async fn start(spec: Spec, traffic: &Arc<Traffic>) -> Trial {
+    let mut trial = Trial::start(spec, Arc::clone(traffic), Format::Ndjson).await.unwrap();
+    trial.run_until(trial.time_of(traffic.fill_ticks())).await.unwrap();
+    trial
+}
+
+/// When [`RULE`] will cross for the `nth` time, from 0.
+pub fn crossing_ms(trial: &Trial, traffic: &Arc<Traffic>, nth: usize) -> u64 {
+    let mut alerts = bench::crossings(traffic).into_iter().filter(|c| c.across && c.rule == RULE);
+    trial.time_of(alerts.nth(nth).unwrap().tick + 1)
+}
+
+/// Waits until a client sees [`RULE`] with a status that is `wanted`.
+pub async fn sight(trial: &Trial, what: &str, wanted: impl Fn(&RuleStatus) -> bool) -> Sighting {
+    trial.sight(what, |status| status.rule == RULE && wanted(status)).await.unwrap()
+}
+
+/// Waits until a client sees [`RULE`] in this state.
+pub async fn state(trial: &Trial, state: State) -> Sighting {
+    sight(trial, &format!("{RULE} is {state}"), |status| status.status == state).await
+}
+
+/// Ends a trial, and fails if it broke a promise.
+pub async fn judge(trial: Trial) -> (Report, Cluster) {
+    let (evidence, cluster) = trial.finish().await.unwrap();
+    let report = evidence.judge();
+    assert!(report.ensure_kept().is_ok(), "{report}\n{:#?}", report.changes);
+    (report, cluster)
+}
+
+/// Runs the command line to its end, and gives what it printed. It must succeed.
+pub fn safezone(arguments: &[&str]) -> String {
+    let Output { status, stdout, stderr } = Command::new(BINARY).args(arguments).output().unwrap();
+    let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+    assert!(status.success(), "safezone {arguments:?} ended with {status}:\n{stdout}\n{stderr}");
+    stdout.into_owned()
+}

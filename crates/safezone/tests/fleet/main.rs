@@ -1,0 +1,6 @@
+//! Tests on real processes. Most put a small fleet under load, do something to it, and then have the
+//! promise checker judge all that its clients sent and saw.
+
+mod basics;
+mod commands;
+mod harness;
