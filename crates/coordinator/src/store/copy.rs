@@ -95,7 +95,9 @@ impl LocalCopy {
         }
         let config = arrivals.iter().rev().find_map(|arrival| arrival.record.config.as_ref());
         if let Some(config) = config {
-            self.stored.rules = self.compile(config)?;
+            let rules = self.compile(config)?;
+            self.forget_redefined(&rules.set);
+            self.stored.rules = rules;
         }
         let mut news = false;
         for arrival in arrivals {
@@ -118,6 +120,15 @@ impl LocalCopy {
             format!("this release cannot read stored configuration {}; upgrade it", config.version)
         })?;
         Ok(Rules { version: config.version, set: Arc::new(set) })
+    }
+
+    /// A status says nothing about a rule that has since been given another meaning.
+    fn forget_redefined(&mut self, next: &RuleSet) {
+        for rule in self.stored.rules.set.rules() {
+            if next.rules().iter().all(|next| next.fingerprint != rule.fingerprint) {
+                self.statuses.remove(&rule.name);
+            }
+        }
     }
 
     fn push(&mut self, Arrival { mut record, packed, bytes }: Arrival) -> bool {

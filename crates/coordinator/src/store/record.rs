@@ -70,11 +70,9 @@ pub struct Record {
 pub struct Packed(pub Bytes);
 
 impl Record {
-    /// A commit's record, without the changes that the store already holds: those up to `previous`.
     pub fn new(stamp: Stamp, previous: Epoch, commit: &Commit) -> Self {
         let mut cuts = Vec::new();
-        let fresh = commit.changes.iter().filter(|change| change.epoch > previous);
-        let changes = fresh.map(|change| take_inputs(change.clone(), &mut cuts)).collect();
+        let changes = commit.changes.iter().map(|change| take_inputs(change.clone(), &mut cuts)).collect();
         let config = commit
             .rules
             .as_ref()

@@ -4,7 +4,10 @@ use safezone_protocol::store::{Commit, Reply, Request, Stored};
 use safezone_protocol::{CoordinatorId, Epoch, Term};
 
 use super::Store;
-use super::record::{Record, Stamp};
+use super::record::{Packed, Record, Stamp};
+
+/// Under etcd's default limit of 1.5 MiB for a request.
+const RECORD_BYTES_MAX: usize = 1 << 20;
 
 /// One coordinator's way of writing to the store.
 pub struct Writer {
@@ -51,7 +54,9 @@ impl Writer {
                 fleet: Some(fleet),
                 marks: Some(marks),
             };
-            let head = self.append(lost_back_to.unwrap_or(known), epoch, &restated).await.err();
+            let stamp = self.next_stamp(term);
+            let record = Record::new(stamp, epoch, &restated).pack();
+            let head = self.append(lost_back_to.unwrap_or(known), stamp, record).await.err();
             lost_back_to = head.filter(|&head| head <= known);
         }
     }
@@ -62,8 +67,11 @@ impl Writer {
             if !self.owns(known, commit.term) {
                 return Reply::Refused(stored);
             }
-            match self.append(known, stored.epoch, commit).await {
-                Ok(()) => return Reply::Committed,
+            let stamp = self.next_stamp(commit.term);
+            let (record, whole) = pack_what_fits(stamp, stored.epoch, commit);
+            match self.append(known, stamp, record).await {
+                Ok(()) if whole => return Reply::Committed,
+                Ok(()) => {}
                 // The store has lost commits of this term. Only a new claim mends that.
                 Err(head) if head < known => return Reply::Refused(self.store.stored()),
                 // Another's claim got in first, or a request of ours that had been given up.
@@ -81,11 +89,13 @@ impl Writer {
         head.term == term && head.author == self.author && self.tried == Some(term)
     }
 
-    /// Appends a record after `expected`, or gives the head that stood in the way.
-    async fn append(&mut self, expected: Stamp, previous: Epoch, commit: &Commit) -> Result<(), Stamp> {
+    fn next_stamp(&mut self, term: Term) -> Stamp {
         self.records_tried += 1;
-        let stamp = Stamp { term: commit.term, number: self.records_tried, author: self.author };
-        let record = Record::new(stamp, previous, commit).pack();
+        Stamp { term, number: self.records_tried, author: self.author }
+    }
+
+    /// Appends a record after `expected`, or gives the head that stood in the way.
+    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<(), Stamp> {
         let head = self.store.backend.append(expected, stamp, record.clone()).await;
         if head == stamp {
             self.store.copy.take_in(vec![record]).expect("a coordinator can read what it wrote");
@@ -93,5 +103,23 @@ impl Writer {
         }
         self.store.catch_up(head).await;
         Err(head)
+    }
+}
+
+/// A record of the changes after `previous`, and whether it has them all.
+///
+/// The backlog of a long outage can be too large for one. Then it goes in pieces, each of them a commit that
+/// the leader could have made by itself: all of the rules, fleet and marks, and the oldest changes.
+fn pack_what_fits(stamp: Stamp, previous: Epoch, commit: &Commit) -> (Packed, bool) {
+    let mut piece = commit.clone();
+    piece.changes.retain(|change| change.epoch > previous);
+    let all = piece.changes.len();
+    loop {
+        let record = Record::new(stamp, previous, &piece).pack();
+        let changes = piece.changes.len();
+        if record.0.len() <= RECORD_BYTES_MAX || changes <= 1 {
+            return (record, changes == all);
+        }
+        piece.changes.truncate((changes / record.0.len().div_ceil(RECORD_BYTES_MAX)).max(1));
     }
 }

@@ -1,0 +1,96 @@
+//! What holds on any database, shown on the quicker one.
+
+use std::path::Path;
+use std::time::Duration;
+
+use safezone_lab::cluster::wait_until;
+
+use super::*;
+
+/// Waits for an earlier handle's task to let go of the file.
+async fn open(directory: &Path, retention: Retention) -> Author {
+    let open = async || Store::embedded(directory, seed(4), retention).ok();
+    Author::new(wait_until("the file is free", Duration::from_secs(10), open).await.unwrap(), 0)
+}
+
+#[tokio::test]
+async fn everything_committed_is_there_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut before = open(directory.path(), AMPLE).await;
+    assert!(before.claims(0, 5).await);
+    let (fleet, marks) = (seed(9).fleet, marks(9));
+    let parts = Commit { fleet: Some(fleet.clone()), marks: Some(marks.clone()), ..commit(5, &[("b", 1)]) };
+    assert!(before.commits(Commit { rules: Some(rules(2)), ..parts }).await);
+    drop(before);
+
+    let after = open(directory.path(), AMPLE).await;
+    let stored = after.store.stored();
+    assert_eq!((stored.term, stored.epoch, stored.rules.version), (Term(5), epoch(5, 1), 2));
+    assert_eq!((stored.fleet, stored.marks), (fleet, marks));
+    assert_eq!(after.store.copy().statuses["b"].inputs().unwrap(), cut(4, 0).inputs);
+}
+
+#[tokio::test]
+async fn a_restarted_coordinator_cannot_go_on_in_its_old_term() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(open(directory.path(), AMPLE).await.claims(0, 5).await);
+    let mut after = open(directory.path(), AMPLE).await;
+    assert!(!after.commits(commit(5, &[("a", 1)])).await);
+    assert!(!after.claims(0, 5).await && !after.claims(5, 5).await);
+    assert!(after.claims(5, 6).await);
+}
+
+#[tokio::test]
+async fn a_commit_that_is_given_up_and_repeated_is_stored_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await);
+    for count in 1..=20 {
+        let _ = futures::poll!(Box::pin(author.commits(commit(5, &[("a", count)]))));
+        assert!(author.commits(commit(5, &[("a", count)])).await);
+    }
+    assert_eq!(author.changes_after(Epoch(0)), Ok((1..=20).map(|count| epoch(5, count)).collect()));
+}
+
+#[tokio::test]
+async fn retention_keeps_what_is_in_force_and_admits_the_gap() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), Retention { changes: 3, ..AMPLE }).await;
+    assert!(author.claims(0, 5).await);
+    assert!(author.commits(commit(5, &[("b", 1)])).await);
+    assert!(author.commits(Commit { rules: Some(rules(2)), ..commit(5, &[]) }).await);
+    for count in 2..=10 {
+        assert!(author.commits(Commit { marks: Some(marks(4)), ..commit(5, &[]) }).await);
+        assert!(author.commits(commit(5, &[("a", count)])).await);
+    }
+    assert_eq!(author.store.sweep().await, 8 + 6, "the older marks, and changes 2 to 7");
+    drop(author);
+
+    let author = open(directory.path(), AMPLE).await;
+    assert_eq!(author.status("b"), Some(epoch(5, 1)));
+    assert!(author.store.copy().history.config(1).is_some(), "b's status names version 1");
+    assert_eq!(author.changes_after(epoch(5, 7)), Ok(vec![epoch(5, 8), epoch(5, 9), epoch(5, 10)]));
+    assert_eq!(author.changes_after(epoch(5, 6)), Err(Gone));
+    assert_eq!(author.changes_after(Epoch(0)), Err(Gone));
+}
+
+#[tokio::test]
+async fn a_cursor_among_changes_that_the_store_lost_is_gone() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await && author.commits(commit(5, &[("a", 1)])).await);
+    assert!(author.claims(5, 9).await && author.commits(commit(9, &[("a", 1)])).await);
+
+    assert_eq!(author.changes_after(epoch(5, 1)), Ok(vec![epoch(9, 1)]));
+    assert_eq!(author.changes_after(epoch(5, 2)), Err(Gone));
+    assert_eq!(author.changes_after(epoch(9, 7)), Ok(vec![]), "a copy that is behind waits");
+}
+
+#[tokio::test]
+async fn a_rule_that_is_redefined_has_no_status_until_it_gets_a_new_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await && author.commits(commit(5, &[("a", 1), ("b", 2)])).await);
+    assert!(author.commits(Commit { rules: Some(rules(2)), ..commit(5, &[]) }).await);
+    assert_eq!((author.status("a"), author.status("b")), (None, Some(epoch(5, 2))));
+}

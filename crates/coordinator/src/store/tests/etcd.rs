@@ -1,0 +1,147 @@
+//! Replicas on three real members of etcd.
+
+use std::time::Duration;
+
+use safezone_lab::cluster::{Cluster, Node, Role, Spec};
+use tokio::time::timeout;
+
+use super::*;
+use crate::store::Etcd;
+use crate::store::record::{Record, Stamp};
+
+/// Less than the time after which a hung call is given up, so a test fails if anything waits for one.
+const SOON: Duration = Duration::from_secs(4);
+
+/// Three members that have not been started. The cluster's other nodes never are.
+pub fn lay_out() -> Cluster {
+    Cluster::lay_out(Spec { coordinators: 3, ..Spec::new("safezone", rules(1).set.source(), 0) }).unwrap()
+}
+
+pub async fn start(cluster: &mut Cluster) {
+    (0..3).for_each(|member| cluster.spawn(Node::Etcd(member)).unwrap());
+    for member in 0..3 {
+        cluster.answering(Node::Etcd(member)).await.unwrap();
+    }
+}
+
+pub async fn replica(cluster: &Cluster, id: u8, seed: Stored) -> Author {
+    let store = Store::etcd(Etcd::new(&cluster.urls(Role::Etcd), "test/", cluster.http()), seed, AMPLE);
+    store.confirm().await;
+    Author::new(store, id)
+}
+
+async fn two_replicas() -> (Cluster, Author, Author) {
+    let mut cluster = lay_out();
+    start(&mut cluster).await;
+    let (first, second) = (replica(&cluster, 0, seed(4)).await, replica(&cluster, 1, seed(4)).await);
+    (cluster, first, second)
+}
+
+/// Waits for the copy to get there by itself.
+pub async fn learns(replica: &Author, epoch: Epoch) {
+    let mut copy = replica.store.watch_copy();
+    timeout(SOON, copy.wait_for(|copy| copy.stored.epoch >= epoch)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn of_two_claims_to_one_term_one_wins() {
+    let (_cluster, mut first, mut second) = two_replicas().await;
+    for term in 1..=10 {
+        tokio::join!(first.store.confirm(), second.store.confirm());
+        let won = tokio::join!(first.claims(term - 1, term), second.claims(term - 1, term));
+        assert!(won.0 != won.1, "term {term}: {won:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_new_term_fences_the_old_leader() {
+    let (_cluster, mut old, mut new) = two_replicas().await;
+    assert!(old.claims(0, 5).await && old.store.set_note(Term(5), b"five".into()).await);
+    assert!(new.claims(5, 6).await);
+    assert!(!old.commits(commit(5, &[("a", 1)])).await);
+    assert!(!old.store.set_note(Term(5), b"late".into()).await);
+    new.store.confirm().await;
+    assert_eq!((new.status("a"), new.store.note().await), (None, Some(b"five".into())));
+}
+
+#[tokio::test]
+async fn a_late_duplicate_changes_nothing() {
+    let (_cluster, mut leader, _) = two_replicas().await;
+    assert!(leader.claims(0, 5).await);
+    let claim = leader.store.copy().stamp;
+    assert!(leader.commits(commit(5, &[("a", 1)])).await);
+    let first = leader.store.copy().stamp;
+    assert!(leader.commits(commit(5, &[("a", 2)])).await);
+    let head = leader.store.copy().stamp;
+
+    for (expected, stamp) in [(Stamp::default(), claim), (claim, first)] {
+        let duplicate = Record::new(stamp, Epoch(0), &commit(5, &[("a", 1)])).pack();
+        assert_eq!(leader.store.backend.append(expected, stamp, duplicate).await, head);
+    }
+}
+
+#[tokio::test]
+async fn commits_and_copies_wait_for_no_paused_member() {
+    let (cluster, mut leader, standby) = two_replicas().await;
+    assert!(leader.claims(0, 5).await);
+    for count in 1..=3 {
+        let member = Node::Etcd(cluster.etcd_leader().await.unwrap());
+        cluster[member].pause();
+        assert!(timeout(SOON, leader.commits(commit(5, &[("a", count)]))).await.unwrap());
+        learns(&standby, epoch(5, count)).await;
+        timeout(SOON, standby.store.confirm()).await.unwrap();
+        cluster[member].resume();
+    }
+    assert_eq!(standby.changes_after(Epoch(0)), Ok(vec![epoch(5, 1), epoch(5, 2), epoch(5, 3)]));
+}
+
+#[tokio::test]
+async fn sixty_four_different_cuts_of_ten_thousand_sites_are_committed() {
+    let (cluster, mut leader, _) = two_replicas().await;
+    assert!(leader.claims(0, 5).await);
+    let (fleet, marks) = (Some(seed(10_000).fleet), Some(marks(10_000)));
+    assert!(leader.commits(Commit { fleet, marks, ..restatement(5, 0, 10_000, 64) }).await);
+
+    let newcomer = replica(&cluster, 2, seed(4)).await;
+    assert_eq!(newcomer.changes_after(Epoch(0)).unwrap().len(), 64);
+    assert_eq!(newcomer.store.copy().statuses["a"].inputs().unwrap(), cut(10_000, 0).inputs);
+}
+
+#[tokio::test]
+async fn a_newcomer_reads_a_store_that_was_swept_and_compacted() {
+    let (cluster, mut leader, standby) = two_replicas().await;
+    assert!(leader.claims(0, 5).await);
+    for count in 1..=130 {
+        assert!(leader.commits(Commit { marks: Some(marks(4)), ..commit(5, &[]) }).await);
+        assert!(leader.commits(commit(5, &[("a", count)])).await);
+    }
+    assert_eq!((leader.store.sweep().await, leader.store.sweep().await), (129, 0));
+    assert!(leader.commits(commit(5, &[("b", 131)])).await);
+
+    learns(&standby, epoch(5, 131)).await;
+    let newcomer = replica(&cluster, 2, seed(4)).await;
+    assert_eq!(newcomer.changes_after(Epoch(0)).unwrap().len(), 131);
+    assert_eq!(newcomer.store.stored().marks, marks(4));
+}
+
+#[tokio::test]
+async fn a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it() {
+    let (mut cluster, mut leader, standby) = two_replicas().await;
+    assert!(leader.claims(0, 5).await);
+    assert!(leader.commits(Commit { rules: Some(rules(2)), ..commit(5, &[("a", 1)]) }).await);
+    learns(&standby, epoch(5, 1)).await;
+    (0..3).for_each(|member| cluster.wipe(Node::Etcd(member)).unwrap());
+    start(&mut cluster).await;
+
+    standby.store.confirm().await;
+    assert_eq!(standby.status("a"), Some(epoch(5, 1)));
+    assert_eq!(leader.store.sweep().await, 0);
+    assert!(!leader.commits(commit(5, &[("a", 2)])).await, "the term has a hole");
+    assert!(leader.claims(5, 6).await && leader.commits(commit(6, &[("a", 1)])).await);
+
+    learns(&standby, epoch(6, 1)).await;
+    assert_eq!(standby.changes_after(Epoch(0)), Ok(vec![epoch(5, 1), epoch(6, 1)]));
+    let newcomer = replica(&cluster, 2, seed(4)).await;
+    assert_eq!(newcomer.store.stored().rules.version, 2);
+    assert_eq!(newcomer.changes_after(Epoch(0)), Err(Gone));
+}

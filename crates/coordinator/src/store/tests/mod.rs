@@ -1,0 +1,112 @@
+//! The store on its real databases.
+
+mod embedded;
+mod etcd;
+mod measure;
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+
+use safezone_protocol::store::{Commit, Fleet, Mark, Reply, Request, Rules, Stored};
+use safezone_protocol::{
+    Change, CoordinatorId, Cut, Decision, Epoch, Inputs, LogId, SiteId, Span, Status, Term, Tick,
+};
+use safezone_rules::RuleSet;
+
+use super::{Gone, Retention, Store, Writer};
+
+const AMPLE: Retention = Retention { changes: 10_000, bytes: 1 << 30 };
+
+/// Rules `a` and `b`. Only `a` differs between versions.
+fn rules(version: u64) -> Rules {
+    let rule = |name, limit| format!("[[rule]]\nname = '{name}'\nvalue = 'mean(x)'\nabove = {limit}\n");
+    let source = format!("[fields]\nx = {{ type = 'number' }}\n{}{}", rule("a", version), rule("b", 0));
+    Rules { version, set: Arc::new(RuleSet::parse(&source).unwrap()) }
+}
+
+fn seed(sites: u32) -> Stored {
+    Stored {
+        term: Term(0),
+        leader: None,
+        epoch: Epoch(0),
+        rules: rules(1),
+        fleet: Arc::new(Fleet::of((0..sites).map(|index| format!("site-{index}")))),
+        marks: Arc::default(),
+    }
+}
+
+fn epoch(term: u64, count: u64) -> Epoch {
+    Epoch(Epoch::start_of(Term(term)).0 + count)
+}
+
+fn noise(of: impl std::hash::Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(of)
+}
+
+/// A cut that compresses no better than a real one: each window has its own first batches.
+fn cut(sites: u32, window: u64) -> Arc<Cut> {
+    let inputs = |site| {
+        let last = 1_000_000 + noise((site, "last")) % 100_000_000;
+        let span = (site % 97 != 3).then(|| Span { first: last - noise((site, window)) % 100_000, last });
+        Inputs { site: SiteId(site), log: LogId(noise(site)), span }
+    };
+    Arc::new(Cut { tick: Tick(17_990_000_000), fleet_version: 1, inputs: (0..sites).map(inputs).collect() })
+}
+
+fn marks(sites: u32) -> Arc<BTreeMap<SiteId, Mark>> {
+    let mark = |inputs: &Inputs| Mark {
+        log: inputs.log,
+        position: inputs.span.map_or(0, |span| span.last),
+        tick: Tick(17_990_000_000 + inputs.log.0 % 90),
+        lost_through: None,
+    };
+    Arc::new(cut(sites, 0).inputs.iter().map(|inputs| (inputs.site, mark(inputs))).collect())
+}
+
+fn change(rule: &str, epoch: Epoch, cut: Arc<Cut>) -> Change {
+    let decision = Decision { value: 0.5, across: false, cut, movers: Vec::new(), moved_since: None };
+    Change { epoch, rule: rule.into(), rules_version: 1, at_unix_ms: 0, status: Status::Safe(decision) }
+}
+
+fn commit(term: u64, changes: &[(&str, u64)]) -> Commit {
+    let changes = changes.iter().map(|&(rule, count)| change(rule, epoch(term, count), cut(4, 0)));
+    Commit { term: Term(term), changes: changes.collect(), ..Commit::default() }
+}
+
+/// One change for each of 64 rules, over this many distinct windows.
+fn restatement(term: u64, after: u64, sites: u32, windows: u64) -> Commit {
+    let cuts: Vec<_> = (0..windows).map(|window| cut(sites, window)).collect();
+    let changes = (1..=64).map(|n| change("a", epoch(term, after + n), cuts[(n % windows) as usize].clone()));
+    Commit { term: Term(term), changes: changes.collect(), ..Commit::default() }
+}
+
+/// A coordinator, as the store sees it.
+struct Author {
+    store: Store,
+    writer: Writer,
+}
+
+impl Author {
+    fn new(store: Store, id: u8) -> Self {
+        Self { writer: Writer::new(store.clone(), CoordinatorId(id)), store }
+    }
+
+    async fn claims(&mut self, expected: u64, term: u64) -> bool {
+        let claim = Request::Claim { expected: Term(expected), term: Term(term) };
+        matches!(self.writer.carry_out(&claim).await, Some(Reply::Claimed(_)))
+    }
+
+    async fn commits(&mut self, commit: Commit) -> bool {
+        matches!(self.writer.carry_out(&Request::Commit(commit)).await, Some(Reply::Committed))
+    }
+
+    fn changes_after(&self, cursor: Epoch) -> Result<Vec<Epoch>, Gone> {
+        let changes = self.store.copy().history.after(cursor, usize::MAX)?;
+        Ok(changes.iter().map(|published| published.change.epoch).collect())
+    }
+
+    fn status(&self, rule: &str) -> Option<Epoch> {
+        self.store.copy().statuses.get(rule).map(|published| published.change.epoch)
+    }
+}
