@@ -99,6 +99,11 @@ impl Client {
         &self.base
     }
 
+    /// A client for another node, with the same credentials.
+    pub fn at(&self, url: &str) -> Self {
+        Self { base: url.trim_end_matches('/').to_owned(), ..self.clone() }
+    }
+
     /// Begins a request that carries the token. It has no deadline, so that it can stream.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let request = self.http.request(method, format!("{}{path}", self.base));

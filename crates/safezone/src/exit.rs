@@ -4,7 +4,13 @@ use std::io;
 use std::process::ExitCode;
 
 /// The exit codes, as `--help` lists them.
-pub const HELP: &str = "Exit codes: 0 success, 1 the command or one of its checks failed, 2 wrong usage.";
+pub const HELP: &str = "Exit codes: 0 success, 1 the command or one of its checks failed, 2 wrong usage, \
+                        3 a check could not be made.";
+
+/// An error, or the context of one, that says neither yes nor no.
+#[derive(Debug, thiserror::Error)]
+#[error("it cannot be checked")]
+pub struct Undecided;
 
 /// Prints the error, if any, with its causes from the outermost in.
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
@@ -13,7 +19,7 @@ pub fn report(result: anyhow::Result<()>) -> ExitCode {
         Err(error) if reader_left(&error) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<Undecided>() { ExitCode::from(3) } else { ExitCode::FAILURE }
         }
     }
 }

@@ -1,8 +1,23 @@
 //! Audits: an alert's value, worked out again from the records in the sites' logs.
 
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::{StreamExt, stream};
+use safezone_net::Client;
 use safezone_protocol::Caveat;
+use safezone_rules::RuleSet;
+use safezone_zones::Finding;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+use crate::window;
+
+const SITES_AT_ONCE: usize = 64;
+/// A site reads its whole window, and perhaps another auditor's first.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+/// How far a reported value may be from the exact one, relatively.
+const TOLERANCE: f64 = 1e-9;
 
 /// The body of `POST /v1/audit`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -29,4 +44,172 @@ pub struct Testimony {
     /// Why the log cannot speak for the whole window, if it cannot.
     #[schema(value_type = Option<Value>)]
     pub caveat: Option<Caveat>,
+}
+
+/// What a coordinator says that a change of status was computed from.
+#[derive(Clone, Debug)]
+pub struct Claim {
+    /// What each site is asked.
+    pub question: Question,
+    /// The value at the cut.
+    pub value: f64,
+    /// Whether that is across the limit.
+    pub across: bool,
+    /// The sites in the cut.
+    pub witnesses: Vec<Witness>,
+}
+
+/// One site, and its inputs according to the cut.
+#[derive(Clone, Debug)]
+pub struct Witness {
+    /// Its name.
+    pub site: String,
+    /// Where to ask it, if that is known.
+    pub url: Option<String>,
+    /// Its log, in hex.
+    pub log: String,
+    /// The oldest batch.
+    pub first: Option<u64>,
+    /// The newest batch.
+    pub last: Option<u64>,
+}
+
+/// How an audit came out. A later one is graver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// The logs give the same inputs, the same value and the same side of the limit.
+    Match,
+    /// Some site could not be asked, or no longer holds the records.
+    Unverifiable,
+    /// The logs contradict the cut.
+    Mismatch,
+}
+
+/// The outcome of an audit.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The gravest of the findings.
+    pub verdict: Verdict,
+    /// The value according to the logs, if every site gave its sums and they define one.
+    pub recomputed_value: Option<f64>,
+    /// How many records count for the rule in the sums that were given.
+    pub records: u64,
+    /// What stands in the way of a match.
+    pub problems: Vec<Problem>,
+}
+
+/// One thing that stands in the way of a match.
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    /// What follows from it.
+    pub verdict: Verdict,
+    /// The site concerned, unless it is the total.
+    pub site: Option<String>,
+    /// What it is.
+    pub detail: String,
+}
+
+/// Asks every site of a claim, with the credentials of `client`. `heard` is called after each.
+pub async fn audit(claim: &Claim, client: &Client, heard: impl Fn()) -> anyhow::Result<Report> {
+    let answers = stream::iter(&claim.witnesses).map(|witness| ask(client, witness, &claim.question));
+    claim.weigh(answers.buffered(SITES_AT_ONCE).inspect(|_| heard()).collect().await)
+}
+
+async fn ask(client: &Client, witness: &Witness, question: &Question) -> anyhow::Result<Testimony> {
+    let site = client.at(witness.url.as_deref().context("the leader does not know its address")?);
+    Ok(site.send(site.post("/v1/audit").json(question).timeout(ANSWER_TIMEOUT)).await?.json().await?)
+}
+
+impl Claim {
+    fn weigh(&self, answers: Vec<anyhow::Result<Testimony>>) -> anyhow::Result<Report> {
+        let rules = RuleSet::parse(&self.question.config)?;
+        let rule = rules.rules().iter().find(|rule| rule.name == self.question.rule);
+        let condition = &rule.context("that version of the configuration lacks the rule")?.condition;
+
+        let (mut total, mut problems) = (vec![0; condition.dims()], Vec::new());
+        for (witness, answer) in self.witnesses.iter().zip(answers) {
+            match witness.check(answer, total.len()) {
+                Ok(sums) => window::add(&mut total, &sums),
+                Err((verdict, detail)) => {
+                    problems.push(Problem { verdict, site: Some(witness.site.clone()), detail });
+                }
+            }
+        }
+        let mut recomputed_value = None;
+        if problems.is_empty() {
+            let finding = condition.judge(&total);
+            if let Finding::Safe(value) | Finding::Across(value) = finding {
+                recomputed_value = Some(value);
+            }
+            let same_value = recomputed_value.is_some_and(|v| (v - self.value).abs() <= TOLERANCE * v.abs());
+            if !same_value || matches!(finding, Finding::Across(_)) != self.across {
+                let detail = format!("the logs give {finding:?}, and the cut says {}", self.value);
+                problems.push(Problem { verdict: Verdict::Mismatch, site: None, detail });
+            }
+        }
+        let verdict = problems.iter().map(|problem| problem.verdict).max().unwrap_or(Verdict::Match);
+        Ok(Report { verdict, recomputed_value, records: condition.count(&total) as u64, problems })
+    }
+}
+
+impl Witness {
+    /// The site's sums, if they are over exactly the batches that the cut names.
+    fn check(&self, answer: anyhow::Result<Testimony>, dims: usize) -> Result<Vec<i128>, (Verdict, String)> {
+        let unverifiable = |detail| (Verdict::Unverifiable, detail);
+        let said = answer.map_err(|error| unverifiable(format!("{error:#}")))?;
+        if said.log != self.log {
+            return Err(unverifiable(format!("its log is now {}, and the cut names {}", said.log, self.log)));
+        }
+        if let Some(caveat) = said.caveat {
+            return Err(unverifiable(match caveat {
+                Caveat::LacksField(field) => format!("its log lacks the field `{field}` in that window"),
+                Caveat::LostInput => "its log is damaged in that window".into(),
+                _ => "its log no longer reaches back that far; see --audit-retention".into(),
+            }));
+        }
+        if (said.first, said.last) != (self.first, self.last) {
+            let (logged, named) = (batches(said.first, said.last), batches(self.first, self.last));
+            return Err((Verdict::Mismatch, format!("its window holds {logged}, and the cut names {named}")));
+        }
+        let sums: Option<Vec<i128>> = said.sums.iter().map(|sum| sum.parse().ok()).collect();
+        sums.filter(|sums| sums.len() == dims).ok_or_else(|| unverifiable("its sums are malformed".into()))
+    }
+}
+
+fn batches(first: Option<u64>, last: Option<u64>) -> String {
+    first.zip(last).map_or_else(|| "no batch".into(), |(first, last)| format!("batches {first} to {last}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn verdict(value: f64, change: impl FnOnce(&mut Testimony)) -> Verdict {
+        let config =
+            "[fields]\nx = { type = 'number' }\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 2\n";
+        let (log, first, last) = (String::from("9f"), Some(3), Some(7));
+        let claim = Claim {
+            question: Question { config: config.into(), rule: "r".into(), tick: 100 },
+            value,
+            across: true,
+            witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
+        };
+        let mut said = Testimony { log, first, last, sums: vec!["4".into(), "12".into()], caveat: None };
+        change(&mut said);
+        claim.weigh(vec![Ok(said)]).unwrap().verdict
+    }
+
+    #[test]
+    fn only_the_same_batches_and_value_match() {
+        assert_eq!(verdict(3.0, |_| ()), Verdict::Match);
+        assert_eq!(verdict(3.000_001, |_| ()), Verdict::Mismatch);
+        assert_eq!(verdict(3.0, |said| said.first = Some(2)), Verdict::Mismatch);
+    }
+
+    #[test]
+    fn a_log_that_is_gone_proves_nothing() {
+        assert_eq!(verdict(3.0, |said| said.log = "new".into()), Verdict::Unverifiable);
+        assert_eq!(verdict(3.0, |said| said.caveat = Some(Caveat::ShortLog)), Verdict::Unverifiable);
+    }
 }

@@ -68,7 +68,7 @@ pub struct SiteArgs {
 pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     anyhow::ensure!(args.max_body_size <= ByteSize::mib(256), "--max-body-size may be at most 256MiB");
     let runtime = Builder::new_multi_thread().worker_threads(args.threads.get()).enable_all().build()?;
-    let _entered = runtime.enter();
+    let entered = runtime.enter();
     let shutdown = safezone_net::shutdown_signal();
     let security = args.security.load()?;
     let mut registry = Registry::default();
@@ -84,7 +84,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let shared = Arc::clone(&writer.shared);
 
     let server = Server::bind(args.listen, &security)?;
-    let url = args.advertise_url.clone().unwrap_or_else(|| server.url());
+    let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
     tracing::info!(site = args.name, url, recovery_ms = started.elapsed().as_millis() as u64, "serving");
     let limits = Limits { max_bytes: args.max_body_size.as_u64() as usize, ..Limits::default() };
     let router = http::router(Arc::clone(&shared), &security, registry, limits);
@@ -104,10 +104,20 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
         writer.join().expect("the writer does not panic")
     })?;
     // An audit or a name lookup that is still running is not worth waiting for.
-    drop(_entered);
+    drop(entered);
     uplink_runtime.shutdown_background();
     runtime.shutdown_background();
     Ok(())
+}
+
+/// Nobody else can reach this machine at 0.0.0.0, so its host name stands in for that.
+fn default_url(server: &Server) -> String {
+    let address = server.local_addr();
+    if !address.ip().is_unspecified() {
+        return server.url();
+    }
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    server.url().replace(&address.to_string(), &format!("{host}:{}", address.port()))
 }
 
 /// Starts a thread without which the site must not go on.

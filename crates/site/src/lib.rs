@@ -21,6 +21,7 @@ mod metrics;
 mod recovery;
 mod shared;
 mod state;
+pub mod tail;
 mod uplink;
 mod varint;
 pub mod window;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use safezone_net::link::Dialer;
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Now, SealedTick};
+use safezone_protocol::{CoordinatorId, Now, SealedTick};
 use safezone_rules::RuleSet;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -108,7 +108,7 @@ impl Uplink {
         metrics.sealed_tick.set(sealed.tick.0 as i64);
         metrics.seal_delay_seconds.observe(now.unix_ms.saturating_sub(sealed.tick.end_ms()) as f64 / 1000.0);
         metrics.incomplete_rules.set(sealed.caveats.len() as i64);
-        if sealed.caveats.iter().any(|(_, caveat)| *caveat == Caveat::Filling) {
+        if !sealed.caveats.is_empty() {
             self.start_fill();
         }
         *lock(&self.shared.sealed) = Some(Arc::new(sealed.clone()));
@@ -155,7 +155,7 @@ impl Uplink {
         }
     }
 
-    /// One fill runs at a time. If it turns out not to be enough, the next seal starts another.
+    /// Starts a fill, if one is wanted. One runs at a time. If it turns out not to be enough, the next seal starts another.
     fn start_fill(&mut self) {
         if self.filler.as_ref().is_some_and(|filler| !filler.is_finished()) {
             return;

@@ -19,6 +19,7 @@ macro_rules! commands {
     };
 }
 
+mod audit;
 mod backtest;
 mod bench;
 mod certs;
@@ -32,14 +33,16 @@ mod scenario;
 mod site;
 mod sites;
 mod status;
-mod watch;
+mod tail;
 mod testbed;
+mod watch;
 
 // In the order of `--help`.
 commands! {
     // Run a fleet.
     Site => site,
     Local => local,
+    Tail => tail,
     Coordinator => coordinator,
 
     // Operate it.
@@ -47,6 +50,7 @@ commands! {
     Watch => watch,
     Rules => rules,
     Sites => sites,
+    Audit => audit,
     Certs => certs,
 
     // Try it and measure it.

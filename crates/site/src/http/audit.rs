@@ -40,9 +40,12 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
     let tick = Tick(question.tick);
     let log = lock(&api.shared.sealed).as_ref().filter(|sealed| sealed.tick >= tick).map(|sealed| sealed.log);
     let log = log.ok_or_else(|| ApiError::bad_request(format!("tick {tick} is not sealed here")))?;
-    let rules = Arc::new(RuleSet::parse(&question.config).map_err(|e| ApiError::bad_request(e.to_string()))?);
-    let rule = rules.rules().iter().find(|rule| rule.name == question.rule);
-    let rule = rule.ok_or_else(|| ApiError::bad_request(format!("there is no rule `{}`", question.rule)))?;
+    let all = RuleSet::parse(&question.config).map_err(|error| ApiError::bad_request(error.to_string()))?;
+    let index = all.rules().iter().position(|rule| rule.name == question.rule);
+    let index =
+        index.ok_or_else(|| ApiError::bad_request(format!("there is no rule `{}`", question.rule)))?;
+    let rules = Arc::new(all.only(&[index]));
+    let rule = &rules.rules()[0];
 
     let catalog = lock(&api.shared.catalog).clone();
     let (mut sums, mut window) = (vec![0i128; rule.pane_indexes.len()], None::<Span>);

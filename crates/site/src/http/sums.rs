@@ -8,12 +8,14 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use safezone_net::http::ApiError;
-use safezone_protocol::{SealedTick, TICK_MS};
+use safezone_protocol::SealedTick;
 
 use super::Api;
 use crate::lock;
 
 /// Each distinct sum over its window at the last sealed tick, in Prometheus's text format.
+///
+/// A sum that several rules share is given once, under the first of them.
 #[utoipa::path(
     get,
     path = "/v1/sums",
@@ -42,11 +44,10 @@ fn write_sums(text: &mut String, sealed: &SealedTick) -> fmt::Result {
     )?;
     let mut written = BTreeSet::new();
     for rule in sealed.rules.rules() {
-        let window_ms = rule.window_ticks * TICK_MS;
-        for (&index, sum) in rule.pane_indexes.iter().zip(&sealed.sums[rule.range.clone()]) {
-            if written.insert((window_ms, index)) {
-                writeln!(text, "safezone_window_value{{window_ms=\"{window_ms}\",index=\"{index}\"}} {sum}")?;
-            }
+        let sums = rule.pane_indexes.iter().zip(&rule.sum_names).zip(&sealed.sums[rule.range.clone()]);
+        for ((_, name), sum) in sums.filter(|((index, _), _)| written.insert((rule.window_ticks, **index))) {
+            let name = name.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+            writeln!(text, r#"safezone_window_value{{rule="{}",sum="{name}"}} {sum}"#, rule.name)?;
         }
     }
     Ok(())

@@ -51,6 +51,7 @@ pub fn reread(
 
 /// Builds a fill that the window asked for.
 pub fn fill(catalog: &Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
+    fill.narrow();
     let rules = Arc::clone(fill.rules());
     fill.gaps = reread(catalog, &rules, fill.ticks(), |tick, span, pane| fill.push(tick, span, pane))?;
     Ok(fill)
@@ -71,7 +72,7 @@ impl<Sink: FnMut(Tick, Span, &[i128])> Reader<'_, Sink> {
         if let Some(header) = contents.header {
             self.logged_rules = segment.rules(header, &self.logged_rules)?;
         }
-        let translation = Translation::new(self.logged_rules.fields(), self.rules.fields());
+        let translation = Translation::new(&self.logged_rules, self.rules);
         let mut next = segment.first.position;
         for groups in contents.groups.chunk_by(|a, b| a.tick == b.tick) {
             let (tick, first) = (groups[0].tick, groups[0].first);

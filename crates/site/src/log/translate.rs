@@ -2,7 +2,7 @@
 //!
 //! A value is carried over only if taking the original record again would give exactly that value.
 
-use safezone_rules::{Batch, Field, FieldKind};
+use safezone_rules::{Batch, Field, FieldKind, RuleSet};
 
 /// Turns batches with the columns of one list of fields into batches with those of another.
 #[derive(Debug)]
@@ -14,22 +14,29 @@ pub struct Translation {
 #[derive(Debug)]
 enum Conversion {
     Same,
-    /// The new field keeps fewer decimals.
-    Divide(i64),
+    /// The new field keeps fewer decimals, or the new rules cannot sum such large values exactly.
+    Narrow {
+        divisor: i64,
+        limit: i64,
+    },
     /// The new field keeps more decimals than were logged.
-    PresenceOnly,
+    TooCoarse,
     /// The new index for each old one. "Other" has none once the list has gained a value.
     Reindex(Vec<Option<i64>>),
 }
 
 impl Translation {
-    pub fn new(old: &[Field], new: &[Field]) -> Self {
-        let source = |field: &Field| {
-            let read_alike = |old: &Field| Field { kind: field.kind.clone(), ..old.clone() } == *field;
-            let column = old.iter().position(read_alike)?;
-            Some((column, Conversion::between(&old[column].kind, &field.kind)?))
+    pub fn new(old: &RuleSet, new: &RuleSet) -> Self {
+        let source = |(field, &limit): (&Field, &i64)| {
+            let column = old.fields().iter().position(|old| old.name == field.name)?;
+            let kind = &old.fields()[column].kind;
+            let unchanged = *kind == field.kind && limit >= old.max_magnitudes()[column];
+            Some((
+                column,
+                if unchanged { Conversion::Same } else { Conversion::between(kind, &field.kind, limit)? },
+            ))
         };
-        Self { columns: new.iter().map(source).collect() }
+        Self { columns: new.fields().iter().zip(new.max_magnitudes()).map(source).collect() }
     }
 
     /// Fills `new`. A value that cannot be known is absent, and `lacks` is called with its field's index.
@@ -59,12 +66,11 @@ impl Translation {
 }
 
 impl Conversion {
-    fn between(old: &FieldKind, new: &FieldKind) -> Option<Self> {
+    fn between(old: &FieldKind, new: &FieldKind, limit: i64) -> Option<Self> {
         match (old, new) {
-            _ if old == new => Some(Self::Same),
             (FieldKind::Number { decimals: old }, FieldKind::Number { decimals: new }) => {
                 let divisor = old.checked_sub(*new).and_then(|fewer| 10i64.checked_pow(fewer.into()));
-                Some(divisor.map_or(Self::PresenceOnly, Self::Divide))
+                Some(divisor.map_or(Self::TooCoarse, |divisor| Self::Narrow { divisor, limit }))
             }
             (FieldKind::Category { values: old }, FieldKind::Category { values: new }) => {
                 let index_of =
@@ -80,11 +86,12 @@ impl Conversion {
         match self {
             _ if value == Batch::ABSENT => Some(value),
             Self::Same => Some(value),
-            Self::PresenceOnly => None,
+            Self::TooCoarse => None,
             // A logged 2.5 may have been 2.46 or 2.54, which round differently. Any other digit settles it.
-            Self::Divide(divisor) => {
+            Self::Narrow { divisor, limit } => {
                 let (quotient, remainder) = (value.div_euclid(*divisor), value.rem_euclid(*divisor));
-                (remainder != divisor / 2).then(|| quotient + i64::from(remainder > divisor / 2))
+                let rounded = quotient + i64::from(2 * remainder > *divisor);
+                (2 * remainder != *divisor && rounded.abs() <= *limit).then_some(rounded)
             }
             Self::Reindex(indexes) => *indexes.get(usize::try_from(value).ok()?)?,
         }

@@ -15,13 +15,21 @@ use super::era::Era;
 pub struct Fill {
     pub(super) era: Era,
     ticks: Range<Tick>,
+    /// The rules that are waiting for it, by index.
+    waiting: Vec<usize>,
     /// What the log could not say.
     pub gaps: Gaps,
 }
 
 impl Fill {
-    pub(super) fn new(rules: Arc<RuleSet>, ticks: Range<Tick>) -> Self {
-        Self { era: Era::new(rules, Tick(0)), ticks, gaps: Gaps::default() }
+    pub(super) fn new(rules: Arc<RuleSet>, waiting: Vec<usize>, ticks: Range<Tick>) -> Self {
+        Self { era: Era::new(rules, Tick(0)), ticks, waiting, gaps: Gaps::default() }
+    }
+
+    /// Leaves out the rules that are not waiting for it. That compiles the others anew, so it is for the builder
+    /// to do, before the first push.
+    pub fn narrow(&mut self) {
+        self.era = Era::new(Arc::new(self.era.rules.only(&self.waiting)), Tick(0));
     }
 
     /// The rules that its panes must be made for.

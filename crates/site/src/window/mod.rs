@@ -118,11 +118,13 @@ impl Window {
 
     /// What must be read from the log, if any rule is [`Caveat::Filling`].
     pub fn wanted_fill(&self) -> Option<Fill> {
-        let mut rules = self.rules().rules().iter().zip(&self.plans);
-        rules.any(|(rule, plan)| plan.gaps.within(rule, self.tick) == Some(&Caveat::Filling)).then(|| {
-            let until = self.running().from;
-            Fill::new(Arc::clone(self.rules()), until - longest_ticks(self.rules())..until)
-        })
+        let rules = self.rules().rules();
+        let is_filling =
+            |&i: &usize| self.plans[i].gaps.within(&rules[i], self.tick) == Some(&Caveat::Filling);
+        let waiting: Vec<usize> = (0..rules.len()).filter(is_filling).collect();
+        let ticks = waiting.iter().map(|&index| rules[index].window_ticks).max()?;
+        let until = self.running().from;
+        Some(Fill::new(Arc::clone(self.rules()), waiting, until - ticks..until))
     }
 
     /// Takes a finished fill. One that a later change of rules has made useless is dropped.

@@ -1,0 +1,17 @@
+//! `safezone tail`
+
+use safezone_site::tail::{self, TailArgs};
+
+use crate::runtime;
+
+/// Send a JSON access log to a site, each line once, across rotation and restarts
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    tail: TailArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let _logging = safezone_net::init_logging();
+    runtime::block_on(tail::run(&args.tail))
+}
