@@ -103,7 +103,7 @@ fn total(metrics: &str, name: &str) -> u64 {
     series.filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()
 }
 
-fn cpu_ms(pid: u32) -> Option<u64> {
+pub(super) fn cpu_ms(pid: u32) -> Option<u64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // After the program's name, which may hold spaces, `utime` and `stime` are the 12th and 13th fields.
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
@@ -111,7 +111,7 @@ fn cpu_ms(pid: u32) -> Option<u64> {
     Some(clock_ticks * 1000 / rustix::param::clock_ticks_per_second())
 }
 
-fn peak_rss_kib(pid: u32) -> Option<u64> {
+pub(super) fn peak_rss_kib(pid: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }

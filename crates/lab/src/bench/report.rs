@@ -171,6 +171,6 @@ impl Report {
     }
 }
 
-fn percentile<T: Copy>(sorted: &[T], percent: usize) -> Option<T> {
+pub(super) fn percentile<T: Copy>(sorted: &[T], percent: usize) -> Option<T> {
     sorted.get((sorted.len() * percent).div_ceil(100).checked_sub(1)?).copied()
 }

@@ -22,6 +22,7 @@ macro_rules! commands {
 mod audit;
 mod backtest;
 mod bench;
+mod bench_site;
 mod certs;
 mod completions;
 mod coordinator;
@@ -57,6 +58,7 @@ commands! {
     Demo => demo,
     Load => load,
     Bench => bench,
+    BenchSite => bench_site,
     Backtest => backtest,
     Testbed => testbed,
     Scenario => scenario,
