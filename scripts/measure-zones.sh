@@ -1,0 +1,65 @@
+#!/usr/bin/env bash
+# What each zone costs, in messages per site per second. journal/zones.md holds the results.
+#
+#   scripts/measure-zones.sh expression   correlation as a built-in and as a plain expression
+#   scripts/measure-zones.sh built-ins    every built-in on the calm scenario, above and below
+#
+# SAFEZONE, SITES and SEED change the defaults. Further arguments go to `safezone backtest`.
+set -euo pipefail
+
+safezone=${SAFEZONE:-target/release/safezone}
+fleet=(--sites "${SITES:-800}" --seed "${SEED:-1}")
+what=${1:?say what to measure: expression or built-ins}
+shift
+extra=("$@")
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+backtest() {
+    local label=$1
+    shift
+    "$safezone" backtest "${fleet[@]}" "${extra[@]}" --json "$@" | python3 -c '
+import json, sys
+run = json.load(sys.stdin)
+cost = run["messages"] / run["sites"] / run["seconds"]
+print("%-45s %.3f  changes %d  broken promises %d"
+      % (sys.argv[1], cost, len(run["changes"]) - 1, len(run["broken_promises"])))' "$label"
+}
+
+expression() {
+    local x=latency_ms y=size_kib
+    local formula="(mean($x * $y) - mean($x) * mean($y))"
+    formula+=" / sqrt((mean($x^2) - mean($x)^2) * (mean($y^2) - mean($y)^2))"
+    for scenario in {calm,drain,slow,surge}-correlation; do
+        "$safezone" scenario "$scenario" "${fleet[@]}" --config >"$work/built-in.toml"
+        sed "s|correlation($x, $y)|$formula|" "$work/built-in.toml" >"$work/expression.toml"
+        for form in built-in expression; do
+            backtest "$scenario, $form" --scenario "$scenario" --config "$work/$form.toml"
+        done
+    done
+}
+
+built_ins() {
+    echo 'rules = "rules.toml"' | cat - scenarios/calm.toml >"$work/calm.toml"
+    for value in 'mean(x)' 'ratio(x, y)' 'variance(x)' 'stddev(x)' 'covariance(x, y)' 'correlation(x, y)' \
+        'slope(y, x)' 'cosine(x, y)' 'entropy(c)' 'herfindahl(c)' 'kl_divergence(c, {a: 1, b: 1, c: 1, other: 5})' \
+        'quantile(x, 0.9, [10, 30, 100, 300, 1000, 3000, 10000])'; do
+        for side in above below; do
+            # The scenario moves the limit to 5% beyond the worst value.
+            cat >"$work/rules.toml" <<RULES
+[fields]
+x = { type = "number" }
+y = { type = "number" }
+c = { type = "category", values = ["a", "b", "c"] }
+
+[[rule]]
+name = "measured"
+value = "$value"
+$side = 0.5
+RULES
+            backtest "${value%%(*}, $side" --scenario "$work/calm.toml" || true
+        done
+    done
+}
+
+"${what//-/_}"
