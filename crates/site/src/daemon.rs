@@ -80,7 +80,8 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
     let metrics = Metrics::register(&mut registry);
     let writer =
-        Writer::open(&args.data, args.rules()?, args.retention(), metrics).with_context(cannot_open)?;
+        Writer::open(&args.data, args.rules()?, args.retention(), metrics, Arc::new(safezone_net::now))
+            .with_context(cannot_open)?;
     let shared = Arc::clone(&writer.shared);
 
     let server = Server::bind(args.listen, &security)?;

@@ -53,7 +53,9 @@ impl Keys {
         let number = forgotten.wrapping_add(entries.len() as u32);
         entries.push_back((key, receipt));
         let hash = |number: &u32| hasher.hash_one(entries[number.wrapping_sub(*forgotten) as usize].0);
-        index.insert_unique(hash(&number), number, hash);
+        // The log can hold a key twice, if it was used again after it had been forgotten.
+        let same = |other: &u32| entries[other.wrapping_sub(*forgotten) as usize].0 == key;
+        index.entry(hash(&number), same, hash).insert(number);
     }
 
     /// Forgets the batches of ticks before `tick`.

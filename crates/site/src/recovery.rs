@@ -14,7 +14,7 @@ use crate::ledger::Ledger;
 use crate::ledger::horizon::{AHEAD_TICKS, offset_ms};
 use crate::log::format::{self, Contents, Group, Header, Tail};
 use crate::log::{Catalog, Place, Segment, columns};
-use crate::shared::Core;
+use crate::shared::{Core, Machine};
 use crate::state::{self, State, StateFile};
 use crate::window::{self, Window};
 
@@ -29,7 +29,7 @@ pub fn recover(
     dir: &Path,
     rules: &Arc<RuleSet>,
     state: &mut StateFile,
-    machine: Now,
+    machine: Machine,
 ) -> anyhow::Result<Recovered> {
     let mut replay = Replay::new(rules, state.get());
     let mut buffer = Vec::new();
@@ -37,8 +37,8 @@ pub fn recover(
         let path = segment.path.clone();
         replay.read(segment, &mut buffer).with_context(|| format!("cannot recover {}", path.display()))?;
     }
-    let (sealed, mut clock) = time_of(state.get(), machine);
-    let now = clock.read(machine);
+    let (sealed, mut clock) = time_of(state.get(), machine());
+    let now = clock.read(machine());
 
     if let Some(loss) = replay.news_of_loss(state.get(), sealed + 1) {
         let in_window = loss.tick + window::longest_ticks(rules) > now.tick();
@@ -70,7 +70,7 @@ pub fn recover(
         term: state.term,
         rules: Arc::clone(ledger.rules(now)),
     });
-    Ok(Recovered { core: Core { ledger, clock, boot }, keys, catalog })
+    Ok(Recovered { core: Core { machine, ledger, clock, boot }, keys, catalog })
 }
 
 /// The last tick that an earlier process can have sealed, and a clock that goes on from that process's.
@@ -100,6 +100,8 @@ struct Replay {
     gap: Option<Place>,
     /// The ends of the segments since that last batch, its own included.
     tails: Vec<Tail>,
+    /// The frame that holds it.
+    last_frame: Vec<u8>,
 }
 
 impl Replay {
@@ -115,6 +117,7 @@ impl Replay {
             last: state.removed.unwrap_or_default(),
             gap: None,
             tails: Vec::new(),
+            last_frame: Vec::new(),
         }
     }
 
@@ -131,6 +134,7 @@ impl Replay {
             self.sum_up(&contents.groups, &rules, whole && header.layout == Header::of(&rules).layout)?;
             (segment.last, segment.bytes) = (self.last, contents.intact_bytes as u64);
             self.tails.clear();
+            self.last_frame = buffer[contents.last_group_at..contents.intact_bytes].to_vec();
         } else {
             segment.bytes = 0;
         }
@@ -206,10 +210,14 @@ impl Replay {
         self.gap.filter(|gap| gap.position > known)
     }
 
-    /// Also syncs what the last process wrote and did not live to sync, since it will now be counted.
+    /// Also makes the last group durable, since it will now be counted. It is written again for that: if its
+    /// fsync failed, the kernel shows it to us and yet would never write it.
     fn trim_tail(&mut self) -> std::io::Result<()> {
         let segments = &mut self.catalog.segments;
         for segment in segments.iter().rev().take(self.tails.len()) {
+            if segment.bytes > 0 {
+                segment.rewrite_end(&self.last_frame)?;
+            }
             segment.trim()?;
             segment.sync_directory()?;
         }

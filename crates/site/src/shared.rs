@@ -28,7 +28,11 @@ pub struct Shared {
     pub metrics: Metrics,
 }
 
+/// Reads the clocks of the machine, or of a test.
+pub type Machine = Arc<dyn Fn() -> Now + Send + Sync>;
+
 pub struct Core {
+    pub machine: Machine,
     pub ledger: Ledger,
     pub clock: Clock,
     /// Set whenever the ledger is a new one. The uplink takes it, and starts the protocol afresh.
@@ -37,7 +41,7 @@ pub struct Core {
 
 impl Core {
     pub fn now(&mut self) -> Now {
-        self.clock.read(safezone_net::now())
+        self.clock.read((self.machine)())
     }
 }
 

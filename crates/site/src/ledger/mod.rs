@@ -6,6 +6,8 @@
 
 pub(crate) mod horizon;
 mod proof;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -165,6 +167,10 @@ impl Ledger {
     /// The next tick that is over and durable.
     pub fn poll_sealed(&mut self, now: Now) -> Option<SealedTick> {
         self.rules(now);
+        // While stamps run ahead of the clock, a seal would vouch for a present that new input is missing from.
+        if self.open > now.tick() + 1 {
+            return None;
+        }
         let running = self.unsynced.front().map_or(now.tick(), |pane| pane.tick.min(now.tick()));
         let until = running.min(self.horizon.sealable(now.steady_ms) + 1);
         let tick = self.unsealed.max(until - CATCH_UP_TICKS);

@@ -46,7 +46,9 @@ pub struct Logged<'a> {
 pub struct Contents<'a> {
     pub header: Option<Header<'a>>,
     pub groups: Vec<Group<'a>>,
-    /// Where the last of those groups ends.
+    /// Where the last of those groups begins…
+    pub last_group_at: usize,
+    /// …and ends.
     pub intact_bytes: usize,
     /// What comes after that.
     pub tail: Tail,
@@ -133,6 +135,7 @@ impl<'a> Contents<'a> {
             let start = rest;
             if let Some(group) = frame::take(&mut rest).and_then(Group::parse) {
                 contents.groups.push(group);
+                contents.last_group_at = file.len() - start.len();
                 contents.intact_bytes = file.len() - rest.len();
             } else {
                 rest = frame::skip_to_intact(&start[1..]).unwrap_or_default();

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -79,6 +80,11 @@ impl Segment {
         let file = File::options().write(true).open(&self.path)?;
         file.set_len(self.bytes)?;
         file.sync_all()
+    }
+
+    /// Writes the segment's last bytes over themselves. [`Self::trim`] syncs them.
+    pub fn rewrite_end(&self, end: &[u8]) -> io::Result<()> {
+        File::options().write(true).open(&self.path)?.write_all_at(end, self.bytes - end.len() as u64)
     }
 
     pub fn remove(&self) -> io::Result<()> {

@@ -8,6 +8,8 @@ mod era;
 mod fill;
 mod gaps;
 mod panes;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -16,7 +16,7 @@ use crate::ledger::{CATCH_UP_TICKS, Horizon};
 use crate::log::{Log, Place};
 use crate::metrics::Metrics;
 use crate::recovery::{self, Recovered};
-use crate::shared::Shared;
+use crate::shared::{Machine, Shared};
 use crate::state::{self, State, StateFile};
 use crate::{files, lock, window};
 
@@ -45,12 +45,13 @@ impl Writer {
         configured: RuleSet,
         retention: Retention,
         metrics: Metrics,
+        machine: Machine,
     ) -> anyhow::Result<Self> {
         files::create_dir(&data.join(LOG_DIR))?;
         let rules = Arc::new(saved_rules(data)?.unwrap_or(configured));
         let mut state = StateFile::open(&data.join(STATE_FILE))?;
         let Recovered { core, keys, catalog } =
-            recovery::recover(&data.join(LOG_DIR), &rules, &mut state, safezone_net::now())?;
+            recovery::recover(&data.join(LOG_DIR), &rules, &mut state, machine)?;
         let catalog = Arc::new(Mutex::new(catalog));
         let log = Log::new(data.join(LOG_DIR), Arc::clone(&catalog));
         let shared = Arc::new(Shared::new(core, catalog, metrics));
@@ -147,7 +148,7 @@ impl Writer {
 
     /// Follows a large step that has lasted. `docs/site.md` has the cases.
     fn follow_clock(&mut self) -> anyhow::Result<()> {
-        let machine = safezone_net::now();
+        let machine = (lock(&self.shared.core).machine)();
         let (old, open) = {
             let mut core = lock(&self.shared.core);
             if !core.clock.must_follow(machine) {
@@ -179,7 +180,7 @@ impl Writer {
             *state = State { term: state.term, removed: end, lost: end, ..State::default() };
             state.renew_log();
         })?;
-        let dir = self.data.join(LOG_DIR);
+        let (dir, machine) = (self.data.join(LOG_DIR), Arc::clone(&lock(&self.shared.core).machine));
         let Recovered { core, keys, catalog } =
             recovery::recover(&dir, &self.rules, &mut self.state, machine)?;
         (*lock(&self.shared.catalog), self.keys) = (catalog, keys);

@@ -2,6 +2,8 @@
 
 mod chores;
 mod inbox;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashSet;
 use std::io;
@@ -48,12 +50,9 @@ impl Writer {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut tidied = Instant::now();
         loop {
-            let mut wishes = self.shared.inbox.take(CHORE_INTERVAL);
+            let wishes = self.shared.inbox.take(CHORE_INTERVAL);
             self.keep_state(&wishes);
-            let mut batches = std::mem::take(&mut wishes.batches);
-            while !batches.is_empty() {
-                batches = self.commit(batches);
-            }
+            self.commit_all(wishes.batches);
             if wishes.stop {
                 return Ok(self.save_position()?);
             }
@@ -61,6 +60,12 @@ impl Writer {
                 self.tidy()?;
                 tidied = Instant::now();
             }
+        }
+    }
+
+    fn commit_all(&mut self, mut batches: Vec<Submission>) {
+        while !batches.is_empty() {
+            batches = self.commit(batches);
         }
     }
 

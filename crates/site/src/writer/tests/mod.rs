@@ -1,0 +1,142 @@
+//! The writer, the log and recovery together, on a real directory and a clock that the test sets.
+
+mod clocks;
+mod damage;
+mod keys;
+mod rules;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use safezone_ingest::{Decoder, Encoding, Format, Limits};
+use safezone_protocol::{Caveat, Now, SealedTick};
+use safezone_rules::RuleSet;
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, oneshot};
+
+use super::inbox::Wishes;
+use super::{Outcome, Retention, Submission, Writer};
+use crate::keys::{Key, Receipt};
+use crate::lock;
+use crate::log::{Segment, columns, reread};
+use crate::metrics::Metrics;
+
+const MEAN_OF_X: &str = "window = '5m'\n[fields]\nx = { type = 'number' }\n\
+                         [[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 1\n";
+const MINUTE_MS: u64 = 60_000;
+
+struct Site {
+    writer: Writer,
+    dir: Arc<TempDir>,
+    now: Arc<Mutex<Now>>,
+}
+
+impl Site {
+    fn new(config: &str) -> Self {
+        let now = Now { unix_ms: 1_800_000_000_000, steady_ms: 1_000_000 };
+        Self::open(config, Arc::new(TempDir::new().unwrap()), Arc::new(Mutex::new(now)))
+    }
+
+    fn open(config: &str, dir: Arc<TempDir>, now: Arc<Mutex<Now>>) -> Self {
+        let retention = Retention { audit_ticks: 1200, max_log_bytes: u64::MAX, max_keys: 100 };
+        let (rules, metrics) = (RuleSet::parse(config).unwrap(), Metrics::register(&mut Default::default()));
+        let machine = Arc::clone(&now);
+        let writer = Writer::open(dir.path(), rules, retention, metrics, Arc::new(move || *lock(&machine)));
+        Self { writer: writer.unwrap(), dir, now }
+    }
+
+    /// As after `kill -9`.
+    fn restart(&mut self) {
+        *self = Self::open(MEAN_OF_X, Arc::clone(&self.dir), Arc::clone(&self.now));
+    }
+
+    fn pass(&mut self, ms: u64) {
+        let now = *lock(&self.now);
+        *lock(&self.now) = Now { unix_ms: now.unix_ms + ms, steady_ms: now.steady_ms + ms };
+        self.writer.keep_state(&Wishes::default());
+        self.writer.tidy().unwrap();
+        self.writer.keep_state(&Wishes::default());
+    }
+
+    fn submission(&self, key: Option<&str>, ndjson: &str) -> (Submission, oneshot::Receiver<Outcome>) {
+        let (rules, (reply, outcome)) = (self.writer.shared.rules(), oneshot::channel());
+        let decoder = Decoder::new(&rules, Limits::default());
+        let batch = decoder.decode(Format::Ndjson, Encoding::Identity, ndjson.as_bytes()).unwrap().batch;
+        let mut pane = vec![0; rules.pane_keys().len()];
+        rules.accumulate(&batch, &mut pane);
+        let _room = Arc::new(Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap());
+        let (key, columns) = (key.map(|key| Key::of(key.as_bytes())), columns::pack(&batch));
+        let accepted = batch.records as u32;
+        (Submission { key, rules, accepted, rejected: 0, columns, pane, reply, _room }, outcome)
+    }
+
+    fn offer(&mut self, key: Option<&str>, ndjson: &str) -> Outcome {
+        let (batch, mut outcome) = self.submission(key, ndjson);
+        self.writer.commit_all(vec![batch]);
+        outcome.try_recv().unwrap()
+    }
+
+    fn take(&mut self, ndjson: &str) -> Receipt {
+        self.offer(None, ndjson).unwrap().1
+    }
+
+    fn take_x(&mut self, x: i64) -> Receipt {
+        self.take(&format!("{{\"x\": {x}}}"))
+    }
+
+    /// Lets a tick pass, and gives the last that is sealed then.
+    fn try_seal(&mut self) -> Option<SealedTick> {
+        self.pass(100);
+        let mut core = lock(&self.writer.shared.core);
+        let now = core.now();
+        std::iter::from_fn(|| core.ledger.poll_sealed(now)).last()
+    }
+
+    /// The sums and the first caveat at the next tick, once any fill is done.
+    fn window(&mut self) -> (Vec<i128>, Option<Caveat>) {
+        self.try_seal();
+        let shared = &self.writer.shared;
+        let wanted = lock(&shared.core).ledger.window().wanted_fill();
+        if let Some(fill) = wanted.map(|fill| reread::fill(&lock(&shared.catalog), fill).unwrap()) {
+            lock(&shared.core).ledger.window().handle_filled(fill);
+        }
+        let sealed = self.try_seal().unwrap();
+        (sealed.sums, sealed.caveats.first().map(|(_, caveat)| caveat.clone()))
+    }
+
+    fn segments(&self) -> Vec<PathBuf> {
+        Segment::list(&self.dir.path().join("log")).unwrap().into_iter().map(|segment| segment.path).collect()
+    }
+}
+
+#[test]
+fn a_restart_gives_the_same_window_from_logged_panes_as_from_records() {
+    let mut site = Site::new(MEAN_OF_X);
+    for batch in 0..200 {
+        site.take(&"{\"x\": 3}\n".repeat(batch % 7));
+        site.pass([0, 0, 100, 2000][batch % 4]);
+    }
+    let before = site.window();
+    assert_eq!(before, (vec![594, 1782], None));
+    site.restart();
+    assert_eq!(site.window(), before);
+}
+
+#[test]
+fn segments_go_after_the_window_and_the_retention_or_sooner_beyond_the_disk_limit() {
+    let mut site = Site::new(MEAN_OF_X);
+    for _ in 0..10 {
+        site.pass(MINUTE_MS);
+        site.take_x(1);
+    }
+    assert_eq!(site.segments().len(), 8);
+    site.writer.retention.max_log_bytes = 0;
+    site.pass(10_000);
+    assert_eq!(site.segments().len(), 5);
+    site.restart();
+    assert_eq!(site.window(), (vec![5, 5], None));
+
+    site.pass(60 * MINUTE_MS);
+    site.restart();
+    assert_eq!((site.segments().len(), site.take_x(1).position), (0, 11));
+}

@@ -1,0 +1,92 @@
+use std::sync::Arc;
+
+use safezone_protocol::Caveat;
+use safezone_rules::RuleSet;
+
+use super::{MEAN_OF_X, MINUTE_MS, Site, Wishes};
+use crate::lock;
+use crate::writer::Refusal;
+
+fn config(field: &str, value: &str) -> String {
+    format!("window = '5m'\n[fields]\n{field}\n[[rule]]\nname = 'r'\nvalue = '{value}'\nabove = 0.5\n")
+}
+
+fn install(site: &mut Site, config: &str) {
+    let rules = Arc::new(RuleSet::parse(config).unwrap());
+    lock(&site.writer.shared.core).ledger.install(Arc::clone(&rules));
+    site.writer.keep_state(&Wishes { rules: Some(rules), ..Wishes::default() });
+    site.pass(100);
+}
+
+/// The window under `new`, of records that were taken under `old`. A restart must not change it.
+fn after_change(old: &str, values: &[&str], new: &str) -> (Vec<i128>, Option<Caveat>) {
+    let mut site = Site::new(old);
+    site.take(&values.iter().map(|value| format!("{{\"x\": {value}, \"y\": 1}}\n")).collect::<String>());
+    install(&mut site, new);
+    let window = site.window();
+    site.restart();
+    assert_eq!(site.window(), window);
+    site.pass(5 * MINUTE_MS);
+    assert_eq!(site.window().1, None);
+    window
+}
+
+fn lacks(field: &str) -> Option<Caveat> {
+    Some(Caveat::LacksField(field.into()))
+}
+
+#[test]
+fn a_new_rule_is_filled_from_the_log_unless_that_lacks_its_field() {
+    let variance = config("x = { type = 'number' }", "variance(x)");
+    assert_eq!(after_change(MEAN_OF_X, &["3", "4"], &variance), (vec![2, 7, 25], None));
+    let mean_of_y = config("y = { type = 'number' }", "mean(y)");
+    assert_eq!(after_change(MEAN_OF_X, &["3"], &mean_of_y), (vec![0, 0], lacks("y")));
+}
+
+#[test]
+fn a_longer_list_of_categories_is_filled_only_if_nothing_was_other() {
+    let listing = |values| config(&format!("x = {{ type = 'category', values = {values} }}"), "entropy(x)");
+    let (two, three, one) = (listing("['a', 'b']"), listing("['c', 'b', 'a']"), listing("['b']"));
+    assert_eq!(after_change(&two, &["\"a\"", "\"a\"", "\"b\""], &three), (vec![0, 1, 2, 0], None));
+    assert_eq!(after_change(&two, &["\"a\"", "\"c\""], &three).1, lacks("x"));
+    assert_eq!(after_change(&two, &["\"a\"", "\"b\"", "\"c\""], &one), (vec![1, 2], None));
+}
+
+#[test]
+fn decimals_can_be_dropped_where_rounding_twice_is_rounding_once() {
+    let keeping = |decimals| config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "mean(x)");
+    assert_eq!(after_change(&keeping(1), &["2.56", "-7.44"], &keeping(0)), (vec![2, -4], None));
+    assert_eq!(after_change(&keeping(1), &["2.54"], &keeping(0)).1, lacks("x"));
+    assert_eq!(after_change(&keeping(1), &["2.5"], &keeping(2)).1, lacks("x"));
+}
+
+#[test]
+fn a_logged_number_too_large_for_a_new_rule_is_not_summed_wrongly() {
+    let variance = config("x = { type = 'number' }", "variance(x)");
+    assert_eq!(after_change(MEAN_OF_X, &["1e18"], &variance).1, lacks("x"));
+}
+
+#[test]
+fn a_longer_window_is_short_only_of_what_was_removed() {
+    let longer = MEAN_OF_X.replace("5m", "20m");
+    assert_eq!(after_change(MEAN_OF_X, &["3"], &longer), (vec![1, 3], None));
+
+    let mut site = Site::new(MEAN_OF_X);
+    for x in [1, 2] {
+        site.take_x(x);
+        site.pass(6 * MINUTE_MS);
+    }
+    install(&mut site, &longer);
+    assert_eq!(site.window(), (vec![1, 2], Some(Caveat::ShortLog)));
+    site.pass(8 * MINUTE_MS);
+    assert_eq!(site.window(), (vec![1, 2], None));
+}
+
+#[test]
+fn a_batch_that_was_summed_for_the_old_rules_is_sent_back() {
+    let mut site = Site::new(MEAN_OF_X);
+    let (batch, mut outcome) = site.submission(None, "{\"x\": 1}");
+    install(&mut site, &config("x = { type = 'number' }", "variance(x)"));
+    site.writer.commit_all(vec![batch]);
+    assert!(matches!(outcome.try_recv(), Ok(Err(Refusal::RulesChanged))));
+}
