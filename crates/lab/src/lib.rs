@@ -3,6 +3,7 @@
 mod background;
 pub mod backtest;
 pub mod bench;
+pub mod cases;
 pub mod clock;
 pub mod cluster;
 pub mod demo;

@@ -31,6 +31,8 @@ use std::sync::{Mutex, MutexGuard};
 
 pub use daemon::{SiteArgs, run};
 pub use http::ingest::Answer;
+#[cfg(fuzzing)]
+pub use log::{columns, format, frame};
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds a lock")

@@ -1,11 +1,13 @@
 //! `safezone rules`.
 
 mod apply;
+mod check;
+mod test;
 
 use std::io::IsTerminal;
 use std::path::Path;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use safezone_rules::RuleSet;
 
 /// Work with rule files
@@ -17,11 +19,15 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    Check(check::Args),
+    Test(test::Args),
     Apply(apply::Args),
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
+        Action::Check(args) => check::run(args),
+        Action::Test(args) => test::run(args),
         Action::Apply(args) => apply::run(args),
     }
 }
@@ -29,7 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// Reads a rule file. The error shows each mistake at its place.
 fn read(file: &Path) -> anyhow::Result<RuleSet> {
     let name = file.display().to_string();
-    let source = std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+    let source = crate::files::read(file)?;
     RuleSet::parse(&source).map_err(|mistakes| {
         anyhow!("{name} cannot be used\n{}", mistakes.render(&name, std::io::stderr().is_terminal()))
     })
