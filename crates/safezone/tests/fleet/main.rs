@@ -4,3 +4,4 @@
 mod basics;
 mod commands;
 mod harness;
+mod rule_files;

@@ -1,0 +1,53 @@
+//! `safezone rules check` and `safezone rules test`, as an operator runs them.
+
+use std::process::Command;
+
+use crate::harness::BINARY;
+
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+
+/// Whether `safezone rules …` succeeded, and all that it printed.
+fn rules(arguments: &[&str]) -> (bool, String) {
+    let output = Command::new(BINARY).arg("rules").args(arguments).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+/// Runs a subcommand on a file with this text.
+fn on_text(subcommand: &str, text: &str) -> (bool, String) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    rules(&[subcommand, file.path().to_str().unwrap()])
+}
+
+#[test]
+fn the_examples_pass_their_own_cases() {
+    let (passed, said) =
+        rules(&["test", &format!("{EXAMPLES}/cdn.test.toml"), &format!("{EXAMPLES}/kestrel.test.toml")]);
+    assert!(passed, "{said}");
+}
+
+#[test]
+fn a_wrong_status_or_value_fails_its_case() {
+    let cases = format!(
+        r#"rules = "{EXAMPLES}/cdn.toml"
+        [[test]]
+        name = "wrong"
+        input = [{{ times = 1000, record = {{ status = 500 }} }}]
+        expect = [
+            {{ rule = "server-errors", status = "SAFE" }},
+            {{ rule = "server-errors", status = "FIRING", value = 0.99 }},
+        ]"#
+    );
+    let (passed, said) = on_text("test", &cases);
+    assert!(!passed && said.contains("expected SAFE, found FIRING (1)"), "{said}");
+    assert!(said.contains("expected FIRING (0.99), found FIRING (1)"), "{said}");
+}
+
+#[test]
+fn a_check_explains_a_good_file_and_points_into_a_bad_one() {
+    let (passed, said) = rules(&["check", &format!("{EXAMPLES}/kestrel.toml")]);
+    assert!(passed && said.contains("sum(latency_ms * size_kib)"), "{said}");
+
+    let (passed, said) = on_text("check", "\nwindwo = '1m'");
+    assert!(!passed && said.contains("line 2") && said.contains("did you mean `window`?"), "{said}");
+}
