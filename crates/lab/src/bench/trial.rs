@@ -208,8 +208,7 @@ impl Trial {
         let shared = Arc::into_inner(self.shared).context("a task of the trial outlived it")?;
         let (ledger, intake) = shared.sent.into_inner().expect("no holder panics");
         let (sightings, cuts) = Seen::separate(std::mem::take(&mut lock(&shared.seen)));
-        let [sites, coordinators] =
-            [Role::Site, Role::Coordinator].map(|role| self.cluster.nodes(role).len());
+        let (sites, coordinators) = (self.traffic.sites(), self.cluster.nodes(Role::Coordinator).len());
         let (configs, faults) = (self.configs, self.faults);
         let record =
             Record { sites, coordinators, configs, from_ms, until_ms, ledger, sightings, cuts, faults };

@@ -75,7 +75,9 @@ impl Nodes {
     }
 
     fn site(&self, site: usize) -> Entry {
-        self.secure(self.launcher.site(&launch::site_name(site), self.site_endpoint(site), &self.links()))
+        let mut entry = self.launcher.site(&launch::site_name(site), self.site_endpoint(site), &self.links());
+        entry.flag("--advertise-url", entry.url.clone());
+        self.secure(entry)
     }
 
     fn coordinator(&self, index: usize) -> Entry {
@@ -96,6 +98,9 @@ impl Nodes {
     fn etcd(&self, index: usize) -> Entry {
         let mut entry =
             self.launcher.etcd(index, self.endpoint(index, Port::EtcdClient), &self.all(Port::EtcdPeer));
+        // It would warn of a lost peer at every heartbeat, and outgrow the record.
+        entry.flag("--logger", "zap");
+        entry.flag("--log-level", "error");
         let dir = self.credentials(&entry.name);
         for side in ["--", "--peer-"] {
             entry.argv.push(format!("{side}client-cert-auth"));
