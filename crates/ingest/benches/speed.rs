@@ -40,6 +40,8 @@ fn main() {
     println!("{:<34}{:>10}{:>10}{:>14}", "ns a record", "decode", "sum", "M records/s");
     measure("NDJSON, 2 rules", &two, Format::Ndjson, plain, &ndjson);
     measure("NDJSON, 64 rules", &many, Format::Ndjson, plain, &ndjson);
+    let array = format!("[{}]", str::from_utf8(&ndjson).unwrap().trim_end().replace('\n', ","));
+    measure("JSON array, 2 rules", &two, Format::Json, plain, array.as_bytes());
     measure("NDJSON in gzip, 2 rules", &two, Format::Ndjson, Encoding::Gzip, &gzip(&ndjson));
     measure("OTLP JSON, 2 rules", &two, Format::OtlpJson, plain, &otlp_json(&records));
 

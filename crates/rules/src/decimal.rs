@@ -28,7 +28,25 @@ impl Decimal {
     /// so `2.675` is a tie, as written.
     #[inline]
     pub fn round(text: &[u8], decimals: u8) -> Result<Self, NumberError> {
-        Digits::split(text)?.round(decimals)
+        match Self::plain(text, decimals) {
+            Some(units) => Ok(Self { units, decimals }),
+            None => Digits::split(text)?.round(decimals),
+        }
+    }
+
+    /// The usual case in one pass: a short number with no sign, no exponent and nothing to round off.
+    #[inline]
+    fn plain(text: &[u8], decimals: u8) -> Option<i64> {
+        let (mut units, mut places) = (0, None);
+        for (at, &byte) in text.iter().enumerate() {
+            match byte {
+                b'0'..=b'9' if at < Self::MAX_DECIMALS.into() => units = units * 10 + i64::from(byte - b'0'),
+                b'.' if at > 0 && places.is_none() => places = Some(text.len() - at - 1),
+                _ => return None,
+            }
+        }
+        let missing = usize::from(decimals).checked_sub(places.unwrap_or(0)).filter(|_| !text.is_empty())?;
+        (0..missing).try_fold(units, |units: i64, _| units.checked_mul(10))
     }
 
     /// The number that a text spells, if it can be held with nothing rounded off.
@@ -61,7 +79,6 @@ impl<'a> Digits<'a> {
     /// Larger than any text's length, so a clamped exponent rounds as the true one does.
     const MAX_EXPONENT: i64 = 1 << 48;
 
-    #[inline]
     fn split(text: &'a [u8]) -> Result<Self, NumberError> {
         let (negative, rest) = take_sign(text);
         let (whole, rest) = take_digits(rest);
@@ -84,7 +101,6 @@ impl<'a> Digits<'a> {
         Ok(if negative { -size } else { size })
     }
 
-    #[inline]
     fn round(&self, decimals: u8) -> Result<Decimal, NumberError> {
         let written = (self.whole.len() + self.fraction.len()) as i64;
         // How many digits lie before the point once it has moved. It may be beyond either end.
@@ -167,7 +183,7 @@ mod tests {
         fn rounding_agrees_with_integer_division(
             units in -99_999i64..99_999, places in 0u8..7, exponent in -6i32..6, decimals in 0u8..5,
         ) {
-            let text = format!("{}e{exponent}", Decimal { units, decimals: places });
+            let text = format!("{}e{exponent}", Decimal { units, decimals: places }).replace("e0", "");
             let shift = exponent + i32::from(decimals) - i32::from(places);
             let numerator = units * 10i64.pow(shift.max(0) as u32);
             let denominator = 10i64.pow((-shift).max(0) as u32);

@@ -1,5 +1,6 @@
 //! JSON as shippers and web servers write it.
 
+use proptest::prelude::*;
 use safezone_ingest::{DecodeError, Decoded, Encoding, Format, Limits};
 
 use crate::{ABSENT, OTHER, decoder, records};
@@ -72,4 +73,27 @@ fn a_bad_value_spoils_one_record_of_an_array_and_bad_syntax_spoils_them_all() {
     let decoded = decode(Format::Json, r#"[{"size": {}}, 7, {"size": 1}]"#).unwrap();
     assert_eq!((decoded.batch.records, rejected_lines(&decoded)), (1, vec![1, 2]));
     assert_eq!(decode(Format::Json, r#"[{"size": 1}, {"size": }]"#).unwrap_err().http_status(), 400);
+}
+
+/// Lines that are mostly records, with their keys in any order and now and then a flaw.
+fn line() -> impl Strategy<Value = String> {
+    let key =
+        r#""(size|origin|http|http\.latency_s|a rather long key that is not declared|\\u0073ize)" ?: ?"#;
+    let value = prop_oneof![
+        8 => r#"[1-9][0-9]{0,3}(\.[0-9]{1,4})?|"(east|west|503|a value that is long|[0-9]{0,20})""#,
+        2 => r#"null|true|-1e2|\[1\]|\{"latency_s":2\}|"e\\u0061st""#,
+        1 => r#"[0-9.e" \t\\,}-]{0,10}"#,
+    ];
+    let member = (key, value).prop_map(|(key, value)| key + &value);
+    prop::collection::vec(member, 0..5).prop_map(|members| format!("{{{}}}", members.join(",")))
+}
+
+proptest! {
+    /// A line that starts with a space never takes the short cut.
+    #[test]
+    fn the_short_cut_for_familiar_keys_changes_nothing(lines in prop::collection::vec(line(), 1..20)) {
+        let quick = decode(Format::Ndjson, lines.join("\n"))?;
+        let general = decode(Format::Ndjson, format!(" {}", lines.join("\n ")))?;
+        prop_assert_eq!((records(&quick), rejected_lines(&quick)), (records(&general), rejected_lines(&general)));
+    }
 }

@@ -1,0 +1,67 @@
+//! Reads any JSON, and has the last word on what is valid.
+
+use std::borrow::Cow;
+
+use jiter::{Jiter, JiterError, Peek};
+
+use crate::paths::Place;
+use crate::records::Row;
+use crate::slot::{ABSENT, Flaw};
+
+/// Reads a text that is one object and nothing else.
+pub(crate) fn read_record(text: &[u8], row: &mut Row) -> Result<(), JiterError> {
+    let mut json = Jiter::new(text);
+    read_object(&mut json, row.decoder.paths.root(), row)?;
+    json.finish()
+}
+
+pub(super) fn read_object(json: &mut Jiter, object: &Place, row: &mut Row) -> Result<(), JiterError> {
+    let paths = &row.decoder.paths;
+    let follow = |key: &str| paths.follow(object, key.as_bytes());
+    let mut next = json.next_object()?.map(follow);
+    while let Some(place) = next {
+        match place {
+            Some(place) => read_value(json, place, row)?,
+            None => json.next_skip()?,
+        }
+        next = json.next_key()?.map(follow);
+    }
+    Ok(())
+}
+
+pub(super) fn read_value(json: &mut Jiter, place: &Place, row: &mut Row) -> Result<(), JiterError> {
+    match json.peek()? {
+        Peek::Null => {
+            row.set(place, |_| ABSENT);
+            json.known_null()
+        }
+        peek @ (Peek::Object | Peek::Array) => {
+            row.set(place, |_| Err(Flaw::Compound));
+            match peek {
+                Peek::Object if place.leads_further() => read_object(json, place, row),
+                _ => json.known_skip(peek),
+            }
+        }
+        peek => text_of(json, peek).map(|text| row.set(place, |slot| slot.text(&text))),
+    }
+}
+
+/// The next value: a string's content, or else the value as written. A number is never made a float.
+#[inline]
+pub(crate) fn text_of<'a>(json: &mut Jiter<'a>, peek: Peek) -> Result<Cow<'a, [u8]>, JiterError> {
+    let start = json.current_index();
+    json.known_skip(peek)?;
+    Ok(match json.slice_to_current(start) {
+        written @ [b'"', content @ .., b'"'] => unescape(written, content),
+        written => Cow::Borrowed(written),
+    })
+}
+
+/// A client can put bytes that are not UTF-8 in a log. They match no category, but spoil no record.
+#[inline]
+fn unescape<'a>(written: &[u8], content: &'a [u8]) -> Cow<'a, [u8]> {
+    if !content.contains(&b'\\') {
+        return Cow::Borrowed(content);
+    }
+    Jiter::new(written).next_str().map_or(Cow::Borrowed(content), |text| Cow::Owned(text.into()))
+}
