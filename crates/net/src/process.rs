@@ -34,7 +34,6 @@ pub fn now() -> Now {
 ///
 /// `SAFEZONE_LOG` sets the levels, such as `debug` or `info,safezone_net=debug`. Keep the guard until the
 /// process ends: dropping it writes the last lines.
-#[must_use]
 pub fn init_logging() -> WorkerGuard {
     // Lines are dropped once the queue is full, so that a stuck reader of the log cannot stall a link.
     let (writer, guard) =

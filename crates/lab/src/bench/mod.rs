@@ -46,8 +46,8 @@ pub struct Plan {
 }
 
 /// Plays a plan from its first tick to its last.
-pub async fn run(plan: Plan) -> anyhow::Result<Evidence> {
-    let steps = schedule::schedule(&plan);
+pub async fn run(mut plan: Plan) -> anyhow::Result<Evidence> {
+    let steps = [schedule::outages(&mut plan)?, schedule::schedule(&plan)].concat();
     let bar = clock::progress("starting", plan.traffic.ticks());
     let mut trial = Trial::start(plan.spec, Arc::clone(&plan.traffic), plan.format).await?;
     let (start_ms, end_ms) = (trial.time_of(0), trial.time_of(plan.traffic.ticks()));

@@ -1,5 +1,6 @@
 //! When to inflict which fault: around crossings, where a fault could hide one.
 
+use anyhow::ensure;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use safezone_protocol::TICK_MS;
@@ -65,6 +66,32 @@ pub fn schedule(plan: &Plan) -> Vec<Step> {
         free_ms = until_ms + REST_MS;
     }
     steps
+}
+
+/// Moves the sites that the story cuts off into a region of their own, and gives the times of that.
+pub fn outages(plan: &mut Plan) -> anyhow::Result<Vec<Step>> {
+    let (traffic, spec) = (&plan.traffic, &mut plan.spec);
+    let down_at = |tick| (0..traffic.sites()).filter(|&site| traffic.is_down(site, tick)).collect::<Vec<_>>();
+    let down: Vec<_> = (0..traffic.ticks()).map(|tick| (tick, down_at(tick))).collect();
+    let spells: Vec<_> = down.chunk_by(|a, b| a.1 == b.1).filter(|spell| !spell[0].1.is_empty()).collect();
+    let Some(sites) = spells.first().map(|spell| &spell[0].1) else { return Ok(Vec::new()) };
+    ensure!(
+        spells.iter().all(|spell| spell[0].1 == *sites),
+        "on real processes, every outage must hit the same sites"
+    );
+    ensure!(plan.faults.is_empty(), "this scenario has outages of its own; leave out --faults");
+
+    let apart = spec.round_trips.len().max(1);
+    spec.regions = (0..spec.sites)
+        .map(|site| if sites.contains(&site) { apart } else { spec.region_of(site) })
+        .collect();
+    spec.round_trips.resize(apart + 1, spec.round_trips.last().copied().unwrap_or_default());
+    let step = |spell: &&[(u64, _)]| Step {
+        from_ms: spell[0].0 * TICK_MS,
+        until_ms: (spell[0].0 + spell.len() as u64) * TICK_MS,
+        harm: Harm::RegionCutOff(apart),
+    };
+    Ok(spells.iter().map(step).collect())
 }
 
 impl Faults {

@@ -78,8 +78,8 @@ impl Layout {
         Ok(entries)
     }
 
-    pub fn site(&mut self, index: usize, name: &str) -> anyhow::Result<Entry> {
-        Ok(self.launcher.site(name, self.ports.take()?.into(), &self.dialled[index % self.dialled.len()]))
+    pub fn site(&mut self, region: usize, name: &str) -> anyhow::Result<Entry> {
+        Ok(self.launcher.site(name, self.ports.take()?.into(), &self.dialled[region]))
     }
 
     pub fn free_address(&mut self) -> anyhow::Result<SocketAddr> {

@@ -19,13 +19,13 @@ mod ready;
 mod spec;
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -65,8 +65,8 @@ pub struct Cluster {
     group: Group,
     layout: Layout,
     spec: Spec,
-    rules: Vec<String>,
     http: reqwest::Client,
+    _claim: File,
     _scratch: Option<TempDir>,
 }
 
@@ -80,8 +80,10 @@ impl Cluster {
 
     /// Chooses addresses and command lines, which may be changed before [`Self::launch`].
     pub fn lay_out(spec: Spec) -> anyhow::Result<Self> {
-        let rules = safezone_rules::RuleSet::parse(&spec.config)?;
+        safezone_rules::RuleSet::parse(&spec.config)?;
         let (dir, scratch) = directory(spec.dir.as_deref())?;
+        let claim = File::open(&dir)?;
+        ensure!(claim.try_lock().is_ok(), "another cluster is running in {}", dir.display());
         let _ = fs::remove_file(dir.join(MANIFEST));
         let config = dir.join("safezone.toml");
         fs::write(&config, &spec.config).with_context(|| format!("cannot write {}", config.display()))?;
@@ -91,8 +93,8 @@ impl Cluster {
             group: Group::new()?,
             layout: Layout::new(launcher, &spec)?,
             spec,
-            rules: rules.rules().iter().map(|rule| rule.name.clone()).collect(),
             http: http_client()?,
+            _claim: claim,
             _scratch: scratch,
         };
         cluster.lay_out_nodes()?;
@@ -119,7 +121,7 @@ impl Cluster {
     /// Lays out one more site, with a disk of its own even if its name is taken. [`Self::restart`] starts it.
     pub fn add_site(&mut self, name: &str) -> anyhow::Result<Node> {
         let index = self.processes.range(Node::Site(0)..).count();
-        let mut entry = self.layout.site(index, &launch::site_name(index))?;
+        let mut entry = self.layout.site(self.spec.region_of(index), &launch::site_name(index))?;
         for argument in entry.argv.iter_mut().filter(|argument| **argument == entry.name) {
             *argument = name.into();
         }
@@ -131,7 +133,8 @@ impl Cluster {
 
     /// Starts every node, and waits until the cluster is [ready](Self::ready).
     pub async fn launch(&mut self) -> anyhow::Result<()> {
-        for role in [Role::Etcd, Role::Coordinator, Role::Site] {
+        // Coordinators come last, so that they find the whole fleet and do not begin by missing it.
+        for role in [Role::Etcd, Role::Site, Role::Coordinator] {
             let nodes = self.nodes(role);
             nodes.iter().try_for_each(|&node| self.spawn(node))?;
             for node in nodes {
@@ -205,8 +208,8 @@ impl Cluster {
     }
 
     /// The sites of a region.
-    pub fn sites_in(&self, region: usize) -> impl Iterator<Item = usize> + use<> {
-        (region..self.nodes(Role::Site).len()).step_by(self.layout.dialled.len())
+    pub fn sites_in(&self, region: usize) -> impl Iterator<Item = usize> {
+        (0..self.nodes(Role::Site).len()).filter(move |&site| self.spec.region_of(site) == region)
     }
 
     /// The process that was last started for each node.

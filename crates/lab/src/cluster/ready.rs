@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use safezone_coordinator::json::Rules;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
@@ -64,23 +65,30 @@ impl Cluster {
 
     /// Waits until every running coordinator serves every rule's status with no site missing.
     pub async fn ready(&mut self) -> anyhow::Result<()> {
-        let rules = self.rules.clone();
-        for node in self.nodes(Role::Coordinator) {
-            for rule in rules.iter().filter(|_| self[node].is_running()).collect::<Vec<_>>() {
-                self.serving(node, rule).await?;
-            }
+        for node in self
+            .nodes(Role::Coordinator)
+            .into_iter()
+            .filter(|&node| self[node].is_running())
+            .collect::<Vec<_>>()
+        {
+            let what =
+                format!("{} has a status with every site; see {}", self.url(node), self[node].log.display());
+            wait_until(&what, START_PATIENCE, async || match self.still_runs(node) {
+                Ok(()) => self.is_whole(node).await?.then_some(Ok(())),
+                ended => Some(ended),
+            })
+            .await??;
         }
         Ok(())
     }
 
-    async fn serving(&mut self, node: Node, rule: &str) -> anyhow::Result<()> {
-        let path = format!("/v1/rules/{rule}");
-        let what = format!("{}{path} has every site; see {}", self.url(node), self[node].log.display());
-        wait_until(&what, START_PATIENCE, async || match self.still_runs(node) {
-            Ok(()) => self.get(node, &path).await?["missing_sites"].as_array()?.is_empty().then_some(Ok(())),
-            ended => Some(ended),
-        })
-        .await?
+    async fn is_whole(&self, coordinator: Node) -> Option<bool> {
+        let Rules { rules, .. } = self.ask(coordinator, "/v1/rules").await?.json().await.ok()?;
+        Some(
+            rules
+                .iter()
+                .all(|rule| rule.current.as_ref().is_some_and(|status| status.missing_sites.is_empty())),
+        )
     }
 
     /// Fails if a node has ended that was not killed through this cluster.

@@ -16,9 +16,11 @@ pub struct Spec {
     pub sites: usize,
     /// How many coordinators there are. More than one come with three members of etcd.
     pub coordinators: usize,
-    /// Each region's round trip to the coordinators; site `i` is in region `i % len`. With any, connections
-    /// pass through a [`Network`](super::Network) that can be partitioned.
+    /// Each region's round trip to the coordinators. With any, connections pass
+    /// through a [`Network`](super::Network) that can be partitioned.
     pub round_trips: Vec<Duration>,
+    /// Each site's region, where that is not `site % round_trips.len()`.
+    pub regions: Vec<usize>,
     /// More arguments for every site.
     pub site_flags: Vec<String>,
     /// More arguments for every coordinator.
@@ -35,8 +37,14 @@ impl Spec {
             sites,
             coordinators: 1,
             round_trips: Vec::new(),
+            regions: Vec::new(),
             site_flags: Vec::new(),
             coordinator_flags: Vec::new(),
         }
+    }
+
+    /// The region that a site is in.
+    pub fn region_of(&self, site: usize) -> usize {
+        self.regions.get(site).copied().unwrap_or(site % self.round_trips.len().max(1))
     }
 }

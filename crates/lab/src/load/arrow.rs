@@ -11,7 +11,7 @@ use safezone_rules::{Batch, Field, FieldKind};
 
 pub fn write(fields: &[Field], batch: &Batch) -> anyhow::Result<Vec<u8>> {
     let columns =
-        fields.iter().zip(&batch.columns).map(|(field, values)| (&field.name, array(field, values)));
+        fields.iter().zip(&batch.columns).map(|(field, values)| (&field.path, array(field, values)));
     let table = RecordBatch::try_from_iter(columns)?;
     let body = Vec::with_capacity(table.get_array_memory_size() + 4096);
     let mut stream = StreamWriter::try_new(body, &table.schema())?;

@@ -5,15 +5,34 @@ use std::io::Write;
 use safezone_rules::{Batch, Field, FieldKind};
 
 /// What a real line has besides the declared fields. A site must read past all of it.
-const PREAMBLES: [&str; 3] = [
-    r#"{"time":"2027-01-04T10:15:32.481Z","client":"203.0.113.87","method":"GET","path":"/assets/img/2026/11/harbour-640w.webp","cache":"HIT","agent":"Mozilla/5.0 (X11; Linux x86_64) Firefox/140.0""#,
-    r#"{"time":"2027-01-04T10:15:32.507Z","client":"198.51.100.4","method":"GET","path":"/video/7f3a9c/seg-1080p-00412.m4s?cdn=1","cache":"MISS","agent":"Player/4.18.2 (Android 15; Pixel 9) okhttp/5.1""#,
-    r#"{"time":"2027-01-04T10:15:32.519Z","client":"2001:db8::9e1","method":"POST","path":"/api/v2/cart/items","cache":"PASS","agent":"Mozilla/5.0 (iPhone; CPU iPhone OS 19_1 like Mac OS X) Safari/605""#,
+const FILLER: [(&str, [&str; SHAPES]); 6] = [
+    ("time", ["2027-01-04T10:15:32.481Z", "2027-01-04T10:15:32.507Z", "2027-01-04T10:15:32.519Z"]),
+    ("client", ["203.0.113.87", "198.51.100.4", "2001:db8::9e1"]),
+    ("method", ["GET", "GET", "POST"]),
+    (
+        "path",
+        [
+            "/assets/img/2026/11/harbour-640w.webp",
+            "/video/7f3a9c/seg-1080p-00412.m4s?cdn=1",
+            "/api/v2/cart/items",
+        ],
+    ),
+    ("cache", ["HIT", "MISS", "PASS"]),
+    (
+        "agent",
+        [
+            "Mozilla/5.0 (X11; Linux x86_64) Firefox/140.0",
+            "Player/4.18.2 (Android 15; Pixel 9) okhttp/5.1",
+            "Mozilla/5.0 (iPhone; CPU iPhone OS 19_1 like Mac OS X) Safari/605",
+        ],
+    ),
 ];
+const SHAPES: usize = 3;
 const LINE_BYTES: usize = 260;
 
 /// Writes a batch with the text of every key and category prepared.
 pub struct Writer {
+    openings: [String; SHAPES],
     columns: Vec<Column>,
 }
 
@@ -26,7 +45,7 @@ impl Writer {
     pub fn new(fields: &[Field]) -> Self {
         let quoted = |text: &str| serde_json::Value::from(text).to_string();
         let columns = fields.iter().map(|field| {
-            let key = format!(",{}:", quoted(&field.name));
+            let key = format!(",{}:", quoted(&field.path));
             match &field.kind {
                 &FieldKind::Number { decimals } => Column::Number { key, decimals },
                 FieldKind::Category { values } => Column::Category {
@@ -36,13 +55,18 @@ impl Writer {
                 },
             }
         });
-        Self { columns: columns.collect() }
+        let opening = |shape: usize| {
+            let undeclared = FILLER.iter().filter(|(key, _)| fields.iter().all(|field| field.path != *key));
+            let members = undeclared.map(|(key, values)| format!(r#","{key}":"{}""#, values[shape]));
+            format!(r#"{{"@v":1{}"#, members.collect::<String>())
+        };
+        Self { openings: std::array::from_fn(opening), columns: columns.collect() }
     }
 
     pub fn write(&self, batch: &Batch) -> Vec<u8> {
         let mut body = Vec::with_capacity(batch.records * LINE_BYTES);
         for record in 0..batch.records {
-            body.extend_from_slice(PREAMBLES[record % PREAMBLES.len()].as_bytes());
+            body.extend_from_slice(self.openings[record % SHAPES].as_bytes());
             for (column, values) in self.columns.iter().zip(&batch.columns) {
                 if values[record] != Batch::ABSENT {
                     column.write(values[record], &mut body);

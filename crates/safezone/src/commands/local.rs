@@ -34,7 +34,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = files::read(&args.config)?;
-    let mut spec = Spec::new(std::env::current_exe()?, config, args.sites.into());
+    let mut spec = Spec::new(std::env::current_exe()?, &config, args.sites.into());
     spec.dir = Some(args.dir);
     spec.coordinators = args.coordinators.into();
     for (flag, urls) in [("--alertmanager", args.alertmanager), ("--webhook", args.webhook)] {
@@ -43,14 +43,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     runtime::block_on(async {
         let stop = safezone_net::shutdown_signal();
         let mut cluster = Cluster::lay_out(spec)?;
-        let outcome = stop.run_until_cancelled(supervise(&mut cluster)).await;
+        let outcome = stop.run_until_cancelled(supervise(&mut cluster, &config)).await;
         cluster.stop().await;
         outcome.unwrap_or(Ok(()))
     })
 }
 
-async fn supervise(cluster: &mut Cluster) -> anyhow::Result<()> {
+async fn supervise(cluster: &mut Cluster, config: &str) -> anyhow::Result<()> {
     cluster.launch().await?;
+    if cluster
+        .get(Node::Coordinator(0), "/v1/config")
+        .await
+        .is_some_and(|running| running["source"] != config)
+    {
+        eprintln!("This directory has other rules from an earlier run. `safezone rules apply` changes them.");
+    }
     let manifest = cluster.write_manifest()?;
     eprintln!("Ready. Ctrl-C stops every node.");
     eprintln!("  dashboard   {}/", cluster.url(Node::Coordinator(0)));
