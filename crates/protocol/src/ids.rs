@@ -53,6 +53,11 @@ impl Tick {
         Self(unix_ms / TICK_MS)
     }
 
+    /// How many ticks this is after `earlier`; 0 if it is not.
+    pub fn since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+
     /// The instant at which this tick is over.
     pub fn end_ms(self) -> u64 {
         self.0.saturating_add(1).saturating_mul(TICK_MS)
@@ -72,6 +77,18 @@ impl Sub<u64> for Tick {
 
     fn sub(self, ticks: u64) -> Self {
         Self(self.0.saturating_sub(ticks))
+    }
+}
+
+impl SiteId {
+    /// Its place in a list that has an entry for every site.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+
+    /// Pairs each entry of such a list with its site.
+    pub(crate) fn number<T>(list: &[T]) -> impl Iterator<Item = (Self, &T)> {
+        (0..).map(Self).zip(list)
     }
 }
 

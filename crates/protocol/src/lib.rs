@@ -3,9 +3,13 @@
 //! There is no socket, clock, disk or runtime here. Inputs are `handle_*(now, …)`; outputs come from
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
+pub mod budget;
 pub mod coordinator;
 mod ids;
+mod leader;
 pub mod message;
+pub mod planted;
+mod route;
 mod sealed;
 pub mod site;
 mod status;

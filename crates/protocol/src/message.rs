@@ -1,85 +1,229 @@
 //! What sites and coordinators say to each other. Callers carry these without looking inside.
+//!
+//! Both sides send state, not events, so any message may be repeated. Whatever the other side is not
+//! waiting for is acknowledged; whatever it is waiting for, it asks for again.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use safezone_zones::{Condition, Zone};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caveat, LogId, Span, Term, Tick};
+use crate::{Caveat, CoordinatorId, LogId, SiteId, Span, Term, Tick, View};
 
-/// Shares are whole numbers that add up to this, so that as fractions they add up to exactly 1.
-pub(crate) const WHOLE_SHARE: u64 = 1 << 32;
-
-/// A share as the fraction that zones take.
-pub(crate) fn fraction(share: u64) -> f64 {
-    share as f64 / WHOLE_SHARE as f64
-}
-
-/// Names what a site checks against. Each reference and each rebalance has a new one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    pub(crate) term: Term,
-    pub(crate) number: u64,
-}
+/// A rule's place in the rule set that a message names by its digest.
+pub type RuleIndex = usize;
 
 /// From a coordinator to a site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToSite {
-    /// Run the rules in this configuration text.
-    Rules(String),
-    /// Send your sums at this tick, once it is sealed.
-    Collect(Tick),
-    /// Check your drift since `tick` against the zones around a new reference.
-    Reference {
-        /// Its name.
-        stamp: Stamp,
-        /// The tick of its cut.
-        tick: Tick,
-        /// The fleet's sums at that tick.
-        sums: Arc<[i128]>,
-        /// This site's share, for each rule.
-        shares: Vec<u64>,
+    /// What to watch and what to send. Always answered by a report.
+    Order(Order),
+    /// The leader holds everything up to a report.
+    Ack {
+        /// The process that sent the report.
+        incarnation: u64,
+        /// The report's number.
+        number: u64,
     },
-    /// Keep the reference, and count your drift at `tick` as being this.
-    Rebalance {
-        /// The new name of what the site checks against.
-        stamp: Stamp,
-        /// The tick at which drifts were pooled.
-        tick: Tick,
-        /// This site's part of the pool.
-        drift: Vec<i128>,
-    },
+}
+
+/// Brings a site up to the leader's plan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    /// Who orders.
+    pub leader: CoordinatorId,
+    /// In which term.
+    pub term: Term,
+    /// False from a candidate, whose asks are answered but who is not yet followed.
+    pub claimed: bool,
+    /// The digest of the running rules.
+    pub rules_digest: u64,
+    /// Their source, for a site that is not known to have them.
+    pub rules: Option<Arc<str>>,
+    /// The version of the plan. It counts from 1 in each term.
+    pub version: u64,
+    /// The version that `directives` are the changes from.
+    pub since: u64,
+    /// How to watch each rule that has changed.
+    pub directives: Vec<(RuleIndex, Directive)>,
+    /// The sums that cuts are waiting for.
+    pub asks: Vec<(Tick, RuleIndex)>,
+    /// Whether to answer at once, with every floor.
+    pub probe: bool,
+    /// A log that was found rolled back, and needs a new id.
+    pub renew_log: Option<LogId>,
+}
+
+/// How a site is to watch one rule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Directive {
+    /// Send the sums at every beat.
+    Pace,
+    /// Keep a floor under the margin.
+    Watch(Arc<Reference>, Share),
+}
+
+/// A site's share of a reference, in units of 2^-32, so that shares add up exactly.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share(pub u32);
+
+impl Share {
+    /// The share that is the whole reference.
+    pub const WHOLE: f64 = (1u64 << 32) as f64;
+
+    /// As a fraction of the reference.
+    pub fn fraction(self) -> f64 {
+        f64::from(self.0) / Self::WHOLE
+    }
+}
+
+/// The point that all sites build one rule's zone around.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reference {
+    /// The version of the plan that brought it in.
+    pub version: u64,
+    /// The beat at which sites state their first floors.
+    pub anchor: Tick,
+    /// The fleet's sums as the leader last knew them. They need not be those of any one tick.
+    pub sums: Vec<i128>,
+    /// How far a site may set its floor below its margin, for each unit of its share.
+    pub allowance: f32,
+    /// Derived once in each process.
+    #[serde(skip)]
+    pub(crate) zone: OnceLock<Option<Zone>>,
+}
+
+impl Reference {
+    pub(crate) fn zone(&self, condition: &Condition) -> Option<&Zone> {
+        let fits = self.sums.len() == condition.dims();
+        self.zone.get_or_init(|| fits.then(|| condition.zone(&self.sums)).flatten()).as_ref()
+    }
+}
+
+impl PartialEq for Reference {
+    fn eq(&self, other: &Self) -> bool {
+        (self.version, self.anchor, &self.sums, self.allowance)
+            == (other.version, other.anchor, &other.sums, other.allowance)
+    }
 }
 
 /// From a site to a coordinator.
+pub type FromSite = Report;
+
+/// Everything that a site says. A heartbeat is a report with no samples and no floors.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum FromSite {
-    /// The first message on a link. The site holds no zone.
-    Hello {
-        /// Its latest sealed tick.
-        tick: Tick,
-        /// The digest of the rules that it runs.
-        rules: u64,
+pub struct Report {
+    /// The process that speaks.
+    pub process: Process,
+    /// The highest term that it knows.
+    pub term: Term,
+    /// The digest of the rules that it follows.
+    pub rules_digest: u64,
+    /// Its last sealed tick. Every floor held at every beat up to it.
+    pub through: Tick,
+    /// Its log.
+    pub log: LogId,
+    /// Its position in that log at `through`.
+    pub position: u64,
+    /// The rules whose sums are incomplete at `through`.
+    pub caveats: Vec<(RuleIndex, Caveat)>,
+    /// Its parts of cuts.
+    pub samples: Vec<Sample>,
+    /// What it promises the leader. Absent from an answer to anyone else.
+    pub standing: Option<Standing>,
+}
+
+/// One run of a site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// Random, and new with each start.
+    pub incarnation: u64,
+    /// When it started.
+    pub boot_tick: Tick,
+    /// The last position that it recovered from its log.
+    pub boot_position: u64,
+}
+
+/// One site's part of one rule's cut.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    /// The rule.
+    pub rule: RuleIndex,
+    /// The cut's tick.
+    pub tick: Tick,
+    /// The batches in the window.
+    pub span: Option<Span>,
+    /// Their sums.
+    pub sums: Vec<i128>,
+    /// Why they are incomplete, if they are.
+    pub caveat: Option<Caveat>,
+}
+
+/// A site's promises: to keep its floors or say so, and to speak again by a certain beat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Counts this process's reports, so that a lost one is noticed.
+    pub number: u64,
+    /// Whether `floors` holds every floor, or only those that are new since the last report.
+    pub complete: bool,
+    /// Whether the leader was not expecting this, and must acknowledge it.
+    pub wants_ack: bool,
+    /// The version of the plan that the site follows.
+    pub version: u64,
+    /// The beat by which it will speak again.
+    pub next_due: Tick,
+    /// Its floors.
+    pub floors: Vec<Floor>,
+}
+
+/// A site's promise that at every beat `n`, `φ(share · reference + sums(n) − base) ≥ self.at(n)`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Floor {
+    /// The rule.
+    pub rule: RuleIndex,
+    /// The version of the reference.
+    pub reference: u64,
+    /// The tick at which it was stated.
+    pub from: Tick,
+    /// The site's sums at that tick, from which its drift is measured.
+    pub base: Vec<i128>,
+    /// The floor at that tick.
+    pub level: f32,
+    /// How it goes on from there. A flat floor has none.
+    pub course: Option<Course>,
+}
+
+/// How a floor, and the margin above it, move with each tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Course {
+    /// The floor's slope: a promise.
+    pub slope: f32,
+    /// The margin's expected slope: a guess.
+    pub trend: f32,
+}
+
+impl Floor {
+    /// The floor at a tick.
+    pub fn at(&self, tick: Tick) -> f64 {
+        let slope = self.course.map_or(0.0, |course| f64::from(course.slope));
+        f64::from(self.level) + slope * tick.since(self.from) as f64
+    }
+}
+
+/// Between coordinators.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// The leader is alive, and its store works.
+    Pulse {
+        /// Its term.
+        term: Term,
+        /// Its wall clock.
+        sent_unix_ms: u64,
+        /// Its word on the statuses, once it has one.
+        view: Option<Arc<View>>,
     },
-    /// Every check through this tick has passed.
-    Heartbeat(Stamp, Tick),
-    /// The check at this tick failed. The site checks no more until it has a new stamp.
-    Violation(Stamp, Tick),
-    /// The answer to [`ToSite::Collect`].
-    Sums(Answer),
+    /// A standby passes on a site's report.
+    Up(SiteId, Report),
+    /// A standby is to pass this on to a site.
+    Down(SiteId, ToSite),
 }
-
-/// A site's part of a cut.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Answer {
-    pub(crate) tick: Tick,
-    pub(crate) rules: u64,
-    pub(crate) log: LogId,
-    pub(crate) position: u64,
-    pub(crate) sums: Vec<i128>,
-    pub(crate) spans: Vec<Option<Span>>,
-    pub(crate) caveats: Vec<(usize, Caveat)>,
-}
-
-/// Between coordinators. A lone coordinator has nothing to say.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PeerMessage;

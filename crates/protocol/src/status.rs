@@ -95,6 +95,13 @@ impl Status {
             Self::Uncertain { partial, .. } => partial.as_ref(),
         }
     }
+
+    pub(crate) fn decision_mut(&mut self) -> Option<&mut Decision> {
+        match self {
+            Self::Safe(decision) | Self::Firing(decision) => Some(decision),
+            Self::Uncertain { partial, .. } => partial.as_mut(),
+        }
+    }
 }
 
 /// One change of one rule's status. A new leader restates every status, so two in a row may be alike.

@@ -1,22 +1,23 @@
-//! The coordinator's side of the protocol: claiming a term, and leading it.
+//! A coordinator's roles: watching the leader, relaying for it, taking over, and leading.
 
-mod balance;
-mod judge;
-mod leader;
-mod ledger;
-mod roster;
-mod round;
+mod post;
+mod standby;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
-use self::leader::Leader;
-use self::roster::Roster;
+pub(crate) use self::post::Post;
+use self::standby::Standby;
+use crate::budget::PULSE_MS;
+use crate::leader::Leader;
 use crate::message::{FromSite, PeerMessage, ToSite};
-use crate::store::{self, Fleet, Stored};
+use crate::store::{self, Fleet, Reply, Request, Stored};
 use crate::{CoordinatorId, Epoch, Now, SiteId, SiteView, Term, View};
+
+/// Above this, a term's epochs would pass 2^53. No honest site holds such a term before the year 2255.
+const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
 
 /// How often to call [`Coordinator::handle_step`].
 pub const STEP_MS: u64 = 10;
@@ -37,114 +38,213 @@ pub enum Output {
 #[error("this coordinator is not the leader")]
 pub struct NotLeader;
 
-/// One coordinator. The classic protocol has no failover: the first coordinator leads, and others idle.
+/// One coordinator: a standby, a candidate or the leader.
 #[derive(Debug)]
 pub struct Coordinator {
-    id: CoordinatorId,
-    /// Outlives terms, as links do.
-    roster: Roster,
-    leader: Option<Leader>,
-    outputs: VecDeque<Output>,
+    post: Post,
+    stored: Stored,
+    /// The highest term seen anywhere. Epochs rest on this and the clock when the store has gone backward.
+    highest_term: Term,
+    standby: Standby,
+    /// Present from the start of a candidacy, so that the first cut is collected while the store elects.
+    leader: Option<Box<Leader>>,
+    last_step_ms: u64,
 }
 
 impl Coordinator {
     /// Coordinator `id` of `coordinators`, with no links, that has read the store.
-    pub fn new(now: Now, id: CoordinatorId, _coordinators: u8, stored: Stored) -> Self {
-        let roster = Roster::new(&stored.fleet);
-        let mut coordinator = Self { id, roster, leader: None, outputs: VecDeque::new() };
-        if id == CoordinatorId(0) {
-            coordinator.claim(now, &stored);
-        }
+    pub fn new(now: Now, id: CoordinatorId, coordinators: u8, stored: Stored) -> Self {
+        let mut coordinator = Self {
+            post: Post { me: id, coordinators, links: BTreeSet::new(), outputs: VecDeque::new() },
+            highest_term: stored.term,
+            stored,
+            standby: Standby::new(),
+            leader: None,
+            last_step_ms: now.steady_ms,
+        };
+        coordinator.follow_store(now);
         coordinator
     }
 
     /// The link to a site has come up, or gone down. A new link replaces the old one.
-    pub fn handle_link(&mut self, _now: Now, site: SiteId, _up: bool) {
-        if let Some(entry) = self.roster.get_mut(site) {
-            entry.greeted_rules = None;
+    pub fn handle_link(&mut self, now: Now, site: SiteId, up: bool) {
+        if up {
+            self.post.links.insert(site);
+        } else {
+            self.post.links.remove(&site);
+        }
+        if let Some(leader) = self.leader.as_mut().filter(|_| up) {
+            leader.handle_link_up(now, site);
         }
     }
 
     /// A site's message has arrived.
     pub fn handle_message(&mut self, now: Now, from: SiteId, message: FromSite) {
-        let Some(entry) = self.roster.get_mut(from) else { return };
-        if let FromSite::Hello { rules, .. } = message {
-            entry.greeted_rules = Some(rules);
+        let relay_to =
+            self.standby.leader.filter(|leader| *leader != self.post.me && self.leading().is_none());
+        if let Some(leader) = relay_to {
+            self.post.outputs.push_back(Output::Peer(leader, PeerMessage::Up(from, message.clone())));
         }
-        if let Some(leader) = &mut self.leader {
-            leader.handle_message(now, &mut self.roster, from, message);
-        }
+        self.handle_report(now, from, None, message);
     }
 
     /// Another coordinator's message has arrived.
-    pub fn handle_peer(&mut self, _now: Now, _from: CoordinatorId, _message: PeerMessage) {}
-
-    /// The latest store request has its outcome.
-    pub fn handle_reply(&mut self, now: Now, reply: store::Reply) {
-        match reply {
-            store::Reply::Claimed(stored) => self.leader = Some(Leader::new(now, &mut self.roster, stored)),
-            store::Reply::Refused(stored) => self.claim(now, &stored),
-            store::Reply::Committed => {
-                if let Some(leader) = &mut self.leader {
-                    leader.ledger.handle_committed();
+    pub fn handle_peer(&mut self, now: Now, from: CoordinatorId, message: PeerMessage) {
+        match message {
+            PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), report),
+            PeerMessage::Down(site, message) if self.post.links.contains(&site) => {
+                self.post.send(site, None, message);
+            }
+            PeerMessage::Down(..) => {}
+            PeerMessage::Pulse { term, .. } if term < self.standby.term => {}
+            PeerMessage::Pulse { term, sent_unix_ms, view } => {
+                self.step_down();
+                self.highest_term = self.highest_term.max(term);
+                self.standby.pulse(now, term, from, self.rank_after(Some(from)));
+                if let Some(view) = view {
+                    self.standby.keep_word(now, sent_unix_ms, view);
                 }
             }
         }
     }
 
+    /// The latest store request has its outcome.
+    pub fn handle_reply(&mut self, now: Now, reply: store::Reply) {
+        let Some(leader) = &mut self.leader else { return };
+        match reply {
+            Reply::Committed => leader.handle_committed(now, &mut self.post),
+            Reply::Claimed(stored) => {
+                leader.handle_claimed(now, &stored);
+                leader.step(now, &mut self.post);
+                self.standby.pulse(now, stored.term, self.post.me, 0);
+                self.stored = stored;
+            }
+            Reply::Refused(stored) => {
+                self.leader = None;
+                self.stored = stored;
+                self.follow_store(now);
+            }
+        }
+    }
+
     /// This replica's copy of the store has a new term, new rules, a new fleet or new marks.
-    ///
-    /// A lone coordinator wrote them itself.
-    pub fn handle_stored(&mut self, _now: Now, _stored: Stored) {}
+    pub fn handle_stored(&mut self, now: Now, stored: Stored) {
+        // A candidate learns of its own claim from the reply.
+        let own_term = self.leader.as_ref().map(|leader| leader.term());
+        let own_claim = own_term == Some(stored.term) && stored.leader == Some(self.post.me);
+        let new_leader = stored.term > self.standby.term && !own_claim;
+        self.stored = stored;
+        if new_leader {
+            self.step_down();
+            self.follow_store(now);
+        }
+    }
 
     /// Time has passed. Call it every [`STEP_MS`], after the messages that are waiting.
     pub fn handle_step(&mut self, now: Now) {
+        let gap_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.last_step_ms, now.steady_ms));
+        if gap_ms > 2 * PULSE_MS {
+            self.standby.excuse(gap_ms);
+        }
+        if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs()) {
+            self.step_down();
+            self.standby.take_over_now();
+        }
+        if self.leader.is_none() && self.standby.is_due(now) {
+            self.stand_for_leader(now);
+        }
         if let Some(leader) = &mut self.leader {
-            leader.step(now, &mut self.roster);
+            leader.step(now, &mut self.post);
         }
     }
 
     /// Starts to make these the running rules. They are, once the store holds them at the returned version.
-    pub fn apply_rules(&mut self, now: Now, rules: Arc<RuleSet>) -> Result<u64, NotLeader> {
-        Ok(self.leader.as_mut().ok_or(NotLeader)?.apply_rules(now, &self.roster, rules))
+    pub fn apply_rules(&mut self, _now: Now, rules: Arc<RuleSet>) -> Result<u64, NotLeader> {
+        Ok(self.leading_mut()?.apply_rules(rules))
     }
 
     /// Starts to make this the fleet. It is, once the store holds it. Its version must be the next one.
-    pub fn apply_fleet(&mut self, now: Now, fleet: Arc<Fleet>) -> Result<(), NotLeader> {
-        self.leader.as_mut().ok_or(NotLeader)?.apply_fleet(now, &mut self.roster, fleet);
-        Ok(())
+    pub fn apply_fleet(&mut self, _now: Now, fleet: Arc<Fleet>) -> Result<(), NotLeader> {
+        self.leading_mut().map(|leader| leader.apply_fleet(fleet))
     }
 
     /// Asks for an exact value of a rule, which appears in the view. False if it cannot be afforded now.
-    pub fn request_cut(&mut self, now: Now, _rule: &str) -> Result<bool, NotLeader> {
-        Ok(self.leader.as_mut().ok_or(NotLeader)?.request_cut(now))
+    pub fn request_cut(&mut self, now: Now, rule: &str) -> Result<bool, NotLeader> {
+        Ok(self.leading_mut()?.request_cut(now, rule))
     }
 
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front().or_else(|| self.leader.as_mut()?.poll_output())
+        self.post.outputs.pop_front()
     }
 
     /// The leader, as far as this coordinator knows.
     pub fn leader(&self) -> Option<CoordinatorId> {
-        self.leader.as_ref().map(|_| self.id)
+        self.standby.leader.filter(|leader| *leader != self.post.me || self.leading().is_some())
     }
 
     /// The leader's latest word. Without one that still holds, this coordinator cannot vouch for a status.
     pub fn view(&self, now: Now) -> Option<Arc<View>> {
-        self.leader.as_ref()?.view(now, self.id, &self.roster).map(Arc::new)
+        self.leading().map_or_else(|| self.standby.view(now), |leader| leader.view(now))
     }
 
     /// The fleet, site by site.
     pub fn sites(&self, now: Now) -> Result<Vec<SiteView>, NotLeader> {
-        self.leader.as_ref().map(|_| self.roster.views(now)).ok_or(NotLeader)
+        Ok(self.leading().ok_or(NotLeader)?.sites(now))
     }
 
-    /// The clock keeps epochs rising even if the store has gone backward.
-    fn claim(&mut self, now: Now, stored: &Stored) {
-        let used = stored.term.0.max(stored.epoch.0 / Epoch::PER_TERM);
-        let term = Term((used + 1).max(now.unix_ms / 1_000));
-        self.leader = None;
-        self.outputs.push_back(Output::Store(store::Request::Claim { expected: stored.term, term }));
+    fn leading(&self) -> Option<&Leader> {
+        self.leader.as_deref().filter(|leader| leader.is_claimed())
+    }
+
+    fn leading_mut(&mut self) -> Result<&mut Leader, NotLeader> {
+        self.leader.as_deref_mut().filter(|leader| leader.is_claimed()).ok_or(NotLeader)
+    }
+
+    fn handle_report(&mut self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: FromSite) {
+        let term = if report.term <= MAX_TERM { report.term } else { Term(0) };
+        self.highest_term = self.highest_term.max(term);
+        match &mut self.leader {
+            // Either there is a newer leader or the store has forgotten one. A claim finds out which.
+            Some(leader) if term > leader.term() => {
+                self.step_down();
+                self.standby.take_over_now();
+            }
+            Some(leader) => leader.handle_report(now, site, via, report, &mut self.post),
+            None => {}
+        }
+    }
+
+    fn stand_for_leader(&mut self, now: Now) {
+        let term = Term((self.highest_term.max(self.stored.term).0 + 1).max(now.unix_ms / 1_000));
+        self.highest_term = term;
+        self.post.store(Request::Claim { expected: self.stored.term, term });
+        self.leader =
+            Some(Box::new(Leader::new(now, self.post.me, term, &self.stored, self.standby.last_view())));
+    }
+
+    fn step_down(&mut self) {
+        if self.leader.take().is_some() {
+            self.post.store(Request::Abandon);
+        }
+    }
+
+    /// Waits for the leader that the store names, unless there can be none or it has already been waited for.
+    fn follow_store(&mut self, now: Now) {
+        let Stored { term, leader, .. } = self.stored;
+        let waited_for = term <= self.standby.term && self.standby.leader.is_some();
+        if !waited_for {
+            self.standby.expect(now, term, leader, self.rank_after(leader));
+        }
+        if waited_for || leader == Some(self.post.me) || self.post.coordinators == 1 {
+            self.standby.take_over_now();
+        }
+    }
+
+    /// This coordinator's place in the line to follow `leader`, from 0.
+    fn rank_after(&self, leader: Option<CoordinatorId>) -> u64 {
+        let count = u64::from(self.post.coordinators.max(1));
+        let first = leader.map_or(0, |leader| u64::from(leader.0) + 1) % count;
+        (u64::from(self.post.me.0) + count - first) % count
     }
 }

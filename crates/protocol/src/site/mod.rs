@@ -1,15 +1,27 @@
 //! The site's side of the protocol.
+//!
+//! At each beat a site checks its floors. It sends one report if a floor broke, a rule is paced or a heartbeat
+//! is due, and is otherwise silent. Between beats it only answers.
 
-mod watch;
+mod duties;
+mod floor;
+mod history;
+mod uplink;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
-use self::watch::Watch;
-use crate::message::{Answer, FromSite, Stamp, ToSite};
-use crate::{CoordinatorId, LogId, Now, SealedTick, Term, Tick};
+use self::duties::Duties;
+use self::history::History;
+use self::uplink::Uplink;
+use crate::message::{FromSite, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
+use crate::planted::Bug;
+use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick};
+
+/// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
+const MAX_ASK_AHEAD_TICKS: u64 = 50;
 
 /// What a site knows when its process starts.
 #[derive(Clone, Debug)]
@@ -39,101 +51,109 @@ pub enum Output {
     RenewLog(LogId),
 }
 
-/// How many past ticks a site can answer for: well over a cut's deadline.
-const HISTORY_TICKS: usize = 40;
-/// A heartbeat leaves this long before the lease would end.
-const HEARTBEAT_LEAD_MS: u64 = 1_000;
-/// The classic protocol has one leader, the first coordinator.
-const LEADER: CoordinatorId = CoordinatorId(0);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Link {
-    Down,
-    /// Up, and the greeting waits for the first sealed tick.
-    Up,
-    Greeted,
-}
-
 /// One site. It keeps a link to every coordinator.
 #[derive(Debug)]
 pub struct Site {
+    process: Process,
     term: Term,
-    rules: Arc<RuleSet>,
-    link: Link,
-    history: VecDeque<SealedTick>,
-    /// A tick that was asked for before it was sealed.
-    owed: Option<Tick>,
-    watch: Option<Watch>,
-    last_sent_ms: u64,
+    duties: Duties,
+    history: History,
+    uplink: Uplink,
+    /// Sums to send once their tick is sealed, and to whom if not to the leader.
+    asks: BTreeSet<(Tick, RuleIndex, Option<CoordinatorId>)>,
+    /// The last beat at which the floors were checked.
+    checked: Tick,
+    next_due: Tick,
+    /// The number of the last report.
+    number: u64,
+    reported_caveats: Vec<(RuleIndex, Caveat)>,
     outputs: VecDeque<Output>,
+}
+
+/// Why a report is sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    /// The leader is waiting for it.
+    Due,
+    /// The leader is not: a floor broke between heartbeats.
+    News,
+    /// The leader asked for everything.
+    Probed,
+    /// Something may have been lost, so everything is said again.
+    Doubt,
 }
 
 impl Site {
     /// A site with no links and no sealed ticks.
     pub fn new(boot: Boot) -> Self {
         Self {
+            process: Process {
+                incarnation: boot.incarnation,
+                boot_tick: boot.tick,
+                boot_position: boot.position,
+            },
             term: boot.term,
-            rules: boot.rules,
-            link: Link::Down,
-            history: VecDeque::with_capacity(HISTORY_TICKS),
-            owed: None,
-            watch: None,
-            last_sent_ms: 0,
+            duties: Duties::none(boot.rules),
+            history: History::default(),
+            uplink: Uplink::default(),
+            asks: BTreeSet::new(),
+            checked: Tick(0),
+            next_due: Tick(0),
+            number: 0,
+            reported_caveats: Vec::new(),
             outputs: VecDeque::new(),
         }
     }
 
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.
     pub fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
-        if self.history.len() == HISTORY_TICKS {
-            self.history.pop_front();
-        }
-        self.history.push_back(sealed);
-        self.greet(now);
-        self.answer(now);
-        self.check(now);
+        let tick = sealed.tick;
+        self.history.push(sealed, self.duties.schedule);
+        let beat = self.duties.schedule.beat_at(tick);
+        // Ticks that are replayed after a pause or a restart are history: only the latest beat matters.
+        let overtaken = self.duties.schedule.beat_at(now.tick() - 1) > beat + self.duties.schedule.beat_ticks;
+        let occasion = if beat > self.checked && !overtaken { self.on_beat(beat) } else { None };
+        self.answer(now, occasion);
     }
 
     /// The link to a coordinator has come up, or gone down.
     pub fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool) {
-        if coordinator != LEADER {
-            return;
+        self.uplink.set_link(now, coordinator, up);
+        if up {
+            let mut links = self.uplink.usual_links();
+            links.retain(|link| *link != coordinator && self.uplink.leader.is_some());
+            links.push(coordinator);
+            self.report(now, Occasion::Doubt, &links);
         }
-        // A reset link may have lost a reference or a rebalance, so no zone outlives its link.
-        self.watch = None;
-        self.owed = None;
-        self.link = if up { Link::Up } else { Link::Down };
-        self.greet(now);
     }
 
     /// A message has arrived.
-    pub fn handle_message(&mut self, now: Now, _from: CoordinatorId, message: ToSite) {
+    pub fn handle_message(&mut self, now: Now, from: CoordinatorId, message: ToSite) {
         match message {
-            ToSite::Rules(source) => self.install(&source),
-            ToSite::Collect(tick) => {
-                self.owed = Some(tick);
-                self.answer(now);
+            ToSite::Ack { incarnation, number } if incarnation == self.process.incarnation => {
+                self.uplink.heard(now, from);
+                self.uplink.acked(number);
             }
-            ToSite::Reference { stamp, tick, sums, shares } => {
-                let watch = self.sealed(tick).and_then(|at| Watch::new(stamp, at, &sums, &shares));
-                self.start(now, stamp, tick, watch);
-            }
-            ToSite::Rebalance { stamp, tick, drift } => {
-                let watch = self.watch.take().zip(self.sealed(tick));
-                let watch = watch.and_then(|(watch, at)| watch.rebalanced(stamp, at, &drift));
-                self.start(now, stamp, tick, watch);
+            ToSite::Ack { .. } => {}
+            ToSite::Order(order) if order.term < self.term => self.aside(from, Vec::new()),
+            ToSite::Order(order) if order.claimed => self.follow(now, from, &order),
+            ToSite::Order(order) => {
+                self.note_asks(now, &order, Some(from));
+                self.answer(now, None);
             }
         }
     }
 
     /// The instant from [`Self::poll_timeout`] has come. An early call is harmless.
-    pub fn handle_timeout(&mut self, _now: Now) {}
+    pub fn handle_timeout(&mut self, now: Now) {
+        if self.uplink.take_retry(now) {
+            self.send(Occasion::Doubt, &self.uplink.all_links());
+        }
+    }
 
     /// When to call [`Self::handle_timeout`], on the steady clock.
-    ///
-    /// Never: heartbeats follow sealed ticks, so that a stalled disk ends the lease.
     pub fn poll_timeout(&self) -> Option<u64> {
-        None
+        self.uplink.retry_ms()
     }
 
     /// The next thing to do.
@@ -141,70 +161,145 @@ impl Site {
         self.outputs.pop_front()
     }
 
-    fn sealed(&self, tick: Tick) -> Option<&SealedTick> {
-        self.history.iter().rev().find(|sealed| sealed.tick == tick)
+    /// Checks the floors, and decides whether this beat needs a report.
+    fn on_beat(&mut self, beat: Tick) -> Option<Occasion> {
+        self.checked = beat;
+        let sealed = self.history.at(beat).or(self.history.latest())?;
+        let news = self.duties.check(&self.history, sealed) | self.duties.anchor(&self.history, sealed);
+        self.asks.extend(self.duties.paced.iter().map(|&rule| (beat, rule, None)));
+        let due =
+            beat >= self.next_due || self.asks.iter().any(|&(tick, _, to)| tick <= beat && to.is_none());
+        if !due && !news && self.caveats() == self.reported_caveats {
+            return None;
+        }
+        self.next_due = beat + self.duties.schedule.heartbeat_ticks;
+        self.duties.renew(&self.history, sealed, self.next_due);
+        Some(if due { Occasion::Due } else { Occasion::News })
     }
 
-    fn send(&mut self, now: Now, message: FromSite) {
-        self.last_sent_ms = now.steady_ms;
-        self.outputs.push_back(Output::Send(LEADER, message));
+    fn follow(&mut self, now: Now, from: CoordinatorId, order: &Order) {
+        if order.term > self.term {
+            self.term = order.term;
+            self.outputs.push_back(Output::SaveTerm(order.term));
+            self.start_over(self.duties.rules.clone());
+        }
+        self.uplink.leader = Some(order.leader);
+        self.uplink.heard(now, from);
+        if order.rules_digest != self.duties.rules.digest() && order.version > self.duties.version {
+            self.install(order);
+        }
+        self.outputs.extend(order.renew_log.map(Output::RenewLog));
+        if order.rules_digest == self.duties.rules.digest() {
+            self.duties.adopt(order);
+            self.note_asks(now, order, None);
+        }
+        if order.probe || self.duties.version < order.version {
+            self.report(now, Occasion::Probed, &[from]);
+        }
+        self.answer(now, None);
     }
 
-    fn greet(&mut self, now: Now) {
-        if let (Link::Up, Some(latest)) = (self.link, self.history.back()) {
-            self.link = Link::Greeted;
-            self.send(now, FromSite::Hello { tick: latest.tick, rules: self.rules.digest() });
+    /// Switches to the rules that an order carries. Without them, the next report tells the leader.
+    fn install(&mut self, order: &Order) {
+        if let Some(Ok(rules)) = order.rules.as_deref().map(RuleSet::parse) {
+            let rules = Arc::new(rules);
+            self.outputs.push_back(Output::Install(rules.clone()));
+            self.start_over(rules);
         }
     }
 
-    /// Rules that do not compile here are left alone: the leader sees the old digest, and is uncertain.
-    fn install(&mut self, source: &str) {
-        if let Ok(rules) = RuleSet::parse(source) {
-            self.rules = Arc::new(rules);
-            self.outputs.push_back(Output::Install(self.rules.clone()));
-        }
+    fn start_over(&mut self, rules: Arc<RuleSet>) {
+        self.duties = Duties::none(rules);
+        self.asks.clear();
+        self.next_due = self.next_due.min(self.checked + self.duties.schedule.heartbeat_ticks);
     }
 
-    fn answer(&mut self, now: Now) {
-        let Some(sealed) = self.owed.and_then(|tick| self.sealed(tick)) else { return };
-        let answer = Answer {
-            tick: sealed.tick,
-            rules: sealed.rules.digest(),
-            log: sealed.log,
-            position: sealed.position,
-            sums: sealed.sums.clone(),
-            spans: sealed.spans.clone(),
-            caveats: sealed.caveats.clone(),
+    fn note_asks(&mut self, now: Now, order: &Order, to: Option<CoordinatorId>) {
+        let rules = &self.duties.rules;
+        let answerable = |&&(tick, rule): &&(Tick, RuleIndex)| {
+            order.rules_digest == rules.digest()
+                && rule < rules.rules().len()
+                && tick <= now.tick() + MAX_ASK_AHEAD_TICKS
         };
-        self.owed = None;
-        self.send(now, FromSite::Sums(answer));
+        self.asks.extend(order.asks.iter().filter(answerable).map(|&(tick, rule)| (tick, rule, to)));
     }
 
-    /// Silence is a promise, so a site that cannot build its zone reports a failed check.
-    fn start(&mut self, now: Now, stamp: Stamp, tick: Tick, watch: Option<Watch>) {
-        if stamp.term > self.term {
-            self.term = stamp.term;
-            self.outputs.push_back(Output::SaveTerm(stamp.term));
+    /// Sends what has been asked for and is sealed, together with the report that `occasion` calls for.
+    fn answer(&mut self, now: Now, occasion: Option<Occasion>) {
+        let Some(through) = self.history.latest().map(|sealed| sealed.tick) else { return };
+        let askers: BTreeSet<_> =
+            self.asks.iter().take_while(|ask| ask.0 <= through).map(|ask| ask.2).collect();
+        for &candidate in askers.iter().flatten() {
+            let samples = self.take_samples(Some(candidate));
+            self.aside(candidate, samples);
         }
-        self.watch = watch;
-        if self.watch.is_none() {
-            self.send(now, FromSite::Violation(stamp, tick));
+        if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
+            self.report(now, occasion, &self.uplink.usual_links());
         }
-        self.check(now);
     }
 
-    /// Checks every tick that has not been checked against the current stamp.
-    fn check(&mut self, now: Now) {
-        let Some(watch) = self.watch.as_mut().filter(|watch| !watch.violated) else { return };
-        let unchecked = self.history.partition_point(|sealed| sealed.tick <= watch.checked_through);
-        let passed = self.history.range(unchecked..).all(|sealed| watch.check(sealed));
-        let (stamp, tick) = (watch.stamp, watch.checked_through);
-        let lease_ms = self.rules.lease_ms();
-        let heartbeat_ms = lease_ms - HEARTBEAT_LEAD_MS.min(lease_ms / 2);
-        if !passed {
-            self.send(now, FromSite::Violation(stamp, tick));
-        } else if now.steady_ms >= self.last_sent_ms + heartbeat_ms {
-            self.send(now, FromSite::Heartbeat(stamp, tick));
+    fn report(&mut self, now: Now, occasion: Occasion, links: &[CoordinatorId]) {
+        if matches!(occasion, Occasion::News | Occasion::Doubt) {
+            self.uplink.await_ack(now, self.number + 1);
         }
+        self.send(occasion, links);
+    }
+
+    fn send(&mut self, occasion: Occasion, links: &[CoordinatorId]) {
+        let Some(latest) = self.history.latest() else { return };
+        self.duties.anchor(&self.history, latest);
+        let samples = self.take_samples(None);
+        let Some(mut report) = self.facts(samples) else { return };
+        let first = !std::mem::replace(&mut self.duties.reported, true);
+        let complete = first || matches!(occasion, Occasion::Probed | Occasion::Doubt);
+        self.number += 1;
+        self.reported_caveats.clone_from(&report.caveats);
+        report.standing = Some(Standing {
+            number: self.number,
+            complete,
+            wants_ack: matches!(occasion, Occasion::News | Occasion::Doubt),
+            version: self.duties.version,
+            next_due: self.next_due,
+            floors: self.duties.take_floors(complete),
+        });
+        self.outputs.extend(links.iter().map(|&link| Output::Send(link, report.clone())));
+    }
+
+    /// Answers a coordinator that is not the leader, and promises it nothing.
+    fn aside(&mut self, to: CoordinatorId, samples: Vec<Sample>) {
+        let report = self.facts(samples);
+        self.outputs.extend(report.map(|report| Output::Send(to, report)));
+    }
+
+    fn facts(&self, samples: Vec<Sample>) -> Option<Report> {
+        let latest = self.history.latest()?;
+        Some(Report {
+            process: self.process,
+            term: self.term,
+            rules_digest: self.duties.rules.digest(),
+            through: latest.tick,
+            log: latest.log,
+            position: latest.position,
+            caveats: self.caveats(),
+            samples,
+            standing: None,
+        })
+    }
+
+    /// The sums that one asker is owed. A tick that is no longer at hand goes unanswered.
+    fn take_samples(&mut self, asker: Option<CoordinatorId>) -> Vec<Sample> {
+        let Some(latest) = self.history.latest() else { return Vec::new() };
+        let owed = self.asks.extract_if(.., |&(tick, _, to)| tick <= latest.tick && to == asker);
+        owed.filter_map(|(tick, rule, _)| {
+            let sealed = if Bug::MixedTicks.is_planted() { latest } else { self.history.at(tick)? };
+            Some(Sample { tick, ..history::sample(sealed, rule, &self.duties.rules.rules()[rule]) })
+        })
+        .collect()
+    }
+
+    fn caveats(&self) -> Vec<(RuleIndex, Caveat)> {
+        let Some(latest) = self.history.latest() else { return Vec::new() };
+        let rules = self.duties.rules.rules().iter().enumerate();
+        rules.filter_map(|(index, rule)| Some((index, history::caveat(latest, index, rule)?))).collect()
     }
 }

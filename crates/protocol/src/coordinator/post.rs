@@ -1,0 +1,44 @@
+//! A coordinator's outputs, and the choice of link for each.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::Output;
+use crate::message::{PeerMessage, ToSite};
+use crate::{CoordinatorId, SiteId, store};
+
+#[derive(Debug)]
+pub(crate) struct Post {
+    pub me: CoordinatorId,
+    pub coordinators: u8,
+    /// The sites whose link to this coordinator is up.
+    pub links: BTreeSet<SiteId>,
+    pub outputs: VecDeque<Output>,
+}
+
+impl Post {
+    /// Sends through a standby, or else directly. With no link to the site, tries every standby.
+    pub fn send(&mut self, site: SiteId, via: Option<CoordinatorId>, message: ToSite) {
+        match via {
+            Some(standby) => self.outputs.push_back(Output::Peer(standby, PeerMessage::Down(site, message))),
+            None if self.links.contains(&site) => self.outputs.push_back(Output::Site(site, message)),
+            None => self.tell_peers(&PeerMessage::Down(site, message)),
+        }
+    }
+
+    /// Sends on the direct link and through every standby.
+    pub fn send_everywhere(&mut self, site: SiteId, message: ToSite) {
+        if self.links.contains(&site) {
+            self.outputs.push_back(Output::Site(site, message.clone()));
+        }
+        self.tell_peers(&PeerMessage::Down(site, message));
+    }
+
+    pub fn tell_peers(&mut self, message: &PeerMessage) {
+        let peers = (0..self.coordinators).map(CoordinatorId).filter(|peer| *peer != self.me);
+        self.outputs.extend(peers.map(|peer| Output::Peer(peer, message.clone())));
+    }
+
+    pub fn store(&mut self, request: store::Request) {
+        self.outputs.push_back(Output::Store(request));
+    }
+}

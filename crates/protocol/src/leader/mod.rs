@@ -1,0 +1,275 @@
+//! One term of leadership.
+//!
+//! Each step runs the same round: lose the sites that are past a lease or a deadline, judge the finished cuts,
+//! plan the coming beat, send the order, chase the late, store the changes, and give the word.
+
+mod gathering;
+mod orders;
+mod outbox;
+mod plan;
+mod proof;
+mod purse;
+mod reports;
+mod roll;
+mod seat;
+mod verdict;
+mod watch;
+mod word;
+
+use std::sync::Arc;
+
+use safezone_rules::RuleSet;
+
+use self::orders::Orders;
+use self::outbox::Outbox;
+use self::purse::{Need, Purse};
+use self::roll::{Doubts, Roll};
+use self::verdict::Said;
+use self::watch::Watch;
+use self::word::Word;
+use crate::budget::{CUT_DEADLINE_MS, Schedule};
+use crate::coordinator::Post;
+use crate::store::{Fleet, Request, Rules, Stored};
+use crate::{Caveat, CoordinatorId, Now, Reason, SiteId, Status, Term, Tick, View};
+
+/// How often the roll is gone through for leases and late sites.
+const ROLL_CALL_MS: u64 = 30;
+
+/// A candidate waits this long before it asks the sites, since a healthy store answers sooner.
+const QUICK_CLAIM_MS: u64 = 20;
+
+/// After this long, a candidate's cut is too old to use.
+const STALE_CLAIM_MS: u64 = CUT_DEADLINE_MS / 2;
+
+#[derive(Debug)]
+pub(crate) struct Leader {
+    me: CoordinatorId,
+    term: Term,
+    /// False while the claim is with the store. A candidate only gathers its first cut.
+    claimed: bool,
+    /// What the candidacy assumed of the store, and when it began.
+    assumed: (Stored, u64),
+    rules: Rules,
+    fleet: Arc<Fleet>,
+    schedule: Schedule,
+    roll: Roll,
+    /// Set when a site's presence, caveats or log change.
+    roll_changed: bool,
+    roll_call_ms: u64,
+    doubts: Doubts,
+    /// One for each rule, in the rule set's order.
+    watches: Vec<Watch>,
+    /// The beat that is being covered: the coming one, until just before the next.
+    beat: Tick,
+    purse: Purse,
+    orders: Orders,
+    outbox: Outbox,
+    word: Option<Word>,
+    /// The word that will hold once the commit in flight is durable.
+    next_word: Option<Word>,
+    pulse_due_ms: u64,
+}
+
+impl Leader {
+    /// A candidate for `term`. `last_view` is the last word of the leader before it.
+    pub fn new(now: Now, me: CoordinatorId, term: Term, stored: &Stored, last_view: Option<&View>) -> Self {
+        let epoch = last_view.map_or(stored.epoch, |view| view.epoch.max(stored.epoch));
+        let missing = last_view.map_or(&[][..], |view| &view.missing);
+        let mut leader = Self {
+            me,
+            term,
+            claimed: false,
+            assumed: (Stored { epoch, ..stored.clone() }, now.steady_ms),
+            rules: stored.rules.clone(),
+            fleet: stored.fleet.clone(),
+            schedule: Schedule::for_lease(stored.rules.set.lease_ms()),
+            roll: Roll::new(now, &stored.fleet, &stored.marks, missing),
+            roll_changed: true,
+            roll_call_ms: 0,
+            doubts: Doubts::default(),
+            watches: stored.rules.set.rules().iter().map(|rule| Watch::new(rule.clone(), None)).collect(),
+            beat: Tick(0),
+            purse: Purse::full(now),
+            orders: Orders::after(0, stored.rules.set.source()),
+            outbox: Outbox::new(now, term, stored),
+            word: None,
+            next_word: None,
+            pulse_due_ms: 0,
+        };
+        leader.cut_everything(now);
+        leader
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn is_claimed(&self) -> bool {
+        self.claimed
+    }
+
+    pub fn is_out_of_epochs(&self) -> bool {
+        self.outbox.is_exhausted()
+    }
+
+    /// The claim is durable. The candidate's cut stands if it is fresh and the last leader did nothing meanwhile.
+    pub fn handle_claimed(&mut self, now: Now, stored: &Stored) {
+        let (assumed, since_ms) = &self.assumed;
+        let unchanged = (assumed.epoch, assumed.rules.version, assumed.rules.set.digest(), &assumed.fleet)
+            == (
+                stored.epoch.max(assumed.epoch),
+                stored.rules.version,
+                stored.rules.set.digest(),
+                &stored.fleet,
+            )
+            && assumed.marks == stored.marks;
+        if !unchanged || now.steady_ms > since_ms + STALE_CLAIM_MS {
+            *self = Self::new(now, self.me, self.term, stored, None);
+        }
+        self.claimed = true;
+        self.orders.announce();
+    }
+
+    /// The commit in flight is durable.
+    pub fn handle_committed(&mut self, now: Now, post: &mut Post) {
+        let Some(commit) = self.outbox.landed() else { return };
+        if !commit.changes.is_empty() {
+            (self.word, self.pulse_due_ms) = (self.next_word.take(), 0);
+        }
+        if commit.rules.is_some() || commit.fleet.is_some() {
+            self.reconfigure(now, commit.rules, commit.fleet);
+        }
+        self.step(now, post);
+    }
+
+    pub fn handle_link_up(&mut self, now: Now, site: SiteId) {
+        if let Some(seat) = self.roll.get_mut(site) {
+            seat.route.heard(now, None);
+            seat.probed_ms = None;
+        }
+    }
+
+    pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {
+        self.outbox.set_rules(set)
+    }
+
+    pub fn apply_fleet(&mut self, fleet: Arc<Fleet>) {
+        self.outbox.set_fleet(fleet);
+    }
+
+    pub fn request_cut(&mut self, now: Now, rule: &str) -> bool {
+        let Some(index) = self.watches.iter().position(|watch| watch.rule.name == rule) else { return false };
+        let (watch, tick) = (&self.watches[index], now.tick() - 1);
+        if watch.is_paced() || !watch.gatherings.is_empty() || watch.last_cut >= tick {
+            return true;
+        }
+        let affordable = self.affords(tick, Need::Haste);
+        if affordable {
+            self.ask(now, index, tick);
+        }
+        affordable
+    }
+
+    pub fn step(&mut self, now: Now, post: &mut Post) {
+        let standing_ms = now.steady_ms - self.assumed.1;
+        if !self.claimed && !(QUICK_CLAIM_MS..STALE_CLAIM_MS).contains(&standing_ms) {
+            return;
+        }
+        let roll_call = now.steady_ms >= self.roll_call_ms;
+        if roll_call {
+            self.roll_call_ms = now.steady_ms + ROLL_CALL_MS;
+        }
+        if self.claimed {
+            self.purse.refill(now, self.schedule);
+            self.decide(now, roll_call);
+            self.plan(now);
+        }
+        self.broadcast(now, post);
+        if roll_call {
+            self.chase(now, post);
+        }
+        if self.claimed {
+            self.commit(now, post);
+            self.pulse(now, post);
+        }
+    }
+
+    /// Brings every rule's status up to date with the roll and the cuts.
+    fn decide(&mut self, now: Now, roll_call: bool) {
+        if roll_call {
+            self.lose_stragglers(now);
+        }
+        let roll_changed = std::mem::take(&mut self.roll_changed);
+        if roll_call || roll_changed {
+            self.doubts = self.roll.doubts(now);
+        }
+        for (index, watch) in self.watches.iter_mut().enumerate() {
+            let cut = watch.collect(&self.roll);
+            watch.stale |= roll_changed;
+            if let Some(outcome) = watch.outcome.as_mut().filter(|_| cut || roll_changed) {
+                outcome.narrow(&watch.rule.condition, &self.roll);
+            }
+            if (cut || roll_call || roll_changed)
+                && let Some(status) = watch.judge(index, &self.doubts, now.tick() - 1, self.fleet.version)
+            {
+                self.outbox.push(now, &watch.rule.name, self.rules.version, status);
+            }
+        }
+    }
+
+    /// A site is missing once its lease has ended, or a cut has waited for it until the deadline.
+    fn lose_stragglers(&mut self, now: Now) {
+        let mut lost = self.roll.lapsed(now, self.rules.set.lease_ms());
+        let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
+        lost.extend(gatherings.filter(|cut| now.steady_ms >= cut.deadline_ms).flat_map(|cut| cut.awaited()));
+        for site in lost {
+            self.roll.lose(now, site);
+            self.roll_changed = true;
+            let gatherings = self.watches.iter_mut().flat_map(|watch| &mut watch.gatherings);
+            gatherings.for_each(|gathering| gathering.settle(site, None));
+        }
+    }
+
+    fn commit(&mut self, now: Now, post: &mut Post) {
+        let Some(commit) = self.outbox.take(now, |commit| commit.marks = Some(Arc::new(self.roll.marks())))
+        else {
+            return;
+        };
+        self.next_word = self.give_word(now);
+        post.store(Request::Commit(commit));
+    }
+
+    /// Starts every rule afresh under new rules or a new fleet. A rule that is unchanged keeps its status.
+    fn reconfigure(&mut self, now: Now, rules: Option<Rules>, fleet: Option<Arc<Fleet>>) {
+        if let Some(fleet) = fleet {
+            self.roll.set_fleet(now, &fleet);
+            self.fleet = fleet;
+        }
+        if let Some(rules) = rules {
+            if rules.set.digest() != self.rules.set.digest() {
+                self.roll.seats_mut().for_each(|seat| (seat.version, seat.caveats) = (0, Vec::new()));
+            }
+            self.schedule = Schedule::for_lease(rules.set.lease_ms());
+            self.rules = rules;
+        }
+        let mut old = std::mem::take(&mut self.watches);
+        for rule in self.rules.set.rules() {
+            let unchanged = old.iter_mut().find(|watch| watch.rule.fingerprint == rule.fingerprint);
+            let said = unchanged.map(|watch| watch.said.take()).unwrap_or_else(|| {
+                let (site, _) = self.roll.members().next()?;
+                let reason = Reason::Incomplete(site, Caveat::Filling);
+                let status = Status::Uncertain { reason: reason.clone(), missing: Vec::new(), partial: None };
+                self.outbox.push(now, &rule.name, self.rules.version, status);
+                Some(Said::uncertain(reason))
+            });
+            self.watches.push(Watch::new(rule.clone(), said));
+        }
+        self.orders = Orders::after(self.orders.version, self.rules.set.source());
+        self.roll_changed = true;
+        self.cut_everything(now);
+    }
+
+    fn cut_everything(&mut self, now: Now) {
+        (0..self.watches.len()).for_each(|index| self.ask(now, index, now.tick() - 1));
+    }
+}

@@ -1,0 +1,111 @@
+//! Sending the plan to sites: to all when it changes, and again to any that is late.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::Leader;
+use crate::budget::PATIENCE_MS;
+use crate::coordinator::Post;
+use crate::message::{Order, RuleIndex, ToSite};
+use crate::planted::Bug;
+use crate::{Now, SiteId, TICK_MS, Tick};
+
+/// The version of the plan, and what its next order will ask for.
+#[derive(Debug)]
+pub(super) struct Orders {
+    pub version: u64,
+    /// The running rules' source, shared by every order that carries it.
+    source: Arc<str>,
+    /// Some while an order is being drawn up.
+    asks: Option<Vec<(Tick, RuleIndex)>>,
+}
+
+impl Orders {
+    /// A plan that starts from nothing after `version`, and is about to be sent.
+    pub fn after(version: u64, source: &str) -> Self {
+        Self { version, source: source.into(), asks: Some(Vec::new()) }
+    }
+
+    /// The version that the order being drawn up will have.
+    pub fn next_version(&self) -> u64 {
+        self.version + 1
+    }
+
+    pub fn ask(&mut self, tick: Tick, rule: RuleIndex) {
+        self.asks.get_or_insert_default().push((tick, rule));
+    }
+
+    /// Sends an order even if it asks for nothing.
+    pub fn announce(&mut self) {
+        self.asks.get_or_insert_default();
+    }
+}
+
+impl Leader {
+    /// Sends the order that has been drawn up, if there is one.
+    pub(super) fn broadcast(&mut self, now: Now, post: &mut Post) {
+        let Some(asks) = self.orders.asks.take() else { return };
+        self.orders.version += 1;
+        self.purse.spend(1.0);
+        // A site confirms the order when it answers, which may not be until the tick that is asked for ends.
+        let wait_ms = asks.iter().map(|(tick, _)| tick.end_ms().saturating_sub(now.unix_ms)).min();
+        for site in self.roll.attending() {
+            let order = Order { probe: asks.is_empty(), ..self.order_for(site, asks.clone()) };
+            let seat = &mut self.roll[site];
+            seat.confirm_by_ms = now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS;
+            if Bug::LostZoneUpdate.is_planted() {
+                seat.version = order.version;
+            }
+            post.send(site, seat.route.via, ToSite::Order(order));
+        }
+    }
+
+    /// Probes, on every route, the sites that owe a heartbeat, a confirmation or a part of a cut.
+    pub(super) fn chase(&mut self, now: Now, post: &mut Post) {
+        let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
+        let late_cuts = gatherings.filter(|gathering| now.steady_ms >= gathering.late_ms);
+        let mut late: BTreeSet<SiteId> = late_cuts.flat_map(|gathering| gathering.awaited()).collect();
+        let version = if self.claimed { self.orders.version } else { 0 };
+        let patience_for_absent_ms = self.schedule.heartbeat_ticks * TICK_MS;
+        let owing =
+            self.roll.members().filter(|(_, seat)| seat.owes_word(now, version, patience_for_absent_ms));
+        late.extend(owing.map(|(site, _)| site));
+        for site in late {
+            if self.roll[site].may_be_probed(now) {
+                post.send_everywhere(site, self.probe(now, site));
+            }
+        }
+    }
+
+    /// An order that brings one site up to date, whatever it has missed, and has it say where it stands.
+    pub(super) fn probe(&mut self, now: Now, site: SiteId) -> ToSite {
+        self.roll[site].probed_ms = Some(now.steady_ms);
+        let owed = self.watches.iter().enumerate().flat_map(|(index, watch)| {
+            let awaiting = watch.gatherings.iter().filter(move |gathering| gathering.awaits(site));
+            awaiting.map(move |gathering| (gathering.tick, index))
+        });
+        ToSite::Order(Order { probe: true, ..self.order_for(site, owed.collect()) })
+    }
+
+    fn order_for(&self, site: SiteId, asks: Vec<(Tick, RuleIndex)>) -> Order {
+        let seat = &self.roll[site];
+        let rules_digest = self.rules.set.digest();
+        let changed = self.watches.iter().enumerate().filter(|(_, watch)| watch.version > seat.version);
+        Order {
+            leader: self.me,
+            term: self.term,
+            claimed: self.claimed,
+            rules_digest,
+            rules: (self.claimed && seat.rules_digest.is_some_and(|digest| digest != rules_digest))
+                .then(|| self.orders.source.clone()),
+            version: self.orders.version,
+            since: seat.version,
+            directives: changed
+                .filter_map(|(index, watch)| Some((index, watch.directive_for(site)?)))
+                .collect(),
+            asks,
+            probe: false,
+            renew_log: seat.rolled_back,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What the leader has decided and not yet stored. One commit is in flight at a time.
+
+use std::sync::Arc;
+
+use crate::planted::Bug;
+use crate::store::{Commit, Fleet, Rules, Stored};
+use crate::{Change, Epoch, Now, Status, Term};
+
+/// How often marks are stored. Input that a site took within this time of a failover can be lost unnoticed.
+const MARKS_MS: u64 = 10_000;
+
+/// A commit that takes longer than this may mean that this coordinator alone has lost the store.
+const STALL_MS: u64 = 300;
+
+/// A term is given up when it has fewer epochs left than this, or when this many changes wait for the store.
+const SPARE_EPOCHS: u64 = 50_000;
+
+#[derive(Debug)]
+pub(super) struct Outbox {
+    /// The last epoch given out.
+    pub epoch: Epoch,
+    next: Commit,
+    in_flight: Option<(Commit, u64)>,
+    rules_version: u64,
+    marks_due_ms: u64,
+}
+
+impl Outbox {
+    pub fn new(now: Now, term: Term, stored: &Stored) -> Self {
+        let reused = Epoch(stored.epoch.0.saturating_sub(1));
+        Self {
+            epoch: if Bug::EpochReused.is_planted() { reused } else { Epoch::start_of(term) },
+            next: Commit { term, ..Commit::default() },
+            in_flight: None,
+            rules_version: stored.rules.version,
+            marks_due_ms: now.steady_ms + MARKS_MS / 10,
+        }
+    }
+
+    pub fn push(&mut self, now: Now, rule: &str, rules_version: u64, mut status: Status) {
+        if let Some(decision) = status.decision_mut() {
+            let mut earlier = self.next.changes.iter().rev().filter_map(|change| change.status.decision());
+            if let Some(same) = earlier.find(|earlier| earlier.cut == decision.cut) {
+                decision.cut = same.cut.clone();
+            }
+        }
+        self.epoch.0 += 1;
+        let rule = rule.to_owned();
+        self.next.changes.push(Change {
+            epoch: self.epoch,
+            rule,
+            rules_version,
+            at_unix_ms: now.unix_ms,
+            status,
+        });
+    }
+
+    /// Returns the version that the rules will have.
+    pub fn set_rules(&mut self, set: Arc<safezone_rules::RuleSet>) -> u64 {
+        self.rules_version += 1;
+        self.next.rules = Some(Rules { version: self.rules_version, set });
+        self.rules_version
+    }
+
+    pub fn set_fleet(&mut self, fleet: Arc<Fleet>) {
+        self.next.fleet = Some(fleet);
+    }
+
+    pub fn save_marks_now(&mut self) {
+        self.marks_due_ms = 0;
+    }
+
+    /// The next commit, if there is one to make and the last is done. `fill_marks` is called when they are due.
+    pub fn take(&mut self, now: Now, fill_marks: impl FnOnce(&mut Commit)) -> Option<Commit> {
+        if self.in_flight.is_some() {
+            return None;
+        }
+        if now.steady_ms >= self.marks_due_ms {
+            self.marks_due_ms = now.steady_ms + MARKS_MS;
+            fill_marks(&mut self.next);
+        }
+        let Commit { term, changes, rules, fleet, marks } = &self.next;
+        if changes.is_empty() && rules.is_none() && fleet.is_none() && marks.is_none() {
+            return None;
+        }
+        let empty = Commit { term: *term, ..Commit::default() };
+        let commit = std::mem::replace(&mut self.next, empty);
+        self.in_flight = Some((commit.clone(), now.steady_ms));
+        Some(commit)
+    }
+
+    /// The commit in flight is durable.
+    pub fn landed(&mut self) -> Option<Commit> {
+        self.in_flight.take().map(|(commit, _)| commit)
+    }
+
+    /// Whether every change that has been decided is stored.
+    pub fn is_settled(&self) -> bool {
+        self.next.changes.is_empty()
+            && self.in_flight.as_ref().is_none_or(|(commit, _)| commit.changes.is_empty())
+    }
+
+    pub fn is_stalled(&self, now: Now) -> bool {
+        self.in_flight.as_ref().is_some_and(|(_, sent_ms)| now.steady_ms > sent_ms + STALL_MS)
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        let end = Epoch::start_of(Term(self.next.term.0 + 1));
+        self.epoch.0 + SPARE_EPOCHS >= end.0 || self.next.changes.len() as u64 >= SPARE_EPOCHS
+    }
+}

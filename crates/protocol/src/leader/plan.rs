@@ -1,0 +1,203 @@
+//! When to resync, when to pace, and when to take an extra cut.
+//!
+//! One thing here is a matter of correctness: every beat of every rule is either proved by floors or cut.
+//! The rest is economy.
+
+use super::Leader;
+use super::gathering::Gathering;
+use super::proof::Proof;
+use super::purse::Need;
+use super::watch::{Method, Watch};
+use crate::message::RuleIndex;
+use crate::{Now, SiteId, Tick};
+
+/// An order is sent this long before the end of its tick, so that sites have it when they seal.
+const LEAD_TICKS: u64 = 2;
+
+/// A resync costs as much as two beats of pacing. A rule is paced once it has had this many too many.
+const MAX_STRAIN: f64 = 2.5;
+
+/// A paced rule is released when floors are expected to last this many beats.
+const RELEASE_BEATS: u64 = 4;
+
+/// Allowances are widened once the slack is this many times what they were cut from…
+const WIDEN_GROWTH: f64 = 3.0;
+
+/// …and tight floors have cost each site this many messages, about the price of a resync.
+const WIDEN_WASTE: f64 = 1.0;
+
+/// What a rule has cost lately.
+#[derive(Debug, Default)]
+pub(super) struct Habits {
+    /// Resyncs, less one for every two beats.
+    strain: f64,
+    /// Messages for each site that broken and restated floors have cost under this reference.
+    pub waste: f64,
+    /// How fast floors last fell away from the trend, per tick.
+    opening: f64,
+}
+
+impl Leader {
+    /// Decides what to order now.
+    pub(super) fn plan(&mut self, now: Now) {
+        let horizon = now.tick() + LEAD_TICKS - 1;
+        let beat = self.schedule.beat_at(horizon);
+        let new_beat = std::mem::replace(&mut self.beat, beat) != beat;
+        for index in 0..self.watches.len() {
+            if self.watches[index].gatherings.is_empty() {
+                self.watches[index].refresh(&self.roll);
+            }
+            if new_beat {
+                self.open_beat(now, index);
+            }
+        }
+        for index in 0..self.watches.len() {
+            if self.watches[index].gatherings.is_empty() {
+                self.cover_beat(now, index);
+            }
+            if self.watches[index].gatherings.is_empty() {
+                self.consider_extra_cut(now, index, horizon);
+            }
+        }
+        self.stop_storm(now);
+    }
+
+    /// Starts a paced rule's cut, and takes any chance to make the rule cheaper.
+    fn open_beat(&mut self, now: Now, index: RuleIndex) {
+        let (beat, beat_ticks) = (self.beat, self.schedule.beat_ticks);
+        let watch = &mut self.watches[index];
+        watch.habits.strain = (watch.habits.strain - 0.5).max(0.0);
+        watch.habits.opening = watch.total.map_or(watch.habits.opening, |total| total.opening);
+        let worthwhile = watch.gatherings.is_empty()
+            && if watch.is_paced() { would_last(watch, beat, beat_ticks) } else { is_too_tight(watch, beat) };
+        if worthwhile && self.affords(beat, Need::Thrift) {
+            self.resync(now, index);
+        }
+        if self.watches[index].is_paced() {
+            self.gather(now, index, beat);
+        }
+    }
+
+    /// Makes sure that the coming beat is proved or cut.
+    fn cover_beat(&mut self, now: Now, index: RuleIndex) {
+        let watch = &self.watches[index];
+        // A status that waits for a cut gets this one, if the purse has not run to an earlier one.
+        let wanted = watch.wants_cut() && self.beat >= now.tick();
+        if watch.last_cut >= self.beat || (watch.is_proved_at(self.beat) && !wanted) {
+            return;
+        }
+        let calm = watch.habits.strain < MAX_STRAIN;
+        if calm && self.affords(self.beat, Need::Thrift) && self.resync(now, index) {
+            return;
+        }
+        if self.affords(self.beat, Need::Promise) {
+            self.pace(now, index);
+        } else {
+            self.pace_all(now);
+        }
+    }
+
+    /// Cuts between beats where the value is forecast to have crossed, or where the status is waiting for a cut.
+    fn consider_extra_cut(&mut self, now: Now, index: RuleIndex, horizon: Tick) {
+        let watch = &self.watches[index];
+        let Some(outcome) = &watch.outcome else { return };
+        let crossed_at = |tick: Tick| {
+            // One tick after the crossing, so that a forecast that is slightly early does not waste the cut.
+            watch.slack_at(tick - 1, outcome.finding).is_some_and(|slack| slack < 0.0)
+                && !watch.is_proved_at(tick)
+        };
+        let ended = now.tick() - 1;
+        let tick = if watch.wants_cut() {
+            ended
+        } else if let Some(tick) = (ended.0..=horizon.0).map(Tick).find(|tick| crossed_at(*tick)) {
+            tick
+        } else {
+            return;
+        };
+        if tick > watch.last_cut && self.affords(tick, Need::Haste) {
+            self.ask(now, index, tick);
+        }
+    }
+
+    /// Broken floors cost two messages each, and a paced fleet reports them for nothing.
+    fn stop_storm(&mut self, now: Now) {
+        if !self.purse.affords(0.0, Need::Promise) && !self.watches.iter().any(Watch::is_paced) {
+            let waste = |index: &RuleIndex| self.watches[*index].habits.waste;
+            if let Some(index) = (0..self.watches.len()).max_by(|a, b| waste(a).total_cmp(&waste(b))) {
+                self.pace(now, index);
+            }
+        }
+    }
+
+    /// Orders a cut at the beat, with a new reference. False if no zone can be proved.
+    fn resync(&mut self, now: Now, index: RuleIndex) -> bool {
+        let watch = &mut self.watches[index];
+        watch.habits.strain += 1.0;
+        let sums = watch.newest_sums(&self.roll);
+        let slack = watch.slack_at(self.beat, watch.rule.condition.judge(&sums));
+        let counts: Vec<f64> = (0..self.roll.len()).map(|site| watch.records_of(SiteId(site))).collect();
+        let name = (self.orders.next_version(), self.beat);
+        let Some(proof) = Proof::new(&watch.rule.condition, sums, &counts, name, slack) else { return false };
+        self.direct(now, index, Method::Zone(proof));
+        true
+    }
+
+    fn pace(&mut self, now: Now, index: RuleIndex) {
+        if !self.watches[index].is_paced() {
+            self.direct(now, index, Method::Paced);
+        }
+    }
+
+    /// The last resort, after which nothing needs to be spent until the purse has refilled.
+    fn pace_all(&mut self, now: Now) {
+        (0..self.watches.len()).for_each(|index| self.pace(now, index));
+    }
+
+    fn direct(&mut self, now: Now, index: RuleIndex, method: Method) {
+        let watch = &mut self.watches[index];
+        (watch.method, watch.version) = (method, self.orders.next_version());
+        (watch.total, watch.stale, watch.habits.waste) = (None, true, 0.0);
+        self.ask(now, index, self.beat);
+    }
+
+    /// Orders a cut.
+    pub(super) fn ask(&mut self, now: Now, index: RuleIndex, tick: Tick) {
+        self.gather(now, index, tick);
+        self.orders.ask(tick, index);
+    }
+
+    fn gather(&mut self, now: Now, index: RuleIndex, tick: Tick) {
+        let watch = &mut self.watches[index];
+        if watch.gatherings.iter().all(|gathering| gathering.tick != tick) {
+            watch.gatherings.push(Gathering::new(now, tick, &self.roll));
+            watch.last_cut = watch.last_cut.max(tick);
+        }
+    }
+
+    /// Whether the purse can pay for an order that asks for `tick`, and for every answer that is still to come.
+    pub(super) fn affords(&self, tick: Tick, need: Need) -> bool {
+        let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
+        let mut ticks: Vec<Tick> = gatherings.map(|gathering| gathering.tick).chain([tick]).collect();
+        ticks.sort_unstable();
+        ticks.dedup();
+        self.purse.affords(1.0 + ticks.len() as f64, need)
+    }
+}
+
+/// Whether floors for a paced rule would last long enough to pay for the order.
+fn would_last(watch: &Watch, beat: Tick, beat_ticks: u64) -> bool {
+    let Some(outcome) = &watch.outcome else { return false };
+    let ticks = RELEASE_BEATS * beat_ticks;
+    let ends = [beat, beat + ticks].map(|tick| watch.slack_at(tick, outcome.finding));
+    let roomy = match ends {
+        [Some(first), Some(last)] => first > 0.0 && last > watch.habits.opening * ticks as f64,
+        _ => true,
+    };
+    roomy && watch.habits.strain < MAX_STRAIN - 1.0
+}
+
+/// Whether the slack has outgrown the allowances, and that has cost as much as new ones would.
+fn is_too_tight(watch: &Watch, beat: Tick) -> bool {
+    let (Some(proof), Some(total)) = (watch.proof(), watch.total) else { return false };
+    watch.habits.waste > WIDEN_WASTE && total.at(beat) > WIDEN_GROWTH * proof.slack
+}

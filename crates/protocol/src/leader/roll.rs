@@ -1,0 +1,201 @@
+//! The fleet as the leader sees it: who is present, and what stands in the way of a whole cut.
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+
+use super::seat::{Presence, Seat};
+use crate::budget::CUT_DEADLINE_MS;
+use crate::message::RuleIndex;
+use crate::planted::Bug;
+use crate::store::{Fleet, Mark};
+use crate::{Caveat, Now, Reason, SiteId, Tick};
+
+/// A lease is ended this much early, so that UNCERTAIN is stored by the time it would have ended.
+const COMMIT_MS: u64 = 100;
+
+/// A site that is lost this many times…
+const FLAPS: usize = 3;
+
+/// …within this long…
+const FLAP_SPAN_MS: u64 = 180_000;
+
+/// …holds SAFE back until this long after it was last lost. Each return to SAFE costs a cut.
+const HOLD_MS: u64 = 45_000;
+
+#[derive(Debug)]
+pub(super) struct Roll {
+    /// By site id. A retired site has none.
+    seats: Vec<Option<Seat>>,
+    /// Sites that have never been heard are waited for until then.
+    expected_until_ms: u64,
+    /// When sites were lately lost, oldest first.
+    losses: BTreeMap<SiteId, Vec<u64>>,
+    /// A site with two processes, and until when that counts against it.
+    pub duplicate: Option<(SiteId, u64)>,
+}
+
+/// What stands in the way of SAFE or FIRING, gathered once for all rules.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Doubts {
+    pub missing: Vec<SiteId>,
+    pub flapping: Option<SiteId>,
+    duplicate: Option<SiteId>,
+    /// The latest loss of input.
+    loss: Option<(Tick, SiteId)>,
+    caveats: BTreeMap<RuleIndex, (SiteId, Caveat)>,
+}
+
+impl Roll {
+    /// Every site starts out present, but for those that the last leader found missing.
+    pub fn new(now: Now, fleet: &Fleet, marks: &BTreeMap<SiteId, Mark>, missing: &[SiteId]) -> Self {
+        let mut roll =
+            Self { seats: Vec::new(), expected_until_ms: 0, losses: BTreeMap::new(), duplicate: None };
+        roll.set_fleet(now, fleet);
+        for (site, _) in fleet.members() {
+            let presence =
+                if missing.binary_search(&site).is_ok() { Presence::Absent } else { Presence::Present };
+            roll[site] = Seat::new(presence, marks.get(&site).copied());
+        }
+        roll
+    }
+
+    pub fn set_fleet(&mut self, now: Now, fleet: &Fleet) {
+        self.seats.resize_with(fleet.sites.len(), || Some(Seat::new(Presence::Present, None)));
+        for (seat, member) in self.seats.iter_mut().zip(&fleet.sites) {
+            seat.take_if(|_| member.retired);
+        }
+        self.expected_until_ms = now.steady_ms + CUT_DEADLINE_MS;
+    }
+
+    /// One more than the highest site id.
+    pub fn len(&self) -> u32 {
+        self.seats.len() as u32
+    }
+
+    pub fn get_mut(&mut self, site: SiteId) -> Option<&mut Seat> {
+        self.seats.get_mut(site.index())?.as_mut()
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = (SiteId, &Seat)> {
+        SiteId::number(&self.seats).filter_map(|(site, seat)| Some((site, seat.as_ref()?)))
+    }
+
+    pub fn seats_mut(&mut self) -> impl Iterator<Item = &mut Seat> {
+        self.seats.iter_mut().flatten()
+    }
+
+    pub fn is_present(&self, site: SiteId) -> bool {
+        matches!(self.seats.get(site.index()), Some(Some(seat)) if seat.presence == Presence::Present)
+    }
+
+    pub fn present(&self) -> impl Iterator<Item = SiteId> {
+        (0..self.len()).map(SiteId).filter(|site| self.is_present(*site))
+    }
+
+    /// For each site id, whether it is present.
+    pub fn presence(&self) -> Vec<bool> {
+        (0..self.len()).map(|site| self.is_present(SiteId(site))).collect()
+    }
+
+    /// The sites that orders go to.
+    pub fn attending(&self) -> Vec<SiteId> {
+        self.members().filter(|(_, seat)| seat.presence != Presence::Absent).map(|(site, _)| site).collect()
+    }
+
+    /// The sites whose lease is about to end.
+    pub fn lapsed(&self, now: Now, lease_ms: u64) -> Vec<SiteId> {
+        let ends_ms =
+            |seat: &Seat| seat.heard_ms.map_or(self.expected_until_ms, |ms| ms + lease_ms - COMMIT_MS);
+        let lapsed = |seat: &Seat| seat.presence != Presence::Absent && now.steady_ms >= ends_ms(seat);
+        let lapsed = self.members().filter(|(_, seat)| lapsed(seat) && !Bug::SafePastLease.is_planted());
+        lapsed.map(|(site, _)| site).collect()
+    }
+
+    /// When the first lease of a present site ends.
+    pub fn first_lease_end_ms(&self, lease_ms: u64) -> Option<u64> {
+        let heard = self.present().filter_map(|site| self[site].heard_ms);
+        heard.min().map(|ms| ms + lease_ms).filter(|_| !Bug::SafePastLease.is_planted())
+    }
+
+    pub fn lose(&mut self, now: Now, site: SiteId) {
+        let seat = &mut self[site];
+        let flapped = seat.presence == Presence::Present && seat.heard_ms.is_some();
+        (seat.presence, seat.probed_ms) = (Presence::Absent, None);
+        if flapped {
+            let losses = self.losses.entry(site).or_default();
+            losses.push(now.steady_ms);
+            losses.drain(..losses.len().saturating_sub(FLAPS));
+        }
+    }
+
+    pub fn marks(&self) -> BTreeMap<SiteId, Mark> {
+        self.members().filter_map(|(site, seat)| Some((site, seat.mark?))).collect()
+    }
+
+    pub fn doubts(&self, now: Now) -> Doubts {
+        let is_member = |site: &SiteId| matches!(self.seats.get(site.index()), Some(Some(_)));
+        let flaps = |losses: &[u64]| {
+            let (first, last) = (losses[0], losses[losses.len() - 1]);
+            losses.len() == FLAPS && last - first <= FLAP_SPAN_MS && now.steady_ms < last + HOLD_MS
+        };
+        let duplicate = self.duplicate.filter(|(_, until_ms)| now.steady_ms < *until_ms);
+        let mut doubts = Doubts {
+            duplicate: duplicate.map(|(site, _)| site).filter(is_member),
+            flapping: self
+                .losses
+                .iter()
+                .filter(|(_, losses)| flaps(losses))
+                .map(|(site, _)| *site)
+                .find(is_member),
+            ..Doubts::default()
+        };
+        for (site, seat) in self.members() {
+            doubts.loss = doubts.loss.max(seat.mark.and_then(|mark| Some((mark.lost_through?, site))));
+            if seat.presence != Presence::Present {
+                doubts.missing.push(site);
+                continue;
+            }
+            for (rule, caveat) in &seat.caveats {
+                if *caveat == Caveat::Filling || !doubts.caveats.contains_key(rule) {
+                    doubts.caveats.insert(*rule, (site, caveat.clone()));
+                }
+            }
+        }
+        doubts
+    }
+}
+
+impl Doubts {
+    /// Why no cut at `tick` could decide a rule.
+    pub fn reason(&self, rule: RuleIndex, window_ticks: u64, tick: Tick) -> Option<Reason> {
+        let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);
+        let lost =
+            self.lost_input(window_ticks, tick).map(|site| Reason::Incomplete(site, Caveat::LostInput));
+        let caveat =
+            || self.caveats.get(&rule).map(|(site, caveat)| Reason::Incomplete(*site, caveat.clone()));
+        self.duplicate.map(Reason::DuplicateSite).or(missing).or(lost).or_else(caveat)
+    }
+
+    /// A site whose lost input is still in the window at `tick`.
+    pub fn lost_input(&self, window_ticks: u64, tick: Tick) -> Option<SiteId> {
+        self.loss.filter(|(through, _)| tick < *through + window_ticks).map(|(_, site)| site)
+    }
+
+    pub fn is_filling(&self, rule: RuleIndex) -> bool {
+        matches!(self.caveats.get(&rule), Some((_, Caveat::Filling)))
+    }
+}
+
+impl Index<SiteId> for Roll {
+    type Output = Seat;
+
+    fn index(&self, site: SiteId) -> &Seat {
+        self.seats[site.index()].as_ref().expect("only members are looked up")
+    }
+}
+
+impl IndexMut<SiteId> for Roll {
+    fn index_mut(&mut self, site: SiteId) -> &mut Seat {
+        self.get_mut(site).expect("only members are looked up")
+    }
+}

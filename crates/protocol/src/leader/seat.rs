@@ -1,0 +1,130 @@
+//! What the leader knows of one site: its lease, its process, and whether its log has lost anything.
+
+use crate::budget::PATIENCE_MS;
+use crate::message::{Process, Report, RuleIndex};
+use crate::route::Route;
+use crate::store::Mark;
+use crate::{Caveat, LogId, Now, Tick};
+
+/// A report renews the lease only if its tick ended at most this long ago. A slow clock or disk fails this.
+const MAX_LAG_MS: i64 = 700;
+
+/// Nor may its tick end further ahead than this.
+const MAX_LEAD_MS: i64 = 300;
+
+/// Two processes ran at once if one sealed a tick this long after the other started.
+const OVERLAP_TICKS: u64 = 5;
+
+/// Whether cuts and proofs cover a site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Presence {
+    /// They do not.
+    #[default]
+    Absent,
+    /// It has been heard again, and is being brought up to date.
+    Joining,
+    /// They do.
+    Present,
+}
+
+/// Whose report it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Speaker {
+    /// The process that was speaking before, or one that has replaced it.
+    Rightful,
+    /// A process that has been replaced, or a new one whose clock is wrong.
+    Ignored,
+    /// A process that is running beside the other.
+    Duplicate,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Seat {
+    pub presence: Presence,
+    pub route: Route,
+    /// When its last valid report came.
+    pub heard_ms: Option<u64>,
+    pub lag_ms: Option<i64>,
+    /// The tick that it has confirmed its checks through.
+    pub through: Tick,
+    pub next_due: Option<Tick>,
+    /// The number of the last report whose floors were taken.
+    pub number: u64,
+    /// The version of the plan that it last said it follows.
+    pub version: u64,
+    /// The highest version that it has ever confirmed. A process that is behind this renews no lease.
+    pub highest_version: u64,
+    pub confirm_by_ms: u64,
+    pub probed_ms: Option<u64>,
+    pub rules_digest: Option<u64>,
+    pub caveats: Vec<(RuleIndex, Caveat)>,
+    pub mark: Option<Mark>,
+    /// A log that it must rename.
+    pub rolled_back: Option<LogId>,
+    process: Option<Process>,
+}
+
+impl Seat {
+    pub fn new(presence: Presence, mark: Option<Mark>) -> Self {
+        Self { presence, mark, ..Self::default() }
+    }
+
+    /// Notes how far a report's tick is from the leader's clock. True if near enough.
+    pub fn is_timely(&mut self, now: Now, report: &Report) -> bool {
+        let lag_ms = now.unix_ms.cast_signed().saturating_sub_unsigned(report.through.end_ms());
+        self.lag_ms = Some(lag_ms);
+        (-MAX_LEAD_MS..=MAX_LAG_MS).contains(&lag_ms)
+    }
+
+    /// Tells a restart from a straggling message, and both from two processes with one name.
+    pub fn identify(&mut self, report: &Report, timely: bool) -> Speaker {
+        let new = report.process;
+        let overlap = match self.process {
+            Some(known) if known == new => return Speaker::Rightful,
+            _ if !timely => return Speaker::Ignored,
+            None => false,
+            Some(known) if new.boot_tick >= known.boot_tick => self.through >= new.boot_tick + OVERLAP_TICKS,
+            Some(known) if report.through < known.boot_tick + OVERLAP_TICKS => return Speaker::Ignored,
+            Some(_) => true,
+        };
+        if self.process.replace(new).is_some() {
+            (self.number, self.version, self.probed_ms, self.next_due) = (0, 0, None, None);
+        }
+        if overlap { Speaker::Duplicate } else { Speaker::Rightful }
+    }
+
+    /// Holds a timely report against the mark. True if it shows a loss that was not known.
+    pub fn check_log(&mut self, report: &Report) -> bool {
+        let Report { log, position, through, process, .. } = *report;
+        let fresh = Mark { log, position, tick: through, lost_through: None };
+        let mark = self.mark.get_or_insert(fresh);
+        let known_loss = mark.lost_through;
+        let started_short = process.boot_tick > mark.tick && process.boot_position < mark.position;
+        let rolled_back =
+            log == mark.log && (started_short || (through > mark.tick && position < mark.position));
+        if rolled_back || log != mark.log {
+            mark.lost_through = known_loss.max(Some(process.boot_tick.max(mark.tick)));
+        }
+        self.rolled_back = rolled_back.then_some(log);
+        // A rolled-back log keeps its old mark until it is renamed, so that the next leader sees the same.
+        if !rolled_back && (log != mark.log || through > mark.tick) {
+            *mark = Mark { lost_through: mark.lost_through, ..fresh };
+        }
+        mark.lost_through != known_loss
+    }
+
+    /// Whether something is overdue: a heartbeat, or the confirmation of the plan's `version`.
+    pub fn owes_word(&self, now: Now, version: u64, patience_for_absent_ms: u64) -> bool {
+        if self.presence == Presence::Absent {
+            return version > 0
+                && self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + patience_for_absent_ms);
+        }
+        let heartbeat =
+            self.next_due.is_some_and(|due| now.unix_ms >= due.end_ms().saturating_add(PATIENCE_MS));
+        heartbeat || (self.version < version && now.steady_ms >= self.confirm_by_ms)
+    }
+
+    pub fn may_be_probed(&self, now: Now) -> bool {
+        self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + PATIENCE_MS)
+    }
+}

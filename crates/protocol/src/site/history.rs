@@ -1,0 +1,66 @@
+//! The sealed ticks that a site keeps at hand: the latest to answer cuts, and older beats to forecast from.
+
+use std::collections::VecDeque;
+
+use safezone_rules::Rule;
+
+use crate::budget::Schedule;
+use crate::message::{RuleIndex, Sample};
+use crate::{Caveat, SealedTick, Tick};
+
+/// Covers a cut that is asked for a beat late and then waits out its deadline.
+const RECENT_TICKS: usize = 32;
+
+/// How many older beats are kept.
+const OLDER_BEATS: usize = 24;
+
+#[derive(Debug, Default)]
+pub(super) struct History {
+    recent: VecDeque<SealedTick>,
+    older: VecDeque<SealedTick>,
+}
+
+impl History {
+    pub fn push(&mut self, sealed: SealedTick, schedule: Schedule) {
+        self.recent.push_back(sealed);
+        if self.recent.len() > RECENT_TICKS {
+            let oldest = self.recent.pop_front().filter(|old| schedule.beat_at(old.tick) == old.tick);
+            self.older.extend(oldest);
+        }
+        if self.older.len() > OLDER_BEATS {
+            self.older.pop_front();
+        }
+    }
+
+    pub fn latest(&self) -> Option<&SealedTick> {
+        self.recent.back()
+    }
+
+    pub fn at(&self, tick: Tick) -> Option<&SealedTick> {
+        [&self.recent, &self.older].into_iter().find_map(|ticks| {
+            ticks.binary_search_by_key(&tick, |sealed| sealed.tick).ok().map(|index| &ticks[index])
+        })
+    }
+}
+
+/// One rule's part of a sealed tick. Ticks sealed before the rule came have zeros, and say so.
+pub(super) fn sample(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Sample {
+    let (span, sums) = match find(sealed, index, rule) {
+        Some(found) => (sealed.spans[found], sealed.sums[sealed.rules.rules()[found].range.clone()].to_vec()),
+        None => (None, vec![0; rule.range.len()]),
+    };
+    Sample { rule: index, tick: sealed.tick, span, sums, caveat: caveat(sealed, index, rule) }
+}
+
+/// Why a rule's sums at a sealed tick are incomplete, if they are.
+pub(super) fn caveat(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<Caveat> {
+    let Some(found) = find(sealed, index, rule) else { return Some(Caveat::Filling) };
+    sealed.caveats.iter().find(|(index, _)| *index == found).map(|(_, caveat)| caveat.clone())
+}
+
+/// The rule's index in the set that the tick was sealed with: nearly always the same set.
+fn find(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<RuleIndex> {
+    let rules = sealed.rules.rules();
+    let same = |other: &Rule| other.fingerprint == rule.fingerprint;
+    if rules.get(index).is_some_and(same) { Some(index) } else { rules.iter().position(same) }
+}
