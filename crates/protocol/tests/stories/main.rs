@@ -1,0 +1,64 @@
+//! The protocol, told as transcripts. Read the snapshots beside this file; regenerate them with
+//! `INSTA_UPDATE=always cargo test -p safezone-protocol`. The rule is `entropy(origin)` below 0.8.
+
+mod stage;
+mod tell;
+
+use insta::assert_snapshot;
+use stage::Stage;
+
+#[test]
+fn a_new_leader_takes_a_cut_and_hands_out_a_reference() {
+    assert_snapshot!(Stage::new(1).run(3_000));
+}
+
+#[test]
+fn a_calm_fleet_sends_only_heartbeats() {
+    assert_snapshot!(Stage::settled(1).run(20_000));
+}
+
+#[test]
+fn a_broken_floor_costs_one_site_a_report() {
+    let mut stage = Stage::settled(1);
+    stage.windows[0] = [65_000, 35_000];
+    assert_snapshot!(stage.run(4_000));
+}
+
+#[test]
+fn a_steady_crossing_is_forecast_and_cut_as_it_happens() {
+    let mut stage = Stage::settled(1);
+    stage.growth = [[200, -200]; 3];
+    assert_snapshot!(stage.run(20_000));
+}
+
+#[test]
+fn a_sudden_crossing_is_found_at_the_next_beat() {
+    let mut stage = Stage::settled(1);
+    stage.windows[1] = [900_000, 50_000];
+    assert_snapshot!(stage.run(4_000));
+}
+
+#[test]
+fn a_lost_site_is_left_out_and_rejoins_alone() {
+    let mut stage = Stage::settled(1);
+    stage.cut_off.insert((2, 0));
+    let lost = stage.run(12_000);
+    stage.cut_off.clear();
+    assert_snapshot!(lost + "        site-2 can be reached again\n" + &stage.run(6_000));
+}
+
+#[test]
+fn a_site_that_cannot_reach_the_leader_goes_through_a_standby() {
+    let mut stage = Stage::settled(2);
+    stage.cut_off.insert((1, 0));
+    stage.windows[1] = [900_000, 50_000];
+    assert_snapshot!(stage.run(3_000));
+}
+
+#[test]
+fn a_standby_takes_over_from_a_dead_leader() {
+    let mut stage = Stage::settled(2);
+    stage.dead = Some(0);
+    stage.windows[1] = [900_000, 50_000];
+    assert_snapshot!(stage.run(3_000));
+}

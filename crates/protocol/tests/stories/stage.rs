@@ -1,0 +1,217 @@
+//! Three sites and their coordinators on a network of 50 ms each way, with a transcript of all that is said.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::fmt::Write;
+use std::sync::Arc;
+
+use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
+use safezone_protocol::message::{PeerMessage, Report, ToSite};
+use safezone_protocol::site::{self, Boot, Site};
+use safezone_protocol::store::{Fleet, Reply, Request, Rules, Stored};
+use safezone_protocol::wire::{Codec, Message};
+use safezone_protocol::{CoordinatorId, Epoch, LogId, Now, SealedTick, SiteId, Term, Tick};
+use safezone_rules::RuleSet;
+
+use crate::tell;
+
+const CONFIG: &str = r#"
+[fields]
+origin = { type = "category", values = ["east", "west"] }
+
+[[rule]]
+name = "concentration"
+value = "entropy(origin)"
+below = 0.8
+"#;
+
+pub const START_MS: u64 = 1_500_000;
+const ONE_WAY_MS: u64 = 50;
+
+enum Packet {
+    Up(usize, u8, Report),
+    Down(u8, usize, ToSite),
+    Peer(u8, u8, PeerMessage),
+    Store(u8, Reply),
+}
+
+pub struct Stage {
+    now_ms: u64,
+    sites: Vec<Site>,
+    coordinators: Vec<Coordinator>,
+    store: Stored,
+    in_flight: VecDeque<(u64, Packet)>,
+    /// Each site's window: requests to east and to west.
+    pub windows: [[i128; 2]; 3],
+    /// What is added to each window with each tick.
+    pub growth: [[i128; 2]; 3],
+    /// Pairs of a site and a coordinator between which everything is lost.
+    pub cut_off: BTreeSet<(usize, u8)>,
+    pub dead: Option<u8>,
+    transcript: String,
+}
+
+impl Stage {
+    /// A fleet that has just started.
+    pub fn new(coordinators: u8) -> Self {
+        let set = Arc::new(RuleSet::parse(CONFIG).unwrap());
+        let now = Now { unix_ms: START_MS, steady_ms: START_MS };
+        let store = Stored {
+            term: Term(0),
+            leader: None,
+            epoch: Epoch(0),
+            rules: Rules { version: 1, set: set.clone() },
+            fleet: Arc::new(Fleet::of((0..3).map(|site| format!("site-{site}")))),
+            marks: Arc::default(),
+        };
+        let boot = |incarnation| Boot {
+            incarnation,
+            tick: now.tick(),
+            position: 0,
+            term: Term(0),
+            rules: set.clone(),
+        };
+        let coordinator = |id| Coordinator::new(now, CoordinatorId(id), coordinators, store.clone());
+        let mut stage = Self {
+            now_ms: START_MS,
+            sites: (0..3).map(boot).map(Site::new).collect(),
+            coordinators: (0..coordinators).map(coordinator).collect(),
+            store,
+            in_flight: VecDeque::new(),
+            windows: [[50_000; 2]; 3],
+            growth: [[0; 2]; 3],
+            cut_off: BTreeSet::new(),
+            dead: None,
+            transcript: String::new(),
+        };
+        (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
+        for (site, id) in (0..3).flat_map(|site| (0..coordinators).map(move |id| (site, id))) {
+            stage.sites[site].handle_link(now, CoordinatorId(id), true);
+            stage.coordinators[usize::from(id)].handle_link(now, SiteId(site as u32), true);
+        }
+        stage
+    }
+
+    /// A fleet that has been SAFE for a while, with the transcript so far thrown away.
+    pub fn settled(coordinators: u8) -> Self {
+        let mut stage = Self::new(coordinators);
+        stage.run(5_000);
+        stage
+    }
+
+    /// Lets time pass, and returns what was said meanwhile.
+    pub fn run(&mut self, duration_ms: u64) -> String {
+        for _ in 0..duration_ms / STEP_MS {
+            self.now_ms += STEP_MS;
+            let now = Now { unix_ms: self.now_ms, steady_ms: self.now_ms };
+            if now.tick() != Tick::at(self.now_ms - STEP_MS) {
+                self.seal(now, now.tick() - 1);
+            }
+            let (due, later) = self.in_flight.drain(..).partition(|(at_ms, _)| *at_ms <= now.steady_ms);
+            self.in_flight = later;
+            due.into_iter().for_each(|(_, packet)| self.deliver(now, packet));
+            self.drive_sites(now);
+            self.drive_coordinators(now);
+        }
+        std::mem::take(&mut self.transcript)
+    }
+
+    fn seal(&mut self, now: Now, tick: Tick) {
+        for ((site, window), growth) in self.sites.iter_mut().zip(&mut self.windows).zip(self.growth) {
+            *window = [window[0] + growth[0], window[1] + growth[1]];
+            let (rules, sums) = (self.store.rules.set.clone(), vec![window[0], window[1], 0]);
+            let (spans, caveats) = (vec![None], Vec::new());
+            site.handle_sealed(
+                now,
+                SealedTick { tick, rules, sums, spans, caveats, log: LogId(7), position: 0 },
+            );
+        }
+    }
+
+    fn deliver(&mut self, now: Now, packet: Packet) {
+        match packet {
+            Packet::Up(site, to, _) | Packet::Down(to, site, _) if self.cut_off.contains(&(site, to)) => {}
+            Packet::Up(site, to, report) => {
+                self.coordinators[usize::from(to)].handle_message(
+                    now,
+                    SiteId(site as u32),
+                    over_the_wire(&report),
+                );
+            }
+            Packet::Down(from, site, message) => {
+                self.sites[site].handle_message(now, CoordinatorId(from), over_the_wire(&message));
+            }
+            Packet::Peer(from, to, message) => {
+                self.coordinators[usize::from(to)].handle_peer(
+                    now,
+                    CoordinatorId(from),
+                    over_the_wire(&message),
+                );
+            }
+            Packet::Store(to, reply) => self.coordinators[usize::from(to)].handle_reply(now, reply),
+        }
+    }
+
+    fn drive_sites(&mut self, now: Now) {
+        for site in 0..self.sites.len() {
+            self.sites[site].handle_timeout(now);
+            while let Some(output) = self.sites[site].poll_output() {
+                if let site::Output::Send(CoordinatorId(to), report) = output {
+                    self.note(&format!("site-{site} → c{to}  {}", tell::report(&report)));
+                    self.in_flight.push_back((self.now_ms + ONE_WAY_MS, Packet::Up(site, to, report)));
+                }
+            }
+        }
+    }
+
+    fn drive_coordinators(&mut self, now: Now) {
+        let dead = self.dead;
+        for id in (0..self.coordinators.len() as u8).filter(|id| Some(*id) != dead) {
+            self.coordinators[usize::from(id)].handle_step(now);
+            while let Some(output) = self.coordinators[usize::from(id)].poll_output() {
+                match output {
+                    coordinator::Output::Site(site, message) => {
+                        self.note(&format!("c{id} → site-{site}  {}", tell::to_site(&message)));
+                        self.in_flight
+                            .push_back((self.now_ms + ONE_WAY_MS, Packet::Down(id, site.index(), message)));
+                    }
+                    coordinator::Output::Peer(to, message) => {
+                        self.in_flight.push_back((self.now_ms, Packet::Peer(id, to.0, message)));
+                    }
+                    coordinator::Output::Store(request) => {
+                        let reply = self.transact(id, request);
+                        self.in_flight.extend(reply.map(|reply| (now.steady_ms, Packet::Store(id, reply))));
+                    }
+                }
+            }
+        }
+    }
+
+    fn transact(&mut self, id: u8, request: Request) -> Option<Reply> {
+        Some(match request {
+            Request::Abandon => return None,
+            Request::Claim { expected, term } if expected == self.store.term => {
+                self.note(&format!("c{id} leads"));
+                (self.store.term, self.store.leader) = (term, Some(CoordinatorId(id)));
+                Reply::Claimed(self.store.clone())
+            }
+            Request::Commit(commit) if commit.term == self.store.term => {
+                for change in commit.changes {
+                    self.note(&format!("*** {}", tell::change(&change)));
+                    self.store.epoch = change.epoch;
+                }
+                Reply::Committed
+            }
+            _ => Reply::Refused(self.store.clone()),
+        })
+    }
+
+    fn note(&mut self, line: &str) {
+        writeln!(self.transcript, "{:6.2}  {line}", (self.now_ms - START_MS) as f64 / 1e3).unwrap();
+    }
+}
+
+fn over_the_wire<M: Message>(message: &M) -> M {
+    let mut bytes = Vec::new();
+    Codec::default().encode(message, &mut bytes);
+    Codec::default().decode(&bytes).unwrap()
+}

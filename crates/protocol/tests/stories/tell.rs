@@ -1,0 +1,48 @@
+//! Messages in a few words each. A tick is given as the time at which it ends.
+
+use safezone_protocol::message::{Directive, Report, ToSite};
+use safezone_protocol::{Change, Status, Tick};
+
+use crate::stage::START_MS;
+
+fn time(tick: Tick) -> String {
+    format!("{:.1}", (tick.end_ms() - START_MS) as f64 / 1e3)
+}
+
+fn sentence(words: impl IntoIterator<Item = String>, otherwise: &str) -> String {
+    let words: Vec<String> = words.into_iter().collect();
+    if words.is_empty() { otherwise.to_owned() } else { words.join(", ") }
+}
+
+pub fn report(report: &Report) -> String {
+    let samples = report.samples.iter().map(|sample| format!("sums at {}", time(sample.tick)));
+    let floors = report.standing.iter().flat_map(|standing| &standing.floors);
+    let floors =
+        floors.map(|floor| format!("{} floor", if floor.course.is_some() { "sloping" } else { "flat" }));
+    let ack =
+        report.standing.as_ref().filter(|standing| standing.wants_ack).map(|_| "please confirm".to_owned());
+    sentence(samples.chain(floors).chain(ack), "heartbeat")
+}
+
+pub fn to_site(message: &ToSite) -> String {
+    let ToSite::Order(order) = message else { return "confirmed".to_owned() };
+    let directives = order.directives.iter().map(|(_, directive)| match directive {
+        Directive::Pace => "pace".to_owned(),
+        Directive::Watch(..) => "new reference".to_owned(),
+    });
+    let asks = order.asks.iter().map(|(tick, _)| format!("send sums at {}", time(*tick)));
+    sentence(order.probe.then(|| "probe".to_owned()).into_iter().chain(directives).chain(asks), "order")
+}
+
+pub fn change(change: &Change) -> String {
+    let name = match &change.status {
+        Status::Safe(_) => "SAFE".to_owned(),
+        Status::Firing(_) => "FIRING".to_owned(),
+        Status::Uncertain { reason, .. } => format!("UNCERTAIN ({reason:?})"),
+    };
+    let evidence = change.status.decision().map(|decision| {
+        let cut = &decision.cut;
+        format!(": {:.3} over {} sites at {}", decision.value, cut.inputs.len(), time(cut.tick))
+    });
+    format!("epoch {} {name}{}", change.epoch, evidence.unwrap_or_default())
+}
