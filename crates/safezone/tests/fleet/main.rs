@@ -5,3 +5,4 @@ mod basics;
 mod commands;
 mod harness;
 mod rule_files;
+mod site;
