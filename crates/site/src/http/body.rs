@@ -10,14 +10,21 @@ use safezone_net::http::ApiError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What a request is charged beside its body, for its pane and its place in the queue.
-const REQUEST_BYTES: u32 = 32 << 10;
+const REQUEST_BYTES: usize = 32 << 10;
 /// A refused body is read on, up to this many times the limit. A client that is cut off while it sends
 /// sees a broken connection and not the reason.
 const DRAIN_BODIES: usize = 8;
 
 /// Room for two of the largest bodies.
 pub fn room(limits: Limits) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(2 * (limits.max_bytes + REQUEST_BYTES as usize)))
+    Arc::new(Semaphore::new(2 * (limits.max_bytes + REQUEST_BYTES)))
+}
+
+/// Some of that room, or 429.
+pub fn take_room(room: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+    Arc::clone(room).try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX)).map_err(|_| {
+        ApiError::new(StatusCode::TOO_MANY_REQUESTS, "the site is overloaded; send the batch again shortly")
+    })
 }
 
 /// Reads a body. It is charged as it arrives, so that a client cannot hold room by promising bytes.
@@ -27,18 +34,13 @@ pub async fn read(
     limits: Limits,
 ) -> Result<(Vec<u8>, OwnedSemaphorePermit), ApiError> {
     let promised = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-    let charge = |total: usize, more: u32| {
+    let charge = |total: usize, more: usize| {
         if total.max(promised) > limits.max_bytes {
             let limit = limits.max_bytes;
             let message = format!("the body holds more than {limit} bytes; send smaller batches");
             return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
         }
-        Arc::clone(room).try_acquire_many_owned(more).map_err(|_| {
-            ApiError::new(
-                StatusCode::TOO_MANY_REQUESTS,
-                "the site is overloaded; send the batch again shortly",
-            )
-        })
+        take_room(room, more)
     };
 
     let mut held = charge(0, REQUEST_BYTES).map(|permit| (Vec::with_capacity(promised), permit));
@@ -50,7 +52,7 @@ pub async fn read(
         let chunk = chunk.map_err(|error| ApiError::unavailable(format!("the body broke off: {error}")))?;
         total += chunk.len();
         held = held.and_then(|(mut bytes, mut permit)| {
-            permit.merge(charge(total, chunk.len() as u32)?);
+            permit.merge(charge(total, chunk.len())?);
             bytes.extend_from_slice(&chunk);
             Ok((bytes, permit))
         });

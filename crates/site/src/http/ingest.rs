@@ -7,16 +7,17 @@ use axum::extract::{Query, Request, State};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode, Uri};
 use axum::response::IntoResponse;
-use safezone_ingest::{DecodeError, Encoding, Format, Rejection};
+use safezone_ingest::{DecodeError, Decoded, Encoding, Format, Rejection};
 use safezone_net::http::ApiError;
+use safezone_protocol::LogId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Api, body};
-use crate::keys::Key;
+use crate::keys::{Key, Receipt};
 use crate::log::columns;
-use crate::writer::{Refusal, Submission};
+use crate::writer::{Outcome, Refusal, Submission};
 
 /// How often a body is read afresh because the rules changed under it.
 const ATTEMPTS: usize = 3;
@@ -38,6 +39,24 @@ pub struct Answer {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>)]
     pub errors: Vec<Rejection>,
+}
+
+impl Answer {
+    /// The reasons are not logged, so those of a repeated batch come from reading the repeat.
+    fn new(log: LogId, receipt: Receipt, mut errors: Vec<Rejection>) -> Self {
+        let Receipt { accepted, rejected, tick, position } = receipt;
+        errors.truncate(rejected as usize);
+        Self { accepted, rejected, tick: tick.0, log: log.to_string(), position, errors }
+    }
+}
+
+/// A request that has been read.
+struct Upload {
+    format: Format,
+    encoding: Encoding,
+    key: Option<Key>,
+    body: Vec<u8>,
+    room: Arc<OwnedSemaphorePermit>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -114,33 +133,37 @@ impl Api {
         let (body, room) = body::read(body, &self.room, self.limits).await?;
         let format = format_of(text(&head.headers, CONTENT_TYPE)).map_err(undecodable)?;
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
-        let (key, room) = (key(&head.headers, &head.uri, &body)?, Arc::new(room));
+        let key = key(&head.headers, &head.uri, &body)?;
+        let upload = Upload { format, encoding, key, body, room: Arc::new(room) };
 
         for _ in 0..ATTEMPTS {
-            let (reply, outcome) = oneshot::channel();
-            let mut errors = {
-                let (rules, decoder) = self.decoder();
-                let decoded = decoder.decode(format, encoding, &body).map_err(undecodable)?;
-                let mut pane = vec![0; rules.pane_keys().len()];
-                rules.accumulate(&decoded.batch, &mut pane);
-                let (accepted, rejected) = (decoded.batch.records as u32, decoded.rejected as u32);
-                let (columns, _room) = (columns::pack(&decoded.batch), Arc::clone(&room));
-                let batch = Submission { key, rules, accepted, rejected, columns, pane, reply, _room };
-                self.shared.inbox.ask(|wishes| wishes.batches.push(batch));
-                decoded.rejections
-            };
+            let (outcome, rejections) = self.submit(&upload)?;
             match outcome.await.map_err(|_| ApiError::unavailable("the site is stopping"))? {
-                Ok((log, first)) => {
-                    errors.truncate(first.rejected as usize);
-                    let (accepted, rejected, position) = (first.accepted, first.rejected, first.position);
-                    let (tick, log) = (first.tick.0, log.to_string());
-                    return Ok((format, Answer { accepted, rejected, tick, log, position, errors }));
-                }
+                Ok((log, receipt)) => return Ok((format, Answer::new(log, receipt, rejections))),
                 Err(Refusal::RulesChanged) => {}
                 Err(refusal) => return Err(refused(&refusal)),
             }
         }
         Err(refused(&Refusal::RulesChanged))
+    }
+
+    /// Does all the work on a batch that needs no lock, and hands it to the writer.
+    fn submit(&self, upload: &Upload) -> Result<(oneshot::Receiver<Outcome>, Vec<Rejection>), ApiError> {
+        let (rules, decoder) = self.decoder();
+        let Decoded { batch, rejected, rejections } =
+            decoder.decode(upload.format, upload.encoding, &upload.body).map_err(undecodable)?;
+        let mut pane = vec![0; rules.pane_keys().len()];
+        rules.accumulate(&batch, &mut pane);
+        let columns = columns::pack(&batch);
+        // A compressed body can be smaller than its columns.
+        let more_room = body::take_room(&self.room, columns.len().saturating_sub(upload.body.len()))?;
+
+        let (reply, outcome) = oneshot::channel();
+        let (key, accepted, rejected) = (upload.key, batch.records as u32, rejected as u32);
+        let _room = Box::new((Arc::clone(&upload.room), more_room));
+        let submission = Submission { key, rules, accepted, rejected, columns, pane, reply, _room };
+        self.shared.inbox.ask(|wishes| wishes.batches.push(submission));
+        Ok((outcome, rejections))
     }
 
     fn count(&self, error: ApiError) -> ApiError {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use safezone_protocol::{LogId, Term};
 use safezone_rules::RuleSet;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 use crate::keys::{Key, Receipt};
 use crate::lock;
@@ -21,7 +21,7 @@ pub struct Submission {
     pub pane: Vec<i128>,
     pub reply: oneshot::Sender<Outcome>,
     /// Its share of the memory for requests, which is what bounds the inbox. A client that hangs up does not free it.
-    pub _room: Arc<OwnedSemaphorePermit>,
+    pub _room: Box<dyn Send>,
 }
 
 pub type Outcome = Result<(LogId, Receipt), Refusal>;

@@ -12,7 +12,7 @@ use safezone_ingest::{Decoder, Encoding, Format, Limits};
 use safezone_protocol::{Caveat, Now, SealedTick};
 use safezone_rules::RuleSet;
 use tempfile::TempDir;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use super::inbox::Wishes;
 use super::{Outcome, Retention, Submission, Writer};
@@ -64,7 +64,7 @@ impl Site {
         let batch = decoder.decode(Format::Ndjson, Encoding::Identity, ndjson.as_bytes()).unwrap().batch;
         let mut pane = vec![0; rules.pane_keys().len()];
         rules.accumulate(&batch, &mut pane);
-        let _room = Arc::new(Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap());
+        let _room = Box::new(());
         let (key, columns) = (key.map(|key| Key::of(key.as_bytes())), columns::pack(&batch));
         let accepted = batch.records as u32;
         (Submission { key, rules, accepted, rejected: 0, columns, pane, reply, _room }, outcome)
