@@ -4,8 +4,10 @@ use crate::interval::Interval;
 
 /// The part of the way to a pole, or to the end of its domain, that an operand may go.
 const TOWARD_ZERO: f64 = 0.75;
-/// How many times its size an operand may move where the curvature does not grow, so that room is free.
-pub(crate) const FREE_REACH: f64 = 64.0;
+/// How many times its size an operand may move away from 0, where the curvature fades.
+const AWAY_FROM_ZERO: f64 = 8.0;
+/// How many spreads the operand of a square may move.
+const SQUARE_REACH: f64 = 0.5;
 /// How far the operand of `exp` may move.
 const EXP_REACH: f64 = 2.0;
 /// Taylor's remainder is an integral, and is enclosed in this many pieces.
@@ -45,15 +47,15 @@ impl Smooth {
         let size = centre.abs();
         match self {
             Self::Exp => [EXP_REACH; 2],
-            Self::Pow(2.0) => [FREE_REACH * size.max(spread); 2],
+            Self::Pow(2.0) => [SQUARE_REACH * spread; 2],
             Self::Pow(exponent) if exponent > 2.0 => {
                 // A high power is steep: keep it from growing by more than a factor of e⁴.
                 let part = (4.0 / exponent).min(TOWARD_ZERO);
                 [part * if whole(exponent).is_some() { size.max(spread) } else { size }; 2]
             }
-            Self::Pow(exponent) if centre < 0.0 => [FREE_REACH * size, toward_pole(exponent) * size],
-            Self::Pow(exponent) => [toward_pole(exponent) * size, FREE_REACH * size],
-            Self::Log => [TOWARD_ZERO * size, FREE_REACH * size],
+            Self::Pow(exponent) if centre < 0.0 => [AWAY_FROM_ZERO * size, toward_pole(exponent) * size],
+            Self::Pow(exponent) => [toward_pole(exponent) * size, AWAY_FROM_ZERO * size],
+            Self::Log => [TOWARD_ZERO * size, AWAY_FROM_ZERO * size],
         }
     }
 }

@@ -9,8 +9,11 @@ use super::{Goal, Risk};
 use crate::builder::Builder;
 use crate::convex::Convex;
 use crate::interval::Interval;
-use crate::smooth::{Bound, FREE_REACH, Smooth};
+use crate::smooth::{Bound, Smooth};
 use crate::{Binary, Expr, Unary};
+
+/// How many spreads the factors of a product may move, together.
+const PRODUCT_REACH: f64 = 1.0;
 
 /// Bounds on a part f of the formula: `−fall ≤ n (f − centre) ≤ rise`, wherever the guards hold.
 #[derive(Clone)]
@@ -181,7 +184,7 @@ impl Walk<'_, '_> {
     /// `δa δb ≤ st (δa / s + δb / t)² / 4`, for any positive s and t.
     fn cross_term(&mut self, a: &Part, b: &Part) -> Convex {
         let mut square = |of_a: &Convex, of_b: &Convex| {
-            self.zone.square(of_a.clone() / a.spread + of_b.clone() / b.spread, FREE_REACH)
+            self.zone.square(of_a.clone() / a.spread + of_b.clone() / b.spread, PRODUCT_REACH)
         };
         (square(&a.rise, &b.rise) + square(&a.fall, &b.fall)) * (Interval::point(a.spread) * b.spread * 0.25)
     }

@@ -14,8 +14,9 @@ use crate::interval::Interval;
 use crate::smooth::{self, Bound};
 use crate::{Condition, Finding, Limit, Statistic, Undefined, Zone};
 
-/// At the reference a guard is worth this many times the value's scale, so that it seldom binds.
-const GUARD_WEIGHT: f64 = 2.0;
+/// At the reference a guard is worth twice the slack, plus this part of the value's scale. Much less, and it
+/// would hide a site's ordinary gains. Much more, and it would punish a site whose traffic collapses.
+const GUARD_WEIGHT: f64 = 0.25;
 
 /// The side of the limit that a zone keeps the value on.
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +93,7 @@ pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: Bound)
     let mut builder = Builder::new(reference, counted_dims, records);
     builder.require(-builder.records_beyond(least) * (records / (records - least as f64 + 0.5)));
     let risk = risk(&mut builder, &condition.statistic, goal, bound)?;
-    builder.finish(risk.function, GUARD_WEIGHT * (goal.scale() + risk.spread))
+    builder.finish(risk.function, 2.0 * goal.slack() + GUARD_WEIGHT * (goal.scale() + risk.spread))
 }
 
 fn risk(zone: &mut Builder, statistic: &Statistic, goal: Goal, bound: Bound) -> Option<Risk> {

@@ -10,8 +10,9 @@ use crate::convex::{Convex, Linear};
 use crate::interval::Interval;
 use crate::zone::ROOT_TILT;
 
-/// How many spreads a mean may move before the zone ends.
-const REACH: f64 = 4.0;
+/// How many spreads a mean may move before the zone ends. Beyond it a square grows only linearly, so a
+/// short reach is what keeps a surge at one site affordable.
+const REACH: f64 = 1.0;
 
 /// A number, standardised at the reference.
 #[derive(Clone, Copy)]
