@@ -5,7 +5,7 @@
 //! for its curvature. The box over which a curvature is bounded is on the operand, not on the means, so a
 //! variance may be a small difference of two large means and still get room of its own size.
 
-use super::{Goal, Risk};
+use super::{Goal, Risk, spreads};
 use crate::builder::Builder;
 use crate::convex::Convex;
 use crate::interval::Interval;
@@ -54,7 +54,8 @@ pub(super) fn risk(
     formula: &Expr,
     bound: Bound,
 ) -> Option<Risk> {
-    let mut walk = Walk { zone, decimals, bound };
+    let spreads = spreads::of_terms(zone, decimals, formula);
+    let mut walk = Walk { zone, decimals, spreads, bound };
     let (excess, spread) = match formula {
         Expr::Binary(Binary::Div, numerator, denominator) => {
             let (numerator, denominator) = (walk.part(numerator)?, walk.part(denominator)?);
@@ -73,6 +74,7 @@ pub(super) fn risk(
 struct Walk<'a, 'b> {
     zone: &'a mut Builder<'b>,
     decimals: &'a [u32],
+    spreads: Vec<f64>,
     bound: Bound,
 }
 
@@ -88,7 +90,7 @@ impl Walk<'_, '_> {
     }
 
     fn part(&mut self, formula: &Expr) -> Option<Part> {
-        let part = match formula {
+        let mut part = match formula {
             Expr::Constant(value) => Part::constant(Interval::around(*value)),
             Expr::Mean(term) => self.mean(*term)?,
             Expr::Unary(function, operand) => {
@@ -100,6 +102,9 @@ impl Walk<'_, '_> {
                 self.binary(*function, left, right)?
             }
         };
+        if let Some([_, a, b]) = spreads::as_covariance(formula) {
+            part.spread = self.spreads[a] * self.spreads[b];
+        }
         (part.centre.is_known() && part.spread.is_finite()).then_some(part)
     }
 
@@ -107,7 +112,7 @@ impl Walk<'_, '_> {
         let (unit, index) = (Interval::unit(*self.decimals.get(term)?), term + 1);
         let mean = self.zone.mean(index);
         let shift = (self.zone.sum(index) - self.zone.n() * mean) * unit;
-        let spread = self.zone.spread(index) * unit.mid();
+        let spread = self.spreads[term];
         Some(Part { centre: unit * mean, rise: shift.clone().into(), fall: (-shift).into(), spread })
     }
 

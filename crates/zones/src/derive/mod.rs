@@ -7,6 +7,7 @@ mod expression;
 mod mix;
 mod moments;
 mod quantile;
+mod spreads;
 
 use crate::builder::Builder;
 use crate::convex::{Convex, Linear};
