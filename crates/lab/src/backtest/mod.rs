@@ -7,8 +7,12 @@ mod fleet;
 pub(crate) mod machine;
 mod meter;
 mod network;
+pub mod plot;
 mod product;
 mod report;
+pub mod suite;
+#[cfg(test)]
+mod tests;
 pub mod text;
 pub mod trace;
 mod truth;
@@ -33,7 +37,7 @@ use self::product::{ProductEdge, ProductHub};
 pub use self::report::{Change, Report, State};
 use self::trace::{Shape, Trace};
 use self::truth::Truth;
-use crate::rivals::{self, Fgm, Push};
+use crate::rivals::{self, Classic, Fgm, Push};
 
 /// Sites see this many ticks before they have links, as a running site would have.
 const WARM_UP_TICKS: u64 = 400;
@@ -47,13 +51,20 @@ const MAX_BLOCK_TICKS: usize = 20;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Protocol {
-    /// Fixed zones, a rebalance when a check fails, and a resync when that is not enough.
+    /// The one that ships: each site promises a floor under its margin.
     #[default]
+    Floors,
+    /// Fixed zones, a rebalance when a check fails, and a resync when that is not enough.
     Classic,
     /// Sites count how far their margins fall, and only the sum is kept positive.
     Fgm,
     /// Every site sends its sums every 1.5 s.
     Push,
+}
+
+impl Protocol {
+    /// The one that ships, then its rivals.
+    pub const ALL: [Self; 4] = [Self::Floors, Self::Classic, Self::Fgm, Self::Push];
 }
 
 impl fmt::Display for Protocol {
@@ -133,13 +144,14 @@ fn networks(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options
     let start = machine::at(shape.fill_ticks * TICK_MS);
     let network = |protocol: &Protocol| {
         let (hub, edges) = match protocol {
-            Protocol::Classic => {
+            Protocol::Floors => {
                 let hub = ProductHub::new(start, rules.clone(), shape.sites, options.coordinators);
                 let edge = |(id, rules): (u32, &Arc<RuleSet>)| -> Box<dyn Edge> {
                     Box::new(ProductEdge::new(SiteId(id), rules.clone(), options.coordinators))
                 };
                 (Box::new(hub) as Box<dyn Hub>, (0..).zip(fleet.rules()).map(edge).collect())
             }
+            Protocol::Classic => rivals::fleet::<Classic>(start, rules, shape.sites),
             Protocol::Fgm => rivals::fleet::<Fgm>(start, rules, shape.sites),
             Protocol::Push => rivals::fleet::<Push>(start, rules, shape.sites),
         };

@@ -3,6 +3,7 @@
 //! They share heartbeats, leases, cuts, statuses and a wire format, and differ only in their [`Method`].
 //! Each is given its best chance: one coordinator, no failover to allow for, and no greeting of its own.
 
+mod classic;
 mod edge;
 mod fgm;
 mod hub;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use safezone_protocol::{Now, SiteId, Tick};
 use safezone_rules::RuleSet;
 
+pub(crate) use self::classic::Classic;
 use self::edge::RivalEdge;
 pub(crate) use self::fgm::Fgm;
 use self::hub::RivalHub;

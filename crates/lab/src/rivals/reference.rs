@@ -52,6 +52,11 @@ impl Part {
     pub fn drift(&self, sums: &[i128]) -> Vec<i128> {
         sums.iter().zip(&self.base).map(|(sum, base)| sum - base).collect()
     }
+
+    /// Moves the base so that `sums` have this drift.
+    pub fn rebase(&mut self, sums: &[i128], drift: &[i128]) {
+        self.base = sums.iter().zip(drift).map(|(sum, drift)| sum - drift).collect();
+    }
 }
 
 /// What a site knows of a reference.

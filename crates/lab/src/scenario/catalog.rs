@@ -14,8 +14,9 @@ macro_rules! embed {
 }
 
 pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
-    "kestrel", "calm", "drain", "slow", "surge", "step", "hover", "sites-down", "sites-down-crossing",
-    "flapping", "square-wave", "opposing", "pinned", "many-rules", "many-calm", "failover", "failover-hover", "testbed"
+    "kestrel", "calm", "drain", "slow", "surge", "step", "waves", "hover", "sites-down", "sites-down-crossing",
+    "flapping", "blinking",
+    "square-wave", "opposing", "pinned", "many-rules", "many-calm", "failover", "failover-hover", "testbed"
 );
 const STATISTICS: &[(&str, &str)] = embed!("scenarios/rules": "entropy", "correlation");
 const OTHER_RULES: &[(&str, &str)] = embed!("scenarios/rules": "many");

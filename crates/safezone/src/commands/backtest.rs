@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::{ArgGroup, ValueEnum};
+use clap::ArgGroup;
 use indicatif::ProgressBar;
+use safezone_lab::backtest::suite::Suite;
 use safezone_lab::backtest::trace::{Logs, Npy, Statistic, Story, Trace};
-use safezone_lab::backtest::{self, Protocol, text};
+use safezone_lab::backtest::{self, Protocol, plot, text};
 use safezone_lab::scenario::{self, Scenario};
 use safezone_rules::RuleSet;
 use safezone_zones::Limit;
@@ -60,6 +61,15 @@ pub struct Args {
     #[arg(long, value_name = "FILE", conflicts_with = "panes")]
     config: Option<PathBuf>,
 
+    /// Measure the traffic and delay targets: all of them, or the named rows. Fails on a miss
+    #[arg(long, value_name = "ROW", num_args = 0.., group = "input")]
+    #[arg(conflicts_with_all = ["statistic", "config", "protocol", "lease", "rtt", "coordinators", "seed", "plot", "json"])]
+    suite: Option<Vec<String>>,
+    /// The seeds that the suite plays each scenario with, both ends included
+    #[arg(long, value_name = "A..B", default_value = "1..5", conflicts_with_all = ["panes", "scenario", "records"])]
+    #[arg(value_parser = |text: &str| parse_range(text, |end| Ok(end.parse()?)))]
+    seeds: RangeInclusive<u64>,
+
     /// The protocol to run
     #[arg(long, value_name = "NAME", default_value_t)]
     protocol: Protocol,
@@ -78,18 +88,44 @@ pub struct Args {
     /// Seeds the round trips and the scenario
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
-    /// How many threads to use [default: one for each core, up to 8]
+    /// How many threads to use [default: one for each core; up to 8 for one replay]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Draw the value, the limit, the status and the traffic over time
+    #[arg(long, value_name = "FILE.svg")]
+    plot: Option<PathBuf>,
     /// Print one line of JSON for each protocol
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    match &args.suite {
+        Some(rows) => run_suite(&args, rows),
+        None => run_replay(&args),
+    }
+}
+
+fn run_suite(args: &Args, rows: &[String]) -> Result<()> {
+    let Args { sites, duration, compare, .. } = *args;
+    let threads = args.threads.map_or_else(cores, usize::from);
+    let suite = Suite { rows: rows.into(), seeds: args.seeds.clone(), sites, duration, compare, threads };
+    let progress = ProgressBar::no_length();
+    let results = suite.run(|done, all| {
+        progress.set_length(all as u64);
+        progress.set_position(done as u64);
+    });
+    progress.finish_and_clear();
+    let results = results?;
+    writeln!(io::stdout(), "{}", results.describe())?;
+    ensure!(results.passed(), "a target was missed");
+    Ok(())
+}
+
+fn run_replay(args: &Args) -> Result<()> {
     let mut trace = args.trace()?;
     let options = backtest::Options {
-        protocols: if args.compare { Protocol::value_variants().to_vec() } else { vec![args.protocol] },
+        protocols: if args.compare { Protocol::ALL.into() } else { vec![args.protocol] },
         round_trip_ms: args.rtt.clone(),
         seed: args.seed,
         coordinators: args.coordinators,
@@ -100,6 +136,10 @@ pub fn run(args: Args) -> Result<()> {
     progress.finish_and_clear();
     let outcome = outcome?;
     trace.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    if let Some(path) = &args.plot {
+        std::fs::write(path, plot::svg(&outcome))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let mut out = io::stdout().lock();
     if args.json {
         for report in &outcome.reports {
