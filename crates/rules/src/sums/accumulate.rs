@@ -146,9 +146,9 @@ impl<L: Lane> Columns<L> {
                 let (low, high) = (L::nearest(low), L::nearest(high));
                 masks[id] = Mask::of(&values[a], |value| (low <= value) & (value <= high));
             }
-            Node::Not(a) => masks[id] = Mask::all(records).combine(&masks[a], |all, a| all & !a),
-            Node::And(a, b) => masks[id] = masks[a].combine(&masks[b], |a, b| a & b),
-            Node::Or(a, b) => masks[id] = masks[a].combine(&masks[b], |a, b| a | b),
+            Node::Not(a) => masks[id] = Mask(Mask::all(records).0 & !masks[a].0),
+            Node::And(a, b) => masks[id] = Mask(masks[a].0 & masks[b].0),
+            Node::Or(a, b) => masks[id] = Mask(masks[a].0 | masks[b].0),
         }
     }
 
@@ -156,7 +156,7 @@ impl<L: Lane> Columns<L> {
     fn tally(&self, plan: &Plan, pane: &mut [i128], bins: &mut [u64]) {
         for (&tally, &start) in &plan.tallies {
             match tally {
-                Tally::Count(test) => pane[start] += i128::from(self.masks[test.id()].count()),
+                Tally::Count(test) => pane[start] += i128::from(self.masks[test.id()].0.count_ones()),
                 Tally::Total(test, term) => {
                     let mut total = 0;
                     self.masks[test.id()].for_each(&self.values[term.id()], |value| total += value.as_term());

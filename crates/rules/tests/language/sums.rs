@@ -65,13 +65,13 @@ const TERMS: [Twin; 9] = [
 
 fn records() -> impl Strategy<Value = Vec<Record>> {
     // A few huge numbers, so that some chunks need 128 bits and some do not.
-    let number = || prop_oneof![2000 => -30i64..30, 1 => -(1i64 << 38)..1 << 38];
+    let number = || prop_oneof![300 => -30i64..30, 1 => -(1i64 << 38)..1 << 38];
     let record = (0i64..3, number(), number(), 0usize..200).prop_map(|(origin, x, y, lacking)| {
         let mut record = [origin, x, y];
         record.get_mut(lacking).into_iter().for_each(|field| *field = ABSENT);
         record
     });
-    prop::collection::vec(record, 0..1300)
+    prop::collection::vec(record, 0..400)
 }
 
 proptest! {
