@@ -43,6 +43,7 @@ fn main() {
     let array = format!("[{}]", str::from_utf8(&ndjson).unwrap().trim_end().replace('\n', ","));
     measure("JSON array, 2 rules", &two, Format::Json, plain, array.as_bytes());
     measure("NDJSON in gzip, 2 rules", &two, Format::Ndjson, Encoding::Gzip, &gzip(&ndjson));
+    measure("OTLP protobuf, 2 rules", &two, Format::OtlpProtobuf, plain, &otlp_protobuf(&records));
     measure("OTLP JSON, 2 rules", &two, Format::OtlpJson, plain, &otlp_json(&records));
 
     let origins = || records.iter().map(|record| record.origin.as_str());
@@ -127,6 +128,26 @@ fn gzip(body: &[u8]) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::default());
     encoder.write_all(body).unwrap();
     encoder.finish().unwrap()
+}
+
+fn otlp_protobuf(records: &[Record]) -> Vec<u8> {
+    let varint = |value: usize| {
+        let bytes = (0..=value.max(1).ilog2() / 7).map(move |byte| value >> (7 * byte));
+        bytes.map(|rest| rest as u8 & 0x7f | u8::from(rest > 0x7f) << 7).collect::<Vec<u8>>()
+    };
+    let member = |number: u8, bytes: &[u8]| [&[number << 3 | 2], &*varint(bytes.len()), bytes].concat();
+    let integer = |value: i64| [vec![3 << 3], varint(value as usize)].concat();
+    let attribute =
+        |key: &str, value: Vec<u8>| member(6, &[member(1, key.as_bytes()), member(2, &value)].concat());
+    let log = |record: &Record| {
+        let attributes = [
+            attribute("origin", member(1, record.origin.as_bytes())),
+            attribute("latency_ms", integer(record.latency_ms)),
+            attribute("size_kib", integer(record.size_kib)),
+        ];
+        member(2, &attributes.concat())
+    };
+    member(1, &member(2, &records.iter().flat_map(log).collect::<Vec<u8>>()))
 }
 
 fn otlp_json(records: &[Record]) -> Vec<u8> {

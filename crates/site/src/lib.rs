@@ -9,6 +9,8 @@
 //!
 //! They meet in the [`ledger`], which holds the [`window`]. Those two have no I/O, and the simulator drives them too.
 
+#![cfg_attr(fuzzing, allow(missing_docs))]
+
 pub mod audit;
 mod clock;
 mod daemon;
