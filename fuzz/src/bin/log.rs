@@ -1,0 +1,38 @@
+//! A segment of a site's log.
+
+#![no_main]
+
+use safezone_fuzz::{RULES, sum};
+use safezone_rules::Batch;
+use safezone_site::format::{Contents, Header, parse_pane};
+use safezone_site::{columns, frame};
+
+libfuzzer_sys::fuzz_target!(|parts: (Vec<&[u8]>, &[u8])| {
+    // A fuzzer cannot forge a checksum, so its payloads are framed for it. Raw bytes follow them.
+    let (payloads, tail) = parts;
+    let mut file = Vec::new();
+    Header::of(&RULES).put(&mut file);
+    for payload in payloads {
+        frame::put(&mut file, |out| out.extend_from_slice(payload));
+    }
+    file.extend_from_slice(tail);
+    read(&file);
+    read(tail);
+});
+
+fn read(file: &[u8]) {
+    let contents = Contents::parse(file);
+    assert!(contents.intact_bytes <= file.len());
+    for group in &contents.groups {
+        assert!(group.span().first <= group.span().last);
+        parse_pane(group.previous_pane, RULES.pane_keys().len());
+        for logged in &group.batches {
+            let mut batch = Batch::default();
+            if columns::unpack(logged.columns, logged.accepted as usize, RULES.fields().len(), &mut batch)
+                .is_some()
+            {
+                sum(&RULES, &batch);
+            }
+        }
+    }
+}
