@@ -33,6 +33,7 @@ const EXIT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Runs a coordinator until SIGTERM or SIGINT.
 pub fn run(options: &Options) -> anyhow::Result<()> {
+    options.assumptions.check()?;
     let (core, clients) = (runtime("core")?, runtime("clients")?);
     let outcome = clients.block_on(serve(options, core.handle()));
     clients.shutdown_background();

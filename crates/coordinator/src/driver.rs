@@ -77,7 +77,6 @@ impl Handle {
 }
 
 pub struct Driver {
-    id: CoordinatorId,
     machine: Coordinator,
     mailbox: Mailbox,
     links: HashMap<SiteId, SiteLink>,
@@ -85,7 +84,6 @@ pub struct Driver {
     fleet: Arc<Fleet>,
     stored: watch::Receiver<Stored>,
     requests: watch::Sender<(u64, Arc<Request>)>,
-    awaits_claim: bool,
     metrics: Metrics,
 }
 
@@ -100,7 +98,7 @@ impl Driver {
         let writer = Writer::new(store.clone(), id);
         tokio::spawn(write(writer, pending, mailbox.handle.inputs.clone(), metrics.clone()));
         let links = HashMap::new();
-        Self { id, machine, mailbox, links, peers, fleet, stored, requests, awaits_claim: false, metrics }
+        Self { machine, mailbox, links, peers, fleet, stored, requests, metrics }
     }
 
     /// Runs until it is dropped.
@@ -151,7 +149,6 @@ impl Driver {
             }
             Input::Peer(peer, message) => self.machine.handle_peer(now(), peer, message),
             Input::Reply(serial, reply) if serial == self.requests.borrow().0 => {
-                self.awaits_claim = false;
                 self.machine.handle_reply(now(), reply);
             }
             Input::Call(call) => call(&mut self.machine, now()),
@@ -162,9 +159,7 @@ impl Driver {
     }
 
     fn take_stored(&mut self) {
-        // The copy can show this coordinator's own claim before the reply does. The reply goes first.
-        let own_claim = self.awaits_claim && self.stored.borrow().leader == Some(self.id);
-        if own_claim || !self.stored.has_changed().unwrap_or(false) {
+        if !self.stored.has_changed().unwrap_or(false) {
             return;
         }
         let stored = self.stored.borrow_and_update().clone();
@@ -187,7 +182,6 @@ impl Driver {
                 }
                 Output::Peer(peer, message) => self.peers.send(peer, message),
                 Output::Store(request) => {
-                    self.awaits_claim = matches!(request, Request::Claim { .. });
                     self.requests.send_modify(|last| *last = (last.0 + 1, Arc::new(request)));
                 }
             }

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
+use humantime::Duration;
 use safezone_net::SecurityArgs;
 use safezone_notify::NotifyArgs;
+use safezone_protocol::budget::{MAX_ELECTION_TIMEOUT_MS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
 use safezone_protocol::store::{Fleet, Rules, Stored};
 use safezone_protocol::{CoordinatorId, Epoch, Term};
 use safezone_rules::RuleSet;
@@ -59,6 +61,10 @@ pub struct Options {
     #[arg(long, value_name = "PREFIX", default_value = "safezone/", help_heading = "Replicas")]
     pub etcd_prefix: String,
 
+    /// What the network is said to be like.
+    #[command(flatten)]
+    pub assumptions: Assumptions,
+
     /// Where pages go.
     #[command(flatten)]
     pub pages: NotifyArgs,
@@ -66,6 +72,39 @@ pub struct Options {
     /// Certificates and tokens.
     #[command(flatten)]
     pub security: SecurityArgs,
+}
+
+/// What the operator expects of the network. It is not measured here, but a fleet that cannot keep the
+/// first promise is not started.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "The time budget")]
+pub struct Assumptions {
+    /// The slowest round trip between a site and a coordinator
+    #[arg(long, value_name = "DURATION", default_value = "200ms")]
+    max_rtt: Duration,
+    /// The largest difference between any two nodes' clocks
+    #[arg(long, value_name = "DURATION", default_value = "100ms")]
+    max_skew: Duration,
+    /// The --election-timeout that etcd runs with. etcd's own default of 1 s is too long
+    #[arg(long, value_name = "DURATION", default_value = "250ms")]
+    etcd_election_timeout: Duration,
+}
+
+impl Assumptions {
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        let limits = [
+            ("--max-rtt", self.max_rtt, MAX_ROUND_TRIP_MS),
+            ("--max-skew", self.max_skew, MAX_SKEW_MS),
+            ("--etcd-election-timeout", self.etcd_election_timeout, MAX_ELECTION_TIMEOUT_MS),
+        ];
+        for (flag, given, limit_ms) in limits {
+            ensure!(
+                *given <= std::time::Duration::from_millis(limit_ms),
+                "with {flag} {given}, an alert cannot be promised within 3 s; the most is {limit_ms}ms"
+            );
+        }
+        Ok(())
+    }
 }
 
 impl Options {
