@@ -7,6 +7,7 @@ pub(crate) mod clients;
 mod cost;
 mod forecast;
 mod harm;
+pub mod leader;
 pub(crate) mod meter;
 mod report;
 mod schedule;

@@ -22,6 +22,7 @@ macro_rules! commands {
 mod audit;
 mod backtest;
 mod bench;
+mod bench_leader;
 mod bench_site;
 mod certs;
 mod completions;
@@ -58,6 +59,7 @@ commands! {
     Demo => demo,
     Load => load,
     Bench => bench,
+    BenchLeader => bench_leader,
     BenchSite => bench_site,
     Backtest => backtest,
     Testbed => testbed,

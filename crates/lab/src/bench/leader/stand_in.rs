@@ -1,0 +1,76 @@
+//! A site without its process: the product's window, state machine and links, fed sums instead of records.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use safezone_net::link::{Dialer, Hello};
+use safezone_net::{Security, now};
+use safezone_protocol::message::{FromSite, ToSite};
+use safezone_protocol::site::{Boot, Output, Site};
+use safezone_protocol::{CoordinatorId, LogId, Span, Term, Tick};
+use safezone_site::window::Window;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::cluster::launch::site_name;
+use crate::scenario::Traffic;
+
+const QUEUE_MESSAGES: usize = 64;
+
+enum Event {
+    Link(Option<mpsc::Sender<FromSite>>),
+    Message(ToSite),
+}
+
+/// Plays one site's traffic, with the scenario's first tick at `start`, until it is dropped.
+pub async fn run(index: usize, traffic: Arc<Traffic>, start: Tick, coordinators: Vec<String>) {
+    let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
+    let hello = Hello::site(site_name(index), "");
+    let dialer = |address| Dialer::new(&Security::default(), address, hello.clone(), &Default::default());
+    let links = (0..).map(CoordinatorId).zip(&coordinators);
+    let _links: JoinSet<()> =
+        links.map(|(id, address)| keep_link(id, dialer(address), events.clone())).collect();
+    let mut outboxes = vec![None; coordinators.len()];
+
+    let rules = traffic.rules().clone();
+    let (mut source, mut pane) = (traffic.site(index), vec![0; rules.pane_keys().len()]);
+    let mut window = Window::new(rules.clone(), LogId(rand::random()));
+    let mut site =
+        Site::new(Boot { incarnation: rand::random(), tick: start, position: 0, term: Term(0), rules });
+    let (mut played, mut event) = (0, None);
+    loop {
+        while (start + played).end_ms() <= now().unix_ms {
+            source.pane(played, &mut pane);
+            window.push(start + played, Span { first: played + 1, last: played + 1 }, &pane);
+            site.handle_sealed(now(), window.seal(start + played));
+            played += 1;
+        }
+        match event.take() {
+            Some((from, Event::Message(message))) => site.handle_message(now(), from, message),
+            Some((from, Event::Link(outbox))) => {
+                site.handle_link(now(), from, outbox.is_some());
+                outboxes[usize::from(from.0)] = outbox;
+            }
+            None => site.handle_timeout(now()),
+        }
+        while let Some(output) = site.poll_output() {
+            if let Output::Send(to, message) = output {
+                outboxes[usize::from(to.0)].take_if(|link| link.try_send(message).is_err());
+            }
+        }
+        let seal_in_ms = (start + played).end_ms().saturating_sub(now().unix_ms);
+        let timeout_in_ms = site.poll_timeout().map_or(u64::MAX, |due| due.saturating_sub(now().steady_ms));
+        let pause = Duration::from_millis(seal_in_ms.min(timeout_in_ms));
+        event = tokio::time::timeout(pause, inbox.recv()).await.ok().flatten();
+    }
+}
+
+async fn keep_link(id: CoordinatorId, mut dialer: Dialer, events: mpsc::Sender<(CoordinatorId, Event)>) {
+    loop {
+        let link = dialer.connect().await;
+        let (outbox, mut queued) = mpsc::channel(QUEUE_MESSAGES);
+        let _ = events.send((id, Event::Link(Some(outbox)))).await;
+        link.run(&mut queued, &events, |message| (id, Event::Message(message))).await;
+        let _ = events.send((id, Event::Link(None))).await;
+    }
+}
