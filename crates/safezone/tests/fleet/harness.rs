@@ -4,12 +4,14 @@ use std::process::{Command, Output};
 use std::sync::Arc;
 use std::time::Duration;
 
+use safezone_coordinator::client::Client;
 use safezone_coordinator::json::{RuleStatus, State};
 use safezone_lab::bench::{self, Report, Trial};
 use safezone_lab::cluster::{Cluster, Spec};
 use safezone_lab::load::Format;
 use safezone_lab::promises::Sighting;
 use safezone_lab::scenario::{Options, Scenario, Traffic};
+use safezone_net::ClientArgs;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_safezone");
 /// The rule that crosses.
@@ -37,6 +39,16 @@ pub fn traffic(scenario: &str, sites: usize) -> Arc<Traffic> {
 /// One coordinator for that traffic.
 pub fn lone(traffic: &Traffic) -> Spec {
     Spec::new(BINARY, traffic.rules().source(), traffic.sites())
+}
+
+/// The same with three coordinators, on etcd.
+pub fn on_etcd(spec: Spec) -> Spec {
+    Spec { coordinators: 3, ..spec }
+}
+
+/// A client that moves among these coordinators.
+pub fn client(urls: &[String]) -> Client {
+    Client::new(&ClientArgs::plain(urls.join(","))).unwrap()
 }
 
 /// Starts the load, and waits until the checker has begun to judge.

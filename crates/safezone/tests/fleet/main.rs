@@ -1,8 +1,12 @@
 //! Tests on real processes. Most put a small fleet under load, do something to it, and then have the
 //! promise checker judge all that its clients sent and saw.
 
+mod api;
 mod basics;
 mod commands;
 mod harness;
+mod rule_changes;
 mod rule_files;
 mod site;
+mod stores;
+mod viewers;

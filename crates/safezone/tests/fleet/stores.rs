@@ -1,0 +1,154 @@
+//! Epochs outlive the disks that they were stored on. The checker fails any run in which one goes back.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use safezone_coordinator::json::State;
+use safezone_lab::bench::{Blow, Harm, Trial};
+use safezone_lab::clock;
+use safezone_lab::cluster::{Cluster, Node, Role, wait_until};
+use safezone_lab::promises::FaultKind;
+
+use crate::harness::{crossing_traffic, judge, lone, on_etcd, sight, start, state};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// A node's disk as a crash would leave it now.
+fn snapshot(cluster: &Cluster, node: Node) -> PathBuf {
+    let (data, snapshot) = (&cluster[node].entry.data, cluster[node].entry.data.with_extension("old"));
+    cluster[node].pause();
+    copy(data, &snapshot);
+    cluster[node].resume();
+    snapshot
+}
+
+/// Kills the nodes, and starts them on these disks, or on empty ones.
+async fn swap_disks(trial: &mut Trial, disks: &[(Node, Option<PathBuf>)]) {
+    let from_ms = clock::unix_ms();
+    disks.iter().for_each(|(node, _)| trial.cluster.wipe(*node).unwrap());
+    for (node, disk) in disks {
+        disk.iter().for_each(|disk| copy(disk, &trial.cluster[*node].entry.data));
+        trial.cluster.spawn(*node).unwrap();
+    }
+    for (node, _) in disks {
+        trial.cluster.answering(*node).await.unwrap();
+    }
+    trial.note_fault(FaultKind::OutsideModel, from_ms..clock::unix_ms());
+}
+
+/// Sees an alert and its recovery, and gives the last epoch.
+async fn one_alert(trial: &Trial, after: u64) -> u64 {
+    let alert = sight(trial, "a new alert", |status| status.status == State::Firing && status.epoch > after);
+    let alert = alert.await.status.epoch;
+    let recovery = state(trial, State::Safe).await.status.epoch;
+    assert!(recovery > alert);
+    recovery
+}
+
+#[tokio::test]
+async fn epochs_rise_though_a_lone_coordinator_returns_on_an_old_disk_and_then_an_empty_one() {
+    let traffic = crossing_traffic(3);
+    let mut trial = start(lone(&traffic), &traffic).await;
+    let coordinator = Node::Coordinator(0);
+    let old = snapshot(&trial.cluster, coordinator);
+    let mut epoch = one_alert(&trial, 0).await;
+    for disk in [Some(old), None] {
+        swap_disks(&mut trial, &[(coordinator, disk)]).await;
+        epoch = one_alert(&trial, epoch).await;
+    }
+    judge(trial).await;
+}
+
+#[tokio::test]
+async fn epochs_rise_though_all_of_etcd_returns_on_old_disks_and_then_empty_ones() {
+    let traffic = crossing_traffic(3);
+    let mut trial = start(on_etcd(lone(&traffic)), &traffic).await;
+    let members = trial.cluster.nodes(Role::Etcd);
+    let old: Vec<_> =
+        members.iter().map(|&member| (member, Some(snapshot(&trial.cluster, member)))).collect();
+    let empty: Vec<_> = members.iter().map(|&member| (member, None)).collect();
+    let mut epoch = one_alert(&trial, 0).await;
+    for disks in [old, empty] {
+        swap_disks(&mut trial, &disks).await;
+        // This replica knows only what the store still holds, while the leader's word is of later changes.
+        let standby = (trial.cluster.leader().await.unwrap() + 2) % 3;
+        let from_ms = clock::unix_ms();
+        trial.restart(Node::Coordinator(standby)).await.unwrap();
+        trial.note_fault(FaultKind::CoordinatorLost(standby), from_ms..clock::unix_ms());
+        epoch = one_alert(&trial, epoch).await;
+    }
+    trial.cluster.ready().await.unwrap();
+    judge(trial).await;
+}
+
+/// One old disk is enough to lose acknowledged commits, if the only member that still has them is dead.
+#[tokio::test]
+async fn epochs_rise_though_a_member_on_an_old_disk_outvotes_what_was_committed() {
+    let traffic = crossing_traffic(3);
+    let mut trial = start(on_etcd(lone(&traffic)), &traffic).await;
+    let etcd_leader = trial.cluster.etcd_leader().await.unwrap();
+    let [knowing, forgetful, lagging] = [0, 1, 2].map(|place| Node::Etcd((etcd_leader + place) % 3));
+    let old = snapshot(&trial.cluster, forgetful);
+    trial.cluster[lagging].kill();
+    let epoch = one_alert(&trial, 0).await;
+
+    let from_ms = clock::unix_ms();
+    trial.cluster[knowing].kill();
+    trial.cluster[forgetful].kill();
+    trial.cluster.spawn(lagging).unwrap();
+    let wound = trial.hurt(Harm::Leader(Blow::Kill)).await.unwrap();
+    swap_disks(&mut trial, &[(forgetful, Some(old))]).await;
+    trial.note_fault(FaultKind::OutsideModel, from_ms..clock::unix_ms());
+    trial.mend(wound).await.unwrap();
+    one_alert(&trial, epoch).await;
+    judge(trial).await;
+}
+
+/// Repeats an `etcdctl member` command until etcd finds it safe.
+async fn member(cluster: &Cluster, through: Node, arguments: &[&str]) -> String {
+    let run = async || {
+        let mut etcdctl = Command::new("etcdctl");
+        let output = etcdctl.args(["--endpoints", cluster.url(through), "member"]).args(arguments).output();
+        let output = output.expect("etcdctl is installed");
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    };
+    wait_until(&format!("etcdctl member {arguments:?} succeeds"), PATIENCE, run).await.unwrap()
+}
+
+/// The id and the peer URL of the member with this name.
+async fn look_up(cluster: &Cluster, through: Node, name: &str) -> Option<(String, String)> {
+    let list = member(cluster, through, &["list"]).await;
+    let mut rows = list.lines().map(|line| line.split(", ").collect::<Vec<_>>());
+    rows.find(|row| row[2] == name).map(|row| (row[0].into(), row[3].into()))
+}
+
+/// Follows docs/replicas.md.
+#[tokio::test]
+async fn an_etcd_member_is_replaced_as_a_learner_with_every_promise_kept() {
+    let traffic = crossing_traffic(3);
+    let mut trial = start(on_etcd(lone(&traffic)), &traffic).await;
+    let (lost, healthy) = (Node::Etcd(0), Node::Etcd(1));
+    let cluster = &mut trial.cluster;
+    let (id, peer_url) = look_up(cluster, healthy, "etcd-0").await.unwrap();
+    cluster.wipe(lost).unwrap();
+
+    member(cluster, healthy, &["remove", &id]).await;
+    member(cluster, healthy, &["add", "etcd-0", "--learner", "--peer-urls", &peer_url]).await;
+    cluster[lost].entry.argv.push("--initial-cluster-state=existing".into());
+    cluster.spawn(lost).unwrap();
+    let joined =
+        wait_until("the learner joins", PATIENCE, async || look_up(cluster, healthy, "etcd-0").await);
+    let (id, _) = joined.await.unwrap();
+    member(cluster, healthy, &["promote", &id]).await;
+
+    // Nothing can be committed now without the newcomer's vote.
+    cluster[healthy].kill();
+    let epoch = state(&trial, State::Safe).await.status.epoch;
+    one_alert(&trial, epoch).await;
+    judge(trial).await;
+}
