@@ -6,8 +6,6 @@ sources:
     include: [/var/log/nginx/safezone.log]
     # A site counts a record when it arrives, so old lines would pass for new ones.
     read_from: end
-    # Two files may begin with the same line, which is what Vector tells them apart by unless told this.
-    fingerprint: { strategy: device_and_inode }
 
 transforms:
   records:

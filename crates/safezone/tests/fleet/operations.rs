@@ -1,0 +1,42 @@
+//! The nodes and the files in deploy/, as the tools that read them see them.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use safezone_lab::cluster::{Cluster, Role, Spec};
+
+use crate::harness::BINARY;
+
+fn passes(command: &mut Command) -> Result<()> {
+    let output = command.output()?;
+    let said = [output.stdout, output.stderr].concat();
+    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&said));
+    Ok(())
+}
+
+#[tokio::test]
+async fn promtool_finds_no_fault_in_the_metrics_of_a_site_a_leader_or_a_standby() -> Result<()> {
+    let mut spec = Spec::new(BINARY, include_str!("../../../../deploy/safezone.toml"), 1);
+    spec.coordinators = 3;
+    spec.coordinator_flags = ["--alertmanager", "http://127.0.0.1:1"].map(String::from).into();
+    let cluster = Cluster::start(spec).await?;
+    let scraped = cluster.dir().join("metrics.txt");
+    for url in [cluster.urls(Role::Site), cluster.urls(Role::Coordinator)].concat() {
+        let metrics = cluster.http().get(format!("{url}/metrics")).send().await?.text().await?;
+        assert!(metrics.contains("# TYPE safezone_link_messages_total counter\n"), "{metrics}");
+        fs::write(&scraped, metrics)?;
+        passes(Command::new("promtool").args(["check", "metrics"]).stdin(File::open(&scraped)?))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn promtool_finds_no_fault_in_the_example_configuration() -> Result<()> {
+    let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/prometheus");
+    passes(Command::new("promtool").args(["check", "rules"]).arg(dir.join("safezone.rules.yml")))?;
+    passes(
+        Command::new("promtool").args(["check", "config", "--syntax-only"]).arg(dir.join("prometheus.yml")),
+    )
+}

@@ -1,0 +1,59 @@
+//! Twenty minutes at the limit, in simulated time: the protocol's own changes, fed to the pages' own ledger.
+
+use std::sync::Arc;
+
+use safezone_notify::{Ledger, News};
+use safezone_protocol::store::Fleet;
+use safezone_protocol::{Change, Cut, Decision, Epoch, Status, Tick};
+use safezone_rules::RuleSet;
+use serde_json::Value;
+
+use crate::harness::safezone;
+
+#[test]
+fn twenty_minutes_of_hover_send_at_most_ten_pages_when_damped() {
+    for scenario in ["hover", "hover-correlation"] {
+        let fleet = ["--sites", "40", "--duration", "20m", "--seed", "1"];
+        let config = safezone(&[&["scenario", scenario, "--config"], &fleet[..]].concat());
+        let report = safezone(&[&["backtest", "--scenario", scenario, "--json"], &fleet[..]].concat());
+        let report: Value = serde_json::from_str(&report).unwrap();
+        let changes: Vec<_> = report["changes"].as_array().unwrap().iter().map(change).collect();
+
+        let dampings = ["", "for = '10s'", "for = '1m'", "keep_firing_for = '10s'", "keep_firing_for = '5m'"];
+        let pages = dampings.map(|damping| pages(&format!("{config}\n{damping}"), &changes));
+        eprintln!("{scenario}: {} changes; pages with {dampings:?}: {pages:?}", changes.len());
+        assert!(pages[0] > 50, "the value does not hover");
+        assert!((1..=10).contains(&pages[4]));
+    }
+}
+
+fn change(reported: &Value) -> Arc<Change> {
+    let tick = Tick(reported["cut_tick"].as_u64().unwrap());
+    let across = reported["status"] == "FIRING";
+    let cut = Arc::new(Cut { tick, fleet_version: 1, inputs: Vec::new() });
+    let value = reported["value"].as_f64().unwrap();
+    let decision = Decision { value, across, cut, movers: Vec::new(), moved_since: None };
+    Arc::new(Change {
+        epoch: Epoch(reported["epoch"].as_u64().unwrap()),
+        rule: reported["rule"].as_str().unwrap().into(),
+        rules_version: 1,
+        at_unix_ms: reported["at_ms"].as_u64().unwrap(),
+        status: if across { Status::Firing(decision) } else { Status::Safe(decision) },
+    })
+}
+
+fn pages(config: &str, changes: &[Arc<Change>]) -> usize {
+    let (rules, fleet) = (Arc::new(RuleSet::parse(config).unwrap()), Arc::new(Fleet::default()));
+    let mut ledger = Ledger::default();
+    ledger.set_receivers(["on-call"]);
+    let mut pages = 0;
+    for change in changes {
+        let news = News { rules: rules.clone(), fleet: fleet.clone(), changes: vec![change.clone()] };
+        ledger.catch_up(change.at_unix_ms, &news, |_| None);
+        while let Some(page) = ledger.undelivered("on-call").first().cloned() {
+            ledger.delivered("on-call", &page);
+            pages += 1;
+        }
+    }
+    pages
+}
