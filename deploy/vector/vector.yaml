@@ -1,4 +1,4 @@
-# NOT RUN: written from Vector's reference. Vector sends no idempotency key, so a retry can count a batch twice.
+# NOT RUN: written from Vector's reference. It sends no idempotency key, so ?key=body makes its retries safe.
 # Copy ca.pem from the site's credentials, and set SAFEZONE_TOKEN to the text of its ingest.token.
 sources:
   nginx:
@@ -18,7 +18,7 @@ sinks:
   safezone:
     type: http
     inputs: [records]
-    uri: https://localhost:9100/v1/records
+    uri: https://localhost:9100/v1/records?key=body
     encoding: { codec: json }
     compression: gzip
     batch: { timeout_secs: 0.1 }
