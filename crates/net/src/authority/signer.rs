@@ -25,7 +25,7 @@ pub(super) struct Signer(Issuer<'static, KeyPair>);
 impl Signer {
     /// The certificate and the key of a new authority.
     pub fn generate(name: &str) -> anyhow::Result<(String, String)> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok((authority_params(name, &key).self_signed(&key)?.pem(), key.serialize_pem()))
     }
 
@@ -47,7 +47,7 @@ impl Signer {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(params.signed_by(&key, &self.0)?.pem() + &key.serialize_pem())
     }
 
@@ -86,4 +86,9 @@ fn named(mut params: CertificateParams, name: &str, lifetime: Duration) -> Certi
     params.distinguished_name.push(DnType::CommonName, name);
     (params.not_before, params.not_after) = (now - BACKDATE, now + lifetime);
     params
+}
+
+/// P-256, which browsers take. With P-384 a coordinator needs half a minute of CPU to greet 10,000 sites.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
