@@ -59,7 +59,11 @@ async fn listen(args: &Args) -> anyhow::Result<()> {
     }
     let each_kib = (resident_kib()? - before_kib) / args.sites as f64;
     let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;
-println!("{} links up after {:.2?} and {cpu:.2?} of CPU, at {each_kib:.1} KiB each", args.sites, start.elapsed());
+    println!(
+        "{} links up after {:.2?} and {cpu:.2?} of CPU, at {each_kib:.1} KiB each",
+        args.sites,
+        start.elapsed()
+    );
     Ok(())
 }
 

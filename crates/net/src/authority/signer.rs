@@ -88,7 +88,7 @@ fn named(mut params: CertificateParams, name: &str, lifetime: Duration) -> Certi
     params
 }
 
-/// P-256, which browsers take. With P-384 a coordinator needs half a minute of CPU to greet 10,000 sites.
+/// P-256, which browsers take. The default, P-384, triples what it costs a coordinator to greet a fleet.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use rustls::client::ResolvesClientCert;
-use rustls::crypto::CryptoProvider;
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, CommonState, ConfigBuilder, ServerConfig, SignatureScheme, WantsVerifier};
@@ -29,7 +29,9 @@ pub(crate) fn identity(role: Role, name: &str) -> String {
 
 #[allow(deprecated, reason = "for lacking post-quantum key exchange, which the threat model leaves out")]
 pub(super) fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    // The default prefers P-384, which would be most of a handshake's cost.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 pub(super) fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
