@@ -51,6 +51,10 @@ impl Keys {
     pub fn insert(&mut self, key: Key, receipt: Receipt) {
         let Self { entries, index, forgotten, hasher } = self;
         let number = forgotten.wrapping_add(entries.len() as u32);
+        if entries.len() == entries.capacity() {
+            // A ring touches all of its memory in time, so doubling would waste up to half.
+            entries.reserve_exact(entries.len() / 8 + 1);
+        }
         entries.push_back((key, receipt));
         let hash = |number: &u32| hasher.hash_one(entries[number.wrapping_sub(*forgotten) as usize].0);
         // The log can hold a key twice, if it was used again after it had been forgotten.

@@ -18,6 +18,9 @@ use crate::socket::{self, Accepted, Port};
 
 const MAX_CONNECTIONS: usize = 4096;
 
+/// A connection keeps its read buffer for as long as it lives, and by default that grows to 400 KiB.
+const BUFFER_BYTES: usize = 64 << 10;
+
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a client may take to send a request's head, to send more of its body, or to read more of an answer.
@@ -81,6 +84,7 @@ async fn converse(
     let mut connection = pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
+            .max_buf_size(BUFFER_BYTES)
             .header_read_timeout(IDLE_TIMEOUT)
             .serve_connection(TokioIo::new(stream??), TowerToHyperService::new(router))
     );

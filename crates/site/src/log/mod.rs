@@ -71,9 +71,10 @@ struct Open {
     file: File,
     segment: Segment,
     rules: Arc<RuleSet>,
-    /// The sums and the count of this segment's records of its last tick.
+    /// What this segment holds of its last tick.
     pane: Vec<i128>,
     records: usize,
+    groups: usize,
 }
 
 impl Log {
@@ -99,6 +100,7 @@ impl Log {
         };
         let previous_pane = open.turn_to(tick);
         window::add(&mut open.pane, pane);
+        open.groups += 1;
         open.records += batches.iter().map(|batch| batch.accepted as usize).sum::<usize>();
         Group { tick, first: span.first, previous_pane: &previous_pane, batches }.put(&mut self.buffer);
 
@@ -145,6 +147,7 @@ impl Log {
             rules: Arc::clone(rules),
             pane: vec![0; rules.pane_keys().len()],
             records: 0,
+            groups: 0,
         })
     }
 
@@ -158,9 +161,11 @@ impl Log {
 }
 
 impl Open {
+    /// A restart sums a segment's last tick from its records, so a full one runs on to a tick's first group.
     fn takes(&self, tick: Tick, rules: &Arc<RuleSet>) -> bool {
+        let max_bytes = if self.groups == 1 { SEGMENT_BYTES } else { 2 * SEGMENT_BYTES };
         Arc::ptr_eq(rules, &self.rules)
-            && self.segment.bytes < SEGMENT_BYTES
+            && self.segment.bytes < max_bytes
             && tick < self.segment.first.tick + SEGMENT_TICKS
     }
 
@@ -173,7 +178,7 @@ impl Open {
                 previous.clear();
             }
             self.pane.fill(0);
-            self.records = 0;
+            (self.records, self.groups) = (0, 0);
         }
         previous
     }

@@ -95,14 +95,19 @@ pub async fn run(cluster: &Cluster, pool: &Pool, plan: &SitePlan) -> anyhow::Res
     Ok((sent.into_iter().flatten().collect(), bare.await??))
 }
 
-fn bare_fsyncs(path: &Path, bytes: usize, pause: Duration, end: Instant) -> io::Result<Vec<f64>> {
+/// Timed as the batches are, so that a stall of the disk counts against every write that it delays.
+fn bare_fsyncs(path: &Path, bytes: usize, period: Duration, end: Instant) -> io::Result<Vec<f64>> {
     let (mut file, bytes, mut times_ms) = (File::create(path)?, vec![1; bytes], Vec::new());
-    while Instant::now() < end {
-        let started = Instant::now();
+    let mut due = Instant::now() + period / 2;
+    while due < end {
+        let started = due.checked_duration_since(Instant::now()).map_or(due, |early| {
+            thread::sleep(early);
+            Instant::now()
+        });
         file.write_all(&bytes)?;
         file.sync_data()?;
         times_ms.push(started.elapsed().as_secs_f64() * 1000.0);
-        thread::sleep(pause);
+        due += period;
     }
     Ok(times_ms)
 }
