@@ -51,11 +51,11 @@ impl Answer {
 }
 
 /// A request that has been read.
-struct Upload {
+struct Upload<'a> {
     format: Format,
     encoding: Encoding,
     key: Option<Key>,
-    body: Vec<u8>,
+    body: body::Held<'a>,
     room: Arc<OwnedSemaphorePermit>,
 }
 
@@ -130,10 +130,10 @@ impl Api {
         format_of: fn(Option<&str>) -> Result<Format, DecodeError>,
     ) -> Result<(Format, Answer), ApiError> {
         let (head, body) = request.into_parts();
-        let (body, room) = body::read(body, &self.room, self.limits).await?;
+        let (body, room) = self.room.read(body).await?;
         let format = format_of(text(&head.headers, CONTENT_TYPE)).map_err(undecodable)?;
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
-        let key = key(&head.headers, &head.uri, &body)?;
+        let key = key(&head.headers, &head.uri, &body.bytes)?;
         let upload = Upload { format, encoding, key, body, room: Arc::new(room) };
 
         for _ in 0..ATTEMPTS {
@@ -148,15 +148,15 @@ impl Api {
     }
 
     /// Does all the work on a batch that needs no lock, and hands it to the writer.
-    fn submit(&self, upload: &Upload) -> Result<(oneshot::Receiver<Outcome>, Vec<Rejection>), ApiError> {
+    fn submit(&self, upload: &Upload<'_>) -> Result<(oneshot::Receiver<Outcome>, Vec<Rejection>), ApiError> {
         let (rules, decoder) = self.decoder();
         let Decoded { batch, rejected, rejections } =
-            decoder.decode(upload.format, upload.encoding, &upload.body).map_err(undecodable)?;
+            decoder.decode(upload.format, upload.encoding, &upload.body.bytes).map_err(undecodable)?;
         let mut pane = vec![0; rules.pane_keys().len()];
         rules.accumulate(&batch, &mut pane);
         let columns = columns::pack(&batch);
         // A compressed body can be smaller than its columns.
-        let more_room = body::take_room(&self.room, columns.len().saturating_sub(upload.body.len()))?;
+        let more_room = self.room.take(columns.len().saturating_sub(upload.body.bytes.len()))?;
 
         let (reply, outcome) = oneshot::channel();
         let (key, accepted, rejected) = (upload.key, batch.records as u32, rejected as u32);

@@ -31,8 +31,7 @@ struct Document;
 struct Api {
     shared: Arc<Shared>,
     limits: Limits,
-    /// The bytes that requests may hold between them.
-    room: Arc<Semaphore>,
+    room: body::Room,
     /// The decoder for the rules that were last running.
     decoder: Mutex<(Arc<RuleSet>, Arc<Decoder>)>,
     /// An audit reads a whole window, so one runs at a time.
@@ -44,7 +43,7 @@ pub fn router(shared: Arc<Shared>, security: &Security, registry: Registry, limi
     let api = Arc::new(Api {
         shared: Arc::clone(&shared),
         limits,
-        room: body::room(limits),
+        room: body::Room::new(limits.max_bytes),
         decoder: Mutex::new((Arc::clone(&rules), Arc::new(Decoder::new(&rules, limits)))),
         auditing: Arc::new(Semaphore::new(1)),
     });
