@@ -25,14 +25,16 @@ pub struct Stamp {
     pub term: Term,
     /// Rises with each record that the author tries to write.
     pub number: u64,
-    /// Two candidates may try for the same term.
     pub author: CoordinatorId,
+    /// Random for each process. Two may try for the same term, and by mistake even under the same name.
+    pub incarnation: u64,
 }
 
 /// Padded, so that the text sorts as the stamp does.
 impl fmt::Display for Stamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:012}.{:012}.{:03}", self.term.0, self.number, self.author.0)
+        let Self { term, number, author, incarnation } = self;
+        write!(f, "{:012}.{number:012}.{:03}.{incarnation:016x}", term.0, author.0)
     }
 }
 
@@ -40,13 +42,14 @@ impl FromStr for Stamp {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let [term, number, author] = text.split('.').collect::<Vec<_>>()[..] else {
+        let [term, number, author, incarnation] = text.split('.').collect::<Vec<_>>()[..] else {
             bail!("{text:?} does not name a record");
         };
         Ok(Self {
             term: Term(term.parse()?),
             number: number.parse()?,
             author: CoordinatorId(author.parse()?),
+            incarnation: u64::from_str_radix(incarnation, 16)?,
         })
     }
 }

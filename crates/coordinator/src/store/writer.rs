@@ -13,14 +13,13 @@ const RECORD_BYTES_MAX: usize = 1 << 20;
 pub struct Writer {
     store: Store,
     author: CoordinatorId,
+    incarnation: u64,
     records_tried: u64,
-    /// The last term that this process tried to claim.
-    tried: Option<Term>,
 }
 
 impl Writer {
     pub fn new(store: Store, author: CoordinatorId) -> Self {
-        Self { store, author, records_tried: 0, tried: None }
+        Self { store, author, incarnation: rand::random(), records_tried: 0 }
     }
 
     /// Tries until there is an outcome. If the future is dropped, the request may still take effect, but
@@ -43,7 +42,6 @@ impl Writer {
             if known.term > expected || known.term >= term {
                 return Reply::Refused(stored);
             }
-            self.tried = Some(term);
             // A claim restates all that is in force. That seeds an empty store, mends one that went
             // backward, and brings every copy to agree with the new leader's.
             let Stored { rules, fleet, marks, epoch, .. } = stored;
@@ -86,12 +84,12 @@ impl Writer {
     }
 
     fn owns(&self, head: Stamp, term: Term) -> bool {
-        head.term == term && head.author == self.author && self.tried == Some(term)
+        head.term == term && head.incarnation == self.incarnation
     }
 
     fn next_stamp(&mut self, term: Term) -> Stamp {
         self.records_tried += 1;
-        Stamp { term, number: self.records_tried, author: self.author }
+        Stamp { term, number: self.records_tried, author: self.author, incarnation: self.incarnation }
     }
 
     /// Appends a record after `expected`, or gives the head that stood in the way.

@@ -54,6 +54,14 @@ async fn of_two_claims_to_one_term_one_wins() {
 }
 
 #[tokio::test]
+async fn of_two_processes_with_one_name_one_wins() {
+    let (cluster, mut first, _) = two_replicas().await;
+    let mut twin = replica(&cluster, 0, seed(4)).await;
+    let won = tokio::join!(first.claims(0, 5), twin.claims(0, 5));
+    assert!(won.0 != won.1, "{won:?}");
+}
+
+#[tokio::test]
 async fn a_new_term_fences_the_old_leader() {
     let (_cluster, mut old, mut new) = two_replicas().await;
     assert!(old.claims(0, 5).await && old.store.set_note(Term(5), b"five".into()).await);

@@ -1,5 +1,5 @@
 //! The figures in journal/store.md:
-//! `cargo test --release -p safezone-coordinator measure -- --ignored --nocapture --test-threads 1`.
+//! `cargo test -p safezone-coordinator measure -- --ignored --nocapture --test-threads 1`.
 
 use std::time::{Duration, Instant};
 
