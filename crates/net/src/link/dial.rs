@@ -66,6 +66,10 @@ impl Dialer {
     pub async fn try_connect<Out: Message, In: Message>(&self) -> Result<Link<Out, In>, LinkError> {
         let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
         socket::tune(&tcp, WRITE_PATIENCE)?;
+        if self.hello.role == Role::Peer {
+            // A standby's links are idle until a failover, which is too late to learn that one is dead.
+            socket::probe_when_idle(&tcp)?;
+        }
         timeout(GREETING_TIMEOUT, self.greet(tcp)).await?
     }
 

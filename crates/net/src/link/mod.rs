@@ -1,7 +1,7 @@
 //! Links: one TCP connection from a site to a coordinator, or between coordinators.
 //!
 //! The dialer sends a [`Hello`], the listener admits or refuses it, and from then on each frame is one message.
-//! An idle link sends nothing at all. A dead one is noticed when a write goes unacknowledged.
+//! A site's idle link sends nothing at all. A dead one is noticed when a write goes unacknowledged.
 
 mod connection;
 mod dial;
