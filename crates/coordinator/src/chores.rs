@@ -9,8 +9,21 @@ use crate::replica::Replica;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
+/// Runs for ever, once the store has been read. `seed` is what the flags would put in an empty one.
+pub async fn run(replica: Replica, seed: Stored) {
+    replica.store.confirm().await;
+    let Stored { rules, fleet, .. } = replica.store.stored();
+    if rules.set.source() != seed.rules.set.source() {
+        tracing::warn!("--config differs from the stored rules, which run; see `safezone rules apply`");
+    }
+    if fleet != seed.fleet {
+        tracing::info!("the flags differ from the stored fleet, which counts; see `safezone sites`");
+    }
+    tokio::join!(narrate(&replica), sweep(&replica));
+}
+
 /// While this coordinator leads, deletes the records that are past their retention.
-pub async fn sweep(replica: Replica) {
+async fn sweep(replica: &Replica) {
     loop {
         tokio::time::sleep(SWEEP_EVERY).await;
         if replica.leader() == Some(replica.id) {
@@ -21,7 +34,7 @@ pub async fn sweep(replica: Replica) {
 }
 
 /// Logs each new term, configuration, fleet and status.
-pub async fn narrate(replica: Replica) {
+async fn narrate(replica: &Replica) {
     let mut copy = replica.store.watch_copy();
     let mut told = replica.store.stored();
     while copy.changed().await.is_ok() {
@@ -29,7 +42,7 @@ pub async fn narrate(replica: Replica) {
             let copy = copy.borrow_and_update();
             (copy.stored.clone(), copy.history.held_after(told.epoch).cloned().collect::<Vec<_>>())
         };
-        narrate_stored(&replica, &told, &stored);
+        narrate_stored(replica, &told, &stored);
         for published in changes {
             let status = render::change(&published.change, &stored.fleet);
             let (rule, epoch, value, reason) = (status.rule, status.epoch, status.value, status.reason);

@@ -13,8 +13,9 @@ use crate::json::{Applied, FleetChange, FleetVersion, RuleStatus};
 /// How long to keep asking: several failovers' worth.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// Longer than any replica takes to answer, unless it is paused.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a replica may take to read, and to make a change. One that takes longer is paused or cut off.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A stream has a comment twice a second, so one that is silent for this long is lost.
 const STREAM_SILENCE: Duration = Duration::from_millis(1200);
@@ -36,18 +37,20 @@ impl Client {
 
     /// Fetches one of the documents in [`crate::json`].
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        self.call(|replica| replica.get(path)).await
+        self.call(READ_TIMEOUT, |replica| replica.get(path)).await
     }
 
     /// Makes a file's rules the running ones, or only compares them.
     pub async fn apply(&self, source: &str, dry_run: bool) -> Result<Applied, ClientError> {
-        self.call(|replica| replica.put(&format!("/v1/config?dry_run={dry_run}")).body(source.to_owned()))
-            .await
+        self.call(CHANGE_TIMEOUT, |replica| {
+            replica.put(&format!("/v1/config?dry_run={dry_run}")).body(source.to_owned())
+        })
+        .await
     }
 
     /// Adds and retires sites.
     pub async fn change_fleet(&self, change: &FleetChange) -> Result<FleetVersion, ClientError> {
-        self.call(|replica| replica.post("/v1/sites").json(change)).await
+        self.call(CHANGE_TIMEOUT, |replica| replica.post("/v1/sites").json(change)).await
     }
 
     /// The changes after an epoch. With none, each rule's current status comes first.
@@ -58,6 +61,7 @@ impl Client {
     /// Every call of the API may be repeated, so this repeats it until there is a definite answer.
     async fn call<T: DeserializeOwned>(
         &self,
+        attempt_timeout: Duration,
         request: impl Fn(&safezone_net::Client) -> RequestBuilder,
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + PATIENCE;
@@ -65,7 +69,7 @@ impl Client {
         loop {
             let replica = self.replica();
             let attempt = async {
-                let response = replica.send(request(replica).timeout(ATTEMPT_TIMEOUT)).await?;
+                let response = replica.send(request(replica).timeout(attempt_timeout)).await?;
                 let url = replica.url().to_owned();
                 response.json().await.map_err(|source| ClientError::Unreachable { url, source })
             };

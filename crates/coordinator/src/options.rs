@@ -126,6 +126,12 @@ impl Options {
         Ok(CoordinatorId(place as u8))
     }
 
+    /// All coordinators, by id. `url` is where this one serves, in case it is alone.
+    pub(crate) fn coordinators(&self, url: String) -> Vec<Peer> {
+        let alone = Peer { name: self.name.clone(), link: self.link.to_string(), url };
+        if self.peers.is_empty() { vec![alone] } else { self.peers.clone() }
+    }
+
     /// What stands in for an empty store.
     pub(crate) fn seed(&self) -> anyhow::Result<Stored> {
         let path = self.config.display();

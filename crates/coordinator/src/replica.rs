@@ -51,6 +51,18 @@ impl<'a> Vouched<'a> {
 }
 
 impl Replica {
+    pub fn new(id: CoordinatorId, peers: Vec<Peer>, store: Store, driver: Handle) -> Self {
+        Self { id, peers: peers.into(), store, driver, in_touch: watch::Sender::new(false) }
+    }
+
+    pub fn me(&self) -> &Peer {
+        &self.peers[usize::from(self.id.0)]
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = (CoordinatorId, &Peer)> {
+        (0..=u8::MAX).map(CoordinatorId).zip(&*self.peers).filter(|(id, _)| *id != self.id)
+    }
+
     pub fn leader(&self) -> Option<CoordinatorId> {
         self.driver.standing.borrow().leader
     }

@@ -11,6 +11,7 @@ use tokio::task::AbortHandle;
 
 use super::{LinkId, SiteUrls, peers, site};
 use crate::driver::Input;
+use crate::replica::Replica;
 use crate::store::Store;
 
 pub struct Acceptor {
@@ -26,12 +27,9 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    pub fn new(
-        store: Store,
-        inputs: mpsc::Sender<Input>,
-        urls: SiteUrls,
-        peer_ids: HashMap<String, CoordinatorId>,
-    ) -> Self {
+    pub fn new(replica: &Replica, urls: SiteUrls) -> Self {
+        let (store, inputs) = (replica.store.clone(), replica.driver.inputs.clone());
+        let peer_ids = replica.others().map(|(id, peer)| (peer.name.clone(), id)).collect();
         let (peer_links, fleet, site_ids) = Default::default();
         Self { store, inputs, urls, peer_ids, peer_links, fleet, site_ids, links_made: 0 }
     }

@@ -1,5 +1,6 @@
 //! The other coordinators. Each dials every other, and sends only on the links that it dialed.
 
+use std::collections::HashMap;
 use std::str::FromStr;
 
 use anyhow::Context;
@@ -35,28 +36,28 @@ impl FromStr for Peer {
     }
 }
 
-/// The queues to the coordinators, by id.
-pub struct Peers(Vec<Option<mpsc::Sender<PeerMessage>>>);
+/// The queues to the other coordinators.
+pub struct Peers(HashMap<CoordinatorId, mpsc::Sender<PeerMessage>>);
 
 impl Peers {
-    /// Starts to dial. This coordinator's own place has no dialer.
-    pub fn dial(dialers: impl Iterator<Item = Option<Dialer>>) -> Self {
-        let start = |dialer| {
+    /// Starts to dial each of them.
+    pub fn dial(dialers: impl Iterator<Item = (CoordinatorId, Dialer)>) -> Self {
+        let start = |(peer, dialer)| {
             let (outbox, queued) = mpsc::channel(OUTBOX_MAX);
             tokio::spawn(send_to(dialer, queued));
-            outbox
+            (peer, outbox)
         };
-        Self(dialers.map(|dialer| dialer.map(start)).collect())
+        Self(dialers.map(start).collect())
     }
 
     /// How many coordinators there are, this one included.
     pub fn coordinators(&self) -> u8 {
-        self.0.len() as u8
+        self.0.len() as u8 + 1
     }
 
     /// Queues a message, or drops it if the link is stuck. A stuck link is about to be reset anyway.
     pub fn send(&self, peer: CoordinatorId, message: PeerMessage) {
-        if let Some(Some(outbox)) = self.0.get(usize::from(peer.0)) {
+        if let Some(outbox) = self.0.get(&peer) {
             let _ = outbox.try_send(message);
         }
     }

@@ -64,7 +64,7 @@ async fn a_thousand_streams_get_their_alerts_and_every_promise_is_kept() {
     assert_eq!(run(3, 2, true).await.verdict.alert_delays_ms.len(), 2);
 }
 
-/// `cargo test --release --test fleet what_a_crowd_costs -- --ignored --nocapture`
+/// `cargo test --test fleet what_a_crowd_costs -- --ignored --nocapture`
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
 async fn what_a_crowd_costs() {
