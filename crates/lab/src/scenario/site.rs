@@ -35,21 +35,20 @@ pub struct SiteTraffic {
     /// What rounding has left over, in all and of each kind. Carrying it on keeps low rates on the story.
     owed_records: f64,
     owed: Vec<f64>,
-    weights: Vec<f64>,
 }
 
 impl SiteTraffic {
     pub(super) fn new(traffic: Arc<Traffic>, site: usize) -> Self {
+        let (mut rng, kinds) = (rng_for(traffic.stage.seed, "counts", site), traffic.stage.kinds.len());
         Self {
             demand: Demand::new(&traffic.stage, site),
-            rng: rng_for(traffic.stage.seed, "counts", site),
             next_tick: 0,
             parts: Vec::new(),
             records: 0,
-            counts: Vec::new(),
-            owed_records: 0.5,
-            owed: vec![0.0; traffic.stage.kinds.len()],
-            weights: Vec::new(),
+            counts: vec![0; kinds],
+            owed_records: rng.random(),
+            owed: (0..kinds).map(|_| rng.random::<f64>() - 0.5).collect(),
+            rng,
             traffic,
         }
     }
@@ -107,18 +106,15 @@ impl SiteTraffic {
         self.records = self.owed_records as u32;
         self.owed_records -= f64::from(self.records);
 
-        self.counts.clear();
         for kinds in stage.facets.iter().map(Facet::kinds) {
             let means = self.parts[kinds.clone()].iter().map(|part| part * f64::from(self.records));
-            let due = means.clone().zip(&self.owed[kinds.clone()]).map(|(mean, owed)| mean + owed);
-            self.weights.clear();
-            self.weights.extend(due.map(|due| vary(due, counting, rng)));
-            let rounding = if counting == 0.0 { 0.5 } else { rng.random() };
-            apportion(self.records, &self.weights, rounding, &mut self.counts);
+            let (weights, counts) = (&mut self.owed[kinds.clone()], &mut self.counts[kinds]);
             if counting == 0.0 {
-                kinds
-                    .zip(means)
-                    .for_each(|(kind, mean)| self.owed[kind] += mean - f64::from(self.counts[kind]));
+                weights.iter_mut().zip(means).for_each(|(owed, mean)| *owed += mean);
+                pay_evenly(self.records, weights, counts);
+            } else {
+                weights.iter_mut().zip(means).for_each(|(weight, mean)| *weight = vary(mean, counting, rng));
+                apportion(self.records, weights, rng.random(), counts);
             }
         }
     }
@@ -128,15 +124,29 @@ fn vary(mean: f64, counting: f64, rng: &mut SmallRng) -> f64 {
     if mean < LEAST_NORMAL_COUNT { mean } else { mean + counting * mean.sqrt() * normal(rng) }
 }
 
-/// Appends whole counts in proportion to `weights`, which add up to `records` exactly.
-fn apportion(records: u32, weights: &[f64], rounding: f64, counts: &mut Vec<u32>) {
+/// Shares records out in proportion to `weights`. `rounding`, from 0 to 1, decides who gets the odd ones.
+fn apportion(records: u32, weights: &[f64], rounding: f64, counts: &mut [u32]) {
     let scale = f64::from(records) / weights.iter().sum::<f64>();
     let (mut reached, mut given) = (rounding, 0);
-    for weight in &weights[..weights.len() - 1] {
+    for (weight, count) in weights.iter().zip(&mut *counts) {
         reached += weight * scale;
-        let through = (reached as u32).clamp(given, records);
-        counts.push(through - given);
-        given = through;
+        *count = (reached as u32).clamp(given, records) - given;
+        given += *count;
     }
-    counts.push(records - given);
+    counts[0] += records - given;
+}
+
+/// Shares records out to the kinds that are owed most, so that none is ever more than a record or so off.
+fn pay_evenly(records: u32, owed: &mut [f64], counts: &mut [u32]) {
+    let mut left = records;
+    for (owed, count) in owed.iter_mut().zip(&mut *counts) {
+        *count = (*owed as u32).min(left);
+        *owed -= f64::from(*count);
+        left -= *count;
+    }
+    for _ in 0..left {
+        let kind = (1..owed.len()).fold(0, |most, kind| if owed[kind] > owed[most] { kind } else { most });
+        owed[kind] -= 1.0;
+        counts[kind] += 1;
+    }
 }
