@@ -15,7 +15,7 @@ mod membership;
 mod metrics;
 mod options;
 mod pages;
-mod render;
+pub mod render;
 mod replica;
 mod store;
 mod trends;

@@ -78,11 +78,11 @@ pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cu
     })
 }
 
-pub fn point(point: Point) -> json::Point {
+pub(crate) fn point(point: Point) -> json::Point {
     json::Point { tick: point.tick.0, value: point.value }
 }
 
-pub fn name(site: SiteId, fleet: &Fleet) -> String {
+pub(crate) fn name(site: SiteId, fleet: &Fleet) -> String {
     fleet.sites.get(site.0 as usize).map_or_else(|| format!("#{site}"), |member| member.name.clone())
 }
 

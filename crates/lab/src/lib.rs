@@ -12,6 +12,7 @@ pub mod oracle;
 pub mod promises;
 mod rivals;
 pub mod scenario;
+pub mod sim;
 pub mod testbed;
 
 /// A panic ends the run, so no lock is ever found poisoned.

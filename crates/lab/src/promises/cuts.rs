@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use safezone_coordinator::json::{Cut, CutSite, RuleStatus, State};
 use safezone_protocol::Tick;
 
-use super::{Case, FaultKind, Promise, Record, Sighting, Verdict};
+use super::leases::SLACK_MS;
+use super::{Case, DEADLINE_MS, FaultKind, Promise, Record, Sighting, Verdict};
 use crate::oracle::{Gap, agree};
 
 type Failure = (Promise, String);
@@ -13,7 +14,7 @@ type Failure = (Promise, String);
 /// Checks that no site gave one position to two batches, as it would after losing the first.
 pub fn check_positions(record: &Record, verdict: &mut Verdict) {
     for site in 0..record.sites {
-        let losses = losses(record, site, Tick(u64::MAX));
+        let losses = losses(record, site, u64::MAX);
         let clash = record.ledger.rows(site).windows(2).find(|pair| {
             let was_lost = losses.iter().any(|(gap, _)| gap.ticks.contains(&pair[0].tick));
             pair[0].log == pair[1].log && pair[0].position >= pair[1].position && !was_lost
@@ -79,26 +80,51 @@ fn gaps_of(case: &Case, seen: &Sighting, cut: &Cut) -> Result<Vec<Gap>, Failure>
     let (record, tick, is_whole) = (case.record, Tick(cut.tick), seen.status.status != State::Uncertain);
     let mut named: BTreeMap<&str, &CutSite> =
         cut.sites.iter().map(|site| (site.site.as_str(), site)).collect();
-    let has_twins = named.len() != cut.sites.len();
+    let has_repeats = named.len() != cut.sites.len();
     let mut gaps = Vec::new();
     for site in 0..record.sites {
         let Some(inputs) = named.remove(format!("site-{site}").as_str()) else {
             let kinds = [FaultKind::NotInFleet(site), FaultKind::Moving(site)];
             let mut moves = record.faults.iter().filter(|fault| kinds.contains(&fault.kind));
-            if is_whole && !moves.any(|fault| fault.touches(tick.end_ms().min(seen.at_ms), seen.at_ms)) {
+            if is_whole && !moves.any(|fault| fault.touches(tick.end_ms() - SLACK_MS, seen.at_ms)) {
                 return Err((Promise::ConsistentCut, format!("its cut leaves out site-{site}")));
             }
             gaps.push(Gap::whole(site));
             continue;
         };
-        let losses = losses(record, site, tick);
-        check_inputs(case, site, inputs, tick, &losses, is_whole)?;
-        gaps.extend(losses.into_iter().map(|(gap, _)| gap));
+        gaps.extend(gaps_at_site(case, seen, site, inputs, tick)?);
     }
-    if has_twins || !named.is_empty() {
+    if has_repeats || !named.is_empty() {
         return Err((Promise::ConsistentCut, "its cut names a site twice, or an unknown one".into()));
     }
     Ok(gaps)
+}
+
+/// The input that a site's part of a cut lacks, provided that it may.
+fn gaps_at_site(
+    case: &Case,
+    seen: &Sighting,
+    site: usize,
+    inputs: &CutSite,
+    tick: Tick,
+) -> Result<Vec<Gap>, Failure> {
+    let (record, is_whole) = (case.record, seen.status.status != State::Uncertain);
+    let has_twin = record.faults.iter().any(|fault| fault.kind == FaultKind::Twin(site));
+    // A twin passes for the site itself, on a new disk, until both have been heard.
+    let muffles = |kind: &FaultKind| [FaultKind::Impaired(site), FaultKind::OutsideModel].contains(kind);
+    let since_ms = tick.end_ms() - DEADLINE_MS;
+    let is_unheard =
+        || record.faults.iter().any(|fault| muffles(&fault.kind) && fault.touches(since_ms, seen.at_ms));
+    if has_twin && inputs.last.is_none() && (!is_whole || is_unheard()) {
+        return Ok(vec![Gap::whole(site)]);
+    }
+    let given = |losses: Vec<(Gap, bool)>| {
+        check_inputs(case, site, inputs, tick, &losses, is_whole)
+            .map(|()| losses.into_iter().map(|loss| loss.0).collect())
+    };
+    // A tick from just before a loss may have been answered for by either process.
+    given(losses(record, site, tick.end_ms()))
+        .or_else(|failure| given(losses(record, site, seen.at_ms)).map_err(|_| failure))
 }
 
 fn check_inputs(
@@ -128,13 +154,18 @@ fn check_inputs(
     Err((promise, format!("its cut has {inputs:?}, but the window at tick {tick} holds {span:?}")))
 }
 
-/// What a site had lost by a tick, and whether each loss could be noticed.
-fn losses(record: &Record, site: usize, by: Tick) -> Vec<(Gap, bool)> {
+/// What a site had lost by an instant, and whether each loss could be noticed.
+fn losses(record: &Record, site: usize, by_ms: u64) -> Vec<(Gap, bool)> {
     let loss = |kind: &FaultKind| match kind {
-        FaultKind::InputLost { site: loser, ticks, noticeable } if *loser == site && *ticks.end() < by => {
+        FaultKind::InputLost { site: loser, ticks, noticeable } if *loser == site => {
             Some((Gap { site, ticks: ticks.clone() }, *noticeable))
         }
         _ => None,
     };
-    record.faults.iter().filter_map(|fault| loss(&fault.kind)).collect()
+    record
+        .faults
+        .iter()
+        .filter(|fault| fault.from_ms <= by_ms)
+        .filter_map(|fault| loss(&fault.kind))
+        .collect()
 }

@@ -16,16 +16,21 @@ pub fn with_consequences(record: &Record) -> Vec<Fault> {
     };
     let losses: Vec<(usize, Fault)> = record.faults.iter().filter_map(coordinator).collect();
     let mut faults = record.faults.clone();
-    for (nth, (_, Fault { from_ms, .. })) in losses.iter().enumerate() {
-        let mut outside =
-            |until_ms| faults.push(Fault { from_ms: *from_ms, until_ms, kind: FaultKind::OutsideModel });
-        let is_just_before = |other: &Fault| (other.from_ms..other.from_ms + DEADLINE_MS).contains(from_ms);
-        if losses.iter().enumerate().any(|(other, (_, fault))| other != nth && is_just_before(fault)) {
-            outside(from_ms + 1);
-        }
-        let lost = || losses.iter().filter(|(_, fault)| fault.covers(*from_ms, *from_ms));
-        if lost().map(|(coordinator, _)| coordinator).collect::<BTreeSet<_>>().len() >= record.coordinators {
-            outside(lost().map(|(_, fault)| fault.until_ms).min().unwrap_or(u64::MAX));
+    let mut outside =
+        |from_ms, until_ms| faults.push(Fault { from_ms, until_ms, kind: FaultKind::OutsideModel });
+    let mut onsets_ms: Vec<u64> = losses.iter().map(|(_, fault)| fault.from_ms).collect();
+    onsets_ms.sort_unstable();
+    onsets_ms
+        .windows(2)
+        .filter(|pair| pair[1] < pair[0] + DEADLINE_MS)
+        .for_each(|pair| outside(pair[1], pair[1] + 1));
+
+    let turns_ms: BTreeSet<u64> =
+        losses.iter().flat_map(|(_, fault)| [fault.from_ms, fault.until_ms]).collect();
+    for (&from_ms, &until_ms) in turns_ms.iter().zip(turns_ms.iter().skip(1)) {
+        let lost = losses.iter().filter(|(_, fault)| fault.covers(from_ms, from_ms));
+        if lost.map(|(coordinator, _)| coordinator).collect::<BTreeSet<_>>().len() >= record.coordinators {
+            outside(from_ms, until_ms);
         }
     }
     faults

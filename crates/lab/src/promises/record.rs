@@ -92,8 +92,12 @@ pub struct Fault {
 pub enum FaultKind {
     /// No coordinator hears from this site: it is dead, paused or cut off.
     Unreachable(usize),
-    /// This site may or may not count as missing, as with a slow disk, a bad clock or a twin.
+    /// This site may or may not count as missing, as with a slow disk or a bad clock.
     Impaired(usize),
+    /// A second process, with no input, uses this site's name. A partial finding may rest on either.
+    Twin(usize),
+    /// This site is filling new rules' windows from its log. That excuses nothing for the other rules.
+    Filling(usize),
     /// A site came back without some of its log. The fault lasts until that input has left the window.
     InputLost {
         /// The site.
@@ -120,6 +124,8 @@ impl FaultKind {
         match *self {
             Self::Unreachable(site)
             | Self::Impaired(site)
+            | Self::Twin(site)
+            | Self::Filling(site)
             | Self::InputLost { site, .. }
             | Self::NotInFleet(site)
             | Self::Moving(site) => Some(site),

@@ -4,8 +4,8 @@ use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::faults::{Health, may_hold_back};
-use super::{Case, DEADLINE_MS, Fault, Promise, Sighting, Verdict};
-use crate::oracle::{Gap, Truth};
+use super::{Case, DEADLINE_MS, Fault, FaultKind, Promise, Sighting, Verdict};
+use crate::oracle::{Gap, Oracle, Truth};
 
 const DEADLINE_TICKS: u64 = DEADLINE_MS / TICK_MS;
 
@@ -79,6 +79,12 @@ struct Stretch<'a> {
 
 pub fn check(case: &Case, faults: &[Fault], verdict: &mut Verdict) {
     let (record, oracle) = (case.record, &case.oracle);
+    let mut earlier =
+        case.config.checked_sub(1).into_iter().flat_map(|config| Oracle::of_config(&record.ledger, config));
+    let is_old =
+        case.config == 0 || earlier.any(|earlier| earlier.rule.fingerprint == oracle.rule.fingerprint);
+    let concerns = |fault: &&Fault| !(is_old && matches!(fault.kind, FaultKind::Filling(_)));
+    let faults = &faults.iter().filter(concerns).cloned().collect::<Vec<_>>();
     let mut news: Vec<&Sighting> = Vec::new();
     for seen in &case.sightings {
         news.extend(news.last().is_none_or(|last| seen.status.epoch > last.status.epoch).then_some(seen));
@@ -141,9 +147,16 @@ impl Stretch<'_> {
 
     fn is_excused(&self, status: &RuleStatus, tick: Tick, due: Due) -> bool {
         // Sites whose clocks run ahead can already have reported the tick that is just ending.
-        let is_fresher = status.cut_tick.is_some_and(|cut| cut >= tick.0) && due != Due::Either;
-        let is_held_back = status.reason_code == Some(ReasonCode::Flapping)
-            && matches!(due, Due::Safe | Due::Either)
+        let is_fresher = match status.cut_tick {
+            Some(cut) => cut >= tick.0 && due != Due::Either,
+            None => self.dues[(tick.0 - self.first.0) as usize] == Due::NoValue,
+        };
+        // The reason can move on without a new epoch, so any sighting of the epoch may be the one to give it.
+        let says_so = |seen: &&Sighting| {
+            (seen.status.epoch, seen.status.reason_code) == (status.epoch, Some(ReasonCode::Flapping))
+        };
+        let is_held_back = matches!(due, Due::Safe | Due::Either)
+            && self.case.sightings.iter().any(says_so)
             && may_hold_back(self.faults, tick.end_ms());
         is_fresher || is_held_back
     }

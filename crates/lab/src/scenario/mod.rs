@@ -76,6 +76,11 @@ impl Scenario {
         Ok(Self { script, config })
     }
 
+    /// Reads a scenario and its configuration from their texts.
+    pub fn from_text(scenario: &str, config: &str) -> anyhow::Result<Self> {
+        Ok(Self { script: toml::from_str(scenario)?, config: config.into() })
+    }
+
     /// What happens in it, in a sentence.
     pub fn about(&self) -> &str {
         &self.script.about

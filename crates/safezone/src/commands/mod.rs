@@ -32,6 +32,7 @@ mod load;
 mod local;
 mod rules;
 mod scenario;
+mod sim;
 mod site;
 mod sites;
 mod status;
@@ -64,6 +65,7 @@ commands! {
     Backtest => backtest,
     Testbed => testbed,
     Scenario => scenario,
+    Sim => sim,
 
     // The shell.
     Completions => completions,

@@ -1,0 +1,96 @@
+//! Simulated time: what is to happen, the dice that decide when, and the trace of what did.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::io::Write;
+use std::ops::RangeInclusive;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use safezone_protocol::Now;
+
+use super::world::Event;
+
+/// Runs begin in January 2027, so that terms and epochs have their real size.
+const EARLIEST_START_MS: u64 = 1_800_000_000_000;
+
+/// How much a replay tells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Detail {
+    /// Faults, terms and changes of status.
+    Story,
+    /// Links and messages too.
+    Messages,
+}
+
+pub struct Trace {
+    pub detail: Detail,
+    pub out: Box<dyn Write>,
+}
+
+pub struct Agenda {
+    /// The true time, as Unix milliseconds.
+    pub now_ms: u64,
+    pub start_ms: u64,
+    pub rng: SmallRng,
+    /// By time, and then in the order in which they were put here.
+    events: BTreeMap<(u64, u64), Event>,
+    scheduled: u64,
+    trace: Option<Trace>,
+}
+
+impl Agenda {
+    pub fn new(seed: u64, trace: Option<Trace>) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let start_ms = EARLIEST_START_MS + 1000 * rng.random_range(0..90);
+        Self { now_ms: start_ms, start_ms, rng, events: BTreeMap::new(), scheduled: 0, trace }
+    }
+
+    pub fn at(&mut self, ms: u64, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((ms.max(self.now_ms), self.scheduled), event);
+    }
+
+    /// Schedules an event after a random wait.
+    pub fn after(&mut self, wait_ms: RangeInclusive<u64>, event: Event) {
+        let wait_ms = self.rng.random_range(wait_ms);
+        self.at(self.now_ms + wait_ms, event);
+    }
+
+    /// Moves time on to the next event.
+    pub fn advance(&mut self) -> Event {
+        let ((ms, _), event) = self.events.pop_first().expect("clients never stop asking");
+        self.now_ms = ms;
+        event
+    }
+
+    pub fn tell(&mut self, detail: Detail, who: impl fmt::Display, what: fmt::Arguments) {
+        if let Some(trace) = self.trace.as_mut().filter(|trace| detail <= trace.detail) {
+            let seconds = (self.now_ms - self.start_ms) as f64 / 1000.0;
+            // A reader who has closed the pipe still wants the exit code.
+            let _ = writeln!(trace.out, "{seconds:8.3}  {:<14} {what}", who.to_string());
+        }
+    }
+}
+
+/// One machine's clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    /// How far its wall clock is ahead of the true time.
+    pub offset_ms: i64,
+    steady_origin_ms: u64,
+}
+
+impl Clock {
+    pub fn new(agenda: &mut Agenda, skew_ms: u64) -> Self {
+        // Clocks at both ends of what is allowed are the likeliest to show a bug.
+        let half = skew_ms.cast_signed() / 2;
+        let offset_ms = agenda.rng.random_range(-2 * half..=2 * half).clamp(-half, half);
+        Self { offset_ms, steady_origin_ms: agenda.start_ms - agenda.rng.random_range(1000..1_000_000) }
+    }
+
+    pub fn read(self, agenda: &Agenda) -> Now {
+        let unix_ms = agenda.now_ms.saturating_add_signed(self.offset_ms);
+        Now { unix_ms, steady_ms: agenda.now_ms - self.steady_origin_ms }
+    }
+}

@@ -1,0 +1,143 @@
+//! The people and programs who watch: some poll, some stream, and all move between replicas.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rand::Rng;
+use safezone_coordinator::json::RuleStatus;
+use safezone_coordinator::render;
+use safezone_protocol::{Change, Epoch};
+
+use super::network::Node;
+use super::store::State;
+use super::world::{Event, World};
+use crate::promises::{Channel, Sighting};
+
+/// Clients 0 and 1 stream, and the next two poll.
+pub const STREAMS: usize = 2;
+pub const CLIENTS: usize = STREAMS + 2;
+/// A replica ends its streams when it has been unable to vouch for this long.
+const STREAM_GRACE_MS: u64 = 2000;
+/// A client leaves a stream that has been silent for this long, although it should have a comment every 500 ms.
+const STREAM_SILENCE_MS: u64 = 1000;
+/// Now and then a client moves for no reason: once in this many looks.
+const RESTLESSNESS: u32 = 500;
+
+#[derive(Default)]
+pub struct Clients {
+    streams: [Stream; STREAMS],
+    /// The epochs whose cuts are in the record.
+    fetched: BTreeSet<Epoch>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stream {
+    /// How often it has moved. That and its number decide the replica.
+    moves: usize,
+    cursor: Option<Epoch>,
+    heard_ms: u64,
+    /// Whether the history that it was following has been lost since its last event.
+    has_gap: bool,
+}
+
+impl World<'_> {
+    pub fn handle_client(&mut self, client: usize) {
+        let wait_ms = if client < STREAMS {
+            self.stream(client);
+            5..=25
+        } else {
+            self.poll(client);
+            10..=150
+        };
+        self.outside.agenda.after(wait_ms, Event::Client(client));
+    }
+
+    /// The store has gone backward, so a stream may have missed a change that it no longer holds.
+    pub fn excuse_gaps(&mut self) {
+        self.clients.streams.iter_mut().for_each(|stream| stream.has_gap = true);
+    }
+
+    /// Asks a random replica for every rule. It first makes sure that its copy of the store is current.
+    fn poll(&mut self, client: usize) {
+        let index = self.outside.agenda.rng.random_range(0..self.replicas.len());
+        let (replica, asked_ms) = (&mut self.replicas[index], self.outside.agenda.now_ms);
+        let is_paused = self.paused.contains_key(&Node::Coordinator(index));
+        let (Some(process), Some(head), false) =
+            (&mut replica.process, self.outside.read_store(index), is_paused)
+        else {
+            return;
+        };
+        process.catch_up(head);
+        let copy = process.copy.clone();
+        let Some(view) = process.word(replica.clock.read(&self.outside.agenda)).cloned() else { return };
+        for live in &view.rules {
+            if let Some((_, change)) = copy.statuses.get(&live.name).filter(|(term, _)| *term == view.term) {
+                let status = render::status(change, live, &view, &copy.stored.fleet);
+                self.note(client, Channel::Poll { asked_ms }, status, change, &copy);
+            }
+        }
+    }
+
+    fn stream(&mut self, client: usize) {
+        let (now_ms, mut stream) = (self.outside.agenda.now_ms, self.clients.streams[client]);
+        let index = (client + stream.moves) % self.replicas.len();
+        let node = Node::Coordinator(index);
+        let is_silent = self.paused.contains_key(&node) || self.outside.network.unpowered.contains(&node);
+        let process = self.replicas[index].process.as_ref();
+        let copy = process
+            .filter(|process| now_ms < process.vouched_ms + STREAM_GRACE_MS)
+            .map(|process| process.copy.clone());
+        let stays = match copy {
+            _ if is_silent => now_ms < stream.heard_ms + STREAM_SILENCE_MS,
+            Some(copy) => {
+                stream.heard_ms = now_ms;
+                self.read_on(client, &mut stream, &copy);
+                !self.outside.agenda.rng.random_ratio(1, RESTLESSNESS)
+            }
+            None => false,
+        };
+        if !stays {
+            (stream.moves, stream.heard_ms) = (stream.moves + 1, now_ms);
+        }
+        self.clients.streams[client] = stream;
+    }
+
+    fn read_on(&mut self, client: usize, stream: &mut Stream, copy: &State) {
+        if stream.cursor >= Some(copy.stored.epoch) {
+            return;
+        }
+        let place = copy.history.iter().rposition(|change| Some(change.epoch) == stream.cursor);
+        let mut changes: Vec<&Arc<Change>> = match place {
+            Some(place) => copy.history[place + 1..].iter().collect(),
+            None => copy
+                .statuses
+                .values()
+                .filter(|(term, _)| *term == copy.stored.term)
+                .map(|last| &last.1)
+                .collect(),
+        };
+        changes.sort_by_key(|change| change.epoch);
+        for change in changes {
+            let starts_term =
+                stream.cursor.is_none_or(|last| last.0 / Epoch::PER_TERM != change.epoch.0 / Epoch::PER_TERM);
+            let resumed = place.is_some() && !(stream.has_gap && starts_term);
+            self.note(
+                client,
+                Channel::Stream { resumed },
+                render::change(change, &copy.stored.fleet),
+                change,
+                copy,
+            );
+            stream.cursor = Some(change.epoch);
+        }
+    }
+
+    fn note(&mut self, client: usize, channel: Channel, status: RuleStatus, change: &Change, copy: &State) {
+        let record = &mut self.outside.record;
+        record.sightings.push(Sighting { client, channel, at_ms: self.outside.agenda.now_ms, status });
+        if let Some(decision) = change.status.decision().filter(|_| self.clients.fetched.insert(change.epoch))
+        {
+            record.cuts.extend(render::cut(change, &decision.cut.inputs, &copy.stored.fleet));
+        }
+    }
+}

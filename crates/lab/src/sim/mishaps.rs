@@ -1,0 +1,256 @@
+//! Makes each mishap happen, says what it means for the promises, and puts it right.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use safezone_protocol::TICK_MS;
+
+use super::agenda::Detail;
+use super::network::{Node, Wall};
+use super::operator::Chore;
+use super::plan::{Disk, Episode, Mishap, Target, Way};
+use super::site::SiteHost;
+use super::world::{Event, World};
+use crate::promises::FaultKind;
+
+/// The longest election of the store's own that the time budget has room for.
+const ELECTION_MS: u64 = 700;
+
+/// An episode that has begun and not ended.
+pub struct Active {
+    /// The node that it hit.
+    node: Option<Node>,
+    /// The coordinator that it has made unfit to lead or to relay.
+    pub lost: Option<Node>,
+}
+
+impl World<'_> {
+    pub fn begin(&mut self, index: usize) {
+        let Episode { mishap, for_ms, .. } = &self.outside.plan.episodes[index];
+        let (node, now_ms) = (self.node_of(mishap), self.outside.agenda.now_ms);
+        // One process has one fate at a time.
+        let is_exclusive =
+            |mishap: &Mishap| matches!(mishap, Mishap::Kill(..) | Mishap::PowerLoss(..) | Mishap::Pause(_));
+        if is_exclusive(mishap) && node.is_some_and(|node| self.stopped.contains(&node)) {
+            self.episodes_left -= 1;
+            return;
+        }
+        let who = node.map_or(String::new(), |node| node.to_string());
+        self.outside.agenda.tell(
+            Detail::Story,
+            who,
+            format_args!("BEGIN {} for {for_ms} ms", describe(mishap)),
+        );
+        let when = now_ms..now_ms + for_ms;
+        let lost = node.filter(|_| self.unfits_coordinator(mishap, node));
+        if let Some(Node::Coordinator(coordinator)) = lost {
+            self.note_fault(when.clone(), FaultKind::CoordinatorLost(coordinator));
+        }
+        let node = match node {
+            Some(node) => Some(self.hit_node(index, mishap, node, when.clone())),
+            None => self.hit_fleet(index, mishap, when.clone()),
+        };
+        self.active.insert(index, Active { node, lost });
+        self.outside.agenda.at(when.end, Event::End(index));
+        self.survey_reach();
+    }
+
+    pub fn end(&mut self, index: usize) {
+        let Some(Active { node, .. }) = self.active.remove(&index) else { return };
+        let mishap = &self.outside.plan.episodes[index].mishap;
+        let who = node.map_or(String::new(), |node| node.to_string());
+        self.outside.agenda.tell(Detail::Story, who, format_args!("END   {}", describe(mishap)));
+        self.outside.network.walls.remove(&index);
+        match (mishap, node) {
+            (Mishap::Kill(..) | Mishap::PowerLoss(..), Some(node)) => self.start(node),
+            (Mishap::Pause(_), Some(node)) => self.resume(node),
+            (Mishap::Twin(_), Some(node)) => self.stop(node),
+            (Mishap::Jam(..), Some(node)) => drop(self.outside.network.jams_ms.remove(&node)),
+            (Mishap::ClockStep(_, by_ms), Some(node)) => self.clock_of(node).offset_ms -= by_ms,
+            (Mishap::FullDisk(site), _) => self.sites[*site].is_disk_full = false,
+            (Mishap::Drought(sites), _) => sites.iter().for_each(|site| self.droughts[*site] -= 1),
+            (Mishap::StoreStall, _) => self.outside.store.stalls -= 1,
+            _ => {}
+        }
+        self.episodes_left -= 1;
+        self.last_end_ms = self.outside.agenda.now_ms;
+        self.healed_ms = self.healed_ms.max(self.last_end_ms);
+        self.survey_reach();
+    }
+
+    fn node_of(&self, mishap: &Mishap) -> Option<Node> {
+        use Mishap::*;
+        let (Kill(target, _)
+        | PowerLoss(target, _)
+        | Pause(target)
+        | Isolate(target, _)
+        | CutSites(target, ..)
+        | CutPeers(target, _)
+        | CutStore(target)
+        | Reset(target, _)
+        | Jam(target, _)
+        | ClockStep(target, _)) = mishap
+        else {
+            return None;
+        };
+        Some(match *target {
+            Target::Site(site) => Node::Site(site),
+            Target::Leader => Node::Coordinator(self.leader()),
+            Target::Standby(places) => Node::Coordinator((self.leader() + places) % self.replicas.len()),
+        })
+    }
+
+    fn unfits_coordinator(&self, mishap: &Mishap, node: Option<Node>) -> bool {
+        let is_partial = matches!(mishap, Mishap::CutSites(..) | Mishap::Reset(..));
+        matches!(node, Some(Node::Coordinator(_))) && !is_partial
+    }
+
+    fn hit_node(&mut self, index: usize, mishap: &Mishap, node: Node, when: Range<u64>) -> Node {
+        let site_nodes = |sites: &[usize]| sites.iter().copied().map(Node::Site).collect::<BTreeSet<_>>();
+        let impaired =
+            if let Node::Site(site) = node { FaultKind::Impaired(site) } else { FaultKind::OutsideModel };
+        match mishap {
+            Mishap::Kill(_, disk) | Mishap::PowerLoss(_, disk) => {
+                self.outside
+                    .network
+                    .unpowered
+                    .extend(matches!(mishap, Mishap::PowerLoss(..)).then_some(node));
+                self.stop(node);
+                self.swap_disk(node, *disk, when);
+            }
+            Mishap::Pause(_) => self.pause(node),
+            Mishap::Isolate(_, way) => {
+                let sites = (0..self.sites.len()).map(Node::Site);
+                self.build_walls(
+                    index,
+                    [node].into(),
+                    sites.chain(self.coordinators()).chain([Node::Store]).collect(),
+                    *way,
+                );
+            }
+            Mishap::CutSites(_, sites, way) => {
+                self.build_walls(index, [node].into(), site_nodes(sites), *way)
+            }
+            Mishap::CutPeers(_, way) => self.build_walls(index, [node].into(), self.coordinators(), *way),
+            Mishap::CutStore(_) => self.build_walls(index, [node].into(), [Node::Store].into(), Way::Both),
+            Mishap::Reset(_, sites) => {
+                // For this instant the links are as good as cut, which matters if the site has no others.
+                self.build_walls(index, [node].into(), site_nodes(sites), Way::Both);
+                self.survey_reach();
+                self.outside.network.reset(&mut self.outside.agenda, node, &site_nodes(sites));
+            }
+            Mishap::Jam(_, by_ms) => {
+                self.outside.network.jams_ms.insert(node, *by_ms);
+                self.note_fault(when.start..when.end + by_ms, impaired);
+            }
+            Mishap::ClockStep(_, by_ms) => {
+                self.clock_of(node).offset_ms += by_ms;
+                // What was stamped or sealed in the future stands until the clock gets there again.
+                self.note_fault(when.start..when.end + by_ms.max(&0).unsigned_abs(), impaired);
+            }
+            _ => unreachable!("{mishap:?} has no target"),
+        }
+        node
+    }
+
+    fn hit_fleet(&mut self, index: usize, mishap: &Mishap, when: Range<u64>) -> Option<Node> {
+        match mishap {
+            Mishap::IsolateSites(sites, way) => {
+                self.build_walls(
+                    index,
+                    sites.iter().copied().map(Node::Site).collect(),
+                    self.coordinators(),
+                    *way,
+                );
+            }
+            Mishap::SlowDisk(site) => {
+                self.sites[*site].disk_busy_until_ms = when.end;
+                self.note_fault(when, FaultKind::Impaired(*site));
+            }
+            Mishap::FullDisk(site) => self.sites[*site].is_disk_full = true,
+            Mishap::Twin(site) => return Some(self.start_twin(*site, when)),
+            Mishap::Drought(sites) => sites.iter().for_each(|site| self.droughts[*site] += 1),
+            Mishap::StoreStall => self.stall_store(when),
+            Mishap::StoreRollback(transactions) => {
+                self.outside.store.roll_back(*transactions);
+                self.has_rolled_back = true;
+                self.excuse_gaps();
+                self.note_fault(when, FaultKind::OutsideModel);
+            }
+            Mishap::ApplyRules => self.begin_chore(Chore::ApplyRules),
+            Mishap::AddSite => {
+                self.begin_chore(Chore::Add(self.outside.plan.members + self.operator.added));
+                self.operator.added += 1;
+            }
+            Mishap::RetireSite(site) => self.begin_chore(Chore::Retire(*site)),
+            _ => unreachable!("{mishap:?} has a target"),
+        }
+        None
+    }
+
+    fn coordinators(&self) -> BTreeSet<Node> {
+        (0..self.replicas.len()).map(Node::Coordinator).collect()
+    }
+
+    fn build_walls(&mut self, index: usize, near: BTreeSet<Node>, far: BTreeSet<Node>, way: Way) {
+        let out = (way != Way::In).then(|| Wall { from: near.clone(), to: far.clone() });
+        let back = (way != Way::Out).then_some(Wall { from: far, to: near });
+        self.outside.network.walls.insert(index, out.into_iter().chain(back).collect());
+    }
+
+    /// An election of the store's own is part of the loss of a coordinator at the same instant, or else counts as one.
+    fn stall_store(&mut self, when: Range<u64>) {
+        self.outside.store.stalls += 1;
+        let mut faults = self.outside.record.faults.iter();
+        let goes_with_loss = faults
+            .any(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)) && fault.from_ms == when.start);
+        if when.end - when.start > ELECTION_MS || self.replicas.len() == 1 {
+            self.note_fault(when, FaultKind::OutsideModel);
+        } else if !goes_with_loss {
+            self.note_fault(when.start..when.start + 1, FaultKind::CoordinatorLost(self.leader()));
+        }
+    }
+
+    fn swap_disk(&mut self, node: Node, disk: Disk, down: Range<u64>) {
+        let Node::Site(site) = node else { return };
+        if let Some((first, last)) = self.sites[site].swap_disk(&mut self.outside, disk) {
+            // Nobody can tell how long the site went on before it stopped, so the doubt runs from its return.
+            let until_ms = down.end.max(last.end_ms()) + self.longest_window_ms();
+            self.doubts.push((self.outside.record.faults.len(), down.end));
+            self.note_fault(
+                down.start..until_ms,
+                FaultKind::InputLost { site, ticks: first..=last, noticeable: false },
+            );
+        }
+    }
+
+    fn start_twin(&mut self, site: usize, when: Range<u64>) -> Node {
+        let node = Node::Site(self.sites.len());
+        self.sites.push(SiteHost::new(&mut self.outside, node, site));
+        self.outside.site_of_host.push(site);
+        self.start(node);
+        // Two leases must show that it is gone, and its empty log looks like a loss of input.
+        let doubt_ms = self.longest_window_ms().max(2 * self.outside.plan.traffic.rules().lease_ms());
+        self.doubts.push((self.outside.record.faults.len(), when.end));
+        self.note_fault(when.start..when.end + doubt_ms, FaultKind::Twin(site));
+        node
+    }
+
+    fn longest_window_ms(&self) -> u64 {
+        self.outside
+            .plan
+            .traffic
+            .rules()
+            .rules()
+            .iter()
+            .map(|rule| rule.window_ticks * TICK_MS)
+            .max()
+            .unwrap_or(0)
+    }
+}
+
+/// A mishap in few words, even if it lists 800 sites.
+fn describe(mishap: &Mishap) -> String {
+    let text = format!("{mishap:?}");
+    if text.len() > 80 { format!("{} … {}", &text[..50], &text[text.len() - 20..]) } else { text }
+}

@@ -1,0 +1,54 @@
+//! A whole deployment in simulated time, with faults, judged by the promise checker.
+//!
+//! The state machines, the wire codec, and the site's window and sealing are the product's own. The network,
+//! the disks, the store and the clients are models. One seed decides everything, so any run can be replayed.
+
+mod agenda;
+mod clients;
+mod draw;
+mod mishaps;
+mod network;
+mod operator;
+mod plan;
+mod reach;
+mod replica;
+mod site;
+mod store;
+#[cfg(test)]
+mod tests;
+mod world;
+
+use std::io::Write;
+
+pub use self::agenda::Detail;
+use self::agenda::Trace;
+pub use self::plan::{Cue, Disk, Episode, Mishap, Plan, Target, Way};
+use self::world::World;
+use crate::promises::{self, Record, Verdict};
+
+/// What became of a run.
+#[derive(Debug)]
+pub struct Outcome {
+    /// What went in, what was seen, and what was done to the system.
+    pub record: Record,
+    /// What the checker makes of that.
+    pub verdict: Verdict,
+    /// The instant from which the plan's times count.
+    pub start_ms: u64,
+}
+
+/// Runs a plan until everything has healed and settled, and judges it.
+pub fn run(plan: &Plan) -> Outcome {
+    judge(World::new(plan, None))
+}
+
+/// The same, telling the story as it goes.
+pub fn replay(plan: &Plan, detail: Detail, out: Box<dyn Write>) -> Outcome {
+    judge(World::new(plan, Some(Trace { detail, out })))
+}
+
+fn judge(world: World) -> Outcome {
+    let start_ms = world.outside.agenda.start_ms;
+    let record = world.run();
+    Outcome { verdict: promises::check(&record), record, start_ms }
+}

@@ -1,0 +1,108 @@
+//! Changes of rules and fleet, made one at a time and asked for again until the store holds them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use safezone_protocol::Term;
+use safezone_protocol::store::{Member, Stored};
+use safezone_rules::RuleSet;
+
+use super::network::Node;
+use super::world::{Event, World};
+use crate::promises::{Applied, FaultKind};
+
+/// How long sites get to hear of new rules and fill their windows, on top of the 3 s.
+const FILL_MS: u64 = 1000;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Chore {
+    ApplyRules,
+    Add(usize),
+    Retire(usize),
+}
+
+#[derive(Default)]
+pub struct Operator {
+    /// Each with when it was wanted.
+    chores: VecDeque<(Chore, u64)>,
+    /// The term whose leader has taken the first chore.
+    asked_in: Option<Term>,
+    pub added: usize,
+}
+
+impl Operator {
+    pub fn is_idle(&self) -> bool {
+        self.chores.is_empty()
+    }
+}
+
+impl World<'_> {
+    pub fn begin_chore(&mut self, chore: Chore) {
+        if self.operator.is_idle() {
+            self.outside.agenda.after(0..=0, Event::Operator);
+        }
+        self.operator.chores.push_back((chore, self.outside.agenda.now_ms));
+    }
+
+    pub fn handle_operator(&mut self) {
+        let Some(&(chore, asked_ms)) = self.operator.chores.front() else { return };
+        let stored = self.outside.store.head().stored.clone();
+        let is_done = match chore {
+            Chore::ApplyRules => stored.rules.version > 1,
+            Chore::Add(site) => site < stored.fleet.sites.len(),
+            Chore::Retire(site) => stored.fleet.sites[site].retired,
+        };
+        if is_done {
+            self.finish_chore(chore, asked_ms, &stored);
+        } else if self.operator.asked_in != Some(stored.term) && self.ask(chore, &stored).is_some() {
+            self.operator.asked_in = Some(stored.term);
+        }
+        if !self.operator.is_idle() {
+            self.outside.agenda.after(20..=50, Event::Operator);
+        }
+    }
+
+    fn ask(&mut self, chore: Chore, stored: &Stored) -> Option<()> {
+        let index = usize::from(stored.leader?.0);
+        let replica = &mut self.replicas[index];
+        let now = replica.clock.read(&self.outside.agenda);
+        let process =
+            replica.process.as_mut().filter(|_| !self.paused.contains_key(&Node::Coordinator(index)))?;
+        let mut fleet = (*stored.fleet).clone();
+        fleet.version += 1;
+        match chore {
+            Chore::ApplyRules => {
+                let rules = RuleSet::parse(self.outside.plan.next_config.as_ref()?).ok()?;
+                return process.machine.apply_rules(now, Arc::new(rules)).ok().map(drop);
+            }
+            Chore::Add(site) => fleet.sites.push(Member { name: format!("site-{site}"), retired: false }),
+            Chore::Retire(site) => fleet.sites[site].retired = true,
+        }
+        process.machine.apply_fleet(now, Arc::new(fleet)).ok()
+    }
+
+    fn finish_chore(&mut self, chore: Chore, asked_ms: u64, stored: &Stored) {
+        (self.operator.asked_in, _) = (None, self.operator.chores.pop_front());
+        let now_ms = self.outside.agenda.now_ms;
+        match chore {
+            Chore::ApplyRules => {
+                let applied =
+                    Applied { version: stored.rules.version, asked_ms, settled_ms: now_ms + FILL_MS };
+                self.outside.record.configs.push(applied);
+                self.healed_ms = self.healed_ms.max(applied.settled_ms);
+            }
+            Chore::Add(site) => {
+                let mut faults = self.outside.record.faults.iter_mut();
+                faults
+                    .find(|fault| fault.kind == FaultKind::NotInFleet(site))
+                    .into_iter()
+                    .for_each(|fault| fault.until_ms = asked_ms);
+                self.note_fault(asked_ms..now_ms, FaultKind::Moving(site));
+            }
+            Chore::Retire(site) => {
+                self.note_fault(asked_ms..now_ms, FaultKind::Moving(site));
+                self.note_fault(now_ms..u64::MAX, FaultKind::NotInFleet(site));
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What a simulated run consists of.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use crate::scenario::Traffic;
+
+/// One run. Times count from its start.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Decides the timing of every message, write and clock.
+    pub seed: u64,
+    /// The sites, their input and the first rules.
+    pub traffic: Arc<Traffic>,
+    /// How many of the sites, from the first, are in the fleet at the start.
+    pub members: usize,
+    /// How many coordinators there are.
+    pub coordinators: usize,
+    /// Each pair of a site and a coordinator has a round trip from this range.
+    pub round_trip_ms: RangeInclusive<u64>,
+    /// The most that two sound clocks differ by.
+    pub skew_ms: u64,
+    /// The configuration that [`Mishap::ApplyRules`] applies.
+    pub next_config: Option<String>,
+    /// What goes wrong.
+    pub episodes: Vec<Episode>,
+    /// Plants a bug in the sites.
+    #[cfg(all(test, debug_assertions))]
+    pub acks_before_fsync: bool,
+}
+
+impl Plan {
+    /// Three coordinators at the edge of the time budget, and no faults.
+    pub fn new(seed: u64, traffic: Arc<Traffic>) -> Self {
+        Self {
+            seed,
+            members: traffic.sites(),
+            traffic,
+            coordinators: 3,
+            round_trip_ms: 20..=200,
+            skew_ms: 100,
+            next_config: None,
+            episodes: Vec::new(),
+            #[cfg(all(test, debug_assertions))]
+            acks_before_fsync: false,
+        }
+    }
+}
+
+/// One thing that goes wrong, and is later put right.
+#[derive(Clone, Debug)]
+pub struct Episode {
+    /// When it begins, or begins to wait for its cue.
+    pub at_ms: u64,
+    /// What it waits for.
+    pub cue: Option<Cue>,
+    /// How long it lasts.
+    pub for_ms: u64,
+    /// What it is.
+    pub mishap: Mishap,
+}
+
+/// A step of the protocol at which to strike. The leader is stopped in the middle of whatever it is sending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cue {
+    /// It has sent this many messages to sites.
+    Messages(usize),
+    /// It has sent this many sites a new reference.
+    References(usize),
+    /// It has sent a change of status to the store.
+    Commit,
+}
+
+/// Which node a mishap hits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// A site.
+    Site(usize),
+    /// The coordinator that the store names as the leader at the time.
+    Leader,
+    /// The coordinator this many places after the leader.
+    Standby(usize),
+}
+
+/// Which packets a partition loses, seen from its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// All.
+    Both,
+    /// Those that it sends.
+    Out,
+    /// Those that are sent to it.
+    In,
+}
+
+/// What a site finds when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// All that it had synced, and perhaps more.
+    Intact,
+    /// A copy from this many milliseconds before it stopped.
+    Old(u64),
+    /// Nothing.
+    Empty,
+}
+
+/// What can go wrong.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    /// A process is killed, which closes its connections. Only a site has a disk.
+    Kill(Target, Disk),
+    /// A machine loses power, which leaves the other ends of its connections open.
+    PowerLoss(Target, Disk),
+    /// A process stops, and later goes on as if it had not.
+    Pause(Target),
+    /// A node is cut off from everything.
+    Isolate(Target, Way),
+    /// These sites are cut off from every coordinator.
+    IsolateSites(Vec<usize>, Way),
+    /// These sites are cut off from one coordinator.
+    CutSites(Target, Vec<usize>, Way),
+    /// A coordinator is cut off from the other coordinators.
+    CutPeers(Target, Way),
+    /// A coordinator is cut off from the store.
+    CutStore(Target),
+    /// The connections between a coordinator and these sites are reset, with what is in flight on them.
+    Reset(Target, Vec<usize>),
+    /// A node's packets take up to this many milliseconds longer.
+    Jam(Target, u64),
+    /// A node's wall clock is off by this many milliseconds.
+    ClockStep(Target, i64),
+    /// A site's fsyncs hang.
+    SlowDisk(usize),
+    /// A site's writes fail.
+    FullDisk(usize),
+    /// A second process takes a site's name, on an empty disk.
+    Twin(usize),
+    /// These sites get no input.
+    Drought(Vec<usize>),
+    /// The store answers nobody.
+    StoreStall,
+    /// The store forgets its last few transactions.
+    StoreRollback(usize),
+    /// The operator applies the plan's next configuration.
+    ApplyRules,
+    /// The operator adds the next site to the fleet.
+    AddSite,
+    /// The operator retires a site.
+    RetireSite(usize),
+}

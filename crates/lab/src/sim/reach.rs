@@ -1,0 +1,105 @@
+//! Writes down who could reach whom, from the state of the world and never from what the protocol believes.
+
+use std::ops::Range;
+
+use safezone_protocol::Tick;
+
+use super::network::Node;
+use super::world::World;
+use crate::promises::{Fault, FaultKind};
+
+/// A position that a leader has heard is in the store after this long.
+const MARKED_MS: u64 = 11_000;
+/// A site that is back has linked and been heard after this long.
+const RELINK_MS: u64 = 2000;
+
+impl World<'_> {
+    pub fn note_fault(&mut self, when: Range<u64>, kind: FaultKind) {
+        if when.end != u64::MAX {
+            self.healed_ms = self.healed_ms.max(when.end);
+        }
+        self.outside.record.faults.push(Fault { from_ms: when.start, until_ms: when.end, kind });
+    }
+
+    /// Opens and closes each site's faults, after something has gone wrong or been put right.
+    pub fn survey_reach(&mut self) {
+        let now_ms = self.outside.agenda.now_ms;
+        for site in 0..self.reach.len() {
+            let kind = self.reach_of(site);
+            if kind.as_ref() != self.reach[site].as_ref().map(|(kind, _)| kind)
+                && let Some((ended, from_ms)) =
+                    std::mem::replace(&mut self.reach[site], kind.map(|kind| (kind, now_ms)))
+            {
+                self.note_fault(from_ms..now_ms, ended);
+            }
+        }
+    }
+
+    /// Looks again, if some site may have found out that its links are dead.
+    pub fn watch_reach(&mut self) {
+        if self.reach.iter().flatten().any(|(kind, _)| matches!(kind, FaultKind::Impaired(_))) {
+            self.survey_reach();
+        }
+    }
+
+    fn reach_of(&self, site: usize) -> Option<FaultKind> {
+        let (node, network) = (Node::Site(site), &self.outside.network);
+        let lease_ms = self.outside.plan.traffic.rules().lease_ms();
+        let running =
+            || (0..self.replicas.len()).map(Node::Coordinator).filter(|other| !self.stopped.contains(other));
+        if self.stopped.contains(&node) || !running().any(|other| network.passes(node, other)) {
+            // A twin can renew the lease that is in its name.
+            let has_twin = (self.reach.len()..self.sites.len()).any(|host| self.sites[host].site == site);
+            return Some(if has_twin { FaultKind::Impaired(site) } else { FaultKind::Unreachable(site) });
+        }
+        let is_sound = |other: &Node| !self.active.values().any(|active| active.lost == Some(*other));
+        let mut ways = running().filter(is_sound).filter(|other| network.joins(node, *other));
+        // Coordinators never dial. If a fault has broken all of a silent site's links without its knowledge, none
+        // can reach it until it next speaks, which it must within its lease.
+        let is_recovering =
+            self.reach[site].is_some() && self.outside.agenda.now_ms < self.last_end_ms + lease_ms;
+        let is_dead_end = |other: Node| {
+            is_recovering
+                && matches!(other, Node::Coordinator(index) if self.sites[site].is_deceived_about(index, network))
+        };
+        ways.all(is_dead_end).then_some(FaultKind::Impaired(site))
+    }
+
+    /// A loss or a twin is found out only when the site is next heard, and the doubt runs from then.
+    pub fn prolong_doubts(&mut self) {
+        let mut faults = self.outside.record.faults.clone();
+        faults.sort_by_key(|fault| fault.from_ms);
+        for (index, ended_ms) in self.doubts.clone() {
+            let Fault { kind, until_ms, .. } = &mut self.outside.record.faults[index];
+            let delays = |other: &&Fault| match other.kind {
+                FaultKind::Unreachable(site) | FaultKind::Impaired(site) => kind.site() == Some(site),
+                _ => other.kind == FaultKind::OutsideModel,
+            };
+            let heard_ms = faults.iter().filter(delays).fold(ended_ms, |heard_ms, other| {
+                if other.from_ms <= heard_ms + RELINK_MS { heard_ms.max(other.until_ms) } else { heard_ms }
+            });
+            *until_ms += heard_ms - ended_ms;
+        }
+    }
+
+    /// Decides which losses of input the coordinators were bound to notice.
+    ///
+    /// They are bound to once the site has had a lease in which to report the input, and either that leader
+    /// stayed or it had time to store the mark.
+    pub fn settle_losses(&mut self) {
+        let lease_ms = self.outside.plan.traffic.rules().lease_ms();
+        let faults = self.outside.record.faults.clone();
+        for fault in &mut self.outside.record.faults {
+            let FaultKind::InputLost { site, ticks, noticeable } = &mut fault.kind else { continue };
+            let from_ms = Tick::end_ms(*ticks.start()).max(self.outside.record.from_ms);
+            let concerns = |other: &&Fault| other.kind.site().is_none_or(|other| other == *site);
+            let later = |other: &&Fault| other.until_ms > from_ms;
+            let first_trouble_ms =
+                faults.iter().filter(concerns).filter(later).map(|other| other.from_ms).min();
+            let calm_ms = first_trouble_ms.unwrap_or(0).saturating_sub(from_ms);
+            let leader_stayed = !faults.iter().filter(later).any(|other| other.kind.site().is_none());
+            *noticeable =
+                !self.has_rolled_back && calm_ms > lease_ms + if leader_stayed { 0 } else { MARKED_MS };
+        }
+    }
+}

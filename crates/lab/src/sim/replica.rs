@@ -1,0 +1,340 @@
+//! A coordinator's machine: the product's state machine, driven as the daemon drives it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
+use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
+use safezone_protocol::store::{Commit, Reply, Request, Stored};
+use safezone_protocol::{CoordinatorId, Now, SiteId, Term, View};
+
+use super::agenda::{Clock, Detail};
+use super::network::{Link, Node, REDIAL_MS, Segment, Socket};
+use super::plan::Cue;
+use super::store::{Append, LATENCY_MS, RETRY_MS, Stamp, State};
+use super::world::{Event, Input, Outside};
+
+/// How long a transaction can wait in a stalled store and still take effect.
+const APPEND_PATIENCE_MS: u64 = 500;
+
+/// What a coordinator's process waits for.
+#[derive(Debug)]
+pub enum ReplicaTimer {
+    /// It must read the store before it can start.
+    Boot,
+    Step,
+    Dial(usize),
+    /// Its copy of the store may be behind.
+    Follow,
+    /// The store's head after a transaction for this request, unless the answer was lost.
+    Appended(u64, Option<Arc<State>>),
+}
+
+pub struct Replica {
+    pub clock: Clock,
+    /// What an episode is waiting for. It is taken when it comes.
+    pub cue: Option<Cue>,
+    pub process: Option<Process>,
+    index: usize,
+    /// Counts requests and transactions over all of its processes.
+    serial: u64,
+}
+
+pub struct Process {
+    pub machine: Coordinator,
+    /// Its copy of the store, which only moves forward.
+    pub copy: Arc<State>,
+    /// The leader's word at the last step.
+    pub view: Option<Arc<View>>,
+    /// When it could last vouch.
+    pub vouched_ms: u64,
+    /// The copy as the state machine last heard of it.
+    told: Arc<State>,
+    request: Option<(u64, Request)>,
+    /// The transaction that was last sent, and the term that was last claimed.
+    sent: (Stamp, Stamp),
+    claimed: Option<Term>,
+    sites: BTreeMap<SiteId, Link<ToSite, FromSite>>,
+    /// Which site is at the other end of each socket.
+    sockets: BTreeMap<Socket, SiteId>,
+    dialed: BTreeMap<usize, (Link<PeerMessage, PeerMessage>, bool)>,
+    accepted: BTreeMap<usize, Link<PeerMessage, PeerMessage>>,
+}
+
+impl Replica {
+    pub fn new(outside: &mut Outside, index: usize) -> Self {
+        let clock = Clock::new(&mut outside.agenda, outside.plan.skew_ms);
+        Self { clock, cue: None, process: None, index, serial: 0 }
+    }
+
+    fn node(&self) -> Node {
+        Node::Coordinator(self.index)
+    }
+
+    fn id(&self) -> CoordinatorId {
+        CoordinatorId(self.index as u8)
+    }
+
+    pub fn start(&mut self, outside: &mut Outside) {
+        let Some(copy) = outside.read_store(self.index).cloned() else {
+            return outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Boot));
+        };
+        let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
+        let machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
+        let (view, vouched_ms, request, sent, claimed, sites, sockets, dialed, accepted) = Default::default();
+        let told = copy.clone();
+        self.process = Some(Process {
+            machine,
+            copy,
+            view,
+            vouched_ms,
+            told,
+            request,
+            sent,
+            claimed,
+            sites,
+            sockets,
+            dialed,
+            accepted,
+        });
+        outside.network.listening.insert(self.node());
+        outside.wake(self.node(), 0..=STEP_MS, Input::Replica(ReplicaTimer::Step));
+        for peer in (0..coordinators).filter(|peer| *peer != self.index) {
+            outside.wake(self.node(), 0..=20, Input::Replica(ReplicaTimer::Dial(peer)));
+        }
+    }
+
+    pub fn handle_timer(&mut self, outside: &mut Outside, timer: ReplicaTimer) {
+        let (now, node, id) = (self.clock.read(&outside.agenda), self.node(), self.id());
+        match (timer, &mut self.process) {
+            (ReplicaTimer::Boot, _) => self.start(outside),
+            (_, None) => {}
+            (ReplicaTimer::Step, Some(process)) => {
+                process.step(outside, now, id);
+                outside.wake(node, STEP_MS..=STEP_MS, Input::Replica(ReplicaTimer::Step));
+            }
+            (ReplicaTimer::Dial(peer), Some(process)) => {
+                let socket = outside.network.dial(&mut outside.agenda, node, Node::Coordinator(peer));
+                process.dialed.insert(peer, (Link::new(socket), false));
+            }
+            (ReplicaTimer::Follow, Some(process)) => match outside.read_store(self.index) {
+                Some(head) => process.catch_up(head),
+                None => outside.wake(node, RETRY_MS, Input::Replica(ReplicaTimer::Follow)),
+            },
+            (ReplicaTimer::Appended(serial, head), Some(process)) => {
+                head.iter().for_each(|head| process.catch_up(head));
+                if process.request.as_ref().is_some_and(|request| request.0 == serial) {
+                    self.write(outside, now, head.map(|head| head.stamp));
+                }
+            }
+        }
+        self.carry_out(outside, now);
+    }
+
+    pub fn handle_segment(&mut self, outside: &mut Outside, socket: Socket, segment: Segment) {
+        let (now, node) = (self.clock.read(&outside.agenda), self.node());
+        let Some(process) = &mut self.process else { return };
+        match outside.network.far_node(socket) {
+            Node::Coordinator(peer) => process.handle_peer(outside, now, (node, peer), socket, segment),
+            Node::Site(host) => process.handle_site(outside, now, (node, host), socket, segment),
+            Node::Store => unreachable!("the store has no sockets"),
+        }
+        self.carry_out(outside, now);
+    }
+
+    /// Does what the state machine says, but stops short at a cue.
+    pub fn carry_out(&mut self, outside: &mut Outside, now: Now) {
+        while let Some(process) = &mut self.process
+            && let Some(output) = process.machine.poll_output()
+        {
+            let is_cue = self.cue.take_if(|cue| counts_down(cue, &output)).is_some();
+            match output {
+                Output::Site(site, message) => {
+                    if let Some(link) = process.sites.get_mut(&site) {
+                        link.send(&mut outside.network, &mut outside.agenda, &message);
+                    }
+                }
+                Output::Peer(peer, message) => {
+                    if let Some((link, true)) = process.dialed.get_mut(&peer.0.into()) {
+                        link.send(&mut outside.network, &mut outside.agenda, &message);
+                    }
+                }
+                Output::Store(request) => {
+                    self.serial += 1;
+                    (process.request, process.sent) = (Some((self.serial, request)), Default::default());
+                    self.write(outside, now, None);
+                }
+            }
+            if is_cue {
+                return;
+            }
+        }
+    }
+
+    /// Answers the store request or sends its next transaction, given the head that the last one met.
+    fn write(&mut self, outside: &mut Outside, now: Now, head: Option<Stamp>) {
+        let id = self.id();
+        let Some(process) = &mut self.process else { return };
+        let Some((serial, request)) = process.request.take() else { return };
+        let (State { stamp, stored, .. }, (expected, sent)) = (&*process.copy, process.sent);
+        let owns = |term| stored.term == term && stored.leader == Some(id) && process.claimed == Some(term);
+        let went_backward = head.filter(|head| *head < expected);
+        let next = match &request {
+            Request::Abandon => return,
+            Request::Claim { term, .. } if owns(*term) => Err(Reply::Claimed(stored.clone())),
+            Request::Claim { expected, term } if stored.term > *expected || stored.term >= *term => {
+                Err(Reply::Refused(stored.clone()))
+            }
+            Request::Claim { term, .. } => {
+                process.claimed = Some(*term);
+                Ok((
+                    head.filter(|head| head < stamp).unwrap_or(*stamp),
+                    Commit { term: *term, ..Commit::default() },
+                ))
+            }
+            Request::Commit(_) if head == Some(sent) || *stamp == sent => Err(Reply::Committed),
+            Request::Commit(commit) if !owns(commit.term) || went_backward.is_some() => {
+                Err(Reply::Refused(stored.clone()))
+            }
+            Request::Commit(commit) => Ok((*stamp, commit.clone())),
+        };
+        match next {
+            Err(reply) => process.machine.handle_reply(now, reply),
+            Ok((expected, commit)) => {
+                // A retry is the same transaction, so that its sender can tell if an earlier try got through.
+                self.serial += 1;
+                let number = if sent != Stamp::default() && sent > *stamp { sent.1 } else { self.serial };
+                let next = Arc::new(process.copy.after(&commit, id, number));
+                (process.request, process.sent) = (Some((serial, request)), (expected, next.stamp));
+                let (coordinator, expires_ms) = (self.index, outside.agenda.now_ms + APPEND_PATIENCE_MS);
+                outside.agenda.after(
+                    LATENCY_MS,
+                    Event::Append(Append { coordinator, serial, expected, next, expires_ms }),
+                );
+            }
+        }
+    }
+}
+
+impl Process {
+    pub fn catch_up(&mut self, head: &Arc<State>) {
+        if head.stamp > self.copy.stamp {
+            self.copy = head.clone();
+        }
+    }
+
+    /// The leader's word, if it covers the copy and still holds.
+    pub fn word(&self, now: Now) -> Option<&View> {
+        let Stored { term, epoch, .. } = self.copy.stored;
+        self.view
+            .as_deref()
+            .filter(|view| view.term == term && view.epoch <= epoch && now.unix_ms < view.until_unix_ms)
+    }
+
+    fn step(&mut self, outside: &mut Outside, now: Now, id: CoordinatorId) {
+        let (told, stored) = (&self.told.stored, &self.copy.stored);
+        let is_news = (told.term, told.rules.version, &told.fleet.version)
+            != (stored.term, stored.rules.version, &stored.fleet.version)
+            || !Arc::ptr_eq(&told.marks, &stored.marks);
+        let is_own_claim =
+            matches!(self.request, Some((_, Request::Claim { .. }))) && stored.leader == Some(id);
+        if is_news && !is_own_claim {
+            self.told = self.copy.clone();
+            let strangers: Vec<SiteId> =
+                self.sites.keys().copied().filter(|site| !self.is_member(*site)).collect();
+            strangers.into_iter().for_each(|site| self.hang_up(outside, now, site));
+            self.machine.handle_stored(now, self.copy.stored.clone());
+        }
+        self.machine.handle_step(now);
+        self.view = self.machine.view(now);
+        if self.word(now).is_some() {
+            self.vouched_ms = outside.agenda.now_ms;
+        }
+    }
+
+    fn is_member(&self, site: SiteId) -> bool {
+        self.copy.stored.fleet.sites.get(site.0 as usize).is_some_and(|member| !member.retired)
+    }
+
+    fn hang_up(&mut self, outside: &mut Outside, now: Now, site: SiteId) {
+        if let Some(link) = self.sites.remove(&site) {
+            self.sockets.remove(&link.socket);
+            outside.network.close(&mut outside.agenda, link.socket);
+            self.machine.handle_link(now, site, false);
+        }
+    }
+
+    fn handle_site(
+        &mut self,
+        outside: &mut Outside,
+        now: Now,
+        (node, host): (Node, usize),
+        socket: Socket,
+        segment: Segment,
+    ) {
+        let site = SiteId(outside.site_of_host[host] as u32);
+        match (segment, self.sockets.contains_key(&socket)) {
+            (Segment::Hello, _) if self.is_member(site) => {
+                if let Some(replaced) = self.sites.insert(site, Link::new(socket)) {
+                    self.sockets.remove(&replaced.socket);
+                    outside.network.close(&mut outside.agenda, replaced.socket);
+                }
+                self.sockets.insert(socket, site);
+                outside.network.send(&mut outside.agenda, socket, Segment::Welcome);
+                self.machine.handle_link(now, site, true);
+            }
+            (Segment::Data(bytes), true) => {
+                let Some(report) = self.sites.get_mut(&site).map(|link| link.read(&bytes)) else { return };
+                outside.agenda.tell(Detail::Messages, node, format_args!("from site-{site}: {report:?}"));
+                self.machine.handle_message(now, site, report);
+            }
+            (_, true) => {
+                outside.agenda.tell(Detail::Messages, node, format_args!("link to site-{site} is down"));
+                self.hang_up(outside, now, site);
+            }
+            (_, false) => outside.network.close(&mut outside.agenda, socket),
+        }
+    }
+
+    fn handle_peer(
+        &mut self,
+        outside: &mut Outside,
+        now: Now,
+        (node, peer): (Node, usize),
+        socket: Socket,
+        segment: Segment,
+    ) {
+        let dialed = self.dialed.get_mut(&peer).filter(|(link, _)| link.socket == socket);
+        let accepted = self.accepted.get_mut(&peer).filter(|link| link.socket == socket);
+        match (segment, dialed, accepted) {
+            (Segment::Hello, ..) => {
+                if let Some(replaced) = self.accepted.insert(peer, Link::new(socket)) {
+                    outside.network.close(&mut outside.agenda, replaced.socket);
+                }
+                outside.network.send(&mut outside.agenda, socket, Segment::Welcome);
+            }
+            (Segment::Welcome, Some((_, is_up)), _) => *is_up = true,
+            (Segment::Closed, Some(_), _) => {
+                self.dialed.remove(&peer);
+                outside.wake(node, REDIAL_MS, Input::Replica(ReplicaTimer::Dial(peer)));
+            }
+            (Segment::Data(bytes), _, Some(link)) => {
+                self.machine.handle_peer(now, CoordinatorId(peer as u8), link.read(&bytes));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Counts an output toward a cue. True if it is the one.
+fn counts_down(cue: &mut Cue, output: &Output) -> bool {
+    let has_reference = |message: &ToSite| matches!(message, ToSite::Order(order) if order.directives.iter().any(|(_, how)| matches!(how, Directive::Watch(..))));
+    let left = match (cue, output) {
+        (Cue::Commit, Output::Store(Request::Commit(commit))) => return !commit.changes.is_empty(),
+        (Cue::Messages(left), Output::Site(..)) => left,
+        (Cue::References(left), Output::Site(_, message)) if has_reference(message) => left,
+        _ => return false,
+    };
+    *left = left.saturating_sub(1);
+    *left == 0
+}

@@ -1,0 +1,138 @@
+//! The store: a chain of states, extended by compare-and-swap, that can stall and can go backward.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use safezone_protocol::store::{Commit, Fleet, Rules, Stored};
+use safezone_protocol::{Change, CoordinatorId, Epoch, Term};
+
+use super::agenda::Detail;
+use super::network::Node;
+use super::replica::ReplicaTimer;
+use super::world::{Event, Input, Outside};
+
+/// Each way between a coordinator and the store, an fsync included.
+pub const LATENCY_MS: RangeInclusive<u64> = 1..=15;
+/// How often a coordinator asks a store that does not answer.
+pub const RETRY_MS: RangeInclusive<u64> = 20..=20;
+
+/// Orders the states: the term, and then the writer's count of its writes.
+pub type Stamp = (Term, u64);
+
+/// The store's content after some transaction.
+#[derive(Clone, Debug)]
+pub struct State {
+    pub stamp: Stamp,
+    pub stored: Stored,
+    pub history: Vec<Arc<Change>>,
+    /// Each running rule's last change, and the term that made it.
+    pub statuses: BTreeMap<String, (Term, Arc<Change>)>,
+}
+
+impl State {
+    pub fn empty(rules: Rules, fleet: Fleet) -> Self {
+        let (fleet, marks) = (Arc::new(fleet), Arc::default());
+        let stored = Stored { term: Term(0), leader: None, epoch: Epoch(0), rules, fleet, marks };
+        Self { stamp: Stamp::default(), stored, history: Vec::new(), statuses: BTreeMap::new() }
+    }
+
+    /// The state after a commit. An empty one in a new term is a claim.
+    pub fn after(&self, commit: &Commit, author: CoordinatorId, number: u64) -> Self {
+        let mut next = Self { stamp: (commit.term, number), ..self.clone() };
+        let stored = &mut next.stored;
+        (stored.term, stored.leader) = (commit.term, Some(author));
+        stored.rules = commit.rules.clone().unwrap_or_else(|| stored.rules.clone());
+        stored.fleet = commit.fleet.clone().unwrap_or_else(|| stored.fleet.clone());
+        stored.marks = commit.marks.clone().unwrap_or_else(|| stored.marks.clone());
+        for change in commit.changes.iter().cloned().map(Arc::new) {
+            stored.epoch = change.epoch;
+            next.statuses.insert(change.rule.clone(), (commit.term, change.clone()));
+            next.history.push(change);
+        }
+        next.statuses.retain(|name, _| stored.rules.set.rules().iter().any(|rule| rule.name == *name));
+        next
+    }
+}
+
+/// A transaction on its way: make `next` the head, if `expected` still is.
+#[derive(Debug)]
+pub struct Append {
+    pub coordinator: usize,
+    /// Which of the coordinator's requests it serves.
+    pub serial: u64,
+    pub expected: Stamp,
+    pub next: Arc<State>,
+    /// When the store drops it, if it has not been able to carry it out.
+    pub expires_ms: u64,
+}
+
+pub struct Store {
+    chain: Vec<Arc<State>>,
+    /// How many episodes are stalling it.
+    pub stalls: usize,
+}
+
+impl Store {
+    pub fn new(empty: State) -> Self {
+        Self { chain: vec![Arc::new(empty)], stalls: 0 }
+    }
+
+    pub fn head(&self) -> &Arc<State> {
+        &self.chain[self.chain.len() - 1]
+    }
+
+    /// Forgets some transactions. Changes of rules and fleet stay, as the oracle must know what is in force.
+    pub fn roll_back(&mut self, transactions: usize) {
+        let versions = |state: &State| (state.stored.rules.version, state.stored.fleet.version);
+        let oldest = self.chain.partition_point(|state| versions(state) != versions(self.head()));
+        self.chain.truncate(self.chain.len().saturating_sub(transactions).max(oldest + 1));
+    }
+}
+
+impl Outside<'_> {
+    /// The head, if a coordinator can read it now.
+    pub fn read_store(&self, coordinator: usize) -> Option<&Arc<State>> {
+        let is_reachable = self.network.joins(Node::Coordinator(coordinator), Node::Store);
+        (self.store.stalls == 0 && is_reachable).then(|| self.store.head())
+    }
+
+    /// Carries out a transaction, even if its sender has since died or changed its mind.
+    pub fn append(&mut self, append: Append) {
+        let (node, serial) = (Node::Coordinator(append.coordinator), append.serial);
+        if self.store.stalls > 0 || !self.network.passes(node, Node::Store) {
+            return match self.agenda.now_ms < append.expires_ms {
+                true => self.agenda.after(RETRY_MS, Event::Append(append)),
+                false => self.wake(node, RETRY_MS, Input::Replica(ReplicaTimer::Appended(serial, None))),
+            };
+        }
+        if self.store.head().stamp == append.expected {
+            self.tell_of(node, &append.next);
+            self.store.chain.push(append.next);
+            for coordinator in 0..self.plan.coordinators {
+                self.wake(Node::Coordinator(coordinator), LATENCY_MS, Input::Replica(ReplicaTimer::Follow));
+            }
+        }
+        let head = self.read_store(append.coordinator).cloned();
+        self.wake(node, LATENCY_MS, Input::Replica(ReplicaTimer::Appended(serial, head)));
+    }
+
+    fn tell_of(&mut self, node: Node, next: &State) {
+        let (head, Stored { term, fleet, .. }) = (self.store.head(), &next.stored);
+        if *term != head.stored.term {
+            self.agenda.tell(Detail::Story, node, format_args!("claims term {term}"));
+        }
+        for change in next.history.iter().filter(|change| change.epoch > head.stored.epoch) {
+            let status = safezone_coordinator::render::change(change, fleet);
+            let start_ms = self.agenda.start_ms;
+            let finding = change.status.decision().map_or(String::new(), |decision| {
+                let seconds = (decision.cut.tick.end_ms() as f64 - start_ms as f64) / 1000.0;
+                let side = if decision.across { "across" } else { "not across" };
+                format!(", {side} at {seconds:.1} ({:.5})", decision.value)
+            });
+            let reason = status.reason.map_or(String::new(), |reason| format!(": {reason}"));
+            let (rule, state, epoch) = (&change.rule, status.status, change.epoch);
+            self.agenda.tell(Detail::Story, node, format_args!("{epoch} {rule} {state}{finding}{reason}"));
+        }
+    }
+}

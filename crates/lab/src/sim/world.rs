@@ -1,0 +1,305 @@
+//! The loop that hands each event to its part of the world.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use safezone_protocol::store::{Fleet, Rules};
+use safezone_protocol::{Reason, TICK_MS};
+
+use super::agenda::{Agenda, Clock, Trace};
+use super::clients::{CLIENTS, Clients};
+use super::mishaps::Active;
+use super::network::{Network, NetworkEvent, Node, Segment, Socket};
+use super::operator::Operator;
+use super::plan::Plan;
+use super::replica::{Replica, ReplicaTimer};
+use super::site::{SiteHost, SiteTimer};
+use super::store::{Append, State, Store};
+use crate::oracle::Ledger;
+use crate::promises::{Applied, FaultKind, Record};
+use crate::scenario::SiteTraffic;
+
+/// The fleet has this long to come up before the promises apply.
+pub const BOOT_MS: u64 = 3000;
+/// A run goes on for this long after everything has healed, which is time enough for the status to be due.
+const SETTLE_MS: u64 = 6000;
+/// Or for up to this long while SAFE is held back, or a change of rules or fleet is not stored.
+const MAX_SETTLE_MS: u64 = 70_000;
+/// An episode begins without its cue if that has not come after this long.
+const CUE_PATIENCE_MS: u64 = 10_000;
+
+#[derive(Debug)]
+pub enum Event {
+    /// Something for a node's process, whichever is running.
+    Input(Node, Input),
+    /// The same, but only for the process that was running when this many had stopped.
+    Wake(Node, u32, Input),
+    Network(NetworkEvent),
+    Append(Append),
+    Feed(usize),
+    Client(usize),
+    Operator,
+    /// An episode's time has come, or it has waited long enough for its cue, or it is over.
+    Due(usize),
+    CueMissed(usize),
+    End(usize),
+    /// Time to see who is in reach, and whether the run is over.
+    Review,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Segment(Socket, Segment),
+    Site(SiteTimer),
+    Replica(ReplicaTimer),
+}
+
+/// All that a process can touch.
+pub struct Outside<'a> {
+    pub plan: &'a Plan,
+    pub agenda: Agenda,
+    pub network: Network,
+    pub store: Store,
+    pub record: Record,
+    /// The name that each site's machine uses.
+    pub site_of_host: Vec<usize>,
+    /// How many processes have stopped on each node.
+    deaths: BTreeMap<Node, u32>,
+}
+
+impl Outside<'_> {
+    /// Sets a timer for a node's current process.
+    pub fn wake(&mut self, node: Node, wait_ms: RangeInclusive<u64>, input: Input) {
+        self.agenda.after(wait_ms, Event::Wake(node, self.deaths_of(node), input));
+    }
+
+    fn deaths_of(&self, node: Node) -> u32 {
+        self.deaths.get(&node).copied().unwrap_or(0)
+    }
+}
+
+pub struct World<'a> {
+    pub outside: Outside<'a>,
+    pub sites: Vec<SiteHost>,
+    pub replicas: Vec<Replica>,
+    pub clients: Clients,
+    pub operator: Operator,
+    /// The nodes that are dead or paused.
+    pub stopped: BTreeSet<Node>,
+    /// What each paused node will find when it wakes.
+    pub paused: BTreeMap<Node, Vec<Input>>,
+    pub active: BTreeMap<usize, Active>,
+    pub episodes_left: usize,
+    /// For each site, what is wrong with its reach and since when, and how many droughts it is in.
+    pub reach: Vec<Option<(FaultKind, u64)>>,
+    pub droughts: Vec<u32>,
+    /// When the last episode ended, and when its last consequence will have.
+    pub last_end_ms: u64,
+    pub healed_ms: u64,
+    /// Each loss of input and each twin, as its index among the faults and the end of its episode.
+    pub doubts: Vec<(usize, u64)>,
+    pub has_rolled_back: bool,
+    feeds: Vec<SiteTraffic>,
+    /// The episodes that wait for a cue, and the coordinator that is to give it.
+    cued: Option<(Vec<usize>, usize)>,
+}
+
+impl<'a> World<'a> {
+    pub fn new(plan: &'a Plan, trace: Option<Trace>) -> Self {
+        let (agenda, traffic, sites) = (Agenda::new(plan.seed, trace), &plan.traffic, plan.traffic.sites());
+        let sources: Vec<&str> =
+            [traffic.rules().source()].into_iter().chain(plan.next_config.as_deref()).collect();
+        let record = Record {
+            sites,
+            coordinators: plan.coordinators,
+            configs: vec![Applied::FIRST],
+            from_ms: agenda.start_ms + BOOT_MS,
+            until_ms: 0,
+            ledger: Ledger::new(&sources).expect("a plan's configurations are valid"),
+            sightings: Vec::new(),
+            cuts: Vec::new(),
+            faults: Vec::new(),
+        };
+        let fleet = Fleet::of((0..plan.members).map(|site| format!("site-{site}")));
+        let store = Store::new(State::empty(Rules { version: 1, set: traffic.rules().clone() }, fleet));
+        let (network, site_of_host) = (Network::new(plan.round_trip_ms.clone()), (0..sites).collect());
+        let mut outside =
+            Outside { plan, agenda, network, store, record, site_of_host, deaths: BTreeMap::new() };
+        Self {
+            sites: (0..sites).map(|site| SiteHost::new(&mut outside, Node::Site(site), site)).collect(),
+            replicas: (0..plan.coordinators).map(|index| Replica::new(&mut outside, index)).collect(),
+            clients: Clients::default(),
+            operator: Operator::default(),
+            stopped: BTreeSet::new(),
+            paused: BTreeMap::new(),
+            active: BTreeMap::new(),
+            episodes_left: plan.episodes.len(),
+            reach: vec![None; sites],
+            droughts: vec![0; sites],
+            healed_ms: outside.agenda.start_ms + traffic.ticks() * TICK_MS - SETTLE_MS,
+            last_end_ms: 0,
+            doubts: Vec::new(),
+            has_rolled_back: false,
+            feeds: (0..sites).map(|site| traffic.site(site)).collect(),
+            cued: None,
+            outside,
+        }
+    }
+
+    pub fn run(mut self) -> Record {
+        let (plan, start_ms) = (self.outside.plan, self.outside.agenda.start_ms);
+        (0..plan.coordinators).for_each(|index| self.start(Node::Coordinator(index)));
+        for site in 0..self.sites.len() {
+            self.start(Node::Site(site));
+            self.outside.agenda.after(0..=TICK_MS - 1, Event::Feed(site));
+        }
+        (plan.members..self.sites.len())
+            .for_each(|site| self.note_fault(0..u64::MAX, FaultKind::NotInFleet(site)));
+        let agenda = &mut self.outside.agenda;
+        (0..CLIENTS).for_each(|client| agenda.at(start_ms, Event::Client(client)));
+        (0..plan.episodes.len())
+            .for_each(|index| agenda.at(start_ms + plan.episodes[index].at_ms, Event::Due(index)));
+        agenda.at(start_ms, Event::Review);
+
+        while self.outside.record.until_ms == 0 {
+            let event = self.outside.agenda.advance();
+            self.handle(event);
+            self.follow_cue();
+        }
+        self.prolong_doubts();
+        self.settle_losses();
+        self.outside.record
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Wake(node, deaths, _) if deaths != self.outside.deaths_of(node) => {}
+            Event::Input(node, input) | Event::Wake(node, _, input) => self.deliver(node, input),
+            Event::Network(event) => self.outside.network.handle(&mut self.outside.agenda, event),
+            Event::Append(append) => self.outside.append(append),
+            Event::Feed(site) => self.feed(site),
+            Event::Client(client) => self.handle_client(client),
+            Event::Operator => self.handle_operator(),
+            Event::Due(index) => self.handle_due(index),
+            Event::CueMissed(index) => {
+                if let Some((_, leader)) = self.cued.as_ref().filter(|(episodes, _)| episodes[0] == index) {
+                    self.replicas[*leader].cue = None;
+                }
+            }
+            Event::End(index) => self.end(index),
+            Event::Review => self.review(),
+        }
+    }
+
+    fn deliver(&mut self, node: Node, input: Input) {
+        let outside = &mut self.outside;
+        match (node, input, self.paused.get_mut(&node)) {
+            (_, input, Some(backlog)) => backlog.push(input),
+            (Node::Site(host), Input::Site(timer), _) => self.sites[host].handle_timer(outside, timer),
+            (Node::Site(host), Input::Segment(from, segment), _) => {
+                self.sites[host].handle_segment(outside, from, segment)
+            }
+            (Node::Coordinator(index), Input::Replica(timer), _) => {
+                self.replicas[index].handle_timer(outside, timer)
+            }
+            (Node::Coordinator(index), Input::Segment(from, segment), _) => {
+                self.replicas[index].handle_segment(outside, from, segment);
+            }
+            (node, input, _) => unreachable!("{node} cannot take {input:?}"),
+        }
+    }
+
+    /// Sends a site one tick's records. A shipper that gets no answer sends them elsewhere.
+    fn feed(&mut self, site: usize) {
+        let agenda = &mut self.outside.agenda;
+        let tick = (agenda.now_ms - agenda.start_ms) / TICK_MS;
+        let wait_ms = TICK_MS - agenda.now_ms % TICK_MS;
+        agenda.after(wait_ms..=wait_ms + TICK_MS - 1, Event::Feed(site));
+        let batch = self.feeds[site].batch(tick);
+        if batch.records > 0 && self.droughts[site] == 0 && !self.stopped.contains(&Node::Site(site)) {
+            self.sites[site].ingest(&mut self.outside, batch);
+        }
+    }
+
+    /// Episodes with one time and one cue strike together. While some wait, others go without their cue.
+    fn handle_due(&mut self, index: usize) {
+        let (episodes, leader) = (&self.outside.plan.episodes, self.leader());
+        let when = |index: usize| (episodes[index].at_ms, episodes[index].cue);
+        match (&mut self.cued, episodes[index].cue) {
+            (Some((waiting, _)), _) if when(waiting[0]) == when(index) => waiting.push(index),
+            (None, Some(cue)) => {
+                (self.cued, self.replicas[leader].cue) = (Some((vec![index], leader)), Some(cue));
+                self.outside.agenda.after(CUE_PATIENCE_MS..=CUE_PATIENCE_MS, Event::CueMissed(index));
+            }
+            _ => self.begin(index),
+        }
+    }
+
+    fn follow_cue(&mut self) {
+        if let Some((episodes, _)) = self.cued.take_if(|(_, leader)| self.replicas[*leader].cue.is_none()) {
+            episodes.into_iter().for_each(|index| self.begin(index));
+        }
+    }
+
+    fn review(&mut self) {
+        self.watch_reach();
+        let now_ms = self.outside.agenda.now_ms;
+        let mut views = self.replicas.iter().filter_map(|replica| replica.process.as_ref()?.view.as_ref());
+        let is_held_back =
+            views.any(|view| view.rules.iter().any(|rule| matches!(rule.reason, Some(Reason::Flapping(_)))));
+        let settle_ms = if is_held_back || !self.operator.is_idle() { MAX_SETTLE_MS } else { SETTLE_MS };
+        if self.episodes_left == 0
+            && self.reach.iter().all(Option::is_none)
+            && now_ms >= self.healed_ms + settle_ms
+        {
+            assert!(self.operator.is_idle(), "a healed fleet did not store a change of rules or fleet");
+            // The last batches may still be waiting for their fsync.
+            self.outside.record.until_ms = now_ms - 2 * TICK_MS;
+        }
+        self.outside.agenda.after(TICK_MS..=TICK_MS, Event::Review);
+    }
+
+    /// The coordinator that the store names.
+    pub fn leader(&self) -> usize {
+        self.outside.store.head().stored.leader.map_or(0, |leader| leader.0.into())
+    }
+
+    pub fn clock_of(&mut self, node: Node) -> &mut Clock {
+        match node {
+            Node::Site(host) => &mut self.sites[host].clock,
+            Node::Coordinator(index) => &mut self.replicas[index].clock,
+            Node::Store => unreachable!("the store has no clock"),
+        }
+    }
+
+    pub fn start(&mut self, node: Node) {
+        self.stopped.remove(&node);
+        self.outside.network.unpowered.remove(&node);
+        match node {
+            Node::Site(host) => self.sites[host].start(&mut self.outside),
+            Node::Coordinator(index) => self.replicas[index].start(&mut self.outside),
+            Node::Store => {}
+        }
+    }
+
+    pub fn stop(&mut self, node: Node) {
+        self.stopped.insert(node);
+        *self.outside.deaths.entry(node).or_default() += 1;
+        self.outside.network.close_all(&mut self.outside.agenda, node);
+        match node {
+            Node::Site(host) => self.sites[host].stop(&mut self.outside),
+            Node::Coordinator(index) => self.replicas[index].process = None,
+            Node::Store => {}
+        }
+    }
+
+    pub fn pause(&mut self, node: Node) {
+        self.stopped.insert(node);
+        self.paused.insert(node, Vec::new());
+    }
+
+    pub fn resume(&mut self, node: Node) {
+        self.stopped.remove(&node);
+        self.paused.remove(&node).into_iter().flatten().for_each(|input| self.deliver(node, input));
+    }
+}
