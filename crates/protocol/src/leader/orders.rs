@@ -79,7 +79,8 @@ impl Leader {
 
     /// An order that brings one site up to date, whatever it has missed, and has it say where it stands.
     pub(super) fn probe(&mut self, now: Now, site: SiteId) -> ToSite {
-        self.roll[site].probed_ms = Some(now.steady_ms);
+        let seat = &mut self.roll[site];
+        (seat.probed_ms, seat.was_late) = (Some(now.steady_ms), false);
         let owed = self.watches.iter().enumerate().flat_map(|(index, watch)| {
             let awaiting = watch.gatherings.iter().filter(move |gathering| gathering.awaits(site));
             awaiting.map(move |gathering| (gathering.tick, index))

@@ -114,7 +114,8 @@ impl Leader {
         } else {
             return;
         };
-        if tick > watch.last_cut && self.affords(tick, Need::Haste) {
+        // Only a fault leaves a status waiting for a cut, and the wait for the next beat can be more than is left of the 3 s.
+        if tick > watch.last_cut && (watch.wants_cut() || self.affords(tick, Need::Haste)) {
             self.ask(now, index, tick);
         }
     }

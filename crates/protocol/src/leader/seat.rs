@@ -12,6 +12,9 @@ const MAX_LAG_MS: i64 = 700;
 /// Nor may its tick end further ahead than this.
 const MAX_LEAD_MS: i64 = 300;
 
+/// An absent site that answers, but not in time, is asked again after this long. It has no way to tell that it is late.
+const RECHECK_MS: u64 = 800;
+
 /// Two processes ran at once if one sealed a tick this long after the other started.
 const OVERLAP_TICKS: u64 = 5;
 
@@ -45,6 +48,8 @@ pub(super) struct Seat {
     /// When its last valid report came.
     pub heard_ms: Option<u64>,
     pub lag_ms: Option<i64>,
+    /// Whether it has spoken since it was last probed, and not in time.
+    pub was_late: bool,
     /// The tick that it has confirmed its checks through.
     pub through: Tick,
     pub next_due: Option<Tick>,
@@ -73,7 +78,8 @@ impl Seat {
     pub fn is_timely(&mut self, now: Now, report: &Report) -> bool {
         let lag_ms = now.unix_ms.cast_signed().saturating_sub_unsigned(report.through.end_ms());
         self.lag_ms = Some(lag_ms);
-        (-MAX_LEAD_MS..=MAX_LAG_MS).contains(&lag_ms)
+        self.was_late = !(-MAX_LEAD_MS..=MAX_LAG_MS).contains(&lag_ms);
+        !self.was_late
     }
 
     /// Tells a restart from a straggling message, and both from two processes with one name.
@@ -116,8 +122,8 @@ impl Seat {
     /// Whether something is overdue: a heartbeat, or the confirmation of the plan's `version`.
     pub fn owes_word(&self, now: Now, version: u64, patience_for_absent_ms: u64) -> bool {
         if self.presence == Presence::Absent {
-            return version > 0
-                && self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + patience_for_absent_ms);
+            let patience_ms = if self.was_late { RECHECK_MS } else { patience_for_absent_ms };
+            return version > 0 && self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + patience_ms);
         }
         let heartbeat =
             self.next_due.is_some_and(|due| now.unix_ms >= due.end_ms().saturating_add(PATIENCE_MS));
