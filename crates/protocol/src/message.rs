@@ -25,6 +25,8 @@ pub enum ToSite {
         /// The report's number.
         number: u64,
     },
+    /// This coordinator has no link to the site. The site may not know, as a dead link shows only when it is used.
+    Knock(CoordinatorId),
 }
 
 /// Brings a site up to the leader's plan.
@@ -222,6 +224,8 @@ pub enum PeerMessage {
         /// Its word on the statuses, once it has one.
         view: Option<Arc<View>>,
     },
+    /// A standby is alive. It tells the other that the leader's silence is not its own deafness.
+    Here,
     /// A standby passes on a site's report.
     Up(SiteId, Report),
     /// A standby is to pass this on to a site.

@@ -156,6 +156,7 @@ impl Message for ToSite {
                 memory.number(Place::Incarnation, incarnation);
                 memory.number(Place::Number, number);
             }
+            Self::Knock(_) => {}
         }
     }
 }

@@ -1,5 +1,7 @@
 //! A coordinator's roles: watching the leader, relaying for it, taking over, and leading.
 
+mod company;
+mod knocks;
 mod post;
 mod standby;
 
@@ -8,6 +10,8 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
+use self::company::Company;
+use self::knocks::Knocks;
 pub(crate) use self::post::Post;
 use self::standby::Standby;
 use crate::budget::PULSE_MS;
@@ -48,6 +52,10 @@ pub struct Coordinator {
     standby: Standby,
     /// Present from the start of a candidacy, so that the first cut is collected while the store elects.
     leader: Option<Box<Leader>>,
+    /// The term that a candidate is to end, until it has heard enough to send its claim.
+    unsent_claim: Option<Term>,
+    company: Company,
+    knocks: Knocks,
     last_step_ms: u64,
 }
 
@@ -60,6 +68,9 @@ impl Coordinator {
             stored,
             standby: Standby::new(),
             leader: None,
+            unsent_claim: None,
+            company: Company::new(now),
+            knocks: Knocks::new(now),
             last_step_ms: now.steady_ms,
         };
         coordinator.follow_store(now);
@@ -72,6 +83,7 @@ impl Coordinator {
             self.post.links.insert(site);
         } else {
             self.post.links.remove(&site);
+            self.knocks.hasten(now);
         }
         if let Some(leader) = self.leader.as_mut().filter(|_| up) {
             leader.handle_link_up(now, site);
@@ -90,12 +102,16 @@ impl Coordinator {
 
     /// Another coordinator's message has arrived.
     pub fn handle_peer(&mut self, now: Now, from: CoordinatorId, message: PeerMessage) {
+        if !self.company.hears_peer(now) {
+            self.knocks.hasten(now);
+        }
+        self.company.heard_peer(now);
         match message {
             PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), report),
             PeerMessage::Down(site, message) if self.post.links.contains(&site) => {
                 self.post.send(site, None, message);
             }
-            PeerMessage::Down(..) => {}
+            PeerMessage::Down(..) | PeerMessage::Here => {}
             PeerMessage::Pulse { term, .. } if term < self.standby.term => {}
             PeerMessage::Pulse { term, sent_unix_ms, view } => {
                 self.step_down();
@@ -114,9 +130,9 @@ impl Coordinator {
         match reply {
             Reply::Committed => leader.handle_committed(now, &mut self.post),
             Reply::Claimed(stored) => {
-                leader.handle_claimed(now, &stored);
+                leader.handle_claimed(now, &stored, self.standby.last_view(now));
                 leader.step(now, &mut self.post);
-                self.standby.pulse(now, stored.term, self.post.me, 0);
+                self.standby.lead(stored.term, self.post.me);
                 self.stored = stored;
             }
             Reply::Refused(stored) => {
@@ -134,6 +150,7 @@ impl Coordinator {
         let own_claim = own_term == Some(stored.term) && stored.leader == Some(self.post.me);
         let new_leader = stored.term > self.standby.term && !own_claim;
         self.stored = stored;
+        self.company.store_changed(now);
         if new_leader {
             self.step_down();
             self.follow_store(now);
@@ -153,9 +170,15 @@ impl Coordinator {
         if self.leader.is_none() && self.standby.is_due(now) {
             self.stand_for_leader(now);
         }
+        self.campaign(now);
         if let Some(leader) = &mut self.leader {
             leader.step(now, &mut self.post);
         }
+        match self.leading().map(|leader| leader.view(now)) {
+            Some(view) => self.standby.remember(now, view),
+            None => self.company.greet(now, &mut self.post),
+        }
+        self.knocks.step(now, &self.stored.fleet, &mut self.post);
     }
 
     /// Starts to make these the running rules. They are, once the store holds them at the returned version.
@@ -218,9 +241,27 @@ impl Coordinator {
     fn stand_for_leader(&mut self, now: Now) {
         let term = Term((self.highest_term.max(self.stored.term).0 + 1).max(now.unix_ms / 1_000));
         self.highest_term = term;
-        self.post.store(Request::Claim { expected: self.stored.term, term });
-        self.leader =
-            Some(Box::new(Leader::new(now, self.post.me, term, &self.stored, self.standby.last_view())));
+        self.unsent_claim = Some(self.stored.term);
+        let last_view = self.standby.last_view(now);
+        self.leader = Some(Box::new(Leader::new(now, self.post.me, term, &self.stored, last_view)));
+    }
+
+    /// Sends a candidate's claim once it is known not to be cut off, and withdraws one that is getting nowhere.
+    fn campaign(&mut self, now: Now) {
+        let Some(candidate) = self.leader.as_ref().filter(|leader| !leader.is_claimed()) else { return };
+        let deposes_nobody = self.post.coordinators == 1
+            || self.stored.leader.is_none_or(|leader| leader == self.post.me)
+            || self.company.is_store_abandoned(now);
+        // If the leader was heard a moment ago it is surely gone, and some sites may have gone with it.
+        let (heard, asked) = candidate.sites_heard();
+        let enough = if self.standby.last_view(now).is_some() { asked / 2 + 1 } else { asked.max(1) };
+        let is_in_touch = deposes_nobody || self.company.hears_peer(now);
+        if !is_in_touch && candidate.has_stood_too_long(now) {
+            self.step_down();
+            self.standby.try_again(now);
+        } else if let Some(expected) = self.unsent_claim.take_if(|_| is_in_touch || heard >= enough) {
+            self.post.store(Request::Claim { expected, term: candidate.term() });
+        }
     }
 
     fn step_down(&mut self) {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use crate::budget::{PULSE_MS, TAKEOVER_MS};
+use crate::budget::{PROMISE_MS, PULSE_MS, TAKEOVER_MS};
 use crate::{CoordinatorId, Now, Term, View};
 
 /// The first wait for a leader that has never been heard, such as at start-up while links are still coming up.
@@ -20,13 +20,22 @@ pub(super) struct Standby {
     pub leader: Option<CoordinatorId>,
     /// The leader's word, and when it ends on the steady clock.
     word: Option<(Arc<View>, u64)>,
+    /// The last word that any leader gave, this one included, and when.
+    last_view: Option<(Arc<View>, u64)>,
     takeover_ms: u64,
     stranger_ms: u64,
 }
 
 impl Standby {
     pub fn new() -> Self {
-        Self { term: Term(0), leader: None, word: None, takeover_ms: 0, stranger_ms: STRANGER_MS }
+        Self {
+            term: Term(0),
+            leader: None,
+            word: None,
+            last_view: None,
+            takeover_ms: 0,
+            stranger_ms: STRANGER_MS,
+        }
     }
 
     /// A term has begun whose leader has not been heard. `rank` is this standby's place in the line to follow it.
@@ -46,8 +55,19 @@ impl Standby {
         self.stranger_ms = STRANGER_MS;
     }
 
+    /// This coordinator has taken over. That says nothing of whether it can hear the others, so the wait for a
+    /// stranger stays as long as it has grown.
+    pub fn lead(&mut self, term: Term, me: CoordinatorId) {
+        (self.term, self.leader, self.word) = (term, Some(me), None);
+    }
+
+    pub fn remember(&mut self, now: Now, view: Option<Arc<View>>) {
+        self.last_view = view.map(|view| (view, now.steady_ms)).or(self.last_view.take());
+    }
+
     pub fn keep_word(&mut self, now: Now, sent_unix_ms: u64, view: Arc<View>) {
         let until_ms = now.steady_ms + view.until_unix_ms.saturating_sub(sent_unix_ms);
+        self.remember(now, Some(view.clone()));
         self.word = Some((view, until_ms));
     }
 
@@ -57,9 +77,15 @@ impl Standby {
         (now.steady_ms < *until_ms && now.unix_ms < view.until_unix_ms).then(|| view.clone())
     }
 
-    /// The leader's last word, however old.
-    pub fn last_view(&self) -> Option<&View> {
-        self.word.as_ref().map(|(view, _)| view.as_ref())
+    /// The last word of any leader, if it is recent enough to say which sites not to wait for.
+    pub fn last_view(&self, now: Now) -> Option<&View> {
+        let (view, heard_ms) = self.last_view.as_ref()?;
+        (now.steady_ms < heard_ms + PROMISE_MS).then_some(view)
+    }
+
+    /// A candidacy found nobody. Others' links may be about to come back, and the leader's pulse with them.
+    pub fn try_again(&mut self, now: Now) {
+        self.takeover_ms = now.steady_ms + TAKEOVER_MS;
     }
 
     pub fn take_over_now(&mut self) {

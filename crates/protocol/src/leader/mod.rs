@@ -108,13 +108,23 @@ impl Leader {
         self.claimed
     }
 
+    /// How many sites a candidate has heard from, and how many it has asked.
+    pub fn sites_heard(&self) -> (usize, usize) {
+        let heard = self.roll.present().filter(|site| self.roll[*site].heard_ms.is_some());
+        (heard.count(), self.roll.present().count())
+    }
+
+    pub fn has_stood_too_long(&self, now: Now) -> bool {
+        now.steady_ms > self.assumed.1 + STALE_CLAIM_MS
+    }
+
     pub fn is_out_of_epochs(&self) -> bool {
         self.outbox.is_exhausted()
     }
 
     /// The claim is durable. The candidate's cut stands if it is fresh and the last leader did nothing meanwhile.
-    pub fn handle_claimed(&mut self, now: Now, stored: &Stored) {
-        let (assumed, since_ms) = &self.assumed;
+    pub fn handle_claimed(&mut self, now: Now, stored: &Stored, last_view: Option<&View>) {
+        let (assumed, _) = &self.assumed;
         let unchanged = (assumed.epoch, assumed.rules.version, assumed.rules.set.digest(), &assumed.fleet)
             == (
                 stored.epoch.max(assumed.epoch),
@@ -123,8 +133,8 @@ impl Leader {
                 &stored.fleet,
             )
             && assumed.marks == stored.marks;
-        if !unchanged || now.steady_ms > since_ms + STALE_CLAIM_MS {
-            *self = Self::new(now, self.me, self.term, stored, None);
+        if !unchanged || self.has_stood_too_long(now) {
+            *self = Self::new(now, self.me, self.term, stored, last_view);
         }
         self.claimed = true;
         self.orders.announce();

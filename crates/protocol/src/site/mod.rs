@@ -135,6 +135,7 @@ impl Site {
                 self.uplink.acked(number);
             }
             ToSite::Ack { .. } => {}
+            ToSite::Knock(coordinator) => self.aside(coordinator, Vec::new()),
             ToSite::Order(order) if order.term < self.term => self.aside(from, Vec::new()),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),
             ToSite::Order(order) => {

@@ -1,0 +1,50 @@
+//! Whether a coordinator that misses the leader is the one that is cut off.
+//!
+//! One that hears nobody must not take over just because it can reach the store: it would depose a healthy
+//! leader, and then find every site missing. So it claims a term only once it has heard from someone.
+
+use super::Post;
+use crate::Now;
+use crate::budget::{PULSE_MS, TAKEOVER_MS};
+use crate::message::PeerMessage;
+
+/// A leader writes marks more often than this, so a store that stays unchanged for so long has none.
+const ABANDONED_MS: u64 = 15_000;
+
+#[derive(Debug)]
+pub(super) struct Company {
+    peer_heard_ms: Option<u64>,
+    store_changed_ms: u64,
+    greeting_due_ms: u64,
+}
+
+impl Company {
+    pub fn new(now: Now) -> Self {
+        Self { peer_heard_ms: None, store_changed_ms: now.steady_ms, greeting_due_ms: 0 }
+    }
+
+    pub fn heard_peer(&mut self, now: Now) {
+        self.peer_heard_ms = Some(now.steady_ms);
+    }
+
+    pub fn store_changed(&mut self, now: Now) {
+        self.store_changed_ms = now.steady_ms;
+    }
+
+    /// Whether another coordinator has spoken since a silent leader last did.
+    pub fn hears_peer(&self, now: Now) -> bool {
+        self.peer_heard_ms.is_some_and(|ms| now.steady_ms < ms + TAKEOVER_MS - PULSE_MS)
+    }
+
+    pub fn is_store_abandoned(&self, now: Now) -> bool {
+        now.steady_ms >= self.store_changed_ms + ABANDONED_MS
+    }
+
+    /// Lets the others hear a coordinator that sends no pulses.
+    pub fn greet(&mut self, now: Now, post: &mut Post) {
+        if now.steady_ms >= self.greeting_due_ms {
+            self.greeting_due_ms = now.steady_ms + PULSE_MS;
+            post.tell_peers(&PeerMessage::Here);
+        }
+    }
+}

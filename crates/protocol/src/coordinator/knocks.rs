@@ -1,0 +1,46 @@
+//! Mending links that died in silence.
+//!
+//! Links have no keep-alives, and a site speaks only to the leader. So after a standby has lost power, or given up
+//! on a link, the site would take that link for up until the day when it is needed. The standby therefore asks
+//! it, through the others, to send something. That fails, and the site dials again.
+
+use super::Post;
+use crate::Now;
+use crate::message::{PeerMessage, ToSite};
+use crate::store::Fleet;
+
+/// A site that knows that its link is down has dialed again by then.
+const FIRST_WAIT_MS: u64 = 1_500;
+
+/// The wait doubles up to this, so that a lasting partition costs next to nothing.
+const MAX_WAIT_MS: u64 = 24_000;
+
+#[derive(Debug)]
+pub(super) struct Knocks {
+    due_ms: u64,
+    wait_ms: u64,
+}
+
+impl Knocks {
+    pub fn new(now: Now) -> Self {
+        Self { due_ms: now.steady_ms + FIRST_WAIT_MS, wait_ms: FIRST_WAIT_MS }
+    }
+
+    /// A link has gone down, or another coordinator can be reached again.
+    pub fn hasten(&mut self, now: Now) {
+        *self = Self { due_ms: self.due_ms.min(now.steady_ms + FIRST_WAIT_MS), ..Self::new(now) };
+    }
+
+    pub fn step(&mut self, now: Now, fleet: &Fleet, post: &mut Post) {
+        if now.steady_ms < self.due_ms {
+            return;
+        }
+        self.wait_ms = (2 * self.wait_ms).min(MAX_WAIT_MS);
+        self.due_ms = now.steady_ms + self.wait_ms;
+        for (site, _) in fleet.members() {
+            if !post.links.contains(&site) {
+                post.tell_peers(&PeerMessage::Down(site, ToSite::Knock(post.me)));
+            }
+        }
+    }
+}
