@@ -31,9 +31,9 @@ limit is the largest value for which all terms that read it fit: 1.5 × 10¹² u
 mean. One fixed limit for all fields would have been simpler, but would either forbid fourth powers or reject ordinary
 byte counts.
 
-The weak spot: a new rule can lower a limit, and the logs may already hold larger records. Clamping the field would
-change the other rules' sums after a restart. So only the oversized term is clamped, to 2⁸¹, and a sum stays a function of
-its definition and the records alone. That one sum is then too small until the record leaves the window, and nothing says so.
+A new rule can lower a limit when the logs already hold larger records. At first only the oversized term was clamped, to
+2⁸¹, which cannot overflow but gives a wrong value in silence. Now the site checks old records against the new limits as
+it fills the window, and says that the log lacks the field. The clamp stays as a last defence.
 
 ## What a term may hold
 

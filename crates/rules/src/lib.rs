@@ -105,8 +105,8 @@ impl RuleSet {
 
     /// Adds a batch's records to a pane.
     ///
-    /// The sums are exact for records within [`Self::max_magnitudes`]. A record that was logged under laxer
-    /// rules may lie beyond them, and then each of its terms that is too large counts as ±2⁸¹.
+    /// The sums are exact for records within [`Self::max_magnitudes`]. Beyond those nothing overflows, but
+    /// a term that is too large counts as ±2⁸¹: check records that were logged under laxer rules first.
     pub fn accumulate(&self, batch: &Batch, pane: &mut [i128]) {
         self.plan.accumulate(batch, pane);
     }
