@@ -102,39 +102,41 @@ pub struct Outcome {
 /// Replays a whole trace. `progress` is told of each run of ticks that is done.
 pub fn replay(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64) + Send) -> Result<Outcome> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build()?;
-    pool.install(move || {
-        let (rules, shape) = (trace.rules().clone(), trace.shape());
-        let mut fleet = Fleet::new(&rules, shape.sites);
-        let mut truth = Truth::new(trace);
-        let mut networks = networks(&rules, shape, &fleet, options);
-        // The last tick ends with the replay, so no protocol sees it.
-        let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
-        let tick_sums = shape.sites * rules.pane_keys().len().max(1);
-        let block_ticks = (BLOCK_SUMS / tick_sums).clamp(1, MAX_BLOCK_TICKS);
-        let (mut panes, mut ready, mut next) = (Vec::new(), Block::new(), Block::new());
-        let down = truth.down.clone();
-        let play = |networks: &mut [Network], block: &Block| {
-            networks.par_iter_mut().for_each(|network| play(network, block, shape, &down));
+    pool.install(move || replay_in_pool(trace, options, progress))
+}
+
+fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64)) -> Result<Outcome> {
+    let (rules, shape) = (trace.rules().clone(), trace.shape());
+    let mut fleet = Fleet::new(&rules, shape.sites);
+    let mut truth = Truth::new(trace);
+    let mut networks = networks(&rules, shape, &fleet, options);
+    // The last tick ends with the replay, so no protocol sees it.
+    let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
+    let tick_sums = shape.sites * rules.pane_keys().len().max(1);
+    let block_ticks = (BLOCK_SUMS / tick_sums).clamp(1, MAX_BLOCK_TICKS);
+    let (mut panes, mut ready, mut next) = (Vec::new(), Block::new(), Block::new());
+    let down = truth.down.clone();
+    let play = |networks: &mut [Network], block: &Block| {
+        networks.par_iter_mut().for_each(|network| play(network, block, shape, &down));
+    };
+    // One block is made while the one before it is played.
+    for first in (0..shape.ticks).step_by(block_ticks) {
+        let ticks = first..shape.ticks.min(first + block_ticks as u64);
+        let count = ticks.end - first;
+        let make = || -> Result<()> {
+            panes.resize(tick_sums * count as usize, 0);
+            trace.read(ticks.clone(), &mut panes)?;
+            rayon::join(|| truth.push(&panes), || fleet.push(ticks, &panes, &seen, &mut next));
+            Ok(())
         };
-        // One block is made while the one before it is played.
-        for first in (0..shape.ticks).step_by(block_ticks) {
-            let ticks = first..shape.ticks.min(first + block_ticks as u64);
-            let count = ticks.end - first;
-            let make = || -> Result<()> {
-                panes.resize(tick_sums * count as usize, 0);
-                trace.read(ticks.clone(), &mut panes)?;
-                rayon::join(|| truth.push(&panes), || fleet.push(ticks, &panes, &seen, &mut next));
-                Ok(())
-            };
-            rayon::join(make, || play(&mut networks, &ready)).0?;
-            std::mem::swap(&mut ready, &mut next);
-            progress(count);
-        }
-        play(&mut networks, &ready);
-        let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
-        outcome.reports = outcome.judge(&options.protocols, networks);
-        Ok(outcome)
-    })
+        rayon::join(make, || play(&mut networks, &ready)).0?;
+        std::mem::swap(&mut ready, &mut next);
+        progress(count);
+    }
+    play(&mut networks, &ready);
+    let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
+    outcome.reports = outcome.judge(&options.protocols, networks);
+    Ok(outcome)
 }
 
 fn networks(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<Network> {

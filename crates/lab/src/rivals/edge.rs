@@ -14,6 +14,8 @@ use crate::backtest::machine::Edge;
 const HISTORY_TICKS: usize = 40;
 /// A heartbeat leaves this long before the lease would end.
 const HEARTBEAT_LEAD_MS: u64 = 1_000;
+/// Paced sums alone keep up a lease of this length or more.
+const PACED_LEASE_MS: u64 = 2_000;
 
 pub(super) struct RivalEdge<M: Method> {
     rules: Arc<RuleSet>,
@@ -98,7 +100,8 @@ impl<M: Method> Edge for RivalEdge<M> {
         }
         self.check(now);
         let lease_ms = self.rules.lease_ms();
-        if now.steady_ms >= self.last_sent_ms + lease_ms - HEARTBEAT_LEAD_MS.min(lease_ms / 2) {
+        let due = now.steady_ms >= self.last_sent_ms + lease_ms - HEARTBEAT_LEAD_MS.min(lease_ms / 2);
+        if due && !(self.paced && lease_ms >= PACED_LEASE_MS) {
             self.send(now, sealed.tick, Up::Heartbeat);
         }
     }

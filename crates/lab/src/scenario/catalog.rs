@@ -15,10 +15,11 @@ macro_rules! embed {
 
 pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
     "kestrel", "calm", "drain", "slow", "surge", "step", "waves", "hover", "sites-down", "sites-down-crossing",
-    "flapping", "blinking",
-    "square-wave", "opposing", "pinned", "many-rules", "many-calm", "failover", "failover-hover", "testbed"
+    "flapping", "blinking", "square-wave", "opposing", "pinned",
+    "many-rules", "many-calm", "failover", "failover-hover", "testbed"
 );
-const STATISTICS: &[(&str, &str)] = embed!("scenarios/rules": "entropy", "correlation");
+const STATISTICS: &[(&str, &str)] =
+    embed!("scenarios/rules": "entropy", "correlation", "expression", "builtins");
 const OTHER_RULES: &[(&str, &str)] = embed!("scenarios/rules": "many");
 const EXAMPLES: &[(&str, &str)] = embed!("examples": "kestrel");
 

@@ -2,6 +2,7 @@
 //! promise checker judge all that its clients sent and saw.
 
 mod api;
+mod backtest;
 mod basics;
 mod commands;
 mod harness;

@@ -28,6 +28,8 @@ pub(super) enum Target {
     Bytes(f64),
     /// Fewer messages than this rival on the same traffic.
     Below(Protocol),
+    /// Correlation as an expression costs at most this many times the built-in's messages.
+    TimesBuiltIn(f64),
     /// Every run has an alert, and none is later than this.
     AlertWithinMs(u64),
     MedianDelayMs {
@@ -53,7 +55,11 @@ impl Row {
 
     /// A row over scenarios played on entropy and again on correlation.
     fn of_both(name: &str, scenarios: &[&str], targets: &[Target]) -> Self {
-        let both = |scenario| ["entropy", "correlation"].map(|statistic| format!("{scenario}-{statistic}"));
+        Self::of_pair(name, scenarios, ["entropy", "correlation"], targets)
+    }
+
+    fn of_pair(name: &str, scenarios: &[&str], statistics: [&str; 2], targets: &[Target]) -> Self {
+        let both = |scenario| statistics.map(|statistic| format!("{scenario}-{statistic}"));
         let scenarios: Vec<_> = scenarios.iter().flat_map(both).collect();
         Self::of(name, &scenarios.iter().map(String::as_str).collect::<Vec<_>>(), targets)
     }
@@ -78,6 +84,13 @@ pub(super) fn all() -> Vec<Row> {
         Row::of_both("partial-finding", &["sites-down-crossing"], &[AlertWithinMs(3_000), Worst10s(2.0)]),
         Row::of_both("flapping", &["flapping", "blinking"], &[Messages(0.20)]),
         Row::of("many-rules", &["many-rules"], &[Messages(0.75), Worst10s(2.0), Bytes(250.0)]),
+        Row::of("built-ins", &["calm-builtins", "drain-builtins"], &[Messages(0.16)]),
+        Row::of_pair(
+            "expression",
+            &[CALM, CROSSING].concat(),
+            ["expression", "correlation"],
+            &[TimesBuiltIn(1.5)],
+        ),
         Row::of("many-calm", &["many-calm"], &[Messages(0.17), Bytes(50.0)]),
         Row::of_both(
             "delay",
@@ -122,6 +135,12 @@ impl Target {
                     met: ratio < 1.0,
                 }
             }
+            Self::TimesBuiltIn(limit) => {
+                let (ratio, run) =
+                    worst(runs, |run| run.shipped().messages as f64 / built_in(runs, run) as f64);
+                let target = format!("at most {limit} × the built-in");
+                Measure { target, measured: format!("{ratio:.2} × ({run})"), met: ratio <= limit }
+            }
             Self::AlertWithinMs(limit) => Measure {
                 target: format!("told within {}", seconds(Some(limit))),
                 measured: format!("{} at most, over {alerts} crossings", seconds(longest)),
@@ -135,6 +154,13 @@ impl Target {
             },
         }
     }
+}
+
+/// The messages of the run that differs from this one only in using the built-in correlation.
+fn built_in(runs: &[&Run], run: &Run) -> u64 {
+    let scenario = run.case.scenario.replace("-expression", "-correlation");
+    let twin = runs.iter().find(|twin| twin.seed == run.seed && twin.case.scenario == scenario);
+    twin.expect("the row has both").shipped().messages
 }
 
 /// The highest figure, and the run that has it.

@@ -48,6 +48,7 @@ impl Npy {
         limit: Limit,
         lease: Duration,
     ) -> Result<Self> {
+        ensure!(limit.threshold().is_finite(), "the limit must be a finite number");
         let [ticks, sites, dims] = read_shape(&mut input)?;
         match statistic {
             Statistic::Entropy => {
