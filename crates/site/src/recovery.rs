@@ -100,7 +100,7 @@ struct Replay {
     gap: Option<Place>,
     /// The ends of the segments since that last batch, its own included.
     tails: Vec<Tail>,
-    /// The frame that holds it.
+    /// The frame that holds that last batch.
     last_frame: Vec<u8>,
 }
 

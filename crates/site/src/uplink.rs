@@ -155,7 +155,7 @@ impl Uplink {
         }
     }
 
-    /// Starts a fill, if one is wanted. One runs at a time. If it turns out not to be enough, the next seal starts another.
+    /// Starts a fill, if one is wanted. One runs at a time, and the next seal starts another if need be.
     fn start_fill(&mut self) {
         if self.filler.as_ref().is_some_and(|filler| !filler.is_finished()) {
             return;

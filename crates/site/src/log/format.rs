@@ -133,7 +133,10 @@ impl<'a> Contents<'a> {
             Self { header: Some(header), intact_bytes: file.len() - rest.len(), ..Self::default() };
         while !rest.is_empty() {
             let start = rest;
-            if let Some(group) = frame::take(&mut rest).and_then(Group::parse) {
+            // After a power loss, some file systems show blocks of deleted segments at the end of this one.
+            let follows =
+                |group: &Group<'_>| contents.groups.last().is_none_or(|last| group.first > last.span().last);
+            if let Some(group) = frame::take(&mut rest).and_then(Group::parse).filter(follows) {
                 contents.groups.push(group);
                 contents.last_group_at = file.len() - start.len();
                 contents.intact_bytes = file.len() - rest.len();

@@ -80,6 +80,15 @@ fn rot_in_a_batch_that_the_state_does_not_know_yet_is_not_taken_for_a_tear() {
 }
 
 #[test]
+fn blocks_of_an_older_segment_after_a_torn_write_are_not_counted() {
+    let mut site = site();
+    let (files, id) = (snapshot(&site), log(&site));
+    fs::write(&files[2].0, [&files[2].1, &[0; 100][..], &files[0].1].concat()).unwrap();
+    site.restart();
+    assert_eq!((site.window(), log(&site)), ((vec![6, 21], None), id));
+}
+
+#[test]
 fn any_missing_segment_is_a_loss_that_is_told_once_and_ends_with_the_window() {
     for (missing, left) in [(0, 18), (1, 14), (2, 10)] {
         let mut site = site();
