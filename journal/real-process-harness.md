@@ -3,7 +3,8 @@
 Tests and benchmarks start up to 806 processes, many clusters at once, and must leave nothing behind.
 
 **Ports.** Port 0 would give ephemeral ports, and any outgoing connection can take one of those while its node is
-dead. So ports come from 16,384 to 32,767. A cluster claims blocks of 32 by holding a *UDP* socket on the first:
+dead. So ports come from outside the ephemeral range. (At first that was a fixed 16,384 to 32,767, until we met machines
+whose ephemeral range is exactly that. Now it is read from the kernel.) A cluster claims blocks of 32 by holding a *UDP* socket on the first:
 no lock files, nothing to clean up, and it works between processes.
 
 **Leaving nothing running.** `Drop` does not run after `kill -9`, nor after a panic in a release build. Linux's
