@@ -4,7 +4,9 @@ use safezone_coordinator::json::State;
 use safezone_lab::bench::{Blow, Harm};
 use safezone_lab::clock;
 
-use crate::harness::{crossing_ms, crossing_traffic, judge, lone, sight, start, state, traffic};
+use crate::harness::{
+    crossing_ms, crossing_traffic, is_certain, judge, lone, next_cut, start, state, traffic,
+};
 
 #[tokio::test]
 async fn an_alert_comes_within_3_s_and_its_cut_gives_the_true_value() {
@@ -30,9 +32,7 @@ async fn killing_sites_under_load_loses_and_doubles_nothing() {
         trial.mend(wound).await.unwrap();
     }
     // This cut's window holds every kill, and the checker recomputes it from what was acknowledged.
-    let mended_tick = clock::unix_ms() / 100;
-    let is_later = |cut_tick: Option<u64>| cut_tick > Some(mended_tick);
-    sight(&trial, "a whole cut", |status| status.value.is_some() && is_later(status.cut_tick)).await;
+    next_cut(&trial, "a whole cut", is_certain).await;
 
     let (report, _) = judge(trial).await;
     assert!(report.retries > 0);

@@ -5,19 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{RuleStatus, State};
+use safezone_coordinator::json::{Cut, RuleStatus, State};
 use safezone_lab::bench::{self, Report, Trial};
-use safezone_lab::cluster::{Cluster, Spec};
+use safezone_lab::clock;
+use safezone_lab::cluster::{Cluster, Role, Spec};
 use safezone_lab::load::Format;
 use safezone_lab::promises::Sighting;
 use safezone_lab::scenario::{Options, Scenario, Traffic};
 use safezone_net::ClientArgs;
+use safezone_protocol::Tick;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_safezone");
 /// The rule that crosses.
 pub const RULE: &str = "origin-concentration";
 
-/// Kestrel's two rules over a window of 10 s. [`RULE`] is across from the 2nd to the 7th second of every 10.
+/// Kestrel's two rules over a window of 10 s. [`RULE`] is across from the 2nd to the 7th second of every 10,
+/// for the first minute.
 pub fn crossing_traffic(sites: usize) -> Arc<Traffic> {
     traffic("failover", sites)
 }
@@ -88,4 +91,33 @@ pub fn safezone(arguments: &[&str]) -> String {
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
     assert!(status.success(), "safezone {arguments:?} ended with {status}:\n{stdout}\n{stderr}");
     stdout.into_owned()
+}
+
+/// Three coordinators on etcd, with half of the sites 20 ms away and half 200 ms.
+pub fn replicated(traffic: &Traffic) -> Spec {
+    on_etcd(Spec { round_trips: [20, 200].map(Duration::from_millis).into(), ..lone(traffic) })
+}
+
+/// The `--url` that names every coordinator.
+pub fn any_coordinator(cluster: &Cluster) -> String {
+    cluster.urls(Role::Coordinator).join(",")
+}
+
+/// Works a change out again from the sites' logs. It must match.
+pub fn audit(cluster: &Cluster, epoch: u64) {
+    safezone(&["audit", &epoch.to_string(), "--url", &any_coordinator(cluster)]);
+}
+
+/// Waits for a change of [`RULE`] that was decided on a cut from now on, and gives that cut.
+pub async fn next_cut(trial: &Trial, what: &str, wanted: impl Fn(&RuleStatus) -> bool) -> Cut {
+    let now = Tick::at(clock::unix_ms());
+    let epoch =
+        sight(trial, what, |status| status.cut_tick > Some(now.0) && wanted(status)).await.status.epoch;
+    let coordinators = client(&trial.cluster.urls(Role::Coordinator));
+    coordinators.get(&format!("/v1/cuts/{epoch}")).await.unwrap()
+}
+
+/// Whether a status is SAFE or FIRING.
+pub fn is_certain(status: &RuleStatus) -> bool {
+    status.status != State::Uncertain
 }

@@ -4,7 +4,9 @@
 mod api;
 mod backtest;
 mod basics;
+mod changes;
 mod commands;
+mod failover;
 mod harness;
 mod operations;
 mod pages;
@@ -13,4 +15,6 @@ mod rule_files;
 mod security;
 mod site;
 mod stores;
+mod stragglers;
+mod testbed;
 mod viewers;
