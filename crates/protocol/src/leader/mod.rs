@@ -22,7 +22,7 @@ use safezone_rules::RuleSet;
 
 use self::orders::Orders;
 use self::outbox::Outbox;
-use self::purse::{Need, Purse};
+use self::purse::{Expense, Purse};
 use self::roll::{Doubts, Roll};
 use self::verdict::Said;
 use self::watch::Watch;
@@ -173,7 +173,7 @@ impl Leader {
         if watch.is_paced() || !watch.gatherings.is_empty() || watch.last_cut >= tick {
             return true;
         }
-        let affordable = self.affords(tick, Need::Haste);
+        let affordable = self.affords(tick, Expense::Cut);
         if affordable {
             self.ask(now, index, tick);
         }

@@ -5,8 +5,8 @@
 
 use super::Leader;
 use super::gathering::Gathering;
-use super::proof::Proof;
-use super::purse::Need;
+use super::proof::{Proof, share_out};
+use super::purse::Expense;
 use super::watch::{Method, Watch};
 use crate::message::RuleIndex;
 use crate::{Now, SiteId, Tick};
@@ -15,10 +15,13 @@ use crate::{Now, SiteId, Tick};
 const LEAD_TICKS: u64 = 2;
 
 /// A resync costs as much as two beats of pacing. A rule is paced once it has had this many too many.
-const MAX_STRAIN: f64 = 2.5;
+const MAX_STRAIN: f64 = 1.5;
 
 /// A paced rule is released when floors are expected to last this many beats.
 const RELEASE_BEATS: u64 = 4;
+
+/// A paced rule has no floors to learn from, so what its last ones showed fades by this factor at each beat.
+const FORGETTING: f64 = 0.9;
 
 /// Allowances are widened once the slack is this many times what they were cut from…
 const WIDEN_GROWTH: f64 = 3.0;
@@ -35,6 +38,17 @@ pub(super) struct Habits {
     pub waste: f64,
     /// How fast floors last fell away from the trend, per tick.
     opening: f64,
+
+    /// How fast each site's floor last moved.
+    motion: Vec<f64>,
+}
+
+impl Watch {
+    fn note_motion(&mut self) {
+        if let Some(proof) = self.proof() {
+            self.habits.motion = proof.motion();
+        }
+    }
 }
 
 impl Leader {
@@ -43,13 +57,14 @@ impl Leader {
         let horizon = now.tick() + LEAD_TICKS - 1;
         let beat = self.schedule.beat_at(horizon);
         let new_beat = std::mem::replace(&mut self.beat, beat) != beat;
-        for index in 0..self.watches.len() {
-            if self.watches[index].gatherings.is_empty() {
-                self.watches[index].refresh(&self.roll);
-            }
-            if new_beat {
-                self.open_beat(now, index);
-            }
+        let idle = self.watches.iter_mut().filter(|watch| watch.gatherings.is_empty());
+        idle.for_each(|watch| watch.refresh(&self.roll));
+        if new_beat {
+            // A release saves messages only if it leaves no rule paced. Otherwise it saves bytes, and can wait.
+            let mut paced = self.watches.iter().filter(|watch| watch.is_paced());
+            let all_released = paced.all(|watch| would_last(watch, beat, self.schedule.beat_ticks));
+            let release = if all_released { Expense::Floors } else { Expense::Cut };
+            (0..self.watches.len()).for_each(|index| self.open_beat(now, index, release));
         }
         for index in 0..self.watches.len() {
             if self.watches[index].gatherings.is_empty() {
@@ -63,14 +78,18 @@ impl Leader {
     }
 
     /// Starts a paced rule's cut, and takes any chance to make the rule cheaper.
-    fn open_beat(&mut self, now: Now, index: RuleIndex) {
+    fn open_beat(&mut self, now: Now, index: RuleIndex, release: Expense) {
         let (beat, beat_ticks) = (self.beat, self.schedule.beat_ticks);
+
         let watch = &mut self.watches[index];
         watch.habits.strain = (watch.habits.strain - 0.5).max(0.0);
-        watch.habits.opening = watch.total.map_or(watch.habits.opening, |total| total.opening);
-        let worthwhile = watch.gatherings.is_empty()
-            && if watch.is_paced() { would_last(watch, beat, beat_ticks) } else { is_too_tight(watch, beat) };
-        if worthwhile && self.affords(beat, Need::Thrift) {
+        watch.habits.opening = watch.total.map_or(FORGETTING * watch.habits.opening, |total| total.opening);
+        let (worthwhile, expense) = if watch.is_paced() {
+            (would_last(watch, beat, beat_ticks), release)
+        } else {
+            (is_too_tight(watch, beat), Expense::Cut)
+        };
+        if worthwhile && watch.gatherings.is_empty() && self.affords(beat, expense) {
             self.resync(now, index);
         }
         if self.watches[index].is_paced() {
@@ -81,16 +100,14 @@ impl Leader {
     /// Makes sure that the coming beat is proved or cut.
     fn cover_beat(&mut self, now: Now, index: RuleIndex) {
         let watch = &self.watches[index];
-        // A status that waits for a cut gets this one, if the purse has not run to an earlier one.
-        let wanted = watch.wants_cut() && self.beat >= now.tick();
-        if watch.last_cut >= self.beat || (watch.is_proved_at(self.beat) && !wanted) {
+        if watch.last_cut >= self.beat || watch.is_proved_at(self.beat) {
             return;
         }
         let calm = watch.habits.strain < MAX_STRAIN;
-        if calm && self.affords(self.beat, Need::Thrift) && self.resync(now, index) {
+        if calm && self.affords(self.beat, Expense::Cut) && self.resync(now, index) {
             return;
         }
-        if self.affords(self.beat, Need::Promise) {
+        if self.affords(self.beat, Expense::Pacing) {
             self.pace(now, index);
         } else {
             self.pace_all(now);
@@ -107,22 +124,24 @@ impl Leader {
                 && !watch.is_proved_at(tick)
         };
         let ended = now.tick() - 1;
+        let hovering = watch.hovers(ended);
         let tick = if watch.wants_cut() {
             ended
-        } else if let Some(tick) = (ended.0..=horizon.0).map(Tick).find(|tick| crossed_at(*tick)) {
+        } else if let Some(tick) = (ended.0..=horizon.0).map(Tick).find(|tick| !hovering && crossed_at(*tick))
+        {
             tick
         } else {
             return;
         };
         // Only a fault leaves a status waiting for a cut, and the wait for the next beat can be more than is left of the 3 s.
-        if tick > watch.last_cut && (watch.wants_cut() || self.affords(tick, Need::Haste)) {
+        if tick > watch.last_cut && (watch.wants_cut() || self.affords(tick, Expense::Cut)) {
             self.ask(now, index, tick);
         }
     }
 
     /// Broken floors cost two messages each, and a paced fleet reports them for nothing.
     fn stop_storm(&mut self, now: Now) {
-        if !self.purse.affords(0.0, Need::Promise) && !self.watches.iter().any(Watch::is_paced) {
+        if !self.purse.affords(0.0, Expense::Floors) && !self.watches.iter().any(Watch::is_paced) {
             let waste = |index: &RuleIndex| self.watches[*index].habits.waste;
             if let Some(index) = (0..self.watches.len()).max_by(|a, b| waste(a).total_cmp(&waste(b))) {
                 self.pace(now, index);
@@ -136,9 +155,12 @@ impl Leader {
         watch.habits.strain += 1.0;
         let sums = watch.newest_sums(&self.roll);
         let slack = watch.slack_at(self.beat, watch.rule.condition.judge(&sums));
-        let counts: Vec<f64> = (0..self.roll.len()).map(|site| watch.records_of(SiteId(site))).collect();
+        watch.note_motion();
+        let records: Vec<f64> = (0..self.roll.len()).map(|site| watch.records_of(SiteId(site))).collect();
+        let shares = share_out(&records, &watch.habits.motion);
         let name = (self.orders.next_version(), self.beat);
-        let Some(proof) = Proof::new(&watch.rule.condition, sums, &counts, name, slack) else { return false };
+        let Some(proof) = Proof::new(&watch.rule.condition, sums, shares, name, slack) else { return false };
+
         self.direct(now, index, Method::Zone(proof));
         true
     }
@@ -156,6 +178,7 @@ impl Leader {
 
     fn direct(&mut self, now: Now, index: RuleIndex, method: Method) {
         let watch = &mut self.watches[index];
+        watch.note_motion();
         (watch.method, watch.version) = (method, self.orders.next_version());
         (watch.total, watch.stale, watch.habits.waste) = (None, true, 0.0);
         self.ask(now, index, self.beat);
@@ -176,12 +199,12 @@ impl Leader {
     }
 
     /// Whether the purse can pay for an order that asks for `tick`, and for every answer that is still to come.
-    pub(super) fn affords(&self, tick: Tick, need: Need) -> bool {
+    pub(super) fn affords(&self, tick: Tick, expense: Expense) -> bool {
         let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
         let mut ticks: Vec<Tick> = gatherings.map(|gathering| gathering.tick).chain([tick]).collect();
         ticks.sort_unstable();
         ticks.dedup();
-        self.purse.affords(1.0 + ticks.len() as f64, need)
+        self.purse.affords(1.0 + ticks.len() as f64, expense)
     }
 }
 
@@ -191,10 +214,10 @@ fn would_last(watch: &Watch, beat: Tick, beat_ticks: u64) -> bool {
     let ticks = RELEASE_BEATS * beat_ticks;
     let ends = [beat, beat + ticks].map(|tick| watch.slack_at(tick, outcome.finding));
     let roomy = match ends {
-        [Some(first), Some(last)] => first > 0.0 && last > watch.habits.opening * ticks as f64,
+        [Some(first), Some(last)] => first.min(last) > watch.habits.opening * ticks as f64,
         _ => true,
     };
-    roomy && watch.habits.strain < MAX_STRAIN - 1.0
+    roomy && watch.habits.strain < MAX_STRAIN && !watch.hovers(beat)
 }
 
 /// Whether the slack has outgrown the allowances, and that has cost as much as new ones would.

@@ -26,8 +26,12 @@ const SITES_PART: f64 = 0.5;
 /// Of that, the part that is shared equally, so that an empty site has room too.
 const EQUAL_PART: f64 = 0.1;
 
+/// And the part that goes by how fast each site's floor last moved. A zone bends, which costs a site about
+/// `drift² / share`, so a site that surges needs a share far beyond its count of records.
+const MOTION_PART: f64 = 0.4;
+
 /// The part of the slack that is handed out as allowances.
-const ALLOWANCE_PART: f64 = 0.2;
+const ALLOWANCE_PART: f64 = 0.4;
 
 /// Covers the rounding in a sum of floors, relative to their size.
 const ROUNDING: f64 = 1e-10;
@@ -62,11 +66,11 @@ impl Total {
 }
 
 impl Proof {
-    /// A zone around `sums`, shared out by each site's count of records. None if no zone can be proved there.
+    /// A zone around `sums`, with `shares` by site id. None if no zone can be proved there.
     pub fn new(
         condition: &Condition,
         sums: Vec<i128>,
-        counts: &[f64],
+        shares: Vec<Share>,
         (version, anchor): (u64, Tick),
         expected_slack: Option<f64>,
     ) -> Option<Self> {
@@ -77,7 +81,7 @@ impl Proof {
         let finding = condition.judge(&sums);
         let reference =
             Arc::new(Reference { version, anchor, sums, allowance, zone: OnceLock::from(Some(zone)) });
-        Some(Self { reference, finding, slack, shares: share_out(counts), floors: vec![None; counts.len()] })
+        Some(Self { reference, finding, slack, floors: vec![None; shares.len()], shares })
     }
 
     pub fn share_of(&self, site: SiteId) -> Share {
@@ -86,6 +90,17 @@ impl Proof {
 
     pub fn floor_of(&self, site: SiteId) -> Option<&Floor> {
         self.floors[site.index()].as_ref()
+    }
+
+    /// For each site id, how fast its floor moves.
+    pub fn motion(&self) -> Vec<f64> {
+        let course =
+            |floor: &Option<Floor>| floor.as_ref().and_then(|floor| floor.course).unwrap_or_default();
+        self.floors
+            .iter()
+            .map(course)
+            .map(|course| f64::from(course.slope.abs().max(course.trend.abs())))
+            .collect()
     }
 
     pub fn forget(&mut self, site: SiteId) {
@@ -124,12 +139,21 @@ fn lowered(term: f64) -> f64 {
     term - term.abs() * ROUNDING
 }
 
-fn share_out(counts: &[f64]) -> Vec<Share> {
-    let records = counts.iter().sum::<f64>();
-    let equal = 1.0 / counts.len() as f64;
-    let share = |count: &f64| {
-        let weight = if records > 0.0 { count / records } else { equal };
-        Share((SITES_PART * ((1.0 - EQUAL_PART) * weight + EQUAL_PART * equal) * Share::WHOLE) as u32)
+/// Shares by site id, from each site's count of records and, where known, its motion.
+pub(super) fn share_out(records: &[f64], motion: &[f64]) -> Vec<Share> {
+    let equal = vec![1.0 / records.len() as f64; records.len()];
+    let by_records = normalised(records).unwrap_or_else(|| equal.clone());
+    let by_motion = normalised(motion).unwrap_or_else(|| by_records.clone());
+    let share = |site: usize| {
+        let weight = EQUAL_PART * equal[site]
+            + MOTION_PART * by_motion[site]
+            + (1.0 - EQUAL_PART - MOTION_PART) * by_records[site];
+        Share((SITES_PART * weight * Share::WHOLE) as u32)
     };
-    counts.iter().map(share).collect()
+    (0..records.len()).map(share).collect()
+}
+
+fn normalised(weights: &[f64]) -> Option<Vec<f64>> {
+    let total: f64 = weights.iter().sum();
+    (total > 0.0 && total.is_finite()).then(|| weights.iter().map(|weight| weight / total).collect())
 }

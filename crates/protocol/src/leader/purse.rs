@@ -2,28 +2,24 @@
 //!
 //! Amounts are messages for each site.
 
-use crate::Now;
-use crate::TICK_MS;
 use crate::budget::Schedule;
+use crate::{Now, TICK_MS};
 
 /// The most that can be saved up.
-const DEPTH: f64 = 11.0;
+const DEPTH: f64 = 12.5;
 
 /// What each beat adds. Pacing costs 1, so even a paced fleet saves a little.
 const INCOME_PER_BEAT: f64 = 1.05;
 
-/// Kept back so that all rules can always be paced: one beat of reports and their acknowledgements, and one order.
-const RESERVE: f64 = 3.0;
-
-/// How much something matters. What matters less must leave more behind.
+/// Something to spend on. Each must leave enough for the steps back to safety, at 2 a step.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Need {
-    /// The promise needs this rule's sums. The alternative is to pace every rule.
-    Promise,
-    /// It is expected to save messages later.
-    Thrift,
-    /// It only makes an answer come sooner.
-    Haste,
+pub(super) enum Expense {
+    /// Pacing one rule leaves enough to pace them all.
+    Pacing,
+    /// Having no rule paced leaves enough for a beat at which every floor breaks, and then to pace them all.
+    Floors,
+    /// A resync or an extra cut leaves enough to pace a rule, and to release it again soon.
+    Cut,
 }
 
 #[derive(Debug)]
@@ -43,16 +39,16 @@ impl Purse {
         self.balance = (self.balance + beats * INCOME_PER_BEAT).min(DEPTH);
     }
 
-    /// Only what a fault forces can overdraw the purse by more than the reserve, and that debt is forgiven.
+    /// Only what a fault or an operator forces can overdraw the purse, and that debt is forgiven.
     pub fn spend(&mut self, amount: f64) {
-        self.balance = (self.balance - amount).max(-RESERVE);
+        self.balance = (self.balance - amount).max(0.0);
     }
 
-    pub fn affords(&self, amount: f64, need: Need) -> bool {
-        let left = match need {
-            Need::Promise => RESERVE,
-            Need::Thrift => RESERVE + 1.5,
-            Need::Haste => RESERVE + 2.0,
+    pub fn affords(&self, amount: f64, expense: Expense) -> bool {
+        let left = match expense {
+            Expense::Pacing => 2.0,
+            Expense::Floors => 4.0,
+            Expense::Cut => 6.0,
         };
         self.balance - amount >= left
     }

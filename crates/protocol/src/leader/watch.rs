@@ -17,6 +17,9 @@ use crate::{Point, SiteId, Tick};
 /// Two cuts give a slope if they are this far apart: near enough to be current, far enough to be steady.
 const SLOPE_TICKS: std::ops::RangeInclusive<u64> = 5..=2 * BEAT_TICKS;
 
+/// A value hovers if it has crossed twice in this long.
+const HOVER_TICKS: u64 = 600;
+
 /// How a rule is watched.
 #[derive(Debug)]
 pub(super) enum Method {
@@ -51,6 +54,7 @@ pub(super) struct Watch {
     pub gatherings: Vec<Gathering>,
     /// The latest tick that a cut has been started for.
     pub last_cut: Tick,
+
     /// The latest finished cut.
     pub outcome: Option<Outcome>,
     pub said: Option<Said>,
@@ -60,6 +64,8 @@ pub(super) struct Watch {
     pub total: Option<Total>,
     pub forecast: Option<Forecast>,
     points: VecDeque<Point>,
+    /// The last two cuts that found the value on the other side from the cut before, the older first.
+    crossings: [Option<Tick>; 2],
 }
 
 impl Watch {
@@ -70,6 +76,7 @@ impl Watch {
             version: 0,
             gatherings: Vec::new(),
             last_cut: Tick(0),
+            crossings: [None; 2],
             outcome: None,
             said,
             habits: Habits::default(),
@@ -82,6 +89,11 @@ impl Watch {
 
     pub fn is_paced(&self) -> bool {
         matches!(self.method, Method::Paced)
+    }
+
+    /// Whether the value keeps crossing. Floors and forecasts are then no use, and pacing alone is cheapest.
+    pub fn hovers(&self, tick: Tick) -> bool {
+        self.is_paced() && self.crossings[0].is_some_and(|crossing| tick.since(crossing) < HOVER_TICKS)
     }
 
     pub fn wants_cut(&self) -> bool {
@@ -143,6 +155,12 @@ impl Watch {
             let value = value_of(outcome.finding).filter(|_| !outcome.void);
             self.points.extend(value.map(|value| Point { tick: outcome.tick, value }));
             self.points.retain(|point| outcome.tick.since(point.tick) <= *SLOPE_TICKS.end());
+            let crossed = |before: &Outcome| {
+                value_of(before.finding).is_some() && !same_side(before.finding, outcome.finding)
+            };
+            if self.outcome.as_ref().is_some_and(crossed) {
+                self.crossings = [self.crossings[1], Some(outcome.tick)];
+            }
             self.outcome = Some(outcome);
             news = true;
         }

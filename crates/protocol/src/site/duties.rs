@@ -78,8 +78,8 @@ impl Duties {
     }
 
     /// Replaces the floors that are unlikely to last until the next report.
-    pub fn renew(&mut self, history: &History, beat: &SealedTick, next_due: Tick) {
-        self.restate(history, beat, |keeper, around| keeper.is_worn(next_due, around.schedule));
+    pub fn renew(&mut self, history: &History, beat: &SealedTick, next_report: Tick) {
+        self.restate(history, beat, |keeper, around| keeper.is_worn(next_report, around.schedule));
     }
 
     fn restate(

@@ -3,6 +3,7 @@
 //! Any floor would be correct, since the site reports when it breaks. The choices here only set the cost:
 //! a floor that is too high breaks often, and one that is too low wastes the fleet's slack.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use safezone_rules::Rule;
@@ -13,7 +14,13 @@ use crate::message::{Course, Floor, Reference, RuleIndex, Share};
 use crate::{SealedTick, Tick};
 
 /// A sloping floor falls away from the trend by this many times the site's usual error.
-const CAUTION: f64 = 4.0;
+const CAUTION: f64 = 3.0;
+
+/// A sloping floor has its own room for error, and takes only this part of the allowance.
+const SLOPING_PART: f64 = 0.15;
+
+/// A flat floor is kept while the margin is above it by between this little and this much of the allowance.
+const FLAT_ROOM: RangeInclusive<f64> = 0.5..=2.0;
 
 /// Errors are measured this many beats ahead: half the way to the next heartbeat.
 const ERROR_BEATS: usize = 3;
@@ -53,10 +60,13 @@ impl Keeper {
     }
 
     /// Whether the floor just checked should be stated afresh in a report that is going out anyway.
-    pub fn is_worn(&self, next_due: Tick, schedule: Schedule) -> bool {
+    pub fn is_worn(&self, next_report: Tick, schedule: Schedule) -> bool {
         self.floor.as_ref().is_some_and(|floor| match floor.course {
-            Some(_) => next_due.since(floor.from) > schedule.heartbeat_ticks,
-            None => (self.margin - f64::from(floor.level) - self.allowance()).abs() > self.allowance() / 2.0,
+            Some(_) => next_report.since(floor.from) > schedule.heartbeat_ticks,
+            None => {
+                let room = self.margin - f64::from(floor.level);
+                self.allowance() > 0.0 && !FLAT_ROOM.contains(&(room / self.allowance()))
+            }
         })
     }
 
@@ -69,9 +79,10 @@ impl Keeper {
             let (trend, error) = forecast(&margins, around.schedule);
             let reach = (trend.abs() + CAUTION * error) * around.schedule.heartbeat_ticks as f64;
             // A flat floor needs no upkeep, so it is used wherever the allowance dwarfs the movement.
-            let course = (reach > self.allowance() / 2.0)
+            let course = (reach > FLAT_ROOM.start() * self.allowance())
                 .then_some(Course { slope: (trend - CAUTION * error) as f32, trend: trend as f32 });
-            let level = ((margin - self.allowance()) as f32).next_down();
+            let part = if course.is_some() { SLOPING_PART } else { 1.0 };
+            let level = ((margin - part * self.allowance()) as f32).next_down();
             Floor {
                 rule: around.index,
                 reference: self.reference.version,

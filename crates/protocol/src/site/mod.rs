@@ -174,7 +174,9 @@ impl Site {
             return None;
         }
         self.next_due = beat + self.duties.schedule.heartbeat_ticks;
-        self.duties.renew(&self.history, sealed, self.next_due);
+        let next_report =
+            if self.duties.paced.is_empty() { self.next_due } else { beat + self.duties.schedule.beat_ticks };
+        self.duties.renew(&self.history, sealed, next_report);
         Some(if due { Occasion::Due } else { Occasion::News })
     }
 
