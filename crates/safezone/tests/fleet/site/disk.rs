@@ -7,7 +7,7 @@ use std::process::Command;
 use super::*;
 
 /// A site with `faults.c` preloaded, which has taken the record 1.
-async fn faulty() -> Cluster {
+pub async fn faulty() -> Cluster {
     let mut cluster = lay_out(&["--max-body-size", "64KiB"]);
     let library = cluster.dir().join("faults.so");
     let mut compile = Command::new("cc");
@@ -23,11 +23,11 @@ async fn faulty() -> Cluster {
     cluster
 }
 
-fn begin(cluster: &Cluster, fault: &str) {
+pub fn begin(cluster: &Cluster, fault: &str) {
     fs::write(cluster.dir().join(fault), "").unwrap();
 }
 
-fn end(cluster: &Cluster, fault: &str) {
+pub fn end(cluster: &Cluster, fault: &str) {
     fs::remove_file(cluster.dir().join(fault)).unwrap();
 }
 

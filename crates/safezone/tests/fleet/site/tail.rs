@@ -1,4 +1,5 @@
 //! `safezone tail` behind a real nginx.
+#![cfg(target_os = "linux")]
 
 use std::fs;
 use std::process::{Child, Command};
@@ -20,7 +21,7 @@ fn kill(mut child: Child) {
 
 #[tokio::test]
 async fn each_line_of_nginxs_log_counts_once_across_rotations_and_kills() {
-    let mut cluster = start(&[]).await;
+    let mut cluster = disk::faulty().await;
     let (address, dir) = (cluster.free_address().unwrap(), cluster.dir().to_owned());
     let temporary =
         ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|what| format!("{what}_temp_path .;"));
@@ -42,18 +43,19 @@ async fn each_line_of_nginxs_log_counts_once_across_rotations_and_kills() {
     wait_until("nginx and tail run", PATIENCE, has_begun).await.unwrap();
 
     let start_ms = clock::unix_ms();
-    for x in 1..=REQUESTS {
+    // The site has the record 1 already.
+    for x in 2..=REQUESTS {
         clock::sleep_until(start_ms + x as u64).await;
         cluster.http().get(format!("http://{address}/?x={x}")).send().await.unwrap();
         match x % 600 {
             // nginx goes on writing to the old file for a while.
             100 => fs::rename(dir.join("access.log"), dir.join(format!("access.log.{x}"))).unwrap(),
             250 => assert!(nginx().args(["-s", "reopen"]).status().unwrap().success()),
-            // The batch that a paused site holds is taken after its sender is gone, and then sent again.
-            300 => cluster[SITE].pause(),
+            // The batch that is stalled is logged after its sender is gone, and is then sent again.
+            300 => disk::begin(&cluster, "stall"),
             500 => {
                 kill(tail);
-                cluster[SITE].resume();
+                disk::end(&cluster, "stall");
                 tail = start_tail(&cluster);
             }
             0 => cluster.restart(SITE).await.unwrap(),
