@@ -21,13 +21,3 @@ pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use sealed::{Caveat, SealedTick, Span};
 pub use status::{Change, Cut, Decision, Inputs, Mover, Reason, Status};
 pub use view::{Mode, Point, RuleView, SiteView, View};
-
-#[macro_export]
-#[doc(hidden)]
-macro_rules! knob {
-    ($n:literal, $v:expr) => {{
-        static K: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var($n).ok().map_or($v, |v| v.parse().unwrap()));
-        *K
-    }};
-}

@@ -14,8 +14,20 @@ use crate::{Now, SiteId, Tick};
 /// An order is sent this long before the end of its tick, so that sites have it when they seal.
 const LEAD_TICKS: u64 = 2;
 
+/// A resync costs as much as two beats of pacing. A rule is paced once it has had this many too many.
+const MAX_STRAIN: f64 = 1.5;
+
 /// A paced rule is released when floors are expected to last this many beats.
 const RELEASE_BEATS: u64 = 4;
+
+/// A paced rule has no floors to learn from, so what its last ones showed fades by this factor at each beat.
+const FORGETTING: f64 = 0.9;
+
+/// Allowances are widened once the slack is this many times what they were cut from…
+const WIDEN_GROWTH: f64 = 3.0;
+
+/// …and tight floors have cost each site this many messages, about the price of a resync.
+const WIDEN_WASTE: f64 = 1.0;
 
 /// What a rule has cost lately.
 #[derive(Debug, Default)]
@@ -70,23 +82,8 @@ impl Leader {
         let (beat, beat_ticks) = (self.beat, self.schedule.beat_ticks);
 
         let watch = &mut self.watches[index];
-        if crate::knob!("TRACE", 0.0) > 1.0 {
-            eprintln!(
-                "  beat {beat} total {:?} open {:?} fc {:?} waste {:.2} {:?}",
-                watch.total.map(|t| format!("{:.2e}", t.at(beat))),
-                watch.total.map(|t| format!("{:.2e}", t.opening)),
-                watch
-                    .outcome
-                    .as_ref()
-                    .and_then(|o| watch.slack_at(beat, o.finding))
-                    .map(|x| format!("{x:.2e}")),
-                watch.habits.waste,
-                self.purse
-            );
-        }
         watch.habits.strain = (watch.habits.strain - 0.5).max(0.0);
-        watch.habits.opening =
-            watch.total.map_or(crate::knob!("FORGETTING", 0.9) * watch.habits.opening, |total| total.opening);
+        watch.habits.opening = watch.total.map_or(FORGETTING * watch.habits.opening, |total| total.opening);
         let (worthwhile, expense) = if watch.is_paced() {
             (would_last(watch, beat, beat_ticks), release)
         } else {
@@ -106,7 +103,7 @@ impl Leader {
         if watch.last_cut >= self.beat || watch.is_proved_at(self.beat) {
             return;
         }
-        let calm = watch.habits.strain < crate::knob!("MAX_STRAIN", 1.5);
+        let calm = watch.habits.strain < MAX_STRAIN;
         if calm && self.affords(self.beat, Expense::Cut) && self.resync(now, index) {
             return;
         }
@@ -130,9 +127,7 @@ impl Leader {
         let hovering = watch.hovers(ended);
         let tick = if watch.wants_cut() {
             ended
-        } else if let Some(tick) = (ended.0..=horizon.0)
-            .map(Tick)
-            .find(|tick| crate::knob!("EXTRA_CUTS", 1.0) > 0.0 && !hovering && crossed_at(*tick))
+        } else if let Some(tick) = (ended.0..=horizon.0).map(Tick).find(|tick| !hovering && crossed_at(*tick))
         {
             tick
         } else {
@@ -193,21 +188,6 @@ impl Leader {
     pub(super) fn ask(&mut self, now: Now, index: RuleIndex, tick: Tick) {
         self.gather(now, index, tick);
         self.orders.ask(tick, index);
-        if crate::knob!("TRACE", 0.0) > 0.0 {
-            let w = &self.watches[index];
-            eprintln!(
-                "now {} rule {index} ask {} new {} paced {} strain {:.1} allow_slack {:.2e} fc {:?} out {:?} {:?}",
-                now.tick(),
-                tick,
-                w.version == self.orders.next_version(),
-                w.is_paced(),
-                w.habits.strain,
-                w.proof().map_or(0.0, |p| p.slack),
-                w.outcome.as_ref().and_then(|o| w.slack_at(tick, o.finding)).map(|x| format!("{x:.2e}")),
-                w.outcome.as_ref().map(|o| (o.tick.0, o.finding)),
-                self.purse
-            );
-        }
     }
 
     fn gather(&mut self, now: Now, index: RuleIndex, tick: Tick) {
@@ -237,12 +217,11 @@ fn would_last(watch: &Watch, beat: Tick, beat_ticks: u64) -> bool {
         [Some(first), Some(last)] => first.min(last) > watch.habits.opening * ticks as f64,
         _ => true,
     };
-    roomy && watch.habits.strain < crate::knob!("MAX_STRAIN", 1.5) && !watch.hovers(beat)
+    roomy && watch.habits.strain < MAX_STRAIN && !watch.hovers(beat)
 }
 
 /// Whether the slack has outgrown the allowances, and that has cost as much as new ones would.
 fn is_too_tight(watch: &Watch, beat: Tick) -> bool {
     let (Some(proof), Some(total)) = (watch.proof(), watch.total) else { return false };
-    watch.habits.waste > crate::knob!("WIDEN_WASTE", 1.0)
-        && total.at(beat) > crate::knob!("WIDEN_GROWTH", 3.0) * proof.slack
+    watch.habits.waste > WIDEN_WASTE && total.at(beat) > WIDEN_GROWTH * proof.slack
 }

@@ -20,6 +20,22 @@ use crate::message::{Floor, Reference, Share};
 use crate::planted::Bug;
 use crate::{SiteId, Tick};
 
+/// The part of a reference that is shared out among the sites. The leader needs the rest to hold their bases.
+const SITES_PART: f64 = 0.5;
+
+/// Of that, the part that is shared equally, so that an empty site has room too.
+const EQUAL_PART: f64 = 0.1;
+
+/// And the part that goes by how fast each site's floor last moved. A zone bends, which costs a site about
+/// `drift² / share`, so a site that surges needs a share far beyond its count of records.
+const MOTION_PART: f64 = 0.4;
+
+/// The part of the slack that is handed out as allowances.
+const ALLOWANCE_PART: f64 = 0.4;
+
+/// Covers the rounding in a sum of floors, relative to their size.
+const ROUNDING: f64 = 1e-10;
+
 /// One reference, and the floors that sites have stated under it.
 #[derive(Debug)]
 pub(super) struct Proof {
@@ -61,8 +77,7 @@ impl Proof {
         let zone = condition.zone(&sums)?;
         let at_reference = zone.margin(1.0, &vec![0; sums.len()]);
         let slack = expected_slack.map_or(at_reference, |slack| slack.min(at_reference)).max(0.0);
-        let allowance =
-            (slack * crate::knob!("ALLOWANCE_PART", 0.4) / crate::knob!("SITES_PART", 0.5)) as f32;
+        let allowance = (slack * ALLOWANCE_PART / SITES_PART) as f32;
         let finding = condition.judge(&sums);
         let reference =
             Arc::new(Reference { version, anchor, sums, allowance, zone: OnceLock::from(Some(zone)) });
@@ -121,7 +136,7 @@ impl Proof {
 }
 
 fn lowered(term: f64) -> f64 {
-    term - term.abs() * crate::knob!("ROUNDING", 1e-10)
+    term - term.abs() * ROUNDING
 }
 
 /// Shares by site id, from each site's count of records and, where known, its motion.
@@ -130,10 +145,10 @@ pub(super) fn share_out(records: &[f64], motion: &[f64]) -> Vec<Share> {
     let by_records = normalised(records).unwrap_or_else(|| equal.clone());
     let by_motion = normalised(motion).unwrap_or_else(|| by_records.clone());
     let share = |site: usize| {
-        let weight = crate::knob!("EQUAL_PART", 0.1) * equal[site]
-            + crate::knob!("MOTION_PART", 0.4) * by_motion[site]
-            + (1.0 - crate::knob!("EQUAL_PART", 0.1) - crate::knob!("MOTION_PART", 0.4)) * by_records[site];
-        Share((crate::knob!("SITES_PART", 0.5) * weight * Share::WHOLE) as u32)
+        let weight = EQUAL_PART * equal[site]
+            + MOTION_PART * by_motion[site]
+            + (1.0 - EQUAL_PART - MOTION_PART) * by_records[site];
+        Share((SITES_PART * weight * Share::WHOLE) as u32)
     };
     (0..records.len()).map(share).collect()
 }

@@ -5,6 +5,12 @@
 use crate::budget::Schedule;
 use crate::{Now, TICK_MS};
 
+/// The most that can be saved up.
+const DEPTH: f64 = 12.5;
+
+/// What each beat adds. Pacing costs 1, so even a paced fleet saves a little.
+const INCOME_PER_BEAT: f64 = 1.05;
+
 /// Something to spend on. Each must leave enough for the steps back to safety, at 2 a step.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Expense {
@@ -24,14 +30,13 @@ pub(super) struct Purse {
 
 impl Purse {
     pub fn full(now: Now) -> Self {
-        Self { balance: crate::knob!("DEPTH", 12.5), filled_ms: now.steady_ms }
+        Self { balance: DEPTH, filled_ms: now.steady_ms }
     }
 
     pub fn refill(&mut self, now: Now, schedule: Schedule) {
         let elapsed_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.filled_ms, now.steady_ms));
         let beats = elapsed_ms as f64 / (schedule.beat_ticks * TICK_MS) as f64;
-        self.balance =
-            (self.balance + beats * crate::knob!("INCOME_PER_BEAT", 1.05)).min(crate::knob!("DEPTH", 12.5));
+        self.balance = (self.balance + beats * INCOME_PER_BEAT).min(DEPTH);
     }
 
     /// Only what a fault or an operator forces can overdraw the purse, and that debt is forgiven.

@@ -8,6 +8,10 @@ use crate::message::{Floor, Report, Sample, Standing, ToSite};
 use crate::planted::Bug;
 use crate::{CoordinatorId, LogId, Now, SiteId};
 
+/// What one sum in a floor costs on the wire, as a part of what a whole message does, and discounted
+/// because messages matter more than bytes.
+const WASTE_PER_SUM: f64 = 0.005;
+
 impl Leader {
     pub(crate) fn handle_report(
         &mut self,
@@ -109,7 +113,7 @@ impl Leader {
         self.purse.spend(messages);
         for floor in standing.floors {
             let waste = if standing.wants_ack { messages } else { 0.0 };
-            let waste = waste + per_site * crate::knob!("WASTE_PER_SUM", 0.005) * floor.base.len() as f64;
+            let waste = waste + per_site * WASTE_PER_SUM * floor.base.len() as f64;
             self.take_floor(site, floor, waste);
         }
         in_step

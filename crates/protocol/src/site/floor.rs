@@ -13,6 +13,12 @@ use crate::budget::Schedule;
 use crate::message::{Course, Floor, Reference, RuleIndex, Share};
 use crate::{SealedTick, Tick};
 
+/// A sloping floor falls away from the trend by this many times the site's usual error.
+const CAUTION: f64 = 3.0;
+
+/// A sloping floor has its own room for error, and takes only this part of the allowance.
+const SLOPING_PART: f64 = 0.15;
+
 /// A flat floor is kept while the margin is above it by between this little and this much of the allowance.
 const FLAT_ROOM: RangeInclusive<f64> = 0.5..=2.0;
 
@@ -66,23 +72,16 @@ impl Keeper {
 
     /// States a floor, with the sums at `sealed` as the new base.
     pub fn state(&mut self, around: Surroundings<'_>, sealed: &SealedTick) {
-        let base = match &self.floor {
-            Some(old) if crate::knob!("REBASE", 1.0) == 0.0 => old.base.clone(),
-            _ => sample(sealed, around.index, around.rule).sums,
-        };
+        let base = sample(sealed, around.index, around.rule).sums;
         let margins = self.past_margins(&base, around, sealed);
         self.floor = margins.first().map(|&margin| {
             self.margin = margin;
             let (trend, error) = forecast(&margins, around.schedule);
-            let reach =
-                (trend.abs() + crate::knob!("CAUTION", 3.0) * error) * around.schedule.heartbeat_ticks as f64;
+            let reach = (trend.abs() + CAUTION * error) * around.schedule.heartbeat_ticks as f64;
             // A flat floor needs no upkeep, so it is used wherever the allowance dwarfs the movement.
-            let course = (crate::knob!("SLOPES", 1.0) > 0.0 && reach > FLAT_ROOM.start() * self.allowance())
-                .then_some(Course {
-                    slope: (trend - crate::knob!("CAUTION", 3.0) * error) as f32,
-                    trend: trend as f32,
-                });
-            let part = if course.is_some() { crate::knob!("SLOPING_PART", 0.15) } else { 1.0 };
+            let course = (reach > FLAT_ROOM.start() * self.allowance())
+                .then_some(Course { slope: (trend - CAUTION * error) as f32, trend: trend as f32 });
+            let part = if course.is_some() { SLOPING_PART } else { 1.0 };
             let level = ((margin - part * self.allowance()) as f32).next_down();
             Floor {
                 rule: around.index,
