@@ -27,7 +27,7 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use safezone_protocol::{SiteId, TICK_MS, Tick};
 use safezone_rules::RuleSet;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use self::audit::{Audit, Findings};
 use self::fleet::{Block, Fleet};
@@ -48,7 +48,7 @@ const BLOCK_SUMS: usize = 1 << 22;
 const MAX_BLOCK_TICKS: usize = 20;
 
 /// A way to monitor a fleet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Protocol {
     /// The one that ships: each site promises a floor under its margin.

@@ -1,11 +1,11 @@
 //! What one protocol did in one replay.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Protocol;
 
 /// A rule's status, without its evidence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "UPPERCASE")]
 pub enum State {
     /// The value is not across the limit.
@@ -17,7 +17,7 @@ pub enum State {
 }
 
 /// One change of one rule's status.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
     /// Its place among all changes.
     pub epoch: u64,
@@ -34,12 +34,12 @@ pub struct Change {
     /// Whether that value is across the limit.
     pub across: Option<bool>,
     /// The sites that the cut does not cover.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_out: Vec<u32>,
 }
 
 /// The cost and the answers of one protocol.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     /// The protocol.
     pub protocol: Protocol,

@@ -11,12 +11,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use indicatif::ProgressBar;
-use safezone_lab::backtest::suite::Suite;
+use safezone_lab::backtest::suite::{Run, Shard, Suite};
 use safezone_lab::backtest::trace::{Logs, Npy, Statistic, Story, Trace};
 use safezone_lab::backtest::{self, Protocol, plot, text};
 use safezone_lab::scenario::{self, Scenario};
 use safezone_rules::RuleSet;
 use safezone_zones::Limit;
+use serde::Serialize;
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
 /// Sites wait for the coordinator at every tick, so more threads than this mostly idle.
@@ -69,6 +70,12 @@ pub struct Args {
     #[arg(long, value_name = "A..B", default_value = "1..5", conflicts_with_all = ["panes", "scenario", "records"])]
     #[arg(value_parser = |text: &str| parse_range(text, |end| Ok(end.parse()?)))]
     seeds: RangeInclusive<u64>,
+    /// Play only part K of N of the suite, counted from 0, and print its runs for --merge
+    #[arg(long, value_name = "K/N", value_parser = parse_shard, conflicts_with_all = ["panes", "scenario", "records"])]
+    shard: Option<Shard>,
+    /// Judge the runs that all shards printed, instead of playing the suite
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["panes", "scenario", "records", "shard"])]
+    merge: Option<PathBuf>,
 
     /// The protocol to run
     #[arg(long, value_name = "NAME", default_value_t)]
@@ -110,16 +117,33 @@ fn run_suite(args: &Args, rows: &[String]) -> Result<()> {
     let Args { sites, duration, compare, .. } = *args;
     let threads = args.threads.map_or_else(cores, usize::from);
     let suite = Suite { rows: rows.into(), seeds: args.seeds.clone(), sites, duration, compare, threads };
+    let results = match (args.shard, &args.merge) {
+        (Some(shard), _) => return print_json(&play(&suite, shard)?),
+        (None, Some(path)) => suite.judge(read_runs(path)?)?,
+        (None, None) => suite.judge(play(&suite, Shard::WHOLE)?)?,
+    };
+    writeln!(io::stdout(), "{}", results.describe())?;
+    ensure!(results.passed(), "a target was missed");
+    Ok(())
+}
+
+fn play(suite: &Suite, shard: Shard) -> Result<Vec<Run>> {
     let progress = ProgressBar::no_length();
-    let results = suite.run(|done, all| {
+    let runs = suite.play(shard, |done, all| {
         progress.set_length(all as u64);
         progress.set_position(done as u64);
     });
     progress.finish_and_clear();
-    let results = results?;
-    writeln!(io::stdout(), "{}", results.describe())?;
-    ensure!(results.passed(), "a target was missed");
-    Ok(())
+    runs
+}
+
+fn read_runs(path: &Path) -> Result<Vec<Run>> {
+    let text = std::fs::read_to_string(path).with_context(|| cannot_read(path))?;
+    text.lines().map(serde_json::from_str).collect::<Result<_, _>>().with_context(|| cannot_read(path))
+}
+
+fn print_json(lines: &[impl Serialize]) -> Result<()> {
+    lines.iter().try_for_each(|line| Ok(writeln!(io::stdout(), "{}", serde_json::to_string(line)?)?))
 }
 
 fn run_replay(args: &Args) -> Result<()> {
@@ -140,15 +164,10 @@ fn run_replay(args: &Args) -> Result<()> {
         std::fs::write(path, plot::svg(&outcome))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let mut out = io::stdout().lock();
     if args.json {
-        for report in &outcome.reports {
-            writeln!(out, "{}", serde_json::to_string(report)?)?;
-        }
-    } else {
-        writeln!(out, "{}", text::describe(&outcome))?;
+        return print_json(&outcome.reports);
     }
-    Ok(())
+    Ok(writeln!(io::stdout(), "{}", text::describe(&outcome))?)
 }
 
 impl Args {
@@ -180,6 +199,13 @@ fn cores() -> usize {
 
 fn cannot_read(path: &Path) -> String {
     format!("cannot read {}", path.display())
+}
+
+fn parse_shard(text: &str) -> Result<Shard> {
+    let (index, of) = text.split_once('/').context("write it as K/N, such as 0/8")?;
+    let shard = Shard { index: index.parse()?, of: of.parse()? };
+    ensure!(shard.index < shard.of.get(), "K counts from 0, so it is less than N");
+    Ok(shard)
 }
 
 fn parse_round_trips(text: &str) -> Result<RangeInclusive<u64>> {

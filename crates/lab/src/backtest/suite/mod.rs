@@ -1,18 +1,20 @@
 //! Every traffic and delay target, measured in one go.
 
+mod results;
 mod rows;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
-use self::rows::{Case, Measure, Row, Target};
-use super::report::percentile;
-use super::text::seconds;
+pub use self::results::Results;
+use self::rows::{Case, Row, Target};
 use super::trace::{Story, Trace};
 use super::{Options, Protocol, Report, replay};
 use crate::scenario::{self, Scenario};
@@ -42,8 +44,9 @@ pub struct Suite {
     pub threads: usize,
 }
 
-#[derive(Debug)]
-struct Run {
+/// One scenario, played with one seed. Its reports leave out the changes, which have been checked.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Run {
     case: Case,
     seed: u64,
     reports: Vec<Report>,
@@ -59,31 +62,55 @@ impl Run {
     }
 }
 
+/// A run that is still to be played.
 struct Job {
     case: Case,
     seed: u64,
     protocols: Vec<Protocol>,
-    story: Story,
+}
+
+/// One of `of` equal parts of the runs, counted from 0, for one machine to play.
+#[derive(Clone, Copy, Debug)]
+pub struct Shard {
+    /// Which part.
+    pub index: usize,
+    /// How many parts there are.
+    pub of: NonZeroUsize,
+}
+
+impl Shard {
+    /// All the runs.
+    pub const WHOLE: Self = Self { index: 0, of: NonZeroUsize::MIN };
 }
 
 impl Suite {
-    /// Plays every scenario of the chosen rows. `progress` is told how many runs are done, and of how many.
-    pub fn run(&self, progress: impl Fn(usize, usize) + Sync) -> Result<Results> {
-        let rows = self.chosen_rows()?;
-        let jobs = self.jobs(&rows)?;
+    /// Plays a shard of the chosen rows. `progress` is told how many runs are done, and of how many.
+    pub fn play(&self, shard: Shard, progress: impl Fn(usize, usize) + Sync) -> Result<Vec<Run>> {
+        let jobs: Vec<_> =
+            self.jobs(&self.chosen_rows()?).into_iter().skip(shard.index).step_by(shard.of.get()).collect();
+        let jobs: Vec<_> =
+            jobs.into_par_iter().map(|job| Ok((self.story(&job)?, job))).collect::<Result<_>>()?;
         let (all, runs) = (jobs.len(), Mutex::new(Vec::new()));
         let done = |run| {
             let mut runs = runs.lock().expect("no thread panics with the lock");
             runs.push(run);
             progress(runs.len(), all);
         };
-        let tick_sums = |job: &Job| job.story.shape().sites * job.story.rules().pane_keys().len();
-        let (heavy, light) = jobs.into_iter().partition(|job| tick_sums(job) > HEAVY_TICK_SUMS);
-        self.play(light, 1, &done)?;
-        self.play(heavy, HEAVY_THREADS.min(self.threads), &done)?;
-        let mut runs = runs.into_inner()?;
-        runs.sort_by_key(|run| (run.case.clone(), run.seed));
-        Ok(Results { rows, runs })
+        let tick_sums = |story: &Story| story.shape().sites * story.rules().pane_keys().len();
+        let (heavy, light) = jobs.into_iter().partition(|(story, _)| tick_sums(story) > HEAVY_TICK_SUMS);
+        self.work_through(light, self.threads, &done)?;
+        self.work_through(heavy, self.threads / HEAVY_THREADS, &done)?;
+        Ok(runs.into_inner()?)
+    }
+
+    /// Holds the runs of all shards against the chosen rows. None that they need may be missing.
+    pub fn judge(&self, mut played: Vec<Run>) -> Result<Results> {
+        let rows = self.chosen_rows()?;
+        let find = |Job { case, seed, .. }| {
+            let index = played.iter().position(|run| run.case == case && run.seed == seed);
+            Ok(played.swap_remove(index.with_context(|| format!("no shard has seed {seed} of {case:?}"))?))
+        };
+        Ok(Results { runs: self.jobs(&rows).into_iter().map(find).collect::<Result<_>>()?, rows })
     }
 
     fn chosen_rows(&self) -> Result<Vec<Row>> {
@@ -97,7 +124,7 @@ impl Suite {
     }
 
     /// Rows that share a case share its runs.
-    fn jobs(&self, rows: &[Row]) -> Result<Vec<Job>> {
+    fn jobs(&self, rows: &[Row]) -> Vec<Job> {
         let mut cases = BTreeMap::<&Case, Vec<Protocol>>::new();
         for row in rows {
             let needed = |&protocol: &Protocol| {
@@ -110,23 +137,30 @@ impl Suite {
                 *known = Protocol::ALL.into_iter().filter(|it| needed(it) || known.contains(it)).collect();
             }
         }
-        let jobs: Vec<_> =
-            cases.iter().flat_map(|case| self.seeds.clone().map(move |seed| (case, seed))).collect();
-        let job = |((&case, protocols), seed): ((&&Case, &Vec<Protocol>), u64)| {
-            let (sites, lease) = (case.sites.or(self.sites), Some(Duration::from_secs(case.lease_s)));
-            let options =
-                scenario::Options { seed, sites, lease, duration: self.duration, ..Default::default() };
-            let story = Story::new(Scenario::load(&case.scenario)?.plan(&options)?);
-            Ok(Job { case: case.clone(), seed, protocols: protocols.clone(), story })
-        };
-        jobs.into_par_iter().map(job).collect()
+        let jobs = cases.into_iter().flat_map(|(case, protocols)| {
+            self.seeds.clone().map(move |seed| Job { case: case.clone(), seed, protocols: protocols.clone() })
+        });
+        jobs.collect()
     }
 
-    fn play(&self, jobs: Vec<Job>, threads: usize, done: &(impl Fn(Run) + Sync)) -> Result<()> {
-        let jobs = Mutex::new(jobs);
+    fn story(&self, &Job { ref case, seed, .. }: &Job) -> Result<Story> {
+        let (sites, lease) = (case.sites.or(self.sites), Some(Duration::from_secs(case.lease_s)));
+        let options = scenario::Options { seed, sites, lease, duration: self.duration, ..Default::default() };
+        Ok(Story::new(Scenario::load(&case.scenario)?.plan(&options)?))
+    }
+
+    /// Plays at most `at_once` jobs at a time, which share the threads.
+    fn work_through(
+        &self,
+        jobs: Vec<(Story, Job)>,
+        at_once: usize,
+        done: &(impl Fn(Run) + Sync),
+    ) -> Result<()> {
+        let workers = at_once.min(jobs.len()).max(1);
+        let (threads, jobs) = (self.threads / workers, Mutex::new(jobs));
         let next = || jobs.lock().expect("no thread panics with the lock").pop();
         let work = || {
-            while let Some(Job { case, seed, protocols, mut story }) = next() {
+            while let Some((mut story, Job { case, seed, protocols })) = next() {
                 let options = Options {
                     protocols,
                     round_trip_ms: ROUND_TRIP_MS,
@@ -134,85 +168,15 @@ impl Suite {
                     coordinators: COORDINATORS,
                     threads,
                 };
-                done(Run { case, seed, reports: replay(&mut story, &options, |_| {})?.reports });
+                let mut reports = replay(&mut story, &options, |_| {})?.reports;
+                reports.iter_mut().for_each(|report| report.changes.clear());
+                done(Run { case, seed, reports });
             }
             Ok(())
         };
         std::thread::scope(|scope| {
-            let workers: Vec<_> = (0..self.threads / threads).map(|_| scope.spawn(work)).collect();
+            let workers: Vec<_> = (0..workers).map(|_| scope.spawn(work)).collect();
             workers.into_iter().try_for_each(|worker| worker.join().expect("a replay does not panic"))
         })
     }
-}
-
-/// What the suite measured.
-#[derive(Debug)]
-pub struct Results {
-    rows: Vec<Row>,
-    runs: Vec<Run>,
-}
-
-impl Results {
-    /// Whether every target was met, with no promise broken.
-    pub fn passed(&self) -> bool {
-        self.measures().iter().all(|(_, measure)| measure.met)
-    }
-
-    /// Two Markdown tables: each scenario over all seeds, then each target against its worst run.
-    pub fn describe(&self) -> String {
-        let mut lines = vec![
-            "| Scenario | Sites | Lease | Protocol | Messages | Worst 10 s | Wire bytes | Alerts | Median delay | p99 |".into(),
-            "|---|--:|--:|---|--:|--:|--:|--:|--:|--:|".to_owned(),
-        ];
-        for runs in self.runs.chunk_by(|a, b| a.case == b.case) {
-            lines.extend(Protocol::ALL.into_iter().filter_map(|protocol| summary(runs, protocol)));
-        }
-        lines.push("\n| Row | Target | Measured, at worst | |\n|---|---|---|---|".into());
-        for (row, Measure { target, measured, met }) in self.measures() {
-            lines.push(format!(
-                "| {row} | {target} | {measured} | {} |",
-                if met { "pass" } else { "**miss**" }
-            ));
-        }
-        lines.join("\n")
-    }
-
-    fn measures(&self) -> Vec<(&str, Measure)> {
-        let mut measures = Vec::new();
-        for row in &self.rows {
-            let runs: Vec<_> = self.runs.iter().filter(|run| row.cases.contains(&run.case)).collect();
-            measures.extend(row.targets.iter().map(|target| (row.name.as_str(), target.measure(&runs))));
-        }
-        measures.push(("every run", self.promises()));
-        measures
-    }
-
-    fn promises(&self) -> Measure {
-        let broken =
-            self.runs.iter().flat_map(|run| run.shipped().broken_promises.iter().map(move |why| (run, why)));
-        let broken: Vec<_> = broken.collect();
-        let first =
-            broken.first().map(|(run, why)| format!(" ({}, seed {}: {why})", run.case.scenario, run.seed));
-        let measured = format!("{} in {} runs{}", broken.len(), self.runs.len(), first.unwrap_or_default());
-        Measure { target: "no promise broken".into(), measured, met: broken.is_empty() }
-    }
-}
-
-/// One protocol on one case: means over the seeds, but the worst of the worst 10 s.
-fn summary(runs: &[Run], protocol: Protocol) -> Option<String> {
-    let reports: Vec<_> = runs.iter().map(|run| run.report(protocol)).collect::<Option<_>>()?;
-    let mean =
-        |figure: fn(&Report) -> f64| reports.iter().map(|it| figure(it)).sum::<f64>() / reports.len() as f64;
-    let delays_ms: Vec<_> = reports.iter().flat_map(|report| report.alert_delays_ms.clone()).collect();
-    let Case { scenario, lease_s, .. } = &runs[0].case;
-    Some(format!(
-        "| {scenario} | {} | {lease_s} s | {protocol} | {:.3} | {:.2} | {:.1} | {} | {} | {} |",
-        reports[0].sites,
-        mean(Report::message_rate),
-        reports.iter().map(|report| report.worst_10s_rate()).fold(0.0, f64::max),
-        mean(Report::byte_rate),
-        delays_ms.len(),
-        seconds(percentile(&delays_ms, 50)),
-        seconds(percentile(&delays_ms, 99)),
-    ))
 }

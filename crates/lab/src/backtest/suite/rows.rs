@@ -1,5 +1,7 @@
 //! The targets that the shipped protocol is held to, and the scenarios that each is measured on.
 
+use serde::{Deserialize, Serialize};
+
 use super::Run;
 use crate::backtest::report::percentile;
 use crate::backtest::text::seconds;
@@ -12,7 +14,7 @@ const USUAL_LEASE_S: u64 = 10;
 const LARGE_FLEET_SITES: usize = 10_000;
 
 /// One way to play one scenario.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Case {
     /// `None` is the suite's own number.
     pub sites: Option<usize>,
