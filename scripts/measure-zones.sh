@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# What each zone costs, in messages per site per second. journal/zones.md holds the results.
+# What each zone costs, in messages per site per second. journal/ holds the results.
 #
 #   scripts/measure-zones.sh expression   correlation as a built-in and as a plain expression
 #   scripts/measure-zones.sh built-ins    every built-in on the calm scenario, above and below
