@@ -1,5 +1,6 @@
 //! `safezone bench-leader`.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -30,6 +31,9 @@ pub struct Args {
     /// The window, which is filled first
     #[arg(long, value_parser = humantime::parse_duration, default_value = "10s")]
     window: Duration,
+    /// Keep the coordinators' data and logs in this new directory
+    #[arg(long)]
+    dir: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -41,6 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
     let mut spec = Spec::new(std::env::current_exe()?, traffic.rules().source(), args.sites);
     spec.coordinators = args.coordinators.into();
+    spec.dir = args.dir;
     let figures = runtime::block_on_until_signal(leader::run(spec, traffic))?.context("interrupted")?;
     print::json(&figures)?;
     figures.ensure_kept()

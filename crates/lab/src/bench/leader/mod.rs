@@ -6,6 +6,7 @@
 mod stand_in;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -33,6 +34,8 @@ pub struct Figures {
     pub alert_delays_ms: Vec<Option<u64>>,
     /// How often a status became UNCERTAIN once the window was full.
     pub uncertain_changes: usize,
+    /// The longest that a stand-in was in sealing a tick. Above 100, this machine is too busy to play the sites.
+    pub stand_ins_late_ms_max: u64,
     /// All coordinators together, on average.
     pub central_cores: f64,
     /// The most that one coordinator used in one second.
@@ -58,8 +61,9 @@ pub async fn run(spec: Spec, traffic: Arc<Traffic>) -> anyhow::Result<Figures> {
     let start = Tick::at(clock::unix_ms());
     let sites = Background::new("sites", std::thread::available_parallelism()?.get().div_ceil(2))?;
     let links: Vec<_> = cluster.links().iter().map(ToString::to_string).collect();
+    let late_ms = Arc::new(AtomicU64::new(0));
     for index in 0..traffic.sites() {
-        sites.handle().spawn(stand_in::run(index, traffic.clone(), start, links.clone()));
+        sites.handle().spawn(stand_in::run(index, traffic.clone(), start, links.clone(), late_ms.clone()));
     }
     clock::sleep_until((start + traffic.fill_ticks()).end_ms()).await;
 
@@ -71,6 +75,7 @@ pub async fn run(spec: Spec, traffic: Arc<Traffic>) -> anyhow::Result<Figures> {
         ended = watch(&client, &mut seen) => ended?,
         ended = play(&mut cluster, kills_ms, end_ms, &mut figures) => ended?,
     }
+    figures.stand_ins_late_ms_max = late_ms.load(Ordering::Relaxed);
     figures.alert_delays_ms = alerts.iter().map(|crossing| delay_ms(crossing, start, &seen)).collect();
     figures.uncertain_changes = seen.iter().filter(|(_, change)| change.status == State::Uncertain).count();
     Ok(figures)

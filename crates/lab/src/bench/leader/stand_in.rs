@@ -1,6 +1,7 @@
 //! A site without its process: the product's window, state machine and links, fed sums instead of records.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use safezone_net::link::{Dialer, Hello};
@@ -23,7 +24,15 @@ enum Event {
 }
 
 /// Plays one site's traffic, with the scenario's first tick at `start`, until it is dropped.
-pub async fn run(index: usize, traffic: Arc<Traffic>, start: Tick, coordinators: Vec<String>) {
+///
+/// `late_ms` is raised to the longest that it has been in sealing a tick.
+pub async fn run(
+    index: usize,
+    traffic: Arc<Traffic>,
+    start: Tick,
+    coordinators: Vec<String>,
+    late_ms: Arc<AtomicU64>,
+) {
     let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
     let hello = Hello::site(site_name(index), "");
     let dialer = |address| Dialer::new(&Security::default(), address, hello.clone(), &Default::default());
@@ -39,7 +48,10 @@ pub async fn run(index: usize, traffic: Arc<Traffic>, start: Tick, coordinators:
         Site::new(Boot { incarnation: rand::random(), tick: start, position: 0, term: Term(0), rules });
     let (mut played, mut event) = (0, None);
     loop {
-        while (start + played).end_ms() <= now().unix_ms {
+        while let Some(ms) = now().unix_ms.checked_sub((start + played).end_ms()) {
+            if played >= traffic.fill_ticks() && ms > late_ms.load(Ordering::Relaxed) {
+                late_ms.fetch_max(ms, Ordering::Relaxed);
+            }
             source.pane(played, &mut pane);
             window.push(start + played, Span { first: played + 1, last: played + 1 }, &pane);
             site.handle_sealed(now(), window.seal(start + played));
