@@ -11,6 +11,8 @@ mod sites;
 
 use std::sync::Arc;
 
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router, middleware};
 use safezone_net::http::ApiError;
@@ -86,9 +88,22 @@ impl Api {
             .merge(security.require(Scope::Read, read))
             .merge(security.require(Scope::Admin, admin))
             .route("/openapi.json", get(|| async { Json(document()) }))
+            .layer(middleware::map_response(errors_as_json))
             .with_state(api)
             .merge(dashboard::router())
     }
+}
+
+/// axum answers in plain text when it cannot parse a path, a query or a body.
+async fn errors_as_json(response: Response) -> Response {
+    let content_type = response.headers().get(CONTENT_TYPE);
+    let is_text = content_type.is_some_and(|value| value.as_bytes().starts_with(b"text/plain"));
+    let status = response.status();
+    if !(is_text && status.is_client_error()) {
+        return response;
+    }
+    let text = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
+    ApiError::new(status, String::from_utf8_lossy(&text)).into_response()
 }
 
 fn document() -> utoipa::openapi::OpenApi {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::extract::rejection::JsonRejection;
 use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
 use safezone_protocol::{SiteView, TICK_MS};
@@ -49,11 +48,7 @@ pub async fn list(State(api): Shared) -> Answer<Sites> {
     (status = 400, description = "The change has a mistake, and nothing changed"),
     (status = 503, description = "The outcome is unknown; make the call again"),
 ))]
-pub async fn change(
-    State(api): Shared,
-    body: Result<Json<FleetChange>, JsonRejection>,
-) -> Answer<FleetVersion> {
-    let Json(change) = body.map_err(|mistake| ApiError::bad_request(mistake.body_text()))?;
+pub async fn change(State(api): Shared, Json(change): Json<FleetChange>) -> Answer<FleetVersion> {
     api.administer(|api, stored| replace(api, stored, change)).await
 }
 

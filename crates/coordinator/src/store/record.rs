@@ -98,7 +98,13 @@ impl Record {
 
     pub fn pack(&self) -> Packed {
         let plain = postcard::to_stdvec(self).expect("a record is plain data");
-        let compressed = zstd::bulk::compress(&plain, 3).expect("compressing in memory cannot fail");
+        let compress = || {
+            let mut compressor = zstd::bulk::Compressor::new(zstd::DEFAULT_COMPRESSION_LEVEL)?;
+            // redb checks its own checksums only after a crash.
+            compressor.include_checksum(true)?;
+            compressor.compress(&plain)
+        };
+        let compressed = compress().expect("compressing in memory cannot fail");
         Packed([&[FORMAT], &compressed[..]].concat().into())
     }
 }

@@ -72,6 +72,8 @@ async fn every_replica_serves_every_call() {
         let sampled = async || series().await?.exact.pop().filter(|point| point.value == 50.0);
         wait_until("the alert's value is sampled", PATIENCE, sampled).await.unwrap();
     }
+    let garbled = cluster.http().get(format!("{}/v1/cuts/latest", cluster.url(Node::Coordinator(0))));
+    assert!(garbled.send().await.unwrap().json::<Value>().await.unwrap()["error"].is_string());
     for path in ["/v1/rules/low", "/v1/cuts/7", "/v1/config/2"] {
         assert_eq!(code(&cluster, path, "").await, 404, "{path}");
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use safezone_lab::cluster::wait_until;
 
 use super::*;
+use crate::store::record::{Packed, Record, Stamp};
 
 /// Waits for an earlier handle's task to let go of the file.
 async fn open(directory: &Path, retention: Retention) -> Author {
@@ -93,4 +94,16 @@ async fn a_rule_that_is_redefined_has_no_status_until_it_gets_a_new_one() {
     assert!(author.claims(0, 5).await && author.commits(commit(5, &[("a", 1), ("b", 2)])).await);
     assert!(author.commits(Commit { rules: Some(rules(2)), ..commit(5, &[]) }).await);
     assert_eq!((author.status("a"), author.status("b")), (None, Some(epoch(5, 2))));
+}
+
+#[test]
+fn a_record_with_a_flipped_bit_is_never_read_as_another() {
+    let packed = Record::new(Stamp::default(), Epoch(0), &commit(5, &[("a", 1)])).pack();
+    for bit in 0..packed.0.len() * 8 {
+        let mut damaged = packed.0.to_vec();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        if let Ok((record, _)) = Packed(damaged.into()).unpack() {
+            assert_eq!(record.pack().0, packed.0, "bit {bit}");
+        }
+    }
 }
