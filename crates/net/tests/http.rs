@@ -1,0 +1,45 @@
+//! No client can hold the HTTP server for long. The clock is paused, so that timeouts pass at once.
+
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::routing::{get, post};
+use safezone_net::Security;
+use safezone_net::http::Server;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// Starts a server, and sends it the start of a conversation.
+async fn begin(request: &str, shutdown: CancellationToken) -> (TcpStream, JoinHandle<()>) {
+    let endless = async || Body::from_stream(futures::stream::pending::<std::io::Result<String>>());
+    let router = Router::new().route("/endless", get(endless)).route("/echo", post(async |body: String| body));
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), &Security::default()).unwrap();
+    let mut client = TcpStream::connect(server.local_addr()).await.unwrap();
+    client.write_all(request.as_bytes()).await.unwrap();
+    (client, tokio::spawn(server.serve(router, shutdown)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_stalls_at_any_point_is_dropped() {
+    let whole = "POST /echo HTTP/1.1\r\nHost: x\r\nContent-Length: 5\r\n\r\nhello";
+    for sent in [0, 10, whole.len() - 2, whole.len()] {
+        let start = Instant::now();
+        let (mut client, _server) = begin(&whole[..sent], CancellationToken::new()).await;
+        let _ = client.read_to_end(&mut Vec::new()).await;
+        assert!(start.elapsed() <= Duration::from_secs(61), "after {sent} bytes");
+    }
+}
+
+#[tokio::test]
+async fn shutdown_does_not_wait_for_an_endless_stream() {
+    let shutdown = CancellationToken::new();
+    let (mut client, server) = begin("GET /endless HTTP/1.1\r\nHost: x\r\n\r\n", shutdown.clone()).await;
+    client.read_u8().await.unwrap();
+    tokio::time::pause();
+    shutdown.cancel();
+    tokio::time::timeout(Duration::from_secs(2), server).await.unwrap().unwrap();
+}
