@@ -12,6 +12,10 @@ impl Source for Replica {
         self.glance(|vouched| (vouched.view.leader == self.id).then_some(vouched.view.term)).flatten()
     }
 
+    async fn confirm(&self) {
+        self.store.confirm().await;
+    }
+
     fn news(&self, after: Epoch) -> News {
         let copy = self.store.copy();
         News {

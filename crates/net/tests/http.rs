@@ -16,7 +16,8 @@ use tokio_util::sync::CancellationToken;
 /// Starts a server, and sends it the start of a conversation.
 async fn begin(request: &str, shutdown: CancellationToken) -> (TcpStream, JoinHandle<()>) {
     let endless = async || Body::from_stream(futures::stream::pending::<std::io::Result<String>>());
-    let router = Router::new().route("/endless", get(endless)).route("/echo", post(async |body: String| body));
+    let router =
+        Router::new().route("/endless", get(endless)).route("/echo", post(async |body: String| body));
     let server = Server::bind(([127, 0, 0, 1], 0).into(), &Security::default()).unwrap();
     let mut client = TcpStream::connect(server.local_addr()).await.unwrap();
     client.write_all(request.as_bytes()).await.unwrap();

@@ -8,7 +8,8 @@ use safezone_net::now;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
-use crate::destination::{Destination, Fence};
+use crate::destination::Destination;
+use crate::fence::Fence;
 use crate::ledger::ALERT_LIFETIME_MS;
 use crate::{Alert, Ledger};
 

@@ -1,7 +1,5 @@
 //! One address that is posted to, and how that is going.
 
-use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -9,11 +7,10 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use reqwest::Url;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderMap};
-use reqwest::{Body, Url};
 
-/// Says whether this coordinator still leads.
-pub(crate) type Fence = Arc<dyn Fn() -> bool + Send + Sync>;
+use crate::fence::Fence;
 
 type Labels = [(&'static str, String); 1];
 
@@ -67,7 +64,7 @@ impl Destination {
         let request = self.http.post(self.url.clone()).timeout(timeout).headers(headers);
         let request = request.header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, json.len());
         self.requests.inc();
-        let error = match request.body(fenced(json, fence.clone())).send().await {
+        let error = match request.body(fence.guard(json)).send().await {
             Ok(response) if response.status().is_success() => None,
             Ok(response) => Some(response.status().to_string()),
             Err(error) => Some(format!("{:#}", anyhow::Error::from(error.without_url()))),
@@ -82,13 +79,4 @@ impl Destination {
         }
         error.is_none()
     }
-}
-
-/// A body that is withheld unless the fence holds as it is about to be written.
-///
-/// Asking any earlier would let a leader that was paused while connecting speak after its successor.
-fn fenced(bytes: Vec<u8>, fence: Fence) -> Body {
-    Body::wrap_stream(futures::stream::once(async move {
-        if fence() { Ok(bytes) } else { Err(io::Error::other("this coordinator no longer leads")) }
-    }))
 }

@@ -8,6 +8,7 @@ mod alert;
 mod alertmanager;
 mod damper;
 mod destination;
+mod fence;
 mod ledger;
 mod notifier;
 mod webhook;
@@ -23,8 +24,11 @@ use safezone_rules::RuleSet;
 
 /// What a [`Notifier`] needs of its coordinator.
 pub trait Source: Send + Sync + 'static {
-    /// The term in which this coordinator leads, if it can vouch for that by the clock at this instant.
+    /// The term in which this coordinator leads and can vouch for statuses, as far as it knows.
     fn leading(&self) -> Option<Term>;
+
+    /// Waits until it knows of everything that was stored before this call.
+    fn confirm(&self) -> impl Future<Output = ()> + Send;
 
     /// What has been committed after an epoch. It is called at every step, so it must be cheap.
     fn news(&self, after: Epoch) -> News;

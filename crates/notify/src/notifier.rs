@@ -14,7 +14,8 @@ use safezone_protocol::coordinator::STEP_MS;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::destination::{Destination, Fence, Metrics};
+use crate::destination::{Destination, Metrics};
+use crate::fence::Fence;
 use crate::webhook::{Secret, Webhook, fingerprint};
 use crate::{Ledger, Source, alertmanager};
 
@@ -85,11 +86,10 @@ impl Notifier {
                 sleep(STEP).await;
                 continue;
             };
-            let source_for_fence = source.clone();
-            let fence: Fence = Arc::new(move || source_for_fence.leading() == Some(term));
+            let fence = Fence::new(source.clone(), term);
             tokio::select! {
                 biased;
-                () = async { while fence() { sleep(STEP).await } } => {}
+                () = async { while source.leading() == Some(term) { sleep(STEP).await } } => {}
                 () = self.lead(&*source, term, &fence) => {}
             }
             self.webhooks.iter().for_each(|webhook| _ = webhook.destination.undelivered.set(0));

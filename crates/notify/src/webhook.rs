@@ -14,7 +14,8 @@ use safezone_net::now;
 use serde_json::json;
 use tokio::sync::watch;
 
-use crate::destination::{Destination, Fence};
+use crate::destination::Destination;
+use crate::fence::Fence;
 use crate::{Ledger, Page};
 
 const TIMEOUT: Duration = Duration::from_secs(5);

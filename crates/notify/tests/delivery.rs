@@ -64,6 +64,8 @@ impl Source for Leader {
         (self.store.term.load(SeqCst) == self.term.0).then_some(self.term)
     }
 
+    async fn confirm(&self) {}
+
     fn news(&self, after: Epoch) -> News {
         let changes = self.store.changes.lock().unwrap()[after.0 as usize..].to_vec();
         News { rules: self.rules.clone(), fleet: Arc::new(Fleet::default()), changes }

@@ -34,7 +34,9 @@ impl Chain {
     pub async fn start(damping: &str) -> Result<Self> {
         let config = include_str!("../../../../../deploy/safezone.toml").replace("\"10m\"", "\"3s\"");
         let config = config.replace("keep_firing_for = \"5m\"", damping);
-        let mut cluster = Cluster::lay_out(Spec { coordinators: 3, ..Spec::new(BINARY, config, 1) })?;
+        let round_trips = vec![Duration::ZERO];
+        let mut cluster =
+            Cluster::lay_out(Spec { coordinators: 3, round_trips, ..Spec::new(BINARY, config, 1) })?;
         let (receiver, received) = start_receiver().await?;
         let alertmanager = start_alertmanager(&mut cluster, &receiver)?;
         for node in (0..3).map(Node::Coordinator) {

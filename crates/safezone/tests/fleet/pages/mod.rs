@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use chain::{Chain, PATIENCE};
-use safezone_lab::cluster::{Node, wait_until};
+use safezone_lab::cluster::{Node, Party, wait_until};
 use serde_json::{Value, json};
 
 use crate::harness::RULE;
@@ -59,9 +59,8 @@ async fn alertmanager_is_right_within_3_s_of_a_stale_leader_waking() -> Result<(
         let told = async || (chain.alert(RULE).await.ok()?.is_some() == firing).then_some(());
         wait_until("the new leader tells Alertmanager", PROMISE, told).await?;
         chain.cluster[Node::Coordinator(leader)].resume();
-        let wrong = last_wrong(&chain, firing).await?;
-        eprintln!("after the old leader woke, Alertmanager was last wrong at {wrong:?}");
-        ensure!(wrong < Some(PROMISE));
+        // Being right again within 3 s would keep the promise, but the stale word would have paged someone.
+        assert_eq!(last_wrong(&chain, firing).await?, None);
     }
 
     // A pause seldom falls in the instant between the last check and the write, so that word is sent from here.
@@ -72,6 +71,19 @@ async fn alertmanager_is_right_within_3_s_of_a_stale_leader_waking() -> Result<(
     ensure!(wrong < Some(PROMISE));
 
     assert!(webhook_states(&chain).ends_with(&["firing", "resolved", "firing", "resolved"].map(Value::from)));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_can_reach_only_alertmanager_falls_silent() -> Result<()> {
+    let chain = Chain::start("").await?;
+    chain.turn(true, Node::Coordinator(0)).await?;
+    let leader = chain.cluster.leader().await?;
+    chain.cluster.network().isolate(Party::Coordinator(leader));
+    chain.turn(false, Node::Coordinator((leader + 1) % 3)).await?;
+    let told = async || chain.alert(RULE).await.ok()?.is_none().then_some(());
+    wait_until("the new leader tells Alertmanager", PROMISE, told).await?;
+    assert_eq!(last_wrong(&chain, false).await?, None);
     Ok(())
 }
 

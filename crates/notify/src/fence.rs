@@ -1,0 +1,44 @@
+//! Keeps a leader that has been replaced from paging.
+//!
+//! One that wakes from a pause, or is cut off, believes for a while that it still leads. Only the store can tell it.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use reqwest::Body;
+use safezone_net::now;
+use safezone_protocol::Term;
+
+use crate::Source;
+
+/// An older answer from the store may be from before a pause. No standby takes over this quickly.
+const FRESH_MS: u64 = 250;
+
+/// Lets requests through during one term.
+pub(crate) struct Fence(Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>);
+
+impl Fence {
+    pub fn new(source: Arc<impl Source>, term: Term) -> Self {
+        Self(Box::new(move || still_leads(source.clone(), term).boxed()))
+    }
+
+    /// A body that asks the store as it is about to be written, once the slow work of connecting is done.
+    pub fn guard(&self, bytes: Vec<u8>) -> Body {
+        let allowed =
+            |leads| if leads { Ok(bytes) } else { Err(io::Error::other("this coordinator no longer leads")) };
+        Body::wrap_stream(self.0().map(allowed).into_stream())
+    }
+}
+
+/// The request's timeout bounds this.
+async fn still_leads(source: Arc<impl Source>, term: Term) -> bool {
+    loop {
+        let asked_ms = now().steady_ms;
+        source.confirm().await;
+        if now().steady_ms - asked_ms <= FRESH_MS {
+            return source.leading() == Some(term);
+        }
+    }
+}
