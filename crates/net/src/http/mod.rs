@@ -1,5 +1,6 @@
 //! Serving HTTP.
 
+mod body;
 mod error;
 mod operations;
 mod server;

@@ -11,8 +11,8 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use tower_http::timeout::RequestBodyTimeoutLayer;
 
+use super::body::bound_stalls;
 use crate::Security;
 use crate::socket::{self, Accepted, Port};
 
@@ -54,7 +54,7 @@ impl Server {
 
     /// Serves until `shutdown`, and then lets running requests finish.
     pub async fn serve(self, router: Router, shutdown: CancellationToken) {
-        let router = router.layer(RequestBodyTimeoutLayer::new(IDLE_TIMEOUT));
+        let router = router.layer(axum::middleware::map_request(bound_stalls));
         let connections = TaskTracker::new();
         while let Some(accepted) = shutdown.run_until_cancelled(self.port.accept()).await {
             let remote = accepted.remote;
