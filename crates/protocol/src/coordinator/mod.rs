@@ -277,7 +277,9 @@ impl Coordinator {
         if !waited_for {
             self.standby.expect(now, term, leader, self.rank_after(leader));
         }
-        if waited_for || leader == Some(self.post.me) || self.post.coordinators == 1 {
+        // An empty store names nobody to wait for, and meanwhile every site would repeat itself on every link.
+        let is_next = leader.unwrap_or(CoordinatorId(0)) == self.post.me;
+        if waited_for || is_next || self.post.coordinators == 1 {
             self.standby.take_over_now();
         }
     }

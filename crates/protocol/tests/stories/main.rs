@@ -56,6 +56,15 @@ fn a_site_that_cannot_reach_the_leader_goes_through_a_standby() {
 }
 
 #[test]
+fn a_report_between_heartbeats_is_repeated_to_a_standby() {
+    let mut stage = Stage::settled(2);
+    stage.run(1_500);
+    stage.cut_off.insert((1, 0));
+    stage.windows[1] = [900_000, 50_000];
+    assert_snapshot!(stage.run(3_000));
+}
+
+#[test]
 fn a_standby_takes_over_from_a_dead_leader() {
     let mut stage = Stage::settled(2);
     stage.dead = Some(0);
