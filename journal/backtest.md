@@ -46,5 +46,9 @@ Counting starts before the first cut, with cold coordinators. That costs every p
 it lands in the worst 10 s of a scenario that hovers from its first tick. Starting earlier would have hidden a cost
 that a real failover pays.
 
+It did show a waste. With three coordinators and an empty store, the first waited a second for a leader that could
+not exist, while every site repeated itself on every link. That put the worst 10 s of `hover` at 2.40, over the
+target of 2.0. Leading at once brought it to 1.90 (`--suite any-trace --sites 100 --seeds 1`).
+
 A crossing that finds the rule still firing has a delay of zero. Those are left out of the median, which they
 would flatter.

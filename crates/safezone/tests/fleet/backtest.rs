@@ -49,10 +49,10 @@ fn a_comparison_draws_every_protocol() {
     assert!(!picture.contains("NaN"));
 }
 
-/// The targets that do not need a large fleet or many seeds, unchanged. It guards against a dearer protocol.
+/// The targets of the rows that are cheap to play, unchanged. It guards against a dearer protocol.
 #[test]
 fn a_small_fleet_meets_the_traffic_targets() {
-    let rows = "calm long-lease sites-down partial-finding flapping built-ins expression";
+    let rows = "calm long-lease crossing any-trace sites-down partial-finding flapping built-ins expression";
     printed(
         safezone(&format!("backtest --suite {rows} --sites 100 --seeds 1 --threads 4")).output().unwrap(),
     );
