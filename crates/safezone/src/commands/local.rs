@@ -27,7 +27,7 @@ pub struct Args {
     /// An Alertmanager to send alerts to; may be repeated
     #[arg(long, value_name = "URL")]
     alertmanager: Vec<String>,
-    /// A receiver of every change; may be repeated
+    /// A receiver of pages; may be repeated
     #[arg(long, value_name = "URL")]
     webhook: Vec<String>,
 }
