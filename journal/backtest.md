@@ -37,6 +37,9 @@ written again as a rival, with what we had learned in its favour:
 On `surge` (800 sites, seed 1, entropy) that took it from 0.251 messages per site per second to 0.202, and its
 worst 10 s from 3.54 to 2.00. The target "below classic" is measured against this stronger one.
 
+The rivals use the product's zones, so they gain when those improve. Classic on `hover-correlation` cost 6.24 at the
+baseline, and costs 4.78 with both changes.
+
 FGM runs without the paper's optional rebalancing, which would put off some of its resyncs. That flatters us by an
 amount that we have not measured.
 
