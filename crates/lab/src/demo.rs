@@ -9,28 +9,26 @@ use safezone_coordinator::json::{RuleStatus, State};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 
-use crate::bench::{Blow, Harm, Report, Trial};
+use crate::bench::{Blow, Harm, Report, Stretch, Trial};
 use crate::clock;
 use crate::cluster::{Node, Spec, launch};
 use crate::load::Format;
 use crate::scenario::{Options, Scenario};
 
-const SITES: usize = 16;
-const RECORDS_PER_SITE_S: f64 = 1000.0;
-const FILL: Duration = Duration::from_secs(3);
-const STORY: Duration = Duration::from_secs(42);
+const FILL: Duration = Duration::from_secs(1);
+/// Longer than any scene.
+const PATIENCE_MS: u64 = 60_000;
 const LOST_SITE: usize = 5;
 /// Every site sends its sums every 1.5 s: the slowest pace that can keep the same 3 s.
 const PUSH_MESSAGES_PER_SITE_S: f64 = 1.0 / 1.5;
-const BAR_COLUMNS: f64 = 36.0;
+const PUSH_COLUMNS: f64 = 30.0;
+const MOST_COLUMNS: usize = 40;
 
 /// Plays the demo, and tells its story on standard output.
 pub async fn run(binary: &Path) -> anyhow::Result<Report> {
-    let (sites, rate) = (Some(SITES), Some(RECORDS_PER_SITE_S));
-    let options = Options { sites, rate, fill: Some(FILL), duration: Some(STORY), ..Options::default() };
-    let traffic = Scenario::load("kestrel")?.plan(&options)?;
-    println!("Starting {SITES} sites and a coordinator, each a process of its own.");
-    let spec = Spec::new(binary, traffic.rules().source(), SITES);
+    let traffic = Scenario::load("demo")?.plan(&Options { fill: Some(FILL), ..Options::default() })?;
+    println!("Starting {} sites and a coordinator, each a process of its own.", traffic.sites());
+    let spec = Spec::new(binary, traffic.rules().source(), traffic.sites());
     let mut trial = Trial::start(spec, traffic.clone(), Format::Ndjson).await?;
     println!(
         "The dashboard is at {}\n",
@@ -42,11 +40,11 @@ pub async fn run(binary: &Path) -> anyhow::Result<Report> {
     println!();
 
     let mut narrator = Narrator { start_ms: trial.time_of(0), unread: 0, told: HashMap::new() };
-    let at = |part: f64| trial.time_of(traffic.fill_ticks()) + STORY.mul_f64(part).as_millis() as u64;
+    let at = |phase: f64| trial.time_of(traffic.tick_at(phase));
     let scenes = [
-        (at(0.15), "Requests flow in. Each site checks its own safe zone, and keeps quiet."),
-        (at(0.55), "Traffic begins to collapse onto one origin."),
-        (at(0.9), "Traffic spreads out again."),
+        (at(0.57), "Requests flow in. Each site checks its own safe zone, and keeps quiet."),
+        (at(0.77), "Traffic begins to collapse onto one origin."),
+        (at(0.92), "Traffic spreads out again."),
     ];
     for (until_ms, words) in scenes {
         narrator.say(words);
@@ -90,7 +88,7 @@ impl Narrator {
 
     /// Tells of each change of status, until `done`.
     async fn follow(&mut self, trial: &mut Trial, done: impl Fn(&Told) -> bool) -> anyhow::Result<()> {
-        let deadline_ms = clock::unix_ms() + STORY.as_millis() as u64;
+        let deadline_ms = clock::unix_ms() + PATIENCE_MS;
         while !done(&self.told) {
             anyhow::ensure!(clock::unix_ms() < deadline_ms, "the status that the story leads to never came");
             trial.run_until(clock::unix_ms() + 20).await?;
@@ -124,23 +122,23 @@ fn coloured(state: State) -> StyledObject<&'static str> {
     }
 }
 
-fn summarize(report: &Report) {
-    let (seconds, raw) = (report.whole.cost.seconds, report.whole.acked_records_per_s);
-    let costs = [
-        ("shipping every record", raw),
-        ("pushing sums every 1.5 s", PUSH_MESSAGES_PER_SITE_S * SITES as f64),
-        ("safezone", report.whole.cost.messages_per_site_s * SITES as f64),
-    ];
-    println!("\nMessages in those {seconds:.0} s, heartbeats included");
-    for (way, per_s) in costs {
-        let columns = (BAR_COLUMNS * per_s / costs[1].1).round() as usize;
-        let bar = if columns > BAR_COLUMNS as usize {
-            format!("{}…", "█".repeat(BAR_COLUMNS as usize + 8))
-        } else {
-            "█".repeat(columns)
-        };
+fn compare(when: &str, stretch: &Stretch, sites: usize) {
+    let (seconds, push) = (stretch.cost.seconds, PUSH_MESSAGES_PER_SITE_S * sites as f64);
+    println!("\nMessages {when} ({seconds:.0} s, heartbeats included)");
+    for (way, per_s) in [
+        ("shipping every record", stretch.acked_records_per_s),
+        ("pushing sums every 1.5 s", push),
+        ("safezone", stretch.cost.messages_per_site_s * sites as f64),
+    ] {
+        let columns = (PUSH_COLUMNS * per_s / push).round() as usize;
+        let bar = "█".repeat(columns.min(MOST_COLUMNS)) + if columns > MOST_COLUMNS { "…" } else { "" };
         println!("  {way:<25} {:>8.0}  {bar}", per_s * seconds);
     }
+}
+
+fn summarize(report: &Report) {
+    compare("while it was calm", &report.stretches["calm"], report.sites);
+    compare("over all of this eventful minute", &report.whole, report.sites);
     println!("\nAn oracle that knows only the acknowledged records has checked every answer.");
     if let Some(delay_ms) = report.alert_delay_worst_ms {
         println!("  The alert came {delay_ms} ms after the true value crossed.");

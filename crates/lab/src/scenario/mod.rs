@@ -140,9 +140,14 @@ impl Traffic {
         self.stage.timeline.ticks()
     }
 
+    /// The tick at a phase of the story, from 0 to 1.
+    pub fn tick_at(&self, phase: f64) -> u64 {
+        self.fill_ticks() + (phase * self.stage.timeline.story_ticks as f64) as u64
+    }
+
     /// The named parts of the story.
     pub fn stretches(&self) -> impl Iterator<Item = (&str, Range<u64>)> {
-        let at = |phase: f64| self.fill_ticks() + (phase * self.stage.timeline.story_ticks as f64) as u64;
+        let at = |phase: f64| self.tick_at(phase);
         self.stage
             .script
             .stretches
