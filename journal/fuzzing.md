@@ -1,0 +1,25 @@
+# Fuzzing
+
+Every parser of outside bytes has a target in `fuzz/`. `fuzz/run.sh [SECONDS [TARGET...]]` seeds and runs them, with
+libFuzzer on the stable compiler and with overflow checks on.
+
+A panic is not the only failure. A decoded batch must be whole and within its limits. The two JSON readers must agree.
+A configuration's mistakes must render, or its rules must sum extreme records and derive their zones. A wire message must
+come unchanged through a second link. The log's target frames the fuzzer's payloads itself, since a fuzzer would never
+get past the checksum.
+
+Each target's last run: ten minutes on one core of a busy machine. **None failed, in these or in the earlier runs.**
+
+| Target | Commit | Inputs | Edges covered |
+|---|---|---|---|
+| `arrow` | the decoder of 2bab0b6 | 45.8 million | 2056 |
+| `otlp` | the decoder of 2bab0b6 | 44.2 million | 2079 |
+| `gzip` | the decoder of 2bab0b6 | 20.0 million | 861 |
+| `json` | 20e7e15 | 11.1 million | 1787 |
+| `expression` | 20e7e15 | 2.6 million | 9457 |
+| `config` | b427bb3 | 7.1 million | 9295 |
+| `log` | b427bb3 | 73.8 million | 871 |
+| `wire` | b427bb3 | 116.9 million | 1589 |
+
+What they do not reach: inputs over 4 KiB, a site's recovery across several segments and its other files, and what the
+state machines do with a message that decodes but makes no sense.
