@@ -14,6 +14,7 @@ tools=(
     prometheus-alertmanager:prometheus-alertmanager
     nginx:nginx
     chromium:chromium
+    chromedriver:chromium-driver
     nft:nftables
     ss:iproute2
     curl:curl

@@ -1,13 +1,71 @@
-//! The page at `/`.
+//! The page at `/`: the files of `web/`, built into the binary.
 
 use axum::Router;
-use axum::response::Html;
-use axum::routing::get;
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::routing::{MethodRouter, get};
 
-const PAGE: &str =
-    r#"<!doctype html><title>safezone</title><a href="v1/rules">The rules and their statuses</a>"#;
+/// Nothing from outside, nothing inline, and no string may become markup.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
 
-/// These routes ask for no token, so they may hold no data.
+/// Each file's path on the server, and its text.
+macro_rules! files {
+    ($($name:literal,)*) => {
+        &[$((concat!("/web/", $name), include_str!(concat!("../../../../web/", $name)))),*]
+    };
+}
+
+const PAGE: &str = include_str!("../../../../web/index.html");
+
+const FILES: &[(&str, &str)] = files![
+    "api.js",
+    "app.js",
+    "fleet/traffic.js",
+    "fleet/view.js",
+    "format.js",
+    "icon.svg",
+    "overview.js",
+    "parts.js",
+    "plot.js",
+    "rule/chart.js",
+    "rule/cut.js",
+    "rule/history.js",
+    "rule/trend.js",
+    "rule/view.js",
+    "rules.js",
+    "style/base.css",
+    "style/fleet.css",
+    "style/overview.css",
+    "style/rule.css",
+    "vendor/preact-htm.js",
+];
+
+/// The page itself holds no data. It still goes behind the read token, so that a browser asks for that
+/// when the page is opened, and not in a call that gives up while someone is typing.
 pub fn router() -> Router {
-    Router::new().route("/", get(|| async { Html(PAGE) }))
+    let page = Router::new().route("/", serve("text/html; charset=utf-8", PAGE));
+    FILES.iter().fold(page, |router, (path, text)| router.route(path, serve(content_type(path), text)))
+}
+
+fn content_type(path: &str) -> &'static str {
+    match path.rsplit_once('.') {
+        Some((_, "css")) => "text/css; charset=utf-8",
+        Some((_, "svg")) => "image/svg+xml",
+        _ => "text/javascript; charset=utf-8",
+    }
+}
+
+fn serve(content_type: &'static str, text: &'static str) -> MethodRouter {
+    let headers = [
+        (CONTENT_TYPE, content_type),
+        (CONTENT_SECURITY_POLICY, POLICY),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (REFERRER_POLICY, "no-referrer"),
+        // After an upgrade, old and new files must not mix.
+        (CACHE_CONTROL, "no-cache"),
+    ];
+    get(async move || (headers, text))
 }

@@ -47,7 +47,7 @@ type Answer<T> = Result<Json<T>, ApiError>;
     paths(
         rules::list, rules::status, rules::series, rules::history, exact::ask, events::stream, cuts::cut,
         leader::name, config::running, config::version, config::apply, sites::list, sites::change,
-        sites::traffic,
+        sites::traffic, rules::sparklines,
     )
 )]
 struct Document;
@@ -73,6 +73,7 @@ impl Api {
             .route("/v1/rules/{name}/series", get(rules::series))
             .route("/v1/rules/{name}/history", get(rules::history))
             .route("/v1/rules/{name}/exact", post(exact::ask).route_layer(on_leader()))
+            .route("/v1/sparklines", get(rules::sparklines))
             .route("/v1/events", get(events::stream))
             .route("/v1/cuts/{epoch}", get(cuts::cut))
             .route("/v1/leader", get(leader::name))
@@ -90,7 +91,7 @@ impl Api {
             .route("/openapi.json", get(|| async { Json(document()) }))
             .layer(middleware::map_response(errors_as_json))
             .with_state(api)
-            .merge(dashboard::router())
+            .merge(security.require(Scope::Read, dashboard::router()))
     }
 }
 

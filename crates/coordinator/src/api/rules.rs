@@ -17,6 +17,8 @@ use crate::{json, render};
 
 const HISTORY_DEFAULT: usize = 100;
 const HISTORY_MAX: usize = 1000;
+const SPARKLINE_TICKS: u64 = 600_000 / TICK_MS;
+const SPARKLINE_POINTS: usize = 40;
 
 /// Every running rule, with its definition and its status.
 #[utoipa::path(get, path = "/v1/rules", operation_id = "list_rules", responses(
@@ -67,6 +69,25 @@ pub async fn series(
 ) -> Answer<json::Series> {
     let fingerprint = find(&api.replica.store.stored(), &name)?.fingerprint;
     Ok(Json(api.trends.series(fingerprint, Tick(query.since_tick.unwrap_or(0)))))
+}
+
+/// A rough line of every rule's value over the last ten minutes, or since this replica started.
+#[utoipa::path(get, path = "/v1/sparklines", responses((status = 200, body = Vec<json::Sparkline>)))]
+pub async fn sparklines(State(api): Shared) -> Json<Vec<json::Sparkline>> {
+    let since = now().tick() - SPARKLINE_TICKS;
+    let sparkline = |rule: &Rule| {
+        let json::Series { mut exact, estimates } = api.trends.series(rule.fingerprint, since);
+        exact.extend(estimates);
+        json::Sparkline { rule: rule.name.clone(), points: thin(exact) }
+    };
+    Json(api.replica.store.stored().rules.set.rules().iter().map(sparkline).collect())
+}
+
+/// At most [`SPARKLINE_POINTS`] of these, oldest first and ending with the newest.
+fn thin(mut points: Vec<json::Point>) -> Vec<json::Point> {
+    points.sort_by_key(|point| point.tick);
+    let stride = points.len().div_ceil(SPARKLINE_POINTS).max(1);
+    points.rchunks(stride).rev().filter_map(<[_]>::last).copied().collect()
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -75,6 +75,15 @@ pub struct Series {
     pub estimates: Vec<Point>,
 }
 
+/// A few of a rule's recent values, exact or not.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Sparkline {
+    /// The rule's name.
+    pub rule: String,
+    /// Oldest first.
+    pub points: Vec<Point>,
+}
+
 /// The outcome of asking for the exact value now.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Exact {

@@ -1,0 +1,60 @@
+// Talking to the coordinator, and knowing when its answers have stopped.
+
+import { useEffect, useState } from "./vendor/preact-htm.js";
+
+/** An answer is trusted until the next is this late. */
+const GRACE_MS = 1000;
+const GIVE_UP_MS = 6000;
+const CHECK_EVERY_MS = 100;
+
+/** Paths are relative, so that a proxy may serve the page under a prefix. */
+export async function call(path, method = "GET") {
+  const options = { method, cache: "no-store", signal: AbortSignal.timeout(GIVE_UP_MS) };
+  const response = await fetch(`v1/${path}`, options).catch((error) => {
+    throw new Error(error.name === "TimeoutError" ? "it does not answer" : "it cannot be reached");
+  });
+  if (response.ok) return response.json();
+  if (response.status === 401) throw new Error("it refuses the token; reload the page to log in again");
+  const refusal = await response.json().catch(() => ({}));
+  throw new Error(refusal.error ?? `it answers ${response.status}`);
+}
+
+/**
+ * Calls `load(previous data)` over and over, afresh whenever `key` changes.
+ *
+ * Gives the last `data`, and a `problem` as soon as that can no longer be taken for the present. An answer's age
+ * runs from the question, not from its arrival, and by the wall clock, which goes on while a laptop sleeps.
+ */
+export function usePoll(key, everyMs, load = () => call(key)) {
+  const [poll, setPoll] = useState({});
+  const [, redraw] = useState();
+  const { data, askedMs, failure } = poll.key === key ? poll : { askedMs: Date.now() };
+  const isOverdue = () => Math.abs(Date.now() - askedMs) > everyMs + GRACE_MS;
+
+  useEffect(() => {
+    let wanted = true;
+    (async () => {
+      let last = { key, askedMs: Date.now() };
+      setPoll(last);
+      while (wanted) {
+        const askedMs = Date.now();
+        const pause = new Promise((resolve) => setTimeout(resolve, everyMs));
+        last = await load(last.data).then(
+          (data) => ({ key, data, askedMs }),
+          (error) => ({ ...last, failure: error.message }),
+        );
+        if (wanted) setPoll(last);
+        await pause;
+      }
+    })();
+    return () => (wanted = false);
+  }, [key]);
+
+  // A call that hangs redraws nothing, so its lateness is watched for.
+  useEffect(() => {
+    const timer = setInterval(() => redraw(isOverdue() && askedMs), CHECK_EVERY_MS);
+    return () => clearInterval(timer);
+  }, [askedMs]);
+
+  return { data, problem: failure ?? (isOverdue() ? "it does not answer" : null) };
+}

@@ -1,0 +1,47 @@
+// Numbers, times and durations, as people read them.
+
+export const TICK_MS = 100;
+
+/** A tick's records are all in at its end. */
+export const endOfTickMs = (tick) => (tick + 1) * TICK_MS;
+
+const significant = (value, digits) => {
+  const size = Math.abs(value);
+  if (size !== 0 && (size < 1e-4 || size >= 1e12)) return value.toExponential(digits - 1);
+  return value.toLocaleString("en", { minimumSignificantDigits: digits, maximumSignificantDigits: digits });
+};
+
+/** With as many digits as it takes to tell the value from the limit. */
+export function number(value, limit = NaN) {
+  let digits = 4;
+  while (digits < 12 && value !== limit && significant(value, digits) === significant(limit, digits)) digits += 1;
+  return significant(value, digits);
+}
+
+export const signed = (value) => `${value < 0 ? "−" : "+"}${significant(Math.abs(value), 3)}`;
+
+export const plain = (value, digits = 12) => value.toLocaleString("en", { maximumSignificantDigits: digits });
+
+export const count = (n, noun) => `${plain(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+export function duration(ms) {
+  const s = Math.floor(Math.max(ms, 0) / 1000);
+  const pair = (large, unit, small, smallUnit) =>
+    `${Math.floor(large)} ${unit}${small >= 1 ? ` ${Math.floor(small)} ${smallUnit}` : ""}`;
+  if (s < 60) return `${s} s`;
+  if (s < 3600) return pair(s / 60, "min", s < 600 ? s % 60 : 0, "s");
+  if (s < 86400) return pair(s / 3600, "h", (s / 60) % 60, "min");
+  return pair(s / 86400, "d", (s / 3600) % 24, "h");
+}
+
+export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");
+
+/** The time of day, after the date unless that is today's. */
+export function moment(unixMs) {
+  const date = new Date(unixMs);
+  if (date.toDateString() === new Date().toDateString()) return clock(unixMs);
+  return `${date.toLocaleDateString("en-GB", { day: "numeric", month: "short" })} ${clock(unixMs)}`;
+}
+
+export const timeZone = () => Intl.DateTimeFormat().resolvedOptions().timeZone;
+

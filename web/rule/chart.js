@@ -1,0 +1,126 @@
+// A rule's value against its limit, over a strip of its statuses.
+
+import { html, useLayoutEffect, useRef, useState } from "../vendor/preact-htm.js";
+import { TICK_MS, clock, endOfTickMs, number, plain } from "../format.js";
+import { dots, line, linear, multiples, roundValues, valueRange } from "../plot.js";
+
+const [PLOT_HEIGHT, STRIP_TOP, STRIP_HEIGHT, HEIGHT] = [230, 236, 18, 274];
+/** About the width of a character of a label. */
+const CHARACTER_PX = 7.5;
+const TIME_LABEL_PX = 90;
+const TIME_STEPS_S = [5, 10, 15, 30, 60, 120, 300, 600, 900, 1800];
+/** The line breaks where nothing was known for this long. */
+const GAP_TICKS = 120;
+
+function useWidth(element) {
+  const [width, setWidth] = useState(0);
+  useLayoutEffect(() => {
+    const observer = new ResizeObserver(([entry]) => setWidth(entry.contentRect.width));
+    observer.observe(element.current);
+    return () => observer.disconnect();
+  }, []);
+  return width;
+}
+
+/** The stretches between changes, oldest first, within `ticks`. */
+function stretches(changes, [from, to]) {
+  const start = (change) => change.cut_tick ?? change.changed_at_unix_ms / TICK_MS;
+  const turns = changes.filter((change, i) => change.status !== changes[i + 1]?.status);
+  return turns
+    .map((turn, i) => ({ status: turn.status, from: Math.max(start(turn), from), to: i ? start(turns[i - 1]) : to }))
+    .filter((stretch) => stretch.to > stretch.from);
+}
+
+/** The points to draw, in order. A cut taken while UNCERTAIN may leave input out, so it is not called exact. */
+function label(series, statuses, from) {
+  const isPartial = ({ tick }) => statuses.some((s) => s.status === "UNCERTAIN" && s.from <= tick && tick < s.to);
+  const cuts = series.exact.map((point) => ({ ...point, kind: isPartial(point) ? "partial" : "exact" }));
+  const estimates = series.estimates.map((point) => ({ ...point, kind: "estimate" }));
+  return [...cuts, ...estimates].filter((point) => point.tick >= from).sort((a, b) => a.tick - b.tick);
+}
+
+export function Chart({ rule, series, changes, ticks }) {
+  const frame = useRef();
+  const width = useWidth(frame);
+  const [cursorTick, setCursorTick] = useState(null);
+
+  const statuses = stretches(changes, ticks);
+  const points = label(series, statuses, ticks[0]);
+  const only = (kind) => points.filter((point) => point.kind === kind);
+  const values = valueRange(points, rule.limit);
+  const left = 10 + CHARACTER_PX * Math.max(...roundValues(values).map((value) => plain(value).length));
+  const across = [left, Math.max(width - 6, left + 1)];
+  const [x, y] = [linear(ticks, across), linear(values, [PLOT_HEIGHT, 0])];
+
+  const distance = (point) => Math.abs(point.tick - cursorTick);
+  const cursor = cursorTick && points.reduce((best, p) => (distance(p) < distance(best) ? p : best), points[0]);
+  const onPointer = (event) => setCursorTick(linear(across, ticks)(event.clientX - frame.current.getBoundingClientRect().x));
+  const onKey = ({ key }) => {
+    const from = cursor?.tick ?? Infinity;
+    if (key === "ArrowLeft") setCursorTick(points.findLast((point) => point.tick < from)?.tick ?? cursorTick);
+    if (key === "ArrowRight") setCursorTick(points.find((point) => point.tick > from)?.tick ?? cursorTick);
+  };
+  const hide = () => setCursorTick(null);
+
+  return html`
+    <div class="chart ${rule.current ? "" : "stale"}" ref=${frame} tabindex="0" role="img"
+      aria-label="The value over time. The left and right arrows read its points."
+      onPointerMove=${onPointer} onPointerLeave=${hide} onKeyDown=${onKey} onBlur=${hide}>
+      <svg width=${width} height=${HEIGHT}>
+        <${Axes} x=${x} y=${y} ticks=${ticks} values=${values} across=${across} />
+        <${Limit} rule=${rule} y=${y(rule.limit)} across=${across} />
+        ${statuses.map((stretch) => html`<${Stretch} status=${stretch.status} from=${x(stretch.from)} to=${x(stretch.to)} />`)}
+        <path class="estimate" d=${line(points, x, y, GAP_TICKS)} />
+        <path class="exact" d=${dots([...only("exact"), ...only("partial")], x, y)} />
+        <path class="hole" d=${dots(only("partial"), x, y)} />
+        ${cursor && html`<path class="cursor" d="M${x(cursor.tick)} 0V${PLOT_HEIGHT}" />`}
+        ${cursor && html`<circle class="cursor" cx=${x(cursor.tick)} cy=${y(cursor.value)} r="6" />`}
+      </svg>
+    </div>
+    <${Legend} cursor=${cursor} limit=${rule.limit} hasPartial=${only("partial").length > 0} />
+  `;
+}
+
+function Axes({ x, y, ticks, values, across: [left, right] }) {
+  const ticksOf = (seconds) => (seconds * 1000) / TICK_MS;
+  const stepS = TIME_STEPS_S.find((s) => x(ticks[0] + ticksOf(s)) - left >= TIME_LABEL_PX) ?? TIME_STEPS_S.at(-1);
+  const times = multiples(ticks, ticksOf(stepS)).filter((tick) => x(tick) < right - TIME_LABEL_PX / 4);
+  const time = (tick) => clock(tick * TICK_MS).slice(0, stepS < 60 ? undefined : -3);
+  return html`
+    ${roundValues(values).map((value) => html`
+      <path class="grid" d="M${left} ${y(value)}H${right}" />
+      <text x=${left - 8} y=${Math.max(y(value) + 4, 10)} text-anchor="end">${plain(value)}</text>
+    `)}
+    ${times.map((tick) => html`<text x=${x(tick)} y=${HEIGHT - 3} text-anchor="middle">${time(tick)}</text>`)}
+  `;
+}
+
+function Limit({ rule, y, across: [left, right] }) {
+  const [edge, textY] = rule.above === null ? [PLOT_HEIGHT, y + 16] : [0, y - 7];
+  return html`
+    <path class="beyond" d="M${left} ${y}H${right}V${edge}H${left}z" />
+    <path class="limit" d="M${left} ${y}H${right}" />
+    <text class="limit-label" x=${left + 8} y=${textY}>fires ${rule.condition}</text>
+  `;
+}
+
+/** One too narrow for its name is still told apart, by its height. */
+function Stretch({ status, from, to }) {
+  const hasRoom = to - from > (status.length + 2) * CHARACTER_PX;
+  const height = hasRoom ? STRIP_HEIGHT : STRIP_HEIGHT * { FIRING: 1, UNCERTAIN: 0.6, SAFE: 0.2 }[status];
+  return html`
+    <g class="stretch ${status} ${hasRoom ? "" : "narrow"}">
+      <rect x=${from} y=${STRIP_TOP + STRIP_HEIGHT - height} width=${Math.max(to - from - 1, 1)} height=${height} rx="2" />
+      ${hasRoom && html`<text x=${from + 7} y=${STRIP_TOP + 13}>${status}</text>`}
+    </g>
+  `;
+}
+
+const Legend = ({ cursor, limit, hasPartial }) => html`
+  <div class="legend">
+    <span><i class="key exact"></i>exact, from a cut</span>
+    ${hasPartial && html`<span><i class="key partial"></i>partial</span>`}
+    <span><i class="key estimate"></i>estimate</span>
+    <output>${cursor && `${clock(endOfTickMs(cursor.tick))} · ${number(cursor.value, limit)} · ${cursor.kind}`}</output>
+  </div>
+`;

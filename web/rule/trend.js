@@ -1,0 +1,67 @@
+// The card around the chart: its data, its range, and "exact value now".
+
+import { html, useState } from "../vendor/preact-htm.js";
+import { call, usePoll } from "../api.js";
+import { TICK_MS, clock, duration, endOfTickMs, number } from "../format.js";
+import { Absent, Card } from "../parts.js";
+import { rulePath } from "../rules.js";
+import { Chart } from "./chart.js";
+
+const RANGES_MS = [60_000, 600_000, 3_600_000];
+const SHORTEST_MS = 30_000;
+/** As many of each kind as the coordinator keeps. */
+const POINTS_MAX = 3600;
+/** A cut's value is known a little after its tick, so each call looks back this far. */
+const OVERLAP_TICKS = 50;
+
+/** Asks only for the newest points, and adds them to those that are held. */
+async function extend(name, held = { exact: [], estimates: [] }) {
+  const newest = Math.max(held.exact.at(-1)?.tick ?? 0, held.estimates.at(-1)?.tick ?? 0);
+  const since = Math.max(newest - OVERLAP_TICKS, 0);
+  const news = await call(`${rulePath(name)}/series?since_tick=${since}`);
+  const join = (kind) => {
+    const last = held[kind].at(-1)?.tick ?? 0;
+    return [...held[kind], ...news[kind].filter((point) => point.tick > last)].slice(-POINTS_MAX);
+  };
+  return { exact: join("exact"), estimates: join("estimates") };
+}
+
+export function Trend({ rule, changes, nowMs }) {
+  const [rangeMs, setRangeMs] = useState(RANGES_MS[1]);
+  const { data: series, problem } = usePoll(rule.name, 1000, (held) => extend(rule.name, held));
+  const firstMs = Math.min(...[series?.exact[0], series?.estimates[0]].map((p) => (p?.tick ?? Infinity) * TICK_MS));
+  const fromMs = Math.min(Math.max(nowMs - rangeMs, firstMs), nowMs - SHORTEST_MS);
+  const range = (ms) =>
+    html`<button aria-pressed=${`${ms === rangeMs}`} onClick=${() => setRangeMs(ms)}>${duration(ms)}</button>`;
+  const tools = html`
+    <${ExactNow} rule=${rule} />
+    <div class="choice" role="group" aria-label="How far back">${RANGES_MS.map(range)}</div>
+  `;
+  return html`
+    <${Card} title=${rule.current ? "Value over time" : "Value over time, until contact was lost"} tools=${tools}>
+      ${series
+        ? html`<${Chart} rule=${rule} series=${series} changes=${changes} ticks=${[fromMs / TICK_MS, nowMs / TICK_MS]} />`
+        : html`<${Absent} problem=${problem} />`}
+    <//>
+  `;
+}
+
+function ExactNow({ rule }) {
+  const [outcome, setOutcome] = useState("");
+  const ask = async () => {
+    setOutcome("Asking every site…");
+    const answer = call(`${rulePath(rule.name)}/exact`, "POST");
+    setOutcome(await answer.then((exact) => tell(exact, rule), (error) => `Failed: ${error.message}.`));
+  };
+  return html`
+    <output>${outcome}</output>
+    <button onClick=${ask} disabled=${!rule.current}>Exact value now</button>
+  `;
+}
+
+function tell({ exact, fresh }, rule) {
+  if (!exact) return "It has no value now.";
+  const cover = rule.status === "UNCERTAIN" ? ", on the data at hand" : "";
+  const found = `${number(exact.value, rule.limit)} at ${clock(endOfTickMs(exact.tick))}${cover}`;
+  return fresh ? `Exactly ${found}.` : `The shared budget allows no cut yet. The last gave ${found}.`;
+}
