@@ -40,7 +40,7 @@ function App() {
 
   return html`
     <header class="top">
-      <span class="brand"><img src="web/icon.svg" alt="" />safezone</span>
+      <span class="brand"><img src="web/icon.svg" alt="" /><span>safezone</span></span>
       <nav>
         <a href="#/" aria-current=${isFleet ? null : "page"}>Rules</a>
         <a href="#/fleet" aria-current=${isFleet ? "page" : null}>
@@ -65,7 +65,8 @@ function App() {
 function View({ route, rules, answer, inContact }) {
   const nowMs = answer.now_unix_ms;
   if (route.view === "fleet") return html`<${FleetView} leaseMs=${answer.lease_ms} inContact=${inContact} />`;
-  if (route.view !== "rules") return html`<${Overview} rules=${rules} nowMs=${nowMs} inContact=${inContact} />`;
+  if (route.view !== "rules")
+    return html`<${Overview} rules=${rules} nowMs=${nowMs} inContact=${inContact} />`;
   const rule = rules.find((rule) => rule.name === route.name);
   if (!rule) return html`<p class="empty">No running rule has that name. <a href="#/">See all rules.</a></p>`;
   // A rule that is redefined starts afresh.

@@ -14,7 +14,8 @@ const significant = (value, digits) => {
 /** With as many digits as it takes to tell the value from the limit. */
 export function number(value, limit = NaN) {
   let digits = 4;
-  while (digits < 12 && value !== limit && significant(value, digits) === significant(limit, digits)) digits += 1;
+  while (digits < 12 && value !== limit && significant(value, digits) === significant(limit, digits))
+    digits += 1;
   return significant(value, digits);
 }
 
@@ -44,4 +45,3 @@ export function moment(unixMs) {
 }
 
 export const timeZone = () => Intl.DateTimeFormat().resolvedOptions().timeZone;
-

@@ -33,7 +33,7 @@ export function Overview({ rules, nowMs, inContact }) {
     </div>
     <div class="card rules">
       <div class="rule labels" aria-hidden="true">
-        <span>Status</span><span>Rule</span><span>Up to 10 min</span><span>Value</span><span>Fires</span>
+        <span>Status</span><span>Rule</span><span>Lately</span><span>Value</span><span>Fires</span>
         <span>Evidence</span>
       </div>
       ${shown.map((rule) => html`<${Row} key=${rule.name} rule=${rule} points=${pointsOf(rule)} nowMs=${nowMs} />`)}
@@ -44,7 +44,7 @@ export function Overview({ rules, nowMs, inContact }) {
 
 function Headline({ rules }) {
   const { worst, trouble, safe } = headline(rules);
-  const allSafe = safe === 1 ? "The rule is safe" : `All ${safe} rules are safe`;
+  const allSafe = { 1: "The rule is safe", 2: "Both rules are safe" }[safe] ?? `All ${safe} rules are safe`;
   return html`
     <h1 class=${worst}><${Shape} status=${worst} />${trouble || allSafe}</h1>
     ${trouble && safe > 0 && html`<p>${count(safe, "other rule")} ${safe === 1 ? "is" : "are"} safe.</p>`}

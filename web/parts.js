@@ -17,7 +17,8 @@ const SHAPES = {
 export const Shape = ({ status }) =>
   html`<svg class="shape" viewBox="0 0 16 16" aria-hidden="true"><path d=${SHAPES[status]} /></svg>`;
 
-export const Badge = ({ status }) => html`<span class="badge ${status}"><${Shape} status=${status} />${status}</span>`;
+export const Badge = ({ status }) =>
+  html`<span class="badge ${status}"><${Shape} status=${status} />${status}</span>`;
 
 export const Notice = ({ status, title, role, children }) => html`
   <div class="notice ${status}" role=${role}>
@@ -34,7 +35,8 @@ export const Card = ({ title, tools, children }) => html`
 `;
 
 /** Stands in for the data of a poll that has none fit to show. */
-export const Absent = ({ problem }) => html`<p class="empty">${problem ? `Not known: ${problem}.` : "Loading…"}</p>`;
+export const Absent = ({ problem }) =>
+  html`<p class="empty">${problem ? `Not known: ${problem}.` : "Loading…"}</p>`;
 
 export const Search = ({ label, text, onText }) => html`
   <input type="search" aria-label=${label} placeholder=${label} value=${text}

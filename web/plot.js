@@ -1,7 +1,10 @@
 // The geometry that the chart and the sparklines share.
 
 /** Maps one range onto another. */
-export const linear = ([from, to], [start, end]) => (value) => start + ((value - from) / (to - from)) * (end - start);
+export const linear =
+  ([from, to], [start, end]) =>
+  (value) =>
+    start + ((value - from) / (to - from)) * (end - start);
 
 /** A range that holds the limit and every point, with some air around them. */
 export function valueRange(points, limit) {
@@ -26,7 +29,9 @@ export function roundValues([low, high]) {
 /** An SVG path through points. It breaks where nothing was known for `gapTicks`. */
 export function line(points, x, y, gapTicks = Infinity) {
   const isJoined = (i) => i > 0 && points[i].tick - points[i - 1].tick < gapTicks;
-  return points.map((p, i) => `${isJoined(i) ? "L" : "M"}${x(p.tick).toFixed(1)} ${y(p.value).toFixed(1)}`).join("");
+  return points
+    .map((p, i) => `${isJoined(i) ? "L" : "M"}${x(p.tick).toFixed(1)} ${y(p.value).toFixed(1)}`)
+    .join("");
 }
 
 /** An SVG path whose round caps are dots: one element, however many there are. */

@@ -19,7 +19,7 @@ export function judge(answer, inContact) {
     .map((rule) => {
       const last = rule.current?.status ?? "PENDING";
       const limit = rule.above ?? rule.below;
-      const condition = `${rule.above === null ? "below" : "above"} ${plain(limit)}`;
+      const condition = `${rule.above === null ? "below" : "above"} ${plain(limit, 6)}`;
       const known = inContact
         ? { status: last, reading: reading(rule, answer.now_unix_ms) }
         : { status: "UNKNOWN", current: null, reading: null, was: last === "SAFE" ? null : last };
@@ -38,7 +38,8 @@ function reading({ current, exact, estimate }, nowMs) {
   return { value: exact.value, atMs, kind: isPartial ? "partial" : "exact" };
 }
 
-export const evidenceAgeMs = (current, nowMs) => Math.max(nowMs - endOfTickMs(current.checked_through_tick), 0);
+export const evidenceAgeMs = (current, nowMs) =>
+  Math.max(nowMs - endOfTickMs(current.checked_through_tick), 0);
 
 export const missingSites = (rules) => new Set(rules.flatMap((rule) => rule.current?.missing_sites ?? []));
 

@@ -2,7 +2,7 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { usePoll } from "../api.js";
-import { duration, plain } from "../format.js";
+import { plain } from "../format.js";
 import { Absent, Card } from "../parts.js";
 
 /** Raw shipping is thousands of times the others, so its bar is broken off at this multiple of them. */
@@ -18,7 +18,11 @@ export function Traffic() {
 }
 
 function Comparison({ traffic }) {
-  const { messages_per_site_s: spent, push_messages_per_site_s: push, raw_messages_per_site_s: raw } = traffic;
+  const {
+    messages_per_site_s: spent,
+    push_messages_per_site_s: push,
+    raw_messages_per_site_s: raw,
+  } = traffic;
   const scale = Math.max(spent, push) * SCALE_MAX;
   const row = (name, rate, kind) => html`
     <li>
@@ -29,7 +33,7 @@ function Comparison({ traffic }) {
   `;
   return html`
     <p class="saving"><b>${Math.round((100 * spent) / push)}%</b> of the messages that pushing would take</p>
-    <p class="note">Messages per site per second, both ways, over the last ${duration(traffic.seconds * 1000)}.</p>
+    <p class="note">Messages per site per second, both ways, over the last ${Math.round(traffic.seconds)} s.</p>
     <ol class="bars">
       ${row("safezone", spent, "")}${row("Pushing sums", push, "rival")}${row("Shipping records", raw, "rival")}
     </ol>

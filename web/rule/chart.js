@@ -27,13 +27,18 @@ function stretches(changes, [from, to]) {
   const start = (change) => change.cut_tick ?? change.changed_at_unix_ms / TICK_MS;
   const turns = changes.filter((change, i) => change.status !== changes[i + 1]?.status);
   return turns
-    .map((turn, i) => ({ status: turn.status, from: Math.max(start(turn), from), to: i ? start(turns[i - 1]) : to }))
+    .map((turn, i) => ({
+      status: turn.status,
+      from: Math.max(start(turn), from),
+      to: i ? start(turns[i - 1]) : to,
+    }))
     .filter((stretch) => stretch.to > stretch.from);
 }
 
 /** The points to draw, in order. A cut taken while UNCERTAIN may leave input out, so it is not called exact. */
 function label(series, statuses, from) {
-  const isPartial = ({ tick }) => statuses.some((s) => s.status === "UNCERTAIN" && s.from <= tick && tick < s.to);
+  const isPartial = ({ tick }) =>
+    statuses.some((s) => s.status === "UNCERTAIN" && s.from <= tick && tick < s.to);
   const cuts = series.exact.map((point) => ({ ...point, kind: isPartial(point) ? "partial" : "exact" }));
   const estimates = series.estimates.map((point) => ({ ...point, kind: "estimate" }));
   return [...cuts, ...estimates].filter((point) => point.tick >= from).sort((a, b) => a.tick - b.tick);
@@ -51,10 +56,13 @@ export function Chart({ rule, series, changes, ticks }) {
   const left = 10 + CHARACTER_PX * Math.max(...roundValues(values).map((value) => plain(value).length));
   const across = [left, Math.max(width - 6, left + 1)];
   const [x, y] = [linear(ticks, across), linear(values, [PLOT_HEIGHT, 0])];
+  const dotPx = only("exact").length * 8 > width ? 4 : 7;
 
   const distance = (point) => Math.abs(point.tick - cursorTick);
-  const cursor = cursorTick && points.reduce((best, p) => (distance(p) < distance(best) ? p : best), points[0]);
-  const onPointer = (event) => setCursorTick(linear(across, ticks)(event.clientX - frame.current.getBoundingClientRect().x));
+  const cursor =
+    cursorTick && points.reduce((best, p) => (distance(p) < distance(best) ? p : best), points[0]);
+  const onPointer = (event) =>
+    setCursorTick(linear(across, ticks)(event.clientX - frame.current.getBoundingClientRect().x));
   const onKey = ({ key }) => {
     const from = cursor?.tick ?? Infinity;
     if (key === "ArrowLeft") setCursorTick(points.findLast((point) => point.tick < from)?.tick ?? cursorTick);
@@ -71,8 +79,8 @@ export function Chart({ rule, series, changes, ticks }) {
         <${Limit} rule=${rule} y=${y(rule.limit)} across=${across} />
         ${statuses.map((stretch) => html`<${Stretch} status=${stretch.status} from=${x(stretch.from)} to=${x(stretch.to)} />`)}
         <path class="estimate" d=${line(points, x, y, GAP_TICKS)} />
-        <path class="exact" d=${dots([...only("exact"), ...only("partial")], x, y)} />
-        <path class="hole" d=${dots(only("partial"), x, y)} />
+        <path class="exact" stroke-width=${dotPx} d=${dots([...only("exact"), ...only("partial")], x, y)} />
+        <path class="hole" stroke-width=${dotPx * 0.55} d=${dots(only("partial"), x, y)} />
         ${cursor && html`<path class="cursor" d="M${x(cursor.tick)} 0V${PLOT_HEIGHT}" />`}
         ${cursor && html`<circle class="cursor" cx=${x(cursor.tick)} cy=${y(cursor.value)} r="6" />`}
       </svg>
@@ -83,14 +91,17 @@ export function Chart({ rule, series, changes, ticks }) {
 
 function Axes({ x, y, ticks, values, across: [left, right] }) {
   const ticksOf = (seconds) => (seconds * 1000) / TICK_MS;
-  const stepS = TIME_STEPS_S.find((s) => x(ticks[0] + ticksOf(s)) - left >= TIME_LABEL_PX) ?? TIME_STEPS_S.at(-1);
+  const stepS =
+    TIME_STEPS_S.find((s) => x(ticks[0] + ticksOf(s)) - left >= TIME_LABEL_PX) ?? TIME_STEPS_S.at(-1);
   const times = multiples(ticks, ticksOf(stepS)).filter((tick) => x(tick) < right - TIME_LABEL_PX / 4);
   const time = (tick) => clock(tick * TICK_MS).slice(0, stepS < 60 ? undefined : -3);
   return html`
-    ${roundValues(values).map((value) => html`
+    ${roundValues(values).map(
+      (value) => html`
       <path class="grid" d="M${left} ${y(value)}H${right}" />
       <text x=${left - 8} y=${Math.max(y(value) + 4, 10)} text-anchor="end">${plain(value)}</text>
-    `)}
+    `,
+    )}
     ${times.map((tick) => html`<text x=${x(tick)} y=${HEIGHT - 3} text-anchor="middle">${time(tick)}</text>`)}
   `;
 }

@@ -29,19 +29,24 @@ async function extend(name, held = { exact: [], estimates: [] }) {
 export function Trend({ rule, changes, nowMs }) {
   const [rangeMs, setRangeMs] = useState(RANGES_MS[1]);
   const { data: series, problem } = usePoll(rule.name, 1000, (held) => extend(rule.name, held));
-  const firstMs = Math.min(...[series?.exact[0], series?.estimates[0]].map((p) => (p?.tick ?? Infinity) * TICK_MS));
+  const firstMs = Math.min(
+    ...[series?.exact[0], series?.estimates[0]].map((p) => (p?.tick ?? Infinity) * TICK_MS),
+  );
   const fromMs = Math.min(Math.max(nowMs - rangeMs, firstMs), nowMs - SHORTEST_MS);
   const range = (ms) =>
     html`<button aria-pressed=${`${ms === rangeMs}`} onClick=${() => setRangeMs(ms)}>${duration(ms)}</button>`;
+  const title = rule.status === "UNKNOWN" ? "Value until contact was lost" : "Value over time";
   const tools = html`
     <${ExactNow} rule=${rule} />
     <div class="choice" role="group" aria-label="How far back">${RANGES_MS.map(range)}</div>
   `;
   return html`
-    <${Card} title=${rule.current ? "Value over time" : "Value over time, until contact was lost"} tools=${tools}>
-      ${series
-        ? html`<${Chart} rule=${rule} series=${series} changes=${changes} ticks=${[fromMs / TICK_MS, nowMs / TICK_MS]} />`
-        : html`<${Absent} problem=${problem} />`}
+    <${Card} title=${title} tools=${tools}>
+      ${
+        series
+          ? html`<${Chart} rule=${rule} series=${series} changes=${changes} ticks=${[fromMs / TICK_MS, nowMs / TICK_MS]} />`
+          : html`<${Absent} problem=${problem} />`
+      }
     <//>
   `;
 }
@@ -51,7 +56,12 @@ function ExactNow({ rule }) {
   const ask = async () => {
     setOutcome("Asking every site…");
     const answer = call(`${rulePath(rule.name)}/exact`, "POST");
-    setOutcome(await answer.then((exact) => tell(exact, rule), (error) => `Failed: ${error.message}.`));
+    setOutcome(
+      await answer.then(
+        (exact) => tell(exact, rule),
+        (error) => `Failed: ${error.message}.`,
+      ),
+    );
   };
   return html`
     <output>${outcome}</output>

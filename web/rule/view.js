@@ -12,7 +12,8 @@ import { Trend } from "./trend.js";
 /** The short form of the runbook's table, by `reason_code`. */
 const ADVICE = {
   missing_sites: "Check the process, its network and its clock. If it will be away for long, retire it.",
-  duplicate_site: "Stop the process that should not use the name. If you cannot account for it, revoke the site.",
+  duplicate_site:
+    "Stop the process that should not use the name. If you cannot account for it, revoke the site.",
   flapping: "Mend the site's network or its crashes, or retire it. A crossing still fires.",
   filling: "Wait. It takes longest at the busiest site.",
   lacks_field: "Wait one window.",
@@ -37,12 +38,15 @@ export function RuleView({ rule, epoch, nowMs, leaseMs }) {
     ${rule.status === "UNCERTAIN" && html`<${WhyUncertain} current=${rule.current} />`}
     <${Facts} rule=${rule} changes=${changes} nowMs=${nowMs} leaseMs=${leaseMs} />
     <${Trend} rule=${rule} changes=${changes} nowMs=${nowMs} />
-    ${rule.current && html`
+    ${
+      rule.current &&
+      html`
       <div class="columns">
         <${CutCard} rule=${rule} epoch=${chosen} />
         <${History} rule=${rule} poll=${history} chosen=${chosen} />
       </div>
-    `}
+    `
+    }
   `;
 }
 
@@ -68,7 +72,8 @@ function WhyUncertain({ current: { reason, reason_code, partial, missing_sites }
   `;
 }
 
-const Fact = ({ name, note, children }) => html`<div><dt>${name}</dt><dd>${children}</dd><dd class="note">${note}</dd></div>`;
+const Fact = ({ name, note, children }) =>
+  html`<div><dt>${name}</dt><dd>${children}</dd><dd class="note">${note}</dd></div>`;
 
 function Facts({ rule, changes, nowMs, leaseMs }) {
   const { current, reading } = rule;
@@ -84,7 +89,7 @@ function Facts({ rule, changes, nowMs, leaseMs }) {
       <${Fact} name="In this status" note=${current ? `since ${moment(sinceMs)}` : rule.was && `was ${rule.was.toLowerCase()}`}>
         ${current ? duration(nowMs - sinceMs) : "—"}
       <//>
-      <${Fact} name="Age of the evidence" note="a site may be silent for ${duration(leaseMs)}">
+      <${Fact} name="Age of the evidence" note="the lease is ${duration(leaseMs)}">
         ${current ? duration(evidenceAgeMs(current, nowMs)) : "—"}
       <//>
     </dl>

@@ -18,6 +18,9 @@ const POINTS_MAX: usize = 3600;
 /// The time between estimates, and between readings of the traffic.
 const SAMPLE_TICKS: u64 = 10;
 
+/// An exact value this recent is as good as a new one, and better than any estimate.
+pub const FRESH_TICKS: u64 = 20;
+
 /// Traffic is averaged over a minute.
 const READINGS_MAX: usize = 61;
 
@@ -107,6 +110,7 @@ impl Line {
             push(&mut self.exact, render::point(exact), POINTS_MAX);
         }
         if let Some(value) = live.estimate.filter(|value| value.is_finite())
+            && self.exact.back().is_none_or(|last| tick.0 > last.tick + FRESH_TICKS)
             && self.estimates.back().is_none_or(|last| tick.0 >= last.tick + SAMPLE_TICKS)
         {
             push(&mut self.estimates, Point { tick: tick.0, value }, POINTS_MAX);

@@ -10,13 +10,11 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Shared, rules};
 use crate::driver::Standing;
+use crate::trends::FRESH_TICKS;
 use crate::{json, render};
 
 /// All viewers of all rules together get at most one cut in this time.
 const ASK_EVERY: Duration = Duration::from_secs(10);
-
-/// A value this recent is as good as a new one.
-const FRESH_TICKS: u64 = 20;
 
 /// Time for the next beat, and then for the cut.
 const CUT_PATIENCE: Duration = Duration::from_secs(3);

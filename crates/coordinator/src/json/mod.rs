@@ -6,4 +6,4 @@ mod trend;
 
 pub use admin::{Applied, Config, FleetChange, FleetVersion, Leader, Site, Sites};
 pub use status::{Cut, CutSite, Mover, Partial, ReasonCode, RuleStatus, State};
-pub use trend::{Exact, Mode, Point, Rule, Rules, Series, Traffic};
+pub use trend::{Exact, Mode, Point, Rule, Rules, Series, Sparkline, Traffic};

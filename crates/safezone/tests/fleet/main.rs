@@ -6,6 +6,7 @@ mod backtest;
 mod basics;
 mod changes;
 mod commands;
+mod dashboard;
 mod failover;
 mod harness;
 mod operations;

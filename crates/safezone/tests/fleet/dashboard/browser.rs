@@ -1,0 +1,102 @@
+//! Chromium, driven through the few WebDriver calls that the tests need.
+
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use safezone_lab::cluster::{Cluster, wait_until};
+use serde_json::{Value, json};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// WebDriver's codes for keys.
+pub const TAB: &str = "\u{E004}";
+pub const ENTER: &str = "\u{E007}";
+pub const LEFT: &str = "\u{E012}";
+
+/// One tab. It ends with the cluster.
+pub struct Browser {
+    http: reqwest::Client,
+    session: String,
+}
+
+impl Browser {
+    pub async fn start(cluster: &mut Cluster) -> Self {
+        let address = cluster.free_address().unwrap();
+        let mut driver = Command::new("chromedriver");
+        driver.arg(format!("--port={}", address.port())).env("TMPDIR", cluster.dir()).stdout(Stdio::null());
+        cluster.group().spawn(&mut driver).unwrap();
+
+        let http = reqwest::Client::builder().no_proxy().timeout(2 * PATIENCE).build().unwrap();
+        let answers = async || http.get(format!("http://{address}/status")).send().await.ok();
+        wait_until("chromedriver answers", PATIENCE, answers).await.unwrap();
+
+        let mut args = vec!["--headless", "--no-proxy-server", "--disable-dev-shm-usage"];
+        // Chromium's sandbox does not run as root.
+        args.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+        let wanted = json!({"goog:chromeOptions": {"args": args}, "goog:loggingPrefs": {"browser": "ALL"}});
+        let mut browser = Self { http, session: format!("http://{address}/session") };
+        let opened = browser.command("", json!({"capabilities": {"alwaysMatch": wanted}})).await;
+        browser.session += &format!("/{}", opened["sessionId"].as_str().unwrap());
+        browser
+    }
+
+    async fn command(&self, path: &str, body: Value) -> Value {
+        let answer = self.http.post(format!("{}{path}", self.session)).json(&body).send().await.unwrap();
+        let (status, mut body) = (answer.status(), answer.json::<Value>().await.unwrap());
+        assert!(status.is_success(), "{path}: {body}");
+        body["value"].take()
+    }
+
+    pub async fn open(&self, url: &str) {
+        self.command("/url", json!({"url": url})).await;
+    }
+
+    pub async fn evaluate(&self, expression: &str) -> Value {
+        self.command("/execute/sync", json!({"script": format!("return {expression}"), "args": []})).await
+    }
+
+    /// What a person can read in the first element that matches.
+    pub async fn text(&self, selector: &str) -> String {
+        let text = self.evaluate(&format!("document.querySelector({selector:?})?.innerText ?? ''")).await;
+        text.as_str().unwrap().to_owned()
+    }
+
+    /// Waits until the first element that matches shows these words.
+    pub async fn sees(&self, selector: &str, words: &str) {
+        let shows = async || self.text(selector).await.contains(words).then_some(());
+        if let Err(error) = wait_until(&format!("{selector} shows {words:?}"), PATIENCE, shows).await {
+            panic!("{error}\n{}\n{:#?}", self.text("body").await, self.errors().await);
+        }
+    }
+
+    pub async fn press(&self, key: &str) {
+        let strokes = ["keyDown", "keyUp"].map(|stroke| json!({"type": stroke, "value": key}));
+        self.command("/actions", json!({"actions": [{"type": "key", "id": "keys", "actions": strokes}]}))
+            .await;
+    }
+
+    /// Presses Tab until the focus is on an element that shows these words.
+    pub async fn tab_to(&self, words: &str) {
+        for _ in 0..20 {
+            self.press(TAB).await;
+            if self.text(":focus").await.contains(words) {
+                return;
+            }
+        }
+        panic!("the keyboard does not reach {words:?}");
+    }
+
+    pub async fn become_a_phone(&self) {
+        let screen = json!({"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": false});
+        let command = json!({"cmd": "Emulation.setDeviceMetricsOverride", "params": screen});
+        self.command("/goog/cdp/execute", command).await;
+    }
+
+    /// The console's exceptions and breaches of the content security policy. A 503 is neither.
+    pub async fn errors(&self) -> Vec<String> {
+        let log = self.command("/se/log", json!({"type": "browser"})).await;
+        let is_error =
+            |entry: &&Value| entry["level"] == "SEVERE" && !entry.to_string().contains("status of 503");
+        log.as_array().unwrap().iter().filter(is_error).map(Value::to_string).collect()
+    }
+}
