@@ -88,8 +88,8 @@ pub struct Reference {
     pub anchor: Tick,
     /// The fleet's sums as the leader last knew them. They need not be those of any one tick.
     pub sums: Vec<i128>,
-    /// How far a site may set its floor below its margin, for each unit of its share.
-    pub allowance: f32,
+    /// The distance to the limit that sites may count on, for each unit of share.
+    pub slack: f32,
     /// Derived once in each process.
     #[serde(skip)]
     pub(crate) zone: OnceLock<Option<Zone>>,
@@ -104,8 +104,8 @@ impl Reference {
 
 impl PartialEq for Reference {
     fn eq(&self, other: &Self) -> bool {
-        (self.version, self.anchor, &self.sums, self.allowance)
-            == (other.version, other.anchor, &other.sums, other.allowance)
+        (self.version, self.anchor, &self.sums, self.slack)
+            == (other.version, other.anchor, &other.sums, other.slack)
     }
 }
 
@@ -200,7 +200,7 @@ pub struct Floor {
 pub struct Course {
     /// The floor's slope: a promise.
     pub slope: f32,
-    /// The margin's expected slope: a guess.
+    /// How much of the margin's slope is expected to move the value: a guess.
     pub trend: f32,
 }
 

@@ -3,6 +3,8 @@
 //! One thing here is a matter of correctness: every beat of every rule is either proved by floors or cut.
 //! The rest is economy.
 
+use safezone_zones::Finding;
+
 use super::Leader;
 use super::gathering::Gathering;
 use super::proof::{Proof, share_out};
@@ -20,14 +22,17 @@ const MAX_STRAIN: f64 = 1.5;
 /// A paced rule is released when floors are expected to last this many beats.
 const RELEASE_BEATS: u64 = 4;
 
-/// A paced rule has no floors to learn from, so what its last ones showed fades by this factor at each beat.
+/// It also needs this many times the slack that it had when it was paced…
+const BAR: f64 = 2.0;
+
+/// …a demand that fades by this factor at each beat.
 const FORGETTING: f64 = 0.9;
 
 /// Allowances are widened once the slack is this many times what they were cut from…
 const WIDEN_GROWTH: f64 = 3.0;
 
-/// …and tight floors have cost each site this many messages, about the price of a resync.
-const WIDEN_WASTE: f64 = 1.0;
+/// …and tight floors have cost each site this many messages, rather more than a resync would.
+const WIDEN_WASTE: f64 = 3.0;
 
 /// What a rule has cost lately.
 #[derive(Debug, Default)]
@@ -36,8 +41,8 @@ pub(super) struct Habits {
     strain: f64,
     /// Messages for each site that broken and restated floors have cost under this reference.
     pub waste: f64,
-    /// How fast floors last fell away from the trend, per tick.
-    opening: f64,
+    /// The slack that a release needs: more than there was when floors last failed.
+    bar: f64,
 
     /// How fast each site's floor last moved.
     motion: Vec<f64>,
@@ -83,7 +88,7 @@ impl Leader {
 
         let watch = &mut self.watches[index];
         watch.habits.strain = (watch.habits.strain - 0.5).max(0.0);
-        watch.habits.opening = watch.total.map_or(FORGETTING * watch.habits.opening, |total| total.opening);
+        watch.habits.bar *= FORGETTING;
         let (worthwhile, expense) = if watch.is_paced() {
             (would_last(watch, beat, beat_ticks), release)
         } else {
@@ -124,11 +129,11 @@ impl Leader {
                 && !watch.is_proved_at(tick)
         };
         let ended = now.tick() - 1;
-        let hovering = watch.hovers(ended);
+        // A recovery can wait for the beat. So can a value that keeps crossing, whose forecasts are poor.
+        let urgent = matches!(outcome.finding, Finding::Safe(_)) && !watch.hovers(ended);
         let tick = if watch.wants_cut() {
             ended
-        } else if let Some(tick) = (ended.0..=horizon.0).map(Tick).find(|tick| !hovering && crossed_at(*tick))
-        {
+        } else if let Some(tick) = (ended.0..=horizon.0).map(Tick).find(|tick| urgent && crossed_at(*tick)) {
             tick
         } else {
             return;
@@ -166,7 +171,11 @@ impl Leader {
     }
 
     fn pace(&mut self, now: Now, index: RuleIndex) {
-        if !self.watches[index].is_paced() {
+        let watch = &mut self.watches[index];
+        if !watch.is_paced() {
+            let slack =
+                watch.outcome.as_ref().and_then(|outcome| watch.slack_at(outcome.tick, outcome.finding));
+            watch.habits.bar = BAR * slack.unwrap_or(0.0).abs();
             self.direct(now, index, Method::Paced);
         }
     }
@@ -214,7 +223,7 @@ fn would_last(watch: &Watch, beat: Tick, beat_ticks: u64) -> bool {
     let ticks = RELEASE_BEATS * beat_ticks;
     let ends = [beat, beat + ticks].map(|tick| watch.slack_at(tick, outcome.finding));
     let roomy = match ends {
-        [Some(first), Some(last)] => first.min(last) > watch.habits.opening * ticks as f64,
+        [Some(first), Some(last)] => first.min(last) > watch.habits.bar,
         _ => true,
     };
     roomy && watch.habits.strain < MAX_STRAIN && !watch.hovers(beat)

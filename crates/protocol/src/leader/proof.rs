@@ -30,9 +30,6 @@ const EQUAL_PART: f64 = 0.1;
 /// `drift² / share`, so a site that surges needs a share far beyond its count of records.
 const MOTION_PART: f64 = 0.4;
 
-/// The part of the slack that is handed out as allowances.
-const ALLOWANCE_PART: f64 = 0.4;
-
 /// Covers the rounding in a sum of floors, relative to their size.
 const ROUNDING: f64 = 1e-10;
 
@@ -54,8 +51,6 @@ pub(super) struct Total {
     from: Tick,
     level: f64,
     slope: f64,
-    /// How much faster the floors fall than the margins are expected to, per tick.
-    pub opening: f64,
 }
 
 impl Total {
@@ -77,10 +72,10 @@ impl Proof {
         let zone = condition.zone(&sums)?;
         let at_reference = zone.margin(1.0, &vec![0; sums.len()]);
         let slack = expected_slack.map_or(at_reference, |slack| slack.min(at_reference)).max(0.0);
-        let allowance = (slack * ALLOWANCE_PART / SITES_PART) as f32;
+        let per_share = (slack / SITES_PART) as f32;
         let finding = condition.judge(&sums);
         let reference =
-            Arc::new(Reference { version, anchor, sums, allowance, zone: OnceLock::from(Some(zone)) });
+            Arc::new(Reference { version, anchor, sums, slack: per_share, zone: OnceLock::from(Some(zone)) });
         Some(Self { reference, finding, slack, floors: vec![None; shares.len()], shares })
     }
 
@@ -124,12 +119,11 @@ impl Proof {
         let own_margin = self.reference.zone(condition)?.margin(1.0 - shared as f64 / Share::WHOLE, &drift);
 
         let from = floors.iter().map(|floor| floor.from).max().unwrap_or(self.reference.anchor);
-        let mut total = Total { from, level: lowered(own_margin), slope: 0.0, opening: 0.0 };
+        let mut total = Total { from, level: lowered(own_margin), slope: 0.0 };
         for floor in floors {
             let course = floor.course.unwrap_or_default();
             total.level += lowered(floor.at(from));
             total.slope += lowered(f64::from(course.slope));
-            total.opening += f64::from(course.trend - course.slope);
         }
         Some(total)
     }

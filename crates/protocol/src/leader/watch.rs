@@ -17,7 +17,7 @@ use crate::{Point, SiteId, Tick};
 /// Two cuts give a slope if they are this far apart: near enough to be current, far enough to be steady.
 const SLOPE_TICKS: std::ops::RangeInclusive<u64> = 5..=2 * BEAT_TICKS;
 
-/// A value hovers if it has crossed twice in this long.
+/// A value hovers if it has crossed three times in this long.
 const HOVER_TICKS: u64 = 600;
 
 /// How a rule is watched.
@@ -64,8 +64,8 @@ pub(super) struct Watch {
     pub total: Option<Total>,
     pub forecast: Option<Forecast>,
     points: VecDeque<Point>,
-    /// The last two cuts that found the value on the other side from the cut before, the older first.
-    crossings: [Option<Tick>; 2],
+    /// The last cuts that found the value on the other side from the cut before, the oldest first.
+    crossings: [Option<Tick>; 3],
 }
 
 impl Watch {
@@ -76,7 +76,7 @@ impl Watch {
             version: 0,
             gatherings: Vec::new(),
             last_cut: Tick(0),
-            crossings: [None; 2],
+            crossings: [None; 3],
             outcome: None,
             said,
             habits: Habits::default(),
@@ -159,7 +159,7 @@ impl Watch {
                 value_of(before.finding).is_some() && !same_side(before.finding, outcome.finding)
             };
             if self.outcome.as_ref().is_some_and(crossed) {
-                self.crossings = [self.crossings[1], Some(outcome.tick)];
+                self.crossings = [self.crossings[1], self.crossings[2], Some(outcome.tick)];
             }
             self.outcome = Some(outcome);
             news = true;
@@ -197,11 +197,14 @@ impl Watch {
     fn forecast_from_floors(&self, roll: &Roll) -> Option<Forecast> {
         let proof = self.proof()?;
         let sign = self.sign(proof.finding)?;
-        let value = value_of(self.rule.condition.judge(&self.newest_sums(roll)))?;
+        let (condition, sums) = (&self.rule.condition, self.newest_sums(roll));
+        let value = value_of(condition.judge(&sums))?;
+        // A margin is in the value's units only while the window holds as many records as the reference.
+        let scale = sign * condition.count(&proof.reference.sums) as f64 / condition.count(&sums) as f64;
         let mut forecast = Forecast { from: proof.reference.anchor, value, slope: 0.0 };
         for site in roll.present() {
             let Some(course) = proof.floor_of(site).and_then(|floor| floor.course) else { continue };
-            let slope = sign * f64::from(course.trend);
+            let slope = scale * f64::from(course.trend);
             forecast.value -= slope * self.newest_of(site)?.0.since(forecast.from) as f64;
             forecast.slope += slope;
         }

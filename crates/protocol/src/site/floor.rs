@@ -9,9 +9,16 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use super::history::{History, sample};
+use super::outlook::Outlook;
 use crate::budget::Schedule;
 use crate::message::{Course, Floor, Reference, RuleIndex, Share};
 use crate::{SealedTick, Tick};
+
+/// The part of the slack that goes into allowances.
+const ALLOWANCE_PART: f64 = 0.4;
+
+/// A site whose own movement has used up its share of the slack still counts on this part of it.
+const LEAST_PART: f64 = 0.5;
 
 /// A sloping floor falls away from the trend by this many times the site's usual error.
 const CAUTION: f64 = 3.0;
@@ -22,9 +29,6 @@ const SLOPING_PART: f64 = 0.15;
 /// A flat floor is kept while the margin is above it by between this little and this much of the allowance.
 const FLAT_ROOM: RangeInclusive<f64> = 0.5..=2.0;
 
-/// Errors are measured this many beats ahead: half the way to the next heartbeat.
-const ERROR_BEATS: usize = 3;
-
 /// What a floor is stated from.
 #[derive(Clone, Copy)]
 pub(super) struct Surroundings<'a> {
@@ -32,6 +36,15 @@ pub(super) struct Surroundings<'a> {
     pub rule: &'a Rule,
     pub history: &'a History,
     pub schedule: Schedule,
+}
+
+impl Surroundings<'_> {
+    /// How the rule's sums have moved from `base` by a sealed tick.
+    pub fn drift(&self, base: &[i128], sealed: &SealedTick) -> Vec<i128> {
+        let mut drift = sample(sealed, self.index, self.rule).sums;
+        drift.iter_mut().zip(base).for_each(|(sum, base)| *sum -= base);
+        drift
+    }
 }
 
 /// One rule's reference, and the floor that this site keeps under its margin.
@@ -45,11 +58,13 @@ pub(super) struct Keeper {
     pub unsent: bool,
     /// The margin at the last check.
     margin: f64,
+    /// How far the margin had moved under earlier bases, in all.
+    moved: f64,
 }
 
 impl Keeper {
     pub fn new(reference: Arc<Reference>, share: Share) -> Self {
-        Self { reference, share, floor: None, unsent: false, margin: 0.0 }
+        Self { reference, share, floor: None, unsent: false, margin: 0.0, moved: 0.0 }
     }
 
     /// Whether the floor holds at a sealed beat.
@@ -72,64 +87,36 @@ impl Keeper {
 
     /// States a floor, with the sums at `sealed` as the new base.
     pub fn state(&mut self, around: Surroundings<'_>, sealed: &SealedTick) {
+        let Some(zone) = self.reference.zone(&around.rule.condition) else { return };
         let base = sample(sealed, around.index, around.rule).sums;
-        let margins = self.past_margins(&base, around, sealed);
-        self.floor = margins.first().map(|&margin| {
-            self.margin = margin;
-            let (trend, error) = forecast(&margins, around.schedule);
-            let reach = (trend.abs() + CAUTION * error) * around.schedule.heartbeat_ticks as f64;
-            // A flat floor needs no upkeep, so it is used wherever the allowance dwarfs the movement.
-            let course = (reach > FLAT_ROOM.start() * self.allowance())
-                .then_some(Course { slope: (trend - CAUTION * error) as f32, trend: trend as f32 });
-            let part = if course.is_some() { SLOPING_PART } else { 1.0 };
-            let level = ((margin - part * self.allowance()) as f32).next_down();
-            Floor {
-                rule: around.index,
-                reference: self.reference.version,
-                from: sealed.tick,
-                base,
-                level,
-                course,
-            }
+        let at_base = zone.margin(self.share.fraction(), &vec![0; base.len()]);
+        if self.floor.is_some() && self.margin.is_finite() {
+            self.moved += self.margin - at_base;
+        }
+        self.margin = at_base;
+        let outlook = Outlook::of(&self.reference, self.share, around, sealed).unwrap_or_default();
+        // A flat floor needs no upkeep, so it is used wherever the allowance dwarfs the movement.
+        let reach = (outlook.slope.abs() + CAUTION * outlook.error) * around.schedule.heartbeat_ticks as f64;
+        let course = (reach > FLAT_ROOM.start() * self.allowance() && reach.is_finite()).then_some(Course {
+            slope: (outlook.slope - CAUTION * outlook.error) as f32,
+            trend: outlook.trend as f32,
         });
+        let allowance = self.allowance() * if course.is_some() { SLOPING_PART } else { 1.0 };
+        let level = ((self.margin - allowance) as f32).next_down();
+        let reference = self.reference.version;
+        self.floor = Some(Floor { rule: around.index, reference, from: sealed.tick, base, level, course });
         self.unsent = true;
     }
 
+    /// A part of the slack as this site sees it: its share at the reference, plus its own movement since. Over
+    /// the fleet that adds up to the real slack, so allowances shrink and grow with it, and nobody is told.
     fn allowance(&self) -> f64 {
-        f64::from(self.reference.allowance) * self.share.fraction()
+        let share = f64::from(self.reference.slack) * self.share.fraction();
+        ALLOWANCE_PART * (share + self.moved).max(LEAST_PART * share)
     }
 
     fn margin_from(&self, base: &[i128], around: Surroundings<'_>, sealed: &SealedTick) -> f64 {
         let Some(zone) = self.reference.zone(&around.rule.condition) else { return f64::NEG_INFINITY };
-        let mut drift = sample(sealed, around.index, around.rule).sums;
-        drift.iter_mut().zip(base).for_each(|(sum, base)| *sum -= base);
-        zone.margin(self.share.fraction(), &drift)
+        zone.margin(self.share.fraction(), &around.drift(base, sealed))
     }
-
-    /// The margin at `sealed`, and at steps of a beat before it, for as long as they are known and finite.
-    fn past_margins(&self, base: &[i128], around: Surroundings<'_>, sealed: &SealedTick) -> Vec<f64> {
-        let earlier = |later: &&SealedTick| {
-            around.history.at(later.tick - around.schedule.beat_ticks).filter(|past| past.tick < later.tick)
-        };
-        std::iter::successors(Some(sealed), earlier)
-            .map(|past| self.margin_from(base, around, past))
-            .take_while(|margin| margin.is_finite())
-            .collect()
-    }
-}
-
-/// From margins a beat apart, newest first: the trend, and how wrong such a trend has usually been. Both per tick.
-fn forecast(margins: &[f64], schedule: Schedule) -> (f64, f64) {
-    let beat_ticks = schedule.beat_ticks as f64;
-    let trend = if let [now, before, ..] = margins { (now - before) / beat_ticks } else { 0.0 };
-    let mut errors: Vec<f64> = margins
-        .windows(ERROR_BEATS + 2)
-        .map(|past| {
-            let (later, then, before) = (past[0], past[ERROR_BEATS], past[ERROR_BEATS + 1]);
-            ((later - then) / ERROR_BEATS as f64 - (then - before)).abs() / beat_ticks
-        })
-        .collect();
-    // The median, so that one step in the traffic does not widen the floors for the next half minute.
-    errors.sort_by(f64::total_cmp);
-    (trend, errors.get(errors.len() / 2).copied().unwrap_or(trend.abs()))
 }

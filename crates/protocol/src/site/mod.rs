@@ -6,6 +6,7 @@
 mod duties;
 mod floor;
 mod history;
+mod outlook;
 mod uplink;
 
 use std::collections::{BTreeSet, VecDeque};
