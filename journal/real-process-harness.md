@@ -25,3 +25,23 @@ the test bed on real machines.
   the traffic left the window just as the next was due, so the jumps had to grow until the traffic could not follow:
   9 crossings in 500 s instead of 50. The run passed, with 15 faults and only 5 alerts in two minutes, and that
   mismatch gave it away. With a window of 15 s each jump leaves as the opposite one is due.
+- **A torn reference with nothing to tear.** The test cuts the leader off from one of two regions, waits until the
+  other has a new reference, and kills the leader. Its first set-up never got that far, and neither did a second
+  with 30 s of calm in front. The reason was a finding of its own: a fleet that starts with an *empty* window was
+  paced for minutes (0.667 messages per site per second on `bench calm --duration 40s`). No backtest had shown that,
+  because they all start with the window full. With the protocol fixed (0.213 on the same command over 50 s), the
+  second set-up passed as it stood.
+
+## What it measured
+
+With 40 sites, round trips of 20 to 200 ms and a development build, on a machine that was busy with other work.
+Each was run once, and broke no promise.
+
+| `safezone bench …` | Faults | Alerts | Median | Worst |
+|---|---|---|---|---|
+| `failover` | 50 | 50 | 823 ms | 1,697 ms |
+| `failover-hover` | 50 | 86, the hovering rule's included | 633 ms | 1,681 ms |
+| `failover --faults kills,pauses,partitions --duration 300s` | 29 | 21 with every site reachable | 710 ms | 1,690 ms |
+
+The first two are from before the floors were tuned. Faults are spread evenly around a crossing, so these worst
+cases are what 50 draws found, and not the worst that the time budget allows.

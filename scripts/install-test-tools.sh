@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs the programs that the tests run for real, unless they are there already.
 # Debian's packages need root or sudo; Python's go into target/venv.
+# Debian may start these programs' services. The tests use none of those, but start their own.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 PATH="$PATH:/usr/sbin"

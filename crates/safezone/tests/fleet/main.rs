@@ -18,4 +18,5 @@ mod site;
 mod stores;
 mod stragglers;
 mod testbed;
+mod torn_reference;
 mod viewers;
