@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, value_parser = humantime::parse_duration, default_value = "60s")]
     duration: Duration,
     /// The window, which is filled first
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "10s")]
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "15s")]
     window: Duration,
     /// Keep the coordinators' data and logs in this new directory
     #[arg(long)]
