@@ -1,7 +1,8 @@
 //! Starts a coordinator's parts, on threads that keep them out of each other's way.
 //!
-//! The driver has a thread. Links, the store and pages share one runtime, and everything that clients can
-//! cause runs on another, so that no number of viewers can hold up an alert on its way to on-call.
+//! The driver has a thread, and there are three runtimes. A runtime serves its tasks in turn, so whatever shares
+//! one with thousands of sites or viewers waits behind them all. A pulse or a commit that waited so long
+//! would make a standby take over.
 
 use std::sync::Arc;
 use std::thread;
@@ -31,12 +32,23 @@ const THREADS_PER_RUNTIME: usize = 2;
 /// How long a write to the embedded store may hold up the exit. Cutting one short loses nothing that was told.
 const EXIT_PATIENCE: Duration = Duration::from_secs(1);
 
+/// The runtimes besides that of the API's clients.
+#[derive(Clone)]
+struct Runtimes {
+    /// The store, the other coordinators, and pages.
+    core: Handle,
+    /// The link port, and the links to sites.
+    sites: Handle,
+}
+
 /// Runs a coordinator until SIGTERM or SIGINT.
 pub fn run(options: &Options) -> anyhow::Result<()> {
     options.assumptions.check()?;
-    let (core, clients) = (runtime("core")?, runtime("clients")?);
-    let outcome = clients.block_on(serve(options, core.handle()));
+    let (core, sites, clients) = (runtime("core")?, runtime("sites")?, runtime("clients")?);
+    let runtimes = Runtimes { core: core.handle().clone(), sites: sites.handle().clone() };
+    let outcome = clients.block_on(serve(options, runtimes));
     clients.shutdown_background();
+    sites.shutdown_background();
     core.shutdown_timeout(EXIT_PATIENCE);
     outcome
 }
@@ -50,14 +62,14 @@ fn runtime(name: &str) -> anyhow::Result<Runtime> {
     runtime.context("cannot start the async runtime")
 }
 
-async fn serve(options: &Options, core: &Handle) -> anyhow::Result<()> {
+async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     let shutdown = safezone_net::shutdown_signal();
     let (id, seed, security) = (options.id()?, options.seed()?, options.security.load()?);
     let mut registry = Registry::default();
     let (traffic, metrics) = (Traffic::register(&mut registry), Metrics::register(&mut registry));
     let server = Server::bind(options.listen, &security)?;
-    let listener = on(core, || Listener::bind(options.link, &security, &traffic))?;
-    let store = on(core, || open_store(options, seed.clone(), &security))?;
+    let listener = on(&runtimes.sites, || Listener::bind(options.link, &security, &traffic))?;
+    let store = on(&runtimes.core, || open_store(options, seed.clone(), &security))?;
     let (driver, mailbox) = driver::channel();
     let replica = Replica::new(id, options.coordinators(server.url()), store, driver);
     let notifier = Notifier::new(&options.pages, &replica.me().url, &mut registry)?;
@@ -70,9 +82,9 @@ async fn serve(options: &Options, core: &Handle) -> anyhow::Result<()> {
     tokio::spawn(replica.clone().keep_in_touch());
     tokio::spawn(trends.sample(replica.clone(), traffic.clone()));
     tokio::spawn(chores::run(replica.clone(), seed));
-    core.spawn(notifier.run(Arc::new(replica.clone())));
+    runtimes.core.spawn(notifier.run(Arc::new(replica.clone())));
     let protocol = Protocol { replica, mailbox, listener, security, traffic, site_urls, metrics };
-    let driving = protocol.start(core.clone(), shutdown.clone())?;
+    let driving = protocol.start(runtimes, shutdown.clone())?;
     server.serve(routes, shutdown).await;
     tracing::info!("stopping");
     driving.join().ok().context("the protocol's thread failed")
@@ -111,22 +123,26 @@ struct Protocol {
 }
 
 impl Protocol {
-    fn start(self, core: Handle, shutdown: CancellationToken) -> anyhow::Result<thread::JoinHandle<()>> {
+    fn start(
+        self,
+        runtimes: Runtimes,
+        shutdown: CancellationToken,
+    ) -> anyhow::Result<thread::JoinHandle<()>> {
         let drive = move || {
             // A coordinator without its driver must not live on, looking healthy.
             let _stop_all = shutdown.clone().drop_guard();
-            core.block_on(shutdown.run_until_cancelled(self.run()));
+            runtimes.core.block_on(shutdown.run_until_cancelled(self.run(&runtimes)));
         };
         thread::Builder::new().name("driver".into()).spawn(drive).context("cannot start a thread")
     }
 
-    async fn run(self) {
+    async fn run(self, runtimes: &Runtimes) {
         let Self { replica, mailbox, listener, security, traffic, site_urls, metrics } = self;
         replica.store.confirm().await;
         let hello = Hello::peer(&replica.me().name);
         let dialer = |peer: &Peer| Dialer::new(&security, &peer.link, hello.clone(), &traffic);
         let peers = Peers::dial(replica.others().map(|(id, peer)| (id, dialer(peer))));
-        tokio::spawn(Acceptor::new(&replica, site_urls).run(listener));
+        runtimes.sites.spawn(Acceptor::new(&replica, site_urls, runtimes.core.clone()).run(listener));
         Driver::new(replica.id, peers, &replica.store, mailbox, metrics).run().await;
     }
 }

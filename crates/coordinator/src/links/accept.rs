@@ -6,6 +6,7 @@ use std::sync::Arc;
 use safezone_net::link::{Incoming, Listener, Role};
 use safezone_protocol::store::Fleet;
 use safezone_protocol::{CoordinatorId, SiteId};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
@@ -18,6 +19,7 @@ pub struct Acceptor {
     store: Store,
     inputs: mpsc::Sender<Input>,
     urls: SiteUrls,
+    peers_runtime: Handle,
     peer_ids: HashMap<String, CoordinatorId>,
     peer_links: HashMap<CoordinatorId, AbortHandle>,
     /// The fleet that `site_ids` was made from.
@@ -27,11 +29,11 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    pub fn new(replica: &Replica, urls: SiteUrls) -> Self {
+    pub fn new(replica: &Replica, urls: SiteUrls, peers_runtime: Handle) -> Self {
         let (store, inputs) = (replica.store.clone(), replica.driver.inputs.clone());
         let peer_ids = replica.others().map(|(id, peer)| (peer.name.clone(), id)).collect();
         let (peer_links, fleet, site_ids) = Default::default();
-        Self { store, inputs, urls, peer_ids, peer_links, fleet, site_ids, links_made: 0 }
+        Self { store, inputs, urls, peers_runtime, peer_ids, peer_links, fleet, site_ids, links_made: 0 }
     }
 
     pub async fn run(mut self, mut listener: Listener) {
@@ -66,7 +68,7 @@ impl Acceptor {
             tokio::spawn(incoming.refuse(why));
             return;
         };
-        let link = tokio::spawn(peers::receive_from(incoming, peer, self.inputs.clone()));
+        let link = self.peers_runtime.spawn(peers::receive_from(incoming, peer, self.inputs.clone()));
         if let Some(replaced) = self.peer_links.insert(peer, link.abort_handle()) {
             replaced.abort();
         }

@@ -12,7 +12,10 @@ use tokio::sync::mpsc;
 use crate::driver::Input;
 
 /// Room for a standby to relay for a whole fleet at once.
-const OUTBOX_MAX: usize = 32_768;
+const RELAYS_MAX: usize = 32_768;
+
+/// Several seconds' worth of pulses.
+const OWN_MAX: usize = 64;
 
 /// One coordinator, as `NAME=LINK_HOST:PORT,URL`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,15 +40,31 @@ impl FromStr for Peer {
 }
 
 /// The queues to the other coordinators.
-pub struct Peers(HashMap<CoordinatorId, mpsc::Sender<PeerMessage>>);
+pub struct Peers(HashMap<CoordinatorId, Lanes<mpsc::Sender<PeerMessage>>>);
+
+/// A coordinator's own messages overtake what it relays, so that no pulse waits behind a fleet's reports.
+struct Lanes<T> {
+    own: T,
+    relays: T,
+}
+
+impl Lanes<mpsc::Receiver<PeerMessage>> {
+    async fn next(&mut self) -> Option<PeerMessage> {
+        tokio::select! {
+            biased;
+            message = self.own.recv() => message,
+            message = self.relays.recv() => message,
+        }
+    }
+}
 
 impl Peers {
     /// Starts to dial each of them.
     pub fn dial(dialers: impl Iterator<Item = (CoordinatorId, Dialer)>) -> Self {
         let start = |(peer, dialer)| {
-            let (outbox, queued) = mpsc::channel(OUTBOX_MAX);
-            tokio::spawn(send_to(dialer, queued));
-            (peer, outbox)
+            let (own, relays) = (mpsc::channel(OWN_MAX), mpsc::channel(RELAYS_MAX));
+            tokio::spawn(send_to(dialer, Lanes { own: own.1, relays: relays.1 }));
+            (peer, Lanes { own: own.0, relays: relays.0 })
         };
         Self(dialers.map(start).collect())
     }
@@ -57,23 +76,31 @@ impl Peers {
 
     /// Queues a message, or drops it if the link is stuck. A stuck link is about to be reset anyway.
     pub fn send(&self, peer: CoordinatorId, message: PeerMessage) {
-        if let Some(outbox) = self.0.get(&peer) {
-            let _ = outbox.try_send(message);
-        }
+        let Some(Lanes { own, relays }) = self.0.get(&peer) else { return };
+        let lane = if matches!(message, PeerMessage::Up(..) | PeerMessage::Down(..)) { relays } else { own };
+        let _ = lane.try_send(message);
     }
 }
 
-async fn send_to(mut dialer: Dialer, mut queued: mpsc::Receiver<PeerMessage>) {
-    // Nothing comes back. Reading is only how a closed link is noticed at once.
-    let (unread, _inbox) = mpsc::channel(1);
+async fn send_to(mut dialer: Dialer, mut queued: Lanes<mpsc::Receiver<PeerMessage>>) {
     loop {
-        let link = tokio::select! {
-            link = dialer.connect::<PeerMessage, PeerMessage>() => link,
+        let (mut sender, mut receiver) = tokio::select! {
+            link = dialer.connect::<PeerMessage, PeerMessage>() => link.split(),
             // What is said while the link is down would be stale by the time it came up.
-            () = async { while queued.recv().await.is_some() {} } => return,
+            () = async { while queued.next().await.is_some() {} } => return,
         };
-        let error = link.run(&mut queued, &unread, drop).await;
-        tracing::debug!(%error, "a link to a coordinator ended");
+        let sending = async {
+            while let Some(message) = queued.next().await {
+                sender.send(&message).await?;
+            }
+            Ok(())
+        };
+        let outcome = tokio::select! {
+            outcome = sending => outcome,
+            // Nothing comes back. Reading is only how a closed link is noticed at once.
+            outcome = receiver.recv() => outcome.map(drop),
+        };
+        tracing::debug!(?outcome, "a link to a coordinator ended");
     }
 }
 
