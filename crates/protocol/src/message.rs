@@ -224,8 +224,11 @@ pub enum PeerMessage {
         /// Its word on the statuses, once it has one.
         view: Option<Arc<View>>,
     },
-    /// A standby is alive. It tells the other that the leader's silence is not its own deafness.
-    Here,
+    /// A standby is alive. From this the other can tell whether the leader is gone, or only out of its own earshot.
+    Here {
+        /// The term of the leader that it has just heard, if it has.
+        hears: Option<Term>,
+    },
     /// A standby passes on a site's report.
     Up(SiteId, Report),
     /// A standby is to pass this on to a site.

@@ -4,9 +4,9 @@
 //! leader, and then find every site missing. So it claims a term only once it has heard from someone.
 
 use super::Post;
-use crate::Now;
 use crate::budget::{PULSE_MS, TAKEOVER_MS};
 use crate::message::PeerMessage;
+use crate::{Now, Term};
 
 /// A leader writes marks more often than this, so a store that stays unchanged for so long has none.
 const ABANDONED_MS: u64 = 15_000;
@@ -41,10 +41,10 @@ impl Company {
     }
 
     /// Lets the others hear a coordinator that sends no pulses.
-    pub fn greet(&mut self, now: Now, post: &mut Post) {
+    pub fn greet(&mut self, now: Now, hears: Option<Term>, post: &mut Post) {
         if now.steady_ms >= self.greeting_due_ms {
             self.greeting_due_ms = now.steady_ms + PULSE_MS;
-            post.tell_peers(&PeerMessage::Here);
+            post.tell_peers(&PeerMessage::Here { hears });
         }
     }
 }

@@ -111,7 +111,11 @@ impl Coordinator {
             PeerMessage::Down(site, message) if self.post.links.contains(&site) => {
                 self.post.send(site, None, message);
             }
-            PeerMessage::Down(..) | PeerMessage::Here => {}
+            PeerMessage::Here { hears } if hears >= Some(self.standby.term) && self.leading().is_none() => {
+                self.step_down();
+                self.standby.hearsay(now);
+            }
+            PeerMessage::Down(..) | PeerMessage::Here { .. } => {}
             PeerMessage::Pulse { term, .. } if term < self.standby.term => {}
             PeerMessage::Pulse { term, sent_unix_ms, view } => {
                 self.step_down();
@@ -174,9 +178,8 @@ impl Coordinator {
         if let Some(leader) = &mut self.leader {
             leader.step(now, &mut self.post);
         }
-        match self.leading().map(|leader| leader.view(now)) {
-            Some(view) => self.standby.remember(now, view),
-            None => self.company.greet(now, &mut self.post),
+        if self.leading().is_none() {
+            self.company.greet(now, self.standby.hears(now), &mut self.post);
         }
         self.knocks.step(now, &self.stored.fleet, &mut self.post);
     }

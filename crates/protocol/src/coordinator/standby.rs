@@ -13,6 +13,9 @@ const STRANGER_MS: u64 = 1_000;
 /// That wait doubles up to this, so that coordinators which cannot hear each other do not duel.
 const MAX_STRANGER_MS: u64 = 16_000;
 
+/// A leader has just been heard if its pulse came within this long.
+const JUST_MS: u64 = 3 * PULSE_MS / 2;
+
 #[derive(Debug)]
 pub(super) struct Standby {
     /// The highest term whose leader is known, and that leader.
@@ -20,8 +23,9 @@ pub(super) struct Standby {
     pub leader: Option<CoordinatorId>,
     /// The leader's word, and when it ends on the steady clock.
     word: Option<(Arc<View>, u64)>,
-    /// The last word that any leader gave, this one included, and when.
+    /// The last word that any leader gave, and when it came.
     last_view: Option<(Arc<View>, u64)>,
+    pulse_ms: Option<u64>,
     takeover_ms: u64,
     stranger_ms: u64,
 }
@@ -33,6 +37,7 @@ impl Standby {
             leader: None,
             word: None,
             last_view: None,
+            pulse_ms: None,
             takeover_ms: 0,
             stranger_ms: STRANGER_MS,
         }
@@ -40,9 +45,8 @@ impl Standby {
 
     /// A term has begun whose leader has not been heard. `rank` is this standby's place in the line to follow it.
     pub fn expect(&mut self, now: Now, term: Term, leader: Option<CoordinatorId>, rank: u64) {
-        (self.term, self.leader, self.word) = (term, leader, None);
+        (self.term, self.leader, self.word, self.pulse_ms) = (term, leader, None, None);
         self.takeover_ms = now.steady_ms + self.stranger_ms + rank * PULSE_MS;
-        self.stranger_ms = (2 * self.stranger_ms).min(MAX_STRANGER_MS);
     }
 
     /// The leader is alive.
@@ -50,24 +54,30 @@ impl Standby {
         if term > self.term {
             self.word = None;
         }
-        (self.term, self.leader) = (term, Some(leader));
+        (self.term, self.leader, self.pulse_ms) = (term, Some(leader), Some(now.steady_ms));
         self.takeover_ms = now.steady_ms + TAKEOVER_MS + rank * PULSE_MS;
         self.stranger_ms = STRANGER_MS;
     }
 
-    /// This coordinator has taken over. That says nothing of whether it can hear the others, so the wait for a
-    /// stranger stays as long as it has grown.
-    pub fn lead(&mut self, term: Term, me: CoordinatorId) {
-        (self.term, self.leader, self.word) = (term, Some(me), None);
+    /// The term whose leader has just been heard.
+    pub fn hears(&self, now: Now) -> Option<Term> {
+        self.pulse_ms.is_some_and(|ms| now.steady_ms < ms + JUST_MS).then_some(self.term)
     }
 
-    pub fn remember(&mut self, now: Now, view: Option<Arc<View>>) {
-        self.last_view = view.map(|view| (view, now.steady_ms)).or(self.last_view.take());
+    /// The other standby has just heard the leader.
+    pub fn hearsay(&mut self, now: Now) {
+        self.takeover_ms = self.takeover_ms.max(now.steady_ms + TAKEOVER_MS - JUST_MS);
+    }
+
+    /// This coordinator has taken over. If it is deposed by one that it cannot hear, it will wait longer.
+    pub fn lead(&mut self, term: Term, me: CoordinatorId) {
+        (self.term, self.leader, self.word, self.pulse_ms) = (term, Some(me), None, None);
+        self.stranger_ms = (2 * self.stranger_ms).min(MAX_STRANGER_MS);
     }
 
     pub fn keep_word(&mut self, now: Now, sent_unix_ms: u64, view: Arc<View>) {
         let until_ms = now.steady_ms + view.until_unix_ms.saturating_sub(sent_unix_ms);
-        self.remember(now, Some(view.clone()));
+        self.last_view = Some((view.clone(), now.steady_ms));
         self.word = Some((view, until_ms));
     }
 

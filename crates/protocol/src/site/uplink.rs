@@ -43,9 +43,13 @@ impl Uplink {
     }
 
     /// The link that is known to reach the leader, or else all of them.
+    ///
+    /// A direct link that seems to be up is used beside a relay, until it either works again or shows that it is dead.
     pub fn usual_links(&self) -> Vec<CoordinatorId> {
         match self.route.via.or(self.leader).filter(|link| self.links.contains(link)) {
-            Some(link) => vec![link],
+            Some(way) => {
+                self.links.iter().copied().filter(|link| *link == way || Some(*link) == self.leader).collect()
+            }
             None => self.all_links(),
         }
     }
