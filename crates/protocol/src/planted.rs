@@ -3,9 +3,9 @@
 /// A way to break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// The leader trusts a site that checks an old reference.
+    /// The leader takes an order for delivered once it is sent, and trusts reports that name an old reference.
     OldReferenceTrusted,
-    /// The leader takes an order for delivered once it is sent.
+    /// A site that missed a new reference confirms it when it is probed, and goes on with the old one.
     LostZoneUpdate,
     /// A site takes a report for delivered once it is sent, and the leader overlooks the gap.
     LostFloor,

@@ -1,7 +1,7 @@
 //! The end of a link that calls.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use safezone_protocol::wire::Message;
 use tokio::net::TcpStream;
@@ -25,7 +25,7 @@ pub struct Dialer {
     address: String,
     hello: Hello,
     traffic: Traffic,
-    has_dialed: bool,
+    must_pause: bool,
 }
 
 impl Dialer {
@@ -36,21 +36,23 @@ impl Dialer {
             address: address.into(),
             hello,
             traffic: traffic.clone(),
-            has_dialed: false,
+            must_pause: false,
         }
     }
 
-    /// Dials until a link is up. Every attempt but the dialer's very first comes after a pause.
+    /// Dials until a link is up. An attempt comes after a pause, unless it is the first or the last timed out.
     pub async fn connect<Out: Message, In: Message>(&mut self) -> Link<Out, In> {
         let mut last_complaint = String::new();
         loop {
-            if std::mem::replace(&mut self.has_dialed, true) {
+            if std::mem::replace(&mut self.must_pause, true) {
                 sleep(Duration::from_millis(rand::random_range(REDIAL_MS))).await;
             }
+            let began = Instant::now();
             let complaint = match self.try_connect().await {
                 Ok(link) => return link,
                 Err(error) => error.to_string(),
             };
+            self.must_pause = began.elapsed() < CONNECT_TIMEOUT;
             if complaint != last_complaint {
                 tracing::warn!(
                     coordinator = self.address,

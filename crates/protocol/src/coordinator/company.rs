@@ -3,28 +3,34 @@
 //! One that hears nobody must not take over just because it can reach the store: it would depose a healthy
 //! leader, and then find every site missing. So it claims a term only once it has heard from someone.
 
+use std::collections::BTreeMap;
+
 use super::Post;
 use crate::budget::{PULSE_MS, TAKEOVER_MS};
 use crate::message::PeerMessage;
-use crate::{Now, Term};
+use crate::{CoordinatorId, Now, Term};
 
 /// A leader writes marks more often than this, so a store that stays unchanged for so long has none.
 const ABANDONED_MS: u64 = 15_000;
 
+/// A peer is silent after this long, which is less than a standby waits for the leader.
+const SILENCE_MS: u64 = TAKEOVER_MS - PULSE_MS;
+
 #[derive(Debug)]
 pub(super) struct Company {
-    peer_heard_ms: Option<u64>,
+    peers_heard_ms: BTreeMap<CoordinatorId, u64>,
     store_changed_ms: u64,
     greeting_due_ms: u64,
 }
 
 impl Company {
     pub fn new(now: Now) -> Self {
-        Self { peer_heard_ms: None, store_changed_ms: now.steady_ms, greeting_due_ms: 0 }
+        Self { peers_heard_ms: BTreeMap::new(), store_changed_ms: now.steady_ms, greeting_due_ms: 0 }
     }
 
-    pub fn heard_peer(&mut self, now: Now) {
-        self.peer_heard_ms = Some(now.steady_ms);
+    /// True if that peer had been silent.
+    pub fn heard_peer(&mut self, now: Now, peer: CoordinatorId) -> bool {
+        self.peers_heard_ms.insert(peer, now.steady_ms).is_none_or(|ms| now.steady_ms >= ms + SILENCE_MS)
     }
 
     pub fn store_changed(&mut self, now: Now) {
@@ -33,7 +39,7 @@ impl Company {
 
     /// Whether another coordinator has spoken since a silent leader last did.
     pub fn hears_peer(&self, now: Now) -> bool {
-        self.peer_heard_ms.is_some_and(|ms| now.steady_ms < ms + TAKEOVER_MS - PULSE_MS)
+        self.peers_heard_ms.values().any(|ms| now.steady_ms < ms + SILENCE_MS)
     }
 
     pub fn is_store_abandoned(&self, now: Now) -> bool {

@@ -102,10 +102,11 @@ impl Coordinator {
 
     /// Another coordinator's message has arrived.
     pub fn handle_peer(&mut self, now: Now, from: CoordinatorId, message: PeerMessage) {
-        if !self.company.hears_peer(now) {
+        if self.company.heard_peer(now, from) {
+            // It may be the only way to some sites.
             self.knocks.hasten(now);
+            self.leader.iter_mut().for_each(|leader| leader.probe_absent());
         }
-        self.company.heard_peer(now);
         match message {
             PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), report),
             PeerMessage::Down(site, message) if self.post.links.contains(&site) => {
@@ -171,7 +172,9 @@ impl Coordinator {
             self.step_down();
             self.standby.take_over_now();
         }
-        if self.leader.is_none() && self.standby.is_due(now) {
+        // One that was deposed and hears no peer would only start a duel, in which nobody finishes a cut.
+        let would_duel = self.standby.led_last && !self.is_in_touch(now);
+        if self.leader.is_none() && self.standby.is_due(now) && !would_duel {
             self.stand_for_leader(now);
         }
         self.campaign(now);
@@ -252,19 +255,24 @@ impl Coordinator {
     /// Sends a candidate's claim once it is known not to be cut off, and withdraws one that is getting nowhere.
     fn campaign(&mut self, now: Now) {
         let Some(candidate) = self.leader.as_ref().filter(|leader| !leader.is_claimed()) else { return };
-        let deposes_nobody = self.post.coordinators == 1
-            || self.stored.leader.is_none_or(|leader| leader == self.post.me)
-            || self.company.is_store_abandoned(now);
         // If the leader was heard a moment ago it is surely gone, and some sites may have gone with it.
         let (heard, asked) = candidate.sites_heard();
         let enough = if self.standby.last_view(now).is_some() { asked / 2 + 1 } else { asked.max(1) };
-        let is_in_touch = deposes_nobody || self.company.hears_peer(now);
+        let is_in_touch = self.is_in_touch(now);
         if !is_in_touch && candidate.has_stood_too_long(now) {
             self.step_down();
             self.standby.try_again(now);
         } else if let Some(expected) = self.unsent_claim.take_if(|_| is_in_touch || heard >= enough) {
             self.post.store(Request::Claim { expected, term: candidate.term() });
         }
+    }
+
+    /// Whether a claim would depose no leader that the others can still hear.
+    fn is_in_touch(&self, now: Now) -> bool {
+        self.post.coordinators == 1
+            || self.stored.leader.is_none_or(|leader| leader == self.post.me)
+            || self.company.hears_peer(now)
+            || self.company.is_store_abandoned(now)
     }
 
     fn step_down(&mut self) {

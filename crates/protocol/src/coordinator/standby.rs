@@ -7,11 +7,8 @@ use std::sync::Arc;
 use crate::budget::{PROMISE_MS, PULSE_MS, TAKEOVER_MS};
 use crate::{CoordinatorId, Now, Term, View};
 
-/// The first wait for a leader that has never been heard, such as at start-up while links are still coming up.
+/// The wait for a leader that has never been heard, such as at start-up while links are still coming up.
 const STRANGER_MS: u64 = 1_000;
-
-/// That wait doubles up to this, so that coordinators which cannot hear each other do not duel.
-const MAX_STRANGER_MS: u64 = 16_000;
 
 /// A leader has just been heard if its pulse came within this long.
 const JUST_MS: u64 = 3 * PULSE_MS / 2;
@@ -27,7 +24,8 @@ pub(super) struct Standby {
     last_view: Option<(Arc<View>, u64)>,
     pulse_ms: Option<u64>,
     takeover_ms: u64,
-    stranger_ms: u64,
+    /// Whether this coordinator has led, and has heard no leader since.
+    pub led_last: bool,
 }
 
 impl Standby {
@@ -39,14 +37,14 @@ impl Standby {
             last_view: None,
             pulse_ms: None,
             takeover_ms: 0,
-            stranger_ms: STRANGER_MS,
+            led_last: false,
         }
     }
 
     /// A term has begun whose leader has not been heard. `rank` is this standby's place in the line to follow it.
     pub fn expect(&mut self, now: Now, term: Term, leader: Option<CoordinatorId>, rank: u64) {
         (self.term, self.leader, self.word, self.pulse_ms) = (term, leader, None, None);
-        self.takeover_ms = now.steady_ms + self.stranger_ms + rank * PULSE_MS;
+        self.takeover_ms = now.steady_ms + STRANGER_MS + rank * PULSE_MS;
     }
 
     /// The leader is alive.
@@ -56,7 +54,7 @@ impl Standby {
         }
         (self.term, self.leader, self.pulse_ms) = (term, Some(leader), Some(now.steady_ms));
         self.takeover_ms = now.steady_ms + TAKEOVER_MS + rank * PULSE_MS;
-        self.stranger_ms = STRANGER_MS;
+        self.led_last = false;
     }
 
     /// The term whose leader has just been heard.
@@ -69,10 +67,10 @@ impl Standby {
         self.takeover_ms = self.takeover_ms.max(now.steady_ms + TAKEOVER_MS - JUST_MS);
     }
 
-    /// This coordinator has taken over. If it is deposed by one that it cannot hear, it will wait longer.
+    /// This coordinator has taken over.
     pub fn lead(&mut self, term: Term, me: CoordinatorId) {
         (self.term, self.leader, self.word, self.pulse_ms) = (term, Some(me), None, None);
-        self.stranger_ms = (2 * self.stranger_ms).min(MAX_STRANGER_MS);
+        self.led_last = true;
     }
 
     pub fn keep_word(&mut self, now: Now, sent_unix_ms: u64, view: Arc<View>) {

@@ -24,6 +24,7 @@ use self::orders::Orders;
 use self::outbox::Outbox;
 use self::purse::{Expense, Purse};
 use self::roll::{Doubts, Roll};
+use self::seat::Presence;
 use self::verdict::Said;
 use self::watch::Watch;
 use self::word::Word;
@@ -157,6 +158,14 @@ impl Leader {
             seat.route.heard(now, None);
             seat.probed_ms = None;
         }
+    }
+
+    /// There is a new way to reach sites, so the absent need not wait their turn to be probed.
+    pub fn probe_absent(&mut self) {
+        self.roll
+            .seats_mut()
+            .filter(|seat| seat.presence == Presence::Absent)
+            .for_each(|seat| seat.probed_ms = None);
     }
 
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {

@@ -53,7 +53,7 @@ impl Leader {
             let order = Order { probe: asks.is_empty(), ..self.order_for(site, asks.clone()) };
             let seat = &mut self.roll[site];
             seat.confirm_by_ms = now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS;
-            if Bug::LostZoneUpdate.is_planted() {
+            if Bug::OldReferenceTrusted.is_planted() {
                 seat.version = order.version;
             }
             post.send(site, seat.route.via, ToSite::Order(order));

@@ -11,7 +11,7 @@ use super::proof::{Proof, share_out};
 use super::purse::Expense;
 use super::watch::{Method, Watch};
 use crate::message::RuleIndex;
-use crate::{Now, SiteId, Tick};
+use crate::{Now, Reason, SiteId, Tick};
 
 /// An order is sent this long before the end of its tick, so that sites have it when they seal.
 const LEAD_TICKS: u64 = 2;
@@ -131,15 +131,20 @@ impl Leader {
         let ended = now.tick() - 1;
         // A recovery can wait for the beat. So can a value that keeps crossing, whose forecasts are poor.
         let urgent = matches!(outcome.finding, Finding::Safe(_)) && !watch.hovers(ended);
-        let tick = if watch.wants_cut() {
+        // While SAFE is held back, a site that returns costs no cut if the floors show that it brings no crossing.
+        let is_held_back =
+            watch.said.as_ref().is_some_and(|said| matches!(said.reason, Some(Reason::Flapping(_))));
+        let is_needed =
+            watch.wants_cut() || (is_held_back && !outcome.whole && !watch.is_proved_at(self.beat));
+        let tick = if is_needed {
             ended
         } else if let Some(tick) = (ended.0..=horizon.0).map(Tick).find(|tick| urgent && crossed_at(*tick)) {
             tick
         } else {
             return;
         };
-        // Only a fault leaves a status waiting for a cut, and the wait for the next beat can be more than is left of the 3 s.
-        if tick > watch.last_cut && (watch.wants_cut() || self.affords(tick, Expense::Cut)) {
+        // Only a fault makes a cut needed, and the wait for the next beat can be more than is left of the 3 s.
+        if tick > watch.last_cut && (is_needed || self.affords(tick, Expense::Cut)) {
             self.ask(now, index, tick);
         }
     }

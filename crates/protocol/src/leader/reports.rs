@@ -95,7 +95,11 @@ impl Leader {
         }
         let in_step =
             standing.version >= seat.highest_version.max(1) || Bug::OldReferenceTrusted.is_planted();
-        (seat.number, seat.version) = (standing.number, standing.version);
+        seat.number = standing.number;
+        if !Bug::OldReferenceTrusted.is_planted() || standing.version == 0 || standing.version > seat.version
+        {
+            seat.version = standing.version;
+        }
         seat.highest_version = seat.highest_version.max(standing.version);
         seat.rules_digest = Some(report.rules_digest);
         if timely {

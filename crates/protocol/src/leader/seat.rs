@@ -99,12 +99,12 @@ impl Seat {
         if overlap { Speaker::Duplicate } else { Speaker::Rightful }
     }
 
-    /// Holds a timely report against the mark. True if it shows a loss that was not known.
+    /// Holds a timely report against the mark. True if it shows a new log, or a loss that was not known.
     pub fn check_log(&mut self, report: &Report) -> bool {
         let Report { log, position, through, process, .. } = *report;
         let fresh = Mark { log, position, tick: through, lost_through: None };
         let mark = self.mark.get_or_insert(fresh);
-        let known_loss = mark.lost_through;
+        let (known_log, known_loss) = (mark.log, mark.lost_through);
         let started_short = process.boot_tick > mark.tick && process.boot_position < mark.position;
         let rolled_back =
             log == mark.log && (started_short || (through > mark.tick && position < mark.position));
@@ -116,7 +116,7 @@ impl Seat {
         if !rolled_back && (log != mark.log || through > mark.tick) {
             *mark = Mark { lost_through: mark.lost_through, ..fresh };
         }
-        mark.lost_through != known_loss
+        (mark.log, mark.lost_through) != (known_log, known_loss)
     }
 
     /// Whether something is overdue: a heartbeat, or the confirmation of the plan's `version`.

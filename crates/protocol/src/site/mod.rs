@@ -125,6 +125,9 @@ impl Site {
             links.retain(|link| *link != coordinator && self.uplink.leader.is_some());
             links.push(coordinator);
             self.report(now, Occasion::Doubt, &links);
+        } else {
+            // Whatever broke this link may have broken the others, and only using them will tell.
+            self.uplink.all_links().into_iter().for_each(|link| self.aside(link, Vec::new()));
         }
     }
 
@@ -139,6 +142,10 @@ impl Site {
             ToSite::Knock(coordinator) => self.aside(coordinator, Vec::new()),
             ToSite::Order(order) if order.term < self.term => self.aside(from, Vec::new()),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),
+            // A candidate needs to hear that it is not cut off, even from a site that cannot give it sums.
+            ToSite::Order(order) if order.rules_digest != self.duties.rules.digest() => {
+                self.aside(from, Vec::new())
+            }
             ToSite::Order(order) => {
                 self.note_asks(now, &order, Some(from));
                 self.answer(now, None);
