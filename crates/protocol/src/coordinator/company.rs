@@ -33,6 +33,13 @@ impl Company {
         self.peers_heard_ms.insert(peer, now.steady_ms).is_none_or(|ms| now.steady_ms >= ms + SILENCE_MS)
     }
 
+    /// True once, when the last peer has fallen silent.
+    pub fn is_newly_alone(&mut self, now: Now) -> bool {
+        let is_newly_alone = !self.peers_heard_ms.is_empty() && !self.hears_peer(now);
+        self.peers_heard_ms.retain(|_, _| !is_newly_alone);
+        is_newly_alone
+    }
+
     pub fn store_changed(&mut self, now: Now) {
         self.store_changed_ms = now.steady_ms;
     }

@@ -74,6 +74,10 @@ impl Coordinator {
             last_step_ms: now.steady_ms,
         };
         coordinator.follow_store(now);
+        if coordinator.stored.leader.is_some() {
+            // The store may have forgotten a term of this very second. In one more, the clock and the sites tell.
+            coordinator.standby.wait_for_stranger(now);
+        }
         coordinator
     }
 
@@ -115,6 +119,9 @@ impl Coordinator {
             PeerMessage::Here { hears } if hears >= Some(self.standby.term) && self.leading().is_none() => {
                 self.step_down();
                 self.standby.hearsay(now);
+            }
+            PeerMessage::Here { hears: Some(term) } => {
+                self.leader.iter_mut().for_each(|leader| leader.witness(term))
             }
             PeerMessage::Down(..) | PeerMessage::Here { .. } => {}
             PeerMessage::Pulse { term, .. } if term < self.standby.term => {}
@@ -178,6 +185,11 @@ impl Coordinator {
             self.stand_for_leader(now);
         }
         self.campaign(now);
+        if self.company.is_newly_alone(now)
+            && let Ok(leader) = self.leading_mut()
+        {
+            leader.seek_witness();
+        }
         if let Some(leader) = &mut self.leader {
             leader.step(now, &mut self.post);
         }

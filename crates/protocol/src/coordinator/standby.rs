@@ -96,6 +96,10 @@ impl Standby {
         self.takeover_ms = now.steady_ms + TAKEOVER_MS;
     }
 
+    pub fn wait_for_stranger(&mut self, now: Now) {
+        self.takeover_ms = self.takeover_ms.max(now.steady_ms + STRANGER_MS);
+    }
+
     pub fn take_over_now(&mut self) {
         self.takeover_ms = 0;
     }

@@ -68,6 +68,8 @@ pub(crate) struct Leader {
     word: Option<Word>,
     /// The word that will hold once the commit in flight is durable.
     next_word: Option<Word>,
+    /// Whether the word is withheld until someone confirms that this term is still the latest.
+    lacks_witness: bool,
     pulse_due_ms: u64,
 }
 
@@ -95,6 +97,7 @@ impl Leader {
             outbox: Outbox::new(now, term, stored),
             word: None,
             next_word: None,
+            lacks_witness: false,
             pulse_due_ms: 0,
         };
         leader.cut_everything(now);

@@ -42,6 +42,7 @@ impl Leader {
             }
         };
         if timely {
+            self.witness(report.term);
             self.attend(now, site, &report, in_step);
         }
         if same_rules {

@@ -7,7 +7,7 @@ use super::seat::Presence;
 use crate::budget::PULSE_MS;
 use crate::coordinator::Post;
 use crate::message::PeerMessage;
-use crate::{Mode, Now, RuleView, SiteView, View};
+use crate::{Mode, Now, RuleView, SiteView, Term, View};
 
 /// The longest that one word holds: several pulses, and less than a failover.
 const HOLD_MS: u64 = 600;
@@ -21,7 +21,20 @@ pub(super) struct Word {
 
 impl Leader {
     pub(crate) fn view(&self, now: Now) -> Option<Arc<View>> {
-        self.word.as_ref().filter(|word| now.steady_ms < word.until_ms).map(|word| word.view.clone())
+        let holds = |word: &&Word| now.steady_ms < word.until_ms && !self.lacks_witness;
+        self.word.as_ref().filter(holds).map(|word| word.view.clone())
+    }
+
+    /// The standbys have fallen silent, and may have taken over. The store would say so, unless it has gone
+    /// backward since. So the sites are asked too.
+    pub(crate) fn seek_witness(&mut self) {
+        self.lacks_witness = true;
+        self.orders.announce();
+    }
+
+    /// A site or a standby has just said which term it follows.
+    pub(crate) fn witness(&mut self, term: Term) {
+        self.lacks_witness &= term != self.term;
     }
 
     pub(crate) fn sites(&self, now: Now) -> Vec<SiteView> {
