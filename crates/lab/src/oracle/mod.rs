@@ -12,6 +12,7 @@ use safezone_zones::{Condition, Limit};
 
 pub use self::ledger::{Ack, Ledger};
 pub use self::summarizer::Summarizer;
+pub(crate) use self::summarizer::pane_of;
 pub(crate) use self::window::{Gap, Oracle};
 
 /// A reported value may differ from the exact one by this much, relatively.

@@ -111,7 +111,9 @@ fn gaps_at_site(
     let (record, is_whole) = (case.record, seen.status.status != State::Uncertain);
     let has_twin = record.faults.iter().any(|fault| fault.kind == FaultKind::Twin(site));
     // A twin passes for the site itself, on a new disk, until both have been heard.
-    let muffles = |kind: &FaultKind| [FaultKind::Impaired(site), FaultKind::OutsideModel].contains(kind);
+    let muffles = |kind: &FaultKind| {
+        [FaultKind::Impaired(site), FaultKind::Moving(site), FaultKind::OutsideModel].contains(kind)
+    };
     let since_ms = tick.end_ms() - DEADLINE_MS;
     let is_unheard =
         || record.faults.iter().any(|fault| muffles(&fault.kind) && fault.touches(since_ms, seen.at_ms));
@@ -123,7 +125,7 @@ fn gaps_at_site(
             .map(|()| losses.into_iter().map(|loss| loss.0).collect())
     };
     // A tick from just before a loss may have been answered for by either process.
-    given(losses(record, site, tick.end_ms()))
+    given(losses(record, site, tick.end_ms() - SLACK_MS))
         .or_else(|failure| given(losses(record, site, seen.at_ms)).map_err(|_| failure))
 }
 

@@ -162,7 +162,8 @@ impl Stretch<'_> {
     }
 
     fn measure_delays(&self, verdict: &mut Verdict) {
-        let mut start = self.first;
+        // An answer that comes after the stretch was held up by whatever ended it.
+        let (mut start, until_ms) = (self.first, (self.first + self.dues.len() as u64 - 1).end_ms());
         for run in self.dues.chunk_by(|a, b| a == b) {
             let (began_ms, ticks) = (start.end_ms(), start.0..start.0 + run.len() as u64);
             let news = &self.news[self.news.partition_point(|seen| seen.at_ms + TICK_MS < began_ms)..];
@@ -170,8 +171,12 @@ impl Stretch<'_> {
             let held = self.news[..self.news.len() - news.len()].last();
             let is_news = start != self.first && held.is_none_or(|held| !tells(&held));
             let of_run = |seen: &&&Sighting| seen.status.cut_tick.is_some_and(|cut| ticks.contains(&cut));
-            let delay_ms =
-                news.iter().filter(tells).find(of_run).map(|seen| seen.at_ms.saturating_sub(began_ms));
+            let delay_ms = news
+                .iter()
+                .take_while(|seen| seen.at_ms <= until_ms)
+                .filter(tells)
+                .find(of_run)
+                .map(|seen| seen.at_ms.saturating_sub(began_ms));
             match run[0] {
                 _ if !is_news => {}
                 Due::Firing => verdict.alert_delays_ms.extend(delay_ms),

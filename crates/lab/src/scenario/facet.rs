@@ -124,7 +124,7 @@ fn sums_of(rules: &RuleSet, fields: &[usize], values: &[i64]) -> Vec<(usize, i12
     for (field, value) in fields.iter().zip(values) {
         record.columns[*field][0] = *value;
     }
-    let mut pane = vec![0; rules.pane_keys().len()];
-    rules.accumulate(&record, &mut pane);
+    // By the oracle's code, so that a ledger may take a generated pane in place of its records.
+    let pane = crate::oracle::pane_of(rules, &record);
     pane.into_iter().enumerate().filter(|(_, amount)| *amount != 0).collect()
 }

@@ -10,20 +10,27 @@ use super::world::BOOT_MS;
 use crate::oracle::Truth;
 use crate::scenario::{Options, Scenario, Traffic};
 
-/// One seed in this many has 800 sites.
+/// One pair of seeds in this many has 800 sites.
 const FULL_SIZE_EVERY: u64 = 200;
+/// Keeps the dice of quiet seeds apart from the others'.
+const QUIET_SEEDS: u64 = FULL_SIZE_EVERY << 40;
 const CONFIG: &str = include_str!("../../../../scenarios/rules/faults.toml");
 const STORY_RULES: [&str; 2] = ["origin-concentration", "latency-follows-size"];
 
 impl Plan {
-    /// The plan of a seed. Every 200th has 800 sites.
+    /// The plan of a seed. Two in 400 have 800 sites.
+    ///
+    /// Even seeds have restless traffic, under which the protocol is mostly paced or taking cuts. Odd seeds have
+    /// quiet traffic, under which it is mostly silent, so that one lost message is all that stands for a crossing.
     pub fn draw(seed: u64) -> Self {
+        let (seed, is_quiet) =
+            if seed.is_multiple_of(2) { (seed / 2, false) } else { (seed / 2 + QUIET_SEEDS, true) };
         let mut dice =
             Dice { rng: SmallRng::seed_from_u64(!seed), sites: 0, members: 0, culprit: 0, lease_ms: 0 };
         let is_full_size = seed % FULL_SIZE_EVERY == FULL_SIZE_EVERY - 1;
         let sites = if is_full_size { 800 } else { dice.pick(&[1, 2, 3, 3, 4, 5, 5, 8, 12, 24]) };
         let lease_ms = dice.pick(&[3000, 5000, 10_000, 10_000]);
-        let options = Options {
+        let mut options = Options {
             seed,
             sites: Some(sites),
             rate: Some(if is_full_size { 20.0 } else { dice.pick(&[600.0, 3000.0]) / sites as f64 }),
@@ -32,11 +39,15 @@ impl Plan {
             lease: Some(seconds(lease_ms / 1000)),
             ..Options::default()
         };
-        let scenario = Scenario::from_text(&dice.story(), CONFIG).expect("the stories are valid");
+        // Sites forecast from their past, so they are quiet only once most of that has had a full window.
+        options.fill = options.window.filter(|_| is_quiet).map(|window| 3 * window);
+        let (story, config) = if is_quiet { dice.quiet_story() } else { (dice.story(), CONFIG.into()) };
+        let scenario = Scenario::from_text(&story, &config).expect("the stories are valid");
         let mut plan = Self::new(seed, scenario.plan(&options).expect("the stories fit every fleet"));
         plan.coordinators = dice.pick(&[1, 3, 3, 3, 3]);
         plan.round_trip_ms = dice.pick(&[2..=10, 20..=200, 20..=200, 180..=200]);
         plan.skew_ms = dice.pick(&[0, 100, 100]);
+        plan.boot_ms = if is_quiet { plan.traffic.fill_ticks() * TICK_MS } else { 0 };
 
         let (crossings_ms, culprit) = scout(&plan.traffic);
         let joiners = usize::from(sites > 2 && dice.one_in(6));
@@ -55,7 +66,7 @@ impl Plan {
         let mut kinds: Vec<usize> = (0..Dice::KINDS).filter(|_| dice.one_in(3)).collect();
         kinds.push(dice.rng.random_range(0..4));
         for _ in 0..dice.pick(&[1, 2, 3, 4, 6, 10]) {
-            let mut at_ms = dice.instant(&crossings_ms, end_ms);
+            let mut at_ms = dice.instant(&crossings_ms, end_ms).max(plan.boot_ms + BOOT_MS);
             plan.episodes.extend(chores.pop().map(|mishap| Episode { at_ms, cue: None, for_ms: 0, mishap }));
             for _ in 0..dice.pick(&[1, 1, 1, 2, 3]) {
                 let kind = dice.pick(&kinds);
@@ -64,7 +75,7 @@ impl Plan {
             }
         }
         plan.episodes.extend(chores.into_iter().map(|mishap| Episode {
-            at_ms: end_ms / 2,
+            at_ms: end_ms.midpoint(plan.boot_ms),
             cue: None,
             for_ms: 0,
             mishap,
@@ -78,7 +89,7 @@ fn seconds(seconds: u64) -> std::time::Duration {
 }
 
 /// When some rule would change sides if nothing went wrong, and the site with the busiest tick.
-fn scout(traffic: &std::sync::Arc<Traffic>) -> (Vec<u64>, usize) {
+pub(super) fn scout(traffic: &std::sync::Arc<Traffic>) -> (Vec<u64>, usize) {
     let (rules, ticks) = (traffic.rules(), traffic.ticks() as usize);
     let mut pane = vec![0; rules.pane_keys().len()];
     let (mut totals, mut busiest) = (vec![pane.clone(); ticks + 1], (0, 0));
@@ -137,14 +148,13 @@ impl Dice {
     }
 
     fn instant(&mut self, crossings_ms: &[u64], end_ms: u64) -> u64 {
-        let at_ms = match crossings_ms.choose(&mut self.rng) {
+        match crossings_ms.choose(&mut self.rng) {
             Some(crossing_ms) if !self.one_in(5) => {
                 let before_ms = self.pick(&[0, 1500, 1500, 4000, self.lease_ms + 5000]);
                 crossing_ms.saturating_sub(before_ms) + self.rng.random_range(0..2000)
             }
             _ => self.rng.random_range(0..end_ms),
-        };
-        at_ms.max(BOOT_MS)
+        }
     }
 
     fn site(&mut self) -> usize {
@@ -262,6 +272,19 @@ impl Dice {
         let (gap, counting) = (self.pick(&[0.02, 0.3, 0.3]), self.pick(&[0, 1]));
         let second = if self.one_in(5) { hover(other) } else { String::new() };
         format!("gap = {gap}\n[noise]\ncounting = {counting}\n{main}{second}")
+    }
+
+    /// The texts of a scenario in which one site is flooded now and then, and of its two rules.
+    fn quiet_story(&mut self) -> (String, String) {
+        let (rule, height, length) =
+            (self.pick(&STORY_RULES), self.pick(&[0.5, 3.0]), self.pick(&[0.03, 0.03, 0.1]));
+        let starts = [self.rng.random_range(0.1..0.3), self.rng.random_range(0.6..0.8)];
+        let curve =
+            starts.map(|at| [[at, 0.0], [at, height], [at + length, height], [at + length, 0.0]]).concat();
+        let noise = "{ site_rate = 0.01, site_mix = 0.01, shared_rate = 0, shared_mix = 0, counting = 0 }";
+        let push = format!("{{ rule = '{rule}', kind = 'surge', curve = {curve:?} }}");
+        let two_rules = CONFIG.rsplit_once("[[rule]]").expect("there are three").0;
+        (format!("gap = 0.5\nnoise = {noise}\npush = [{push}]\n"), two_rules.into())
     }
 
     /// Adds a rule that must be filled from the logs, and moves a limit or drops a rule.

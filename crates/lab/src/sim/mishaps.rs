@@ -146,7 +146,8 @@ impl World<'_> {
             Mishap::ClockStep(_, by_ms) => {
                 self.clock_of(node).offset_ms += by_ms;
                 // What was stamped or sealed in the future stands until the clock gets there again.
-                self.note_fault(when.start..when.end + by_ms.max(&0).unsigned_abs(), impaired);
+                let ahead_ms = self.clock_of(node).offset_ms.max(*by_ms).max(0).unsigned_abs();
+                self.note_fault(when.start..when.end + ahead_ms, impaired);
             }
             _ => unreachable!("{mishap:?} has no target"),
         }

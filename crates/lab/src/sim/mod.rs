@@ -47,8 +47,8 @@ pub fn replay(plan: &Plan, detail: Detail, out: Box<dyn Write>) -> Outcome {
     judge(World::new(plan, Some(Trace { detail, out })))
 }
 
-fn judge(world: World) -> Outcome {
-    let start_ms = world.outside.agenda.start_ms;
-    let record = world.run();
+fn judge(mut world: World) -> Outcome {
+    world.run();
+    let (record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
     Outcome { verdict: promises::check(&record), record, start_ms }
 }

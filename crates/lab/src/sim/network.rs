@@ -14,7 +14,8 @@ use super::world::{Event, Input};
 /// These are the daemons' settings.
 const USER_TIMEOUT_MS: u64 = 2000;
 const CONNECT_TIMEOUT_MS: u64 = 1000;
-pub const REDIAL_MS: RangeInclusive<u64> = 250..=500;
+const GREETING_TIMEOUT_MS: u64 = 5000;
+const REDIAL_MS: RangeInclusive<u64> = 250..=500;
 /// Linux waits this long beyond a round trip before it first retransmits.
 const RETRANSMIT_MS: u64 = 200;
 const PEER_ROUND_TRIP_MS: RangeInclusive<u64> = 2..=10;
@@ -54,8 +55,17 @@ pub enum Segment {
     /// Grants it.
     Welcome,
     Data(Vec<u8>),
-    /// The connection has ended, or could not be made.
+    /// The connection has ended, or was refused.
     Closed,
+    /// No answer came to the dial.
+    TimedOut,
+}
+
+impl Segment {
+    /// How long a dialer waits after this has ended its connection.
+    pub fn redial_ms(&self) -> RangeInclusive<u64> {
+        if matches!(self, Self::TimedOut) { 0..=0 } else { REDIAL_MS }
+    }
 }
 
 #[derive(Debug)]
@@ -64,11 +74,14 @@ pub enum NetworkEvent {
     Arrival(Socket),
     /// What this socket sent while nothing could come back has waited long enough for its acknowledgement.
     AckOverdue(Socket),
+    /// This socket has waited long enough to be welcomed.
+    GreetingOverdue(Socket),
 }
 
 struct End {
     node: Node,
     is_open: bool,
+    is_welcomed: bool,
     one_way_ms: u64,
     in_flight: VecDeque<Flight>,
     /// When it sent the oldest segment that arrived but could not be acknowledged.
@@ -128,22 +141,32 @@ impl Network {
         self.ends[socket.other().0].node
     }
 
-    /// The dialer later gets [`Segment::Welcome`] or [`Segment::Closed`].
+    /// The dialer later gets a welcome, a refusal or a timeout.
     pub fn dial(&mut self, agenda: &mut Agenda, from: Node, to: Node) -> Socket {
         let range =
             if matches!(from, Node::Site(_)) { self.round_trip_ms.clone() } else { PEER_ROUND_TRIP_MS };
         let one_way_ms = agenda.rng.random_range(range) / 2;
         let (socket, is_listening) = (Socket(self.ends.len()), self.listening.contains(&to));
-        let end =
-            |node, is_open| End { node, is_open, one_way_ms, in_flight: VecDeque::new(), unacked_ms: None };
+        let end = |node, is_open| End {
+            node,
+            is_open,
+            is_welcomed: false,
+            one_way_ms,
+            in_flight: VecDeque::new(),
+            unacked_ms: None,
+        };
         self.ends.extend([end(from, true), end(to, is_listening && self.joins(from, to))]);
         if self.joins(from, to) {
             self.transmit(agenda, socket, Segment::Hello, 2 * one_way_ms);
+            agenda.at(
+                agenda.now_ms + GREETING_TIMEOUT_MS,
+                Event::Network(NetworkEvent::GreetingOverdue(socket)),
+            );
         } else {
             self.ends[socket.0].is_open = false;
             agenda.at(
                 agenda.now_ms + CONNECT_TIMEOUT_MS,
-                Event::Input(from, Input::Segment(socket, Segment::Closed)),
+                Event::Input(from, Input::Segment(socket, Segment::TimedOut)),
             );
         }
         socket
@@ -194,7 +217,11 @@ impl Network {
             {
                 self.fail(agenda, socket);
             }
-            NetworkEvent::AckOverdue(_) => {}
+            NetworkEvent::GreetingOverdue(socket) if !self.ends[socket.0].is_welcomed => {
+                self.fail(agenda, socket);
+                self.transmit(agenda, socket, Segment::Closed, 0);
+            }
+            NetworkEvent::AckOverdue(_) | NetworkEvent::GreetingOverdue(_) => {}
         }
     }
 
@@ -253,6 +280,7 @@ impl Network {
         let (end, is_closing) = (&mut self.ends[socket.0], matches!(segment, Segment::Closed));
         if end.is_open {
             end.is_open = !is_closing;
+            end.is_welcomed |= matches!(segment, Segment::Welcome);
             agenda.at(agenda.now_ms, Event::Input(end.node, Input::Segment(socket, segment)));
         } else if !is_closing {
             self.transmit(agenda, socket, Segment::Closed, 0);

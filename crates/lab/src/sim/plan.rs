@@ -16,6 +16,8 @@ pub struct Plan {
     pub members: usize,
     /// How many coordinators there are.
     pub coordinators: usize,
+    /// When they start. Over a window that is already full, the protocol falls silent at once.
+    pub boot_ms: u64,
     /// Each pair of a site and a coordinator has a round trip from this range.
     pub round_trip_ms: RangeInclusive<u64>,
     /// The most that two sound clocks differ by.
@@ -37,6 +39,7 @@ impl Plan {
             members: traffic.sites(),
             traffic,
             coordinators: 3,
+            boot_ms: 0,
             round_trip_ms: 20..=200,
             skew_ms: 100,
             next_config: None,

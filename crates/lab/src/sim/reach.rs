@@ -35,16 +35,19 @@ impl World<'_> {
         }
     }
 
-    /// Looks again, if some site may have found out that its links are dead.
+    /// Looks again, for as long as links may be dying of a fault that has ended.
     pub fn watch_reach(&mut self) {
-        if self.reach.iter().flatten().any(|(kind, _)| matches!(kind, FaultKind::Impaired(_))) {
+        if self.is_recovering() || self.reach.iter().any(Option::is_some) {
             self.survey_reach();
         }
     }
 
+    fn is_recovering(&self) -> bool {
+        self.outside.agenda.now_ms < self.last_end_ms + self.outside.plan.traffic.rules().lease_ms()
+    }
+
     fn reach_of(&self, site: usize) -> Option<FaultKind> {
         let (node, network) = (Node::Site(site), &self.outside.network);
-        let lease_ms = self.outside.plan.traffic.rules().lease_ms();
         let running =
             || (0..self.replicas.len()).map(Node::Coordinator).filter(|other| !self.stopped.contains(other));
         if self.stopped.contains(&node) || !running().any(|other| network.passes(node, other)) {
@@ -56,8 +59,7 @@ impl World<'_> {
         let mut ways = running().filter(is_sound).filter(|other| network.joins(node, *other));
         // Coordinators never dial. If a fault has broken all of a silent site's links without its knowledge, none
         // can reach it until it next speaks, which it must within its lease.
-        let is_recovering =
-            self.reach[site].is_some() && self.outside.agenda.now_ms < self.last_end_ms + lease_ms;
+        let is_recovering = self.is_recovering();
         let is_dead_end = |other: Node| {
             is_recovering
                 && matches!(other, Node::Coordinator(index) if self.sites[site].is_deceived_about(index, network))

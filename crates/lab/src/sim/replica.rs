@@ -9,7 +9,7 @@ use safezone_protocol::store::{Commit, Reply, Request, Stored};
 use safezone_protocol::{CoordinatorId, Now, SiteId, Term, View};
 
 use super::agenda::{Clock, Detail};
-use super::network::{Link, Node, REDIAL_MS, Segment, Socket};
+use super::network::{Link, Node, Segment, Socket};
 use super::plan::Cue;
 use super::store::{Append, LATENCY_MS, RETRY_MS, Stamp, State};
 use super::world::{Event, Input, Outside};
@@ -314,9 +314,9 @@ impl Process {
                 outside.network.send(&mut outside.agenda, socket, Segment::Welcome);
             }
             (Segment::Welcome, Some((_, is_up)), _) => *is_up = true,
-            (Segment::Closed, Some(_), _) => {
+            (end @ (Segment::Closed | Segment::TimedOut), Some(_), _) => {
                 self.dialed.remove(&peer);
-                outside.wake(node, REDIAL_MS, Input::Replica(ReplicaTimer::Dial(peer)));
+                outside.wake(node, end.redial_ms(), Input::Replica(ReplicaTimer::Dial(peer)));
             }
             (Segment::Data(bytes), _, Some(link)) => {
                 self.machine.handle_peer(now, CoordinatorId(peer as u8), link.read(&bytes));

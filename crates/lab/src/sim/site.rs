@@ -13,7 +13,7 @@ use safezone_site::ledger::{Horizon, Ledger, Unsynced};
 use safezone_site::window::Window;
 
 use super::agenda::{Clock, Detail};
-use super::network::{Link, Network, Node, REDIAL_MS, Segment, Socket};
+use super::network::{Link, Network, Node, Segment, Socket};
 use super::plan::Disk;
 use super::world::{Input, Outside};
 use crate::oracle::Ack;
@@ -133,10 +133,10 @@ impl SiteHost {
         Some((lost.first()?.tick, lost.last()?.tick))
     }
 
-    /// Whether it takes its link to a coordinator for up, though the other end has given up or lost power.
+    /// Whether it is counting on its connection to a coordinator, though the other end has given up or lost power.
     pub fn is_deceived_about(&self, coordinator: usize, network: &Network) -> bool {
         let link = self.process.as_ref().and_then(|process| process.links.get(&coordinator));
-        link.is_some_and(|(link, is_up)| *is_up && network.is_half_open(link.socket))
+        link.is_some_and(|(link, _)| network.is_half_open(link.socket))
     }
 
     pub fn ingest(&mut self, outside: &mut Outside, batch: Batch) {
@@ -201,12 +201,12 @@ impl SiteHost {
                 *is_up = true;
                 machine.handle_link(now, id, true);
             }
-            Segment::Closed => {
+            Segment::Closed | Segment::TimedOut => {
                 if links.remove(&from).is_some_and(|(_, was_up)| was_up) {
                     outside.agenda.tell(Detail::Messages, self.node, format_args!("link to {from} is down"));
                     machine.handle_link(now, id, false);
                 }
-                outside.wake(self.node, REDIAL_MS, Input::Site(SiteTimer::Dial(from)));
+                outside.wake(self.node, segment.redial_ms(), Input::Site(SiteTimer::Dial(from)));
             }
         }
         self.carry_out(outside, now);
@@ -223,6 +223,12 @@ impl SiteHost {
         while let Some(output) = process.machine.poll_output() {
             match output {
                 Output::Send(to, message) => {
+                    #[cfg(test)]
+                    outside.reports.push((
+                        outside.agenda.now_ms - outside.agenda.start_ms,
+                        self.site,
+                        message.clone(),
+                    ));
                     if let Some((link, true)) = process.links.get_mut(&to.0.into()) {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
                     }

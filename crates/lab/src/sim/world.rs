@@ -65,6 +65,9 @@ pub struct Outside<'a> {
     pub site_of_host: Vec<usize>,
     /// How many processes have stopped on each node.
     deaths: BTreeMap<Node, u32>,
+    /// Everything that sites have sent, with when and by whom.
+    #[cfg(test)]
+    pub reports: Vec<(u64, usize, safezone_protocol::message::FromSite)>,
 }
 
 impl Outside<'_> {
@@ -113,7 +116,7 @@ impl<'a> World<'a> {
             sites,
             coordinators: plan.coordinators,
             configs: vec![Applied::FIRST],
-            from_ms: agenda.start_ms + BOOT_MS,
+            from_ms: agenda.start_ms + plan.boot_ms + BOOT_MS,
             until_ms: 0,
             ledger: Ledger::new(&sources).expect("a plan's configurations are valid"),
             sightings: Vec::new(),
@@ -123,8 +126,17 @@ impl<'a> World<'a> {
         let fleet = Fleet::of((0..plan.members).map(|site| format!("site-{site}")));
         let store = Store::new(State::empty(Rules { version: 1, set: traffic.rules().clone() }, fleet));
         let (network, site_of_host) = (Network::new(plan.round_trip_ms.clone()), (0..sites).collect());
-        let mut outside =
-            Outside { plan, agenda, network, store, record, site_of_host, deaths: BTreeMap::new() };
+        let mut outside = Outside {
+            plan,
+            agenda,
+            network,
+            store,
+            record,
+            site_of_host,
+            deaths: BTreeMap::new(),
+            #[cfg(test)]
+            reports: Vec::new(),
+        };
         Self {
             sites: (0..sites).map(|site| SiteHost::new(&mut outside, Node::Site(site), site)).collect(),
             replicas: (0..plan.coordinators).map(|index| Replica::new(&mut outside, index)).collect(),
@@ -146,9 +158,11 @@ impl<'a> World<'a> {
         }
     }
 
-    pub fn run(mut self) -> Record {
+    pub fn run(&mut self) {
         let (plan, start_ms) = (self.outside.plan, self.outside.agenda.start_ms);
-        (0..plan.coordinators).for_each(|index| self.start(Node::Coordinator(index)));
+        for node in (0..plan.coordinators).map(Node::Coordinator) {
+            self.outside.wake(node, plan.boot_ms..=plan.boot_ms, Input::Replica(ReplicaTimer::Boot));
+        }
         for site in 0..self.sites.len() {
             self.start(Node::Site(site));
             self.outside.agenda.after(0..=TICK_MS - 1, Event::Feed(site));
@@ -168,7 +182,6 @@ impl<'a> World<'a> {
         }
         self.prolong_doubts();
         self.settle_losses();
-        self.outside.record
     }
 
     fn handle(&mut self, event: Event) {

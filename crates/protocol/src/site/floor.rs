@@ -69,8 +69,8 @@ impl Keeper {
 
     /// Only for a planted bug: goes on with the old reference, under a new one's version.
     pub fn rename(&mut self, version: u64) {
-        let Reference { anchor, ref sums, allowance, ref zone, .. } = *self.reference;
-        let reference = Reference { version, anchor, sums: sums.clone(), allowance, zone: zone.clone() };
+        let Reference { anchor, ref sums, slack, ref zone, .. } = *self.reference;
+        let reference = Reference { version, anchor, sums: sums.clone(), slack, zone: zone.clone() };
         *self = Self::new(Arc::new(reference), self.share);
     }
 

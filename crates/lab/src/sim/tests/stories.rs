@@ -1,0 +1,105 @@
+//! The traps that are known by name, each set up on purpose.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_coordinator::json::State;
+
+use super::*;
+
+fn assert_one_timely_alert(outcome: &Outcome) {
+    assert_eq!(outcome.verdict.broken, []);
+    assert!(matches!(outcome.verdict.alert_delays_ms[..], [..=3000]), "{:?}", outcome.verdict);
+    assert!(outcome.record.sightings.iter().all(|seen| seen.status.status != State::Uncertain));
+}
+
+/// Kills the leader, and the store's with it, when it has sent its last reference before a crossing to half of
+/// the fleet. Gives the outcome if the crossing came while the fleet was torn, and no site saw anything amiss.
+fn tear_before_crossing(ramp_at: f64) -> Option<Outcome> {
+    let story = format!("busiest = 1\npush = [{{ kind = 'shift', curve = [[{ramp_at}, 0], [1, 0.5]] }}]");
+    let (mut plan, crossing_ms) = plan(1, 800, &story);
+    let (at_ms, cue) = (crossing_ms - 700, Some(Cue::References(400)));
+    plan.episodes = vec![
+        Episode { cue, ..episode(at_ms, 10_000, Mishap::PowerLoss(Target::Leader, Disk::Intact)) },
+        Episode { cue, ..episode(at_ms, 700, Mishap::StoreStall) },
+    ];
+    let mut world = World::new(&plan, None);
+    world.run();
+    let (record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
+    let torn_ms = record.faults.iter().map(|fault| fault.from_ms - start_ms).min()?;
+
+    let (mut references, mut terms, mut broke_a_floor) = (BTreeMap::new(), BTreeSet::new(), false);
+    // Sites show which reference they hold, and whether their checks pass, at the beat that follows the order.
+    for (sent_ms, site, report) in
+        world.outside.reports.iter().filter(|report| report.0 <= crossing_ms.max(torn_ms + 400))
+    {
+        let Some(standing) = &report.standing else { continue };
+        terms.insert(report.term);
+        broke_a_floor |= *sent_ms >= torn_ms && standing.wants_ack && !standing.complete;
+        references.extend(standing.floors.iter().map(|floor| (*site, floor.reference)));
+    }
+    let is_same_leader = terms.iter().filter(|term| term.0 > 0).count() == 1;
+    let newest = references.values().max()?;
+    let on_newest = references.values().filter(|reference| *reference == newest).count();
+    let outcome = Outcome { verdict: promises::check(&record), record, start_ms };
+    assert_one_timely_alert(&outcome);
+    (torn_ms <= crossing_ms
+        && on_newest == 400
+        && references.len() == 800
+        && is_same_leader
+        && !broke_a_floor)
+        .then_some(outcome)
+}
+
+#[test]
+fn a_crossing_that_every_local_check_passes_fires_with_400_sites_on_each_reference() {
+    // When the leader resyncs is its own affair, so the story is moved until one comes just before the crossing.
+    let outcome = (0..12).find_map(|nth| tear_before_crossing(0.04 + 0.01 * f64::from(nth)));
+    assert!(outcome.expect("no resync came just before a crossing").verdict.cuts_checked > 0);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_the_sites_alone_still_alerts_in_time() {
+    let (mut plan, crossing_ms) = plan(2, 800, FLOOD);
+    let cut = Mishap::CutSites(Target::Leader, (0..800).collect(), Way::Both);
+    plan.episodes = vec![episode(crossing_ms - 1000, 15_000, cut)];
+    assert_one_timely_alert(&run(&plan));
+}
+
+#[test]
+fn with_one_site_of_800_paused_the_rest_give_a_partial_finding() {
+    let (mut plan, crossing_ms) = plan(3, 800, FLOOD);
+    let bystander = (draw::scout(&plan.traffic).1 + 1) % 800;
+    plan.episodes = vec![episode(crossing_ms - 17_000, 35_000, Mishap::Pause(Target::Site(bystander)))];
+    let Outcome { record, verdict, .. } = run(&plan);
+    assert_eq!(verdict.broken, []);
+    assert!(matches!(verdict.partial_delays_ms[..], [..=3000]), "{verdict:?}");
+    let partial = record.cuts.iter().filter(|cut| cut.partial && cut.sites.len() == 799);
+    assert_eq!(partial.map(|cut| cut.across).collect::<Vec<_>>(), [false, true, false]);
+}
+
+#[test]
+fn standbys_that_lost_power_long_ago_can_take_over() {
+    let (mut plan, crossing_ms) = plan(4, 5, FLOOD);
+    let outage = |at_ms, target| episode(at_ms, 1000, Mishap::PowerLoss(target, Disk::Intact));
+    plan.episodes = vec![outage(34_000, Target::Standby(1)), outage(39_000, Target::Standby(2))];
+    plan.episodes.push(Episode { for_ms: 10_000, ..outage(crossing_ms - 3500, Target::Leader) });
+    assert_one_timely_alert(&run(&plan));
+}
+
+#[test]
+fn a_standby_that_hears_nobody_does_not_take_over() {
+    let (mut plan, _) = plan(5, 5, FLOOD);
+    let cut_sites = Mishap::CutSites(Target::Standby(1), (0..5).collect(), Way::Both);
+    let cut_peers = Mishap::CutPeers(Target::Standby(1), Way::Both);
+    plan.episodes = vec![episode(35_000, 40_000, cut_sites), episode(35_000, 40_000, cut_peers)];
+    let outcome = run(&plan);
+    assert_one_timely_alert(&outcome);
+    assert_eq!(outcome.record.cuts.len(), 3, "a new leader would have restated the status");
+}
+
+#[test]
+fn a_site_whose_disk_recovers_is_back_without_waiting_for_its_heartbeat() {
+    let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
+    plan.episodes = vec![episode(crossing_ms - 13_000, 12_000, Mishap::SlowDisk(0))];
+    assert_eq!(run(&plan).verdict.broken, []);
+}
