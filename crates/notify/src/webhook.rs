@@ -87,7 +87,7 @@ impl Webhook {
     }
 
     async fn post(&self, page: &Page, url: &str, fence: &Fence) -> bool {
-        let id = fingerprint(&json!(page).to_string());
+        let id = fingerprint(&json!(page.alert).to_string());
         let body = json!({
             "id": id,
             "state": if page.alert.ends_at_unix_ms.is_some() { "resolved" } else { "firing" },

@@ -11,7 +11,7 @@ pub(super) const MAX_PAGES: usize = 256;
 /// The news that an alert has fired or resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Page {
-    /// The last change of any rule when this page was made. A damped page's evidence is older than that.
+    /// The last change of any rule when this page was made, or taken over by a new leader. Its evidence may be older.
     pub epoch: Epoch,
     /// The alert.
     pub alert: Alert,
@@ -41,6 +41,10 @@ impl Outbox {
             let index = (0..MAX_PAGES).find(outdated).unwrap_or(0);
             self.0.remove(index);
         }
+    }
+
+    pub fn raise_to(&mut self, epoch: Epoch) {
+        self.0.iter_mut().for_each(|page| page.epoch = page.epoch.max(epoch));
     }
 
     pub fn remove(&mut self, page: &Page) {

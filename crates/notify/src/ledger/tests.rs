@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use safezone_protocol::store::Fleet;
-use safezone_protocol::{Cut, Decision, Reason, SiteId, Status, Tick};
+use safezone_protocol::{Cut, Decision, Reason, SiteId, Status, Term, Tick};
 
 use super::*;
 
@@ -161,6 +161,22 @@ fn a_new_receiver_is_told_what_fires_and_not_the_history() {
     story.ledger.set_receivers([RECEIVER, "new"]);
     assert_eq!(story.ledger.undelivered("new").iter().map(describe).collect::<Vec<_>>(), ["+narrow"]);
     story.expect(3, "", &[]);
+}
+
+#[test]
+fn a_page_from_an_old_disk_does_not_take_the_epoch_back() {
+    let mut story = Story::new("");
+    story.store(0, "firing");
+    story.catch_up(0);
+    let mut old_disk = story.clone();
+    story.expect(1, "safe", &["+narrow", "-narrow"]);
+
+    old_disk.store(2, "safe");
+    let restated = Epoch(Epoch::start_of(Term(1)).0 + 1);
+    Arc::make_mut(&mut old_disk.news.changes[1]).epoch = restated;
+    old_disk.catch_up(2);
+    let epochs: Vec<_> = old_disk.ledger.undelivered(RECEIVER).iter().map(|page| page.epoch).collect();
+    assert_eq!(epochs, [restated; 2]);
 }
 
 #[test]
