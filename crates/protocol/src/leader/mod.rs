@@ -42,6 +42,9 @@ const QUICK_CLAIM_MS: u64 = 20;
 /// After this long, a candidate's cut is too old to use.
 const STALE_CLAIM_MS: u64 = CUT_DEADLINE_MS / 2;
 
+/// A leader that has not stepped for this long may have slept through a beat.
+const PAUSE_MS: u64 = 1_000;
+
 #[derive(Debug)]
 pub(crate) struct Leader {
     me: CoordinatorId,
@@ -71,6 +74,9 @@ pub(crate) struct Leader {
     /// Whether the word is withheld until someone confirms that this term is still the latest.
     lacks_witness: bool,
     pulse_due_ms: u64,
+    stepped_ms: u64,
+    /// The last tick that passed in a pause. No word is given until it has been cut.
+    slept_through: Tick,
 }
 
 impl Leader {
@@ -99,6 +105,8 @@ impl Leader {
             next_word: None,
             lacks_witness: false,
             pulse_due_ms: 0,
+            stepped_ms: now.steady_ms,
+            slept_through: Tick(0),
         };
         leader.cut_everything(now);
         leader
@@ -196,6 +204,10 @@ impl Leader {
         let standing_ms = now.steady_ms - self.assumed.1;
         if !self.claimed && !(QUICK_CLAIM_MS..STALE_CLAIM_MS).contains(&standing_ms) {
             return;
+        }
+        if now.steady_ms > std::mem::replace(&mut self.stepped_ms, now.steady_ms) + PAUSE_MS {
+            self.slept_through = now.tick() - 1;
+            self.cut_everything(now);
         }
         let roll_call = now.steady_ms >= self.roll_call_ms;
         if roll_call {

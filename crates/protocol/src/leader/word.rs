@@ -67,8 +67,12 @@ impl Leader {
         post.tell_peers(&PeerMessage::Pulse { term: self.term, sent_unix_ms: now.unix_ms, view });
     }
 
-    /// The word on all that has been decided so far. None until every rule has a status in this term.
+    /// The word on all that has been decided so far. None until every rule has a status in this term,
+    /// and none after a pause until every rule has been cut again.
     pub(super) fn give_word(&self, now: Now) -> Option<Word> {
+        if self.watches.iter().flat_map(|watch| &watch.gatherings).any(|cut| cut.tick <= self.slept_through) {
+            return None;
+        }
         let heard = self.roll.present().map(|site| &self.roll[site]).filter(|seat| seat.heard_ms.is_some());
         let checked_through = heard.map(|seat| seat.through).min().unwrap_or_default();
         let rules = self.watches.iter().map(|watch| {

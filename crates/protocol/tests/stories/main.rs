@@ -71,3 +71,14 @@ fn a_standby_takes_over_from_a_dead_leader() {
     stage.windows[1] = [900_000, 50_000];
     assert_snapshot!(stage.run(3_000));
 }
+
+#[test]
+fn a_leader_that_wakes_vouches_for_nothing_until_it_has_cut_again() {
+    let mut stage = Stage::settled(1);
+    stage.dead = Some(0);
+    stage.windows[1] = [900_000, 50_000];
+    stage.run(3_500);
+    stage.dead = None;
+    let transcript: String = (0..100).map_while(|_| (!stage.vouches()).then(|| stage.run(10))).collect();
+    assert!(stage.vouches() && transcript.contains("FIRING"), "{transcript}");
+}

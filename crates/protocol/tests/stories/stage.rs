@@ -115,6 +115,11 @@ impl Stage {
         std::mem::take(&mut self.transcript)
     }
 
+    /// Whether the first coordinator would serve a status now.
+    pub fn vouches(&self) -> bool {
+        self.coordinators[0].view(Now { unix_ms: self.now_ms, steady_ms: self.now_ms }).is_some()
+    }
+
     fn seal(&mut self, now: Now, tick: Tick) {
         for ((site, window), growth) in self.sites.iter_mut().zip(&mut self.windows).zip(self.growth) {
             *window = [window[0] + growth[0], window[1] + growth[1]];
