@@ -1,0 +1,124 @@
+"""Faults. Each is chosen ahead of a crossing, so that striking it takes no time."""
+
+import contextlib
+import signal
+import time
+from dataclasses import dataclass
+
+import web
+from record import now_ms
+
+SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "stop": signal.SIGTERM}
+
+
+@dataclass
+class Fault:
+    nodes: list
+    how: str
+    seconds: float
+    disk: str = "kept"  # or "wiped", or "old"
+
+
+class Chooser:
+    """One method for each kind of episode. Sites take turns, since three losses hold SAFE back."""
+
+    def __init__(self, cluster, random, lease_s):
+        self.cluster, self.random, self.lease_s, self.turn = cluster, random, lease_s, 0
+
+    def next_site(self):
+        self.turn += 1
+        return [self.cluster.sites[self.turn % len(self.cluster.sites)]]
+
+    def any_way(self, nodes, seconds):
+        return Fault(nodes, self.random.choice(["kill", "kill", "pause", "pause", "stop"]), seconds)
+
+    def nothing(self):
+        return []
+
+    def leader(self):
+        return [self.any_way([self.cluster.leader()], self.random.choice([0.3, 0.6, 3.2]))]
+
+    def both_leaders(self):
+        return [self.any_way([self.cluster.leader(), *self.cluster.etcd_leader()], 3.2)]
+
+    def etcd_leader(self):
+        return [self.any_way(self.cluster.etcd_leader(), 3.2)]
+
+    def any_coordinator(self):
+        return [self.any_way([self.random.choice(self.cluster.coordinators)], 3.2)]
+
+    def site_briefly(self):
+        return [self.any_way(self.next_site(), self.random.choice([0, 0.5]))]
+
+    def site_past_its_lease(self):
+        return [self.any_way(self.next_site(), self.lease_s + 2)]
+
+    def site_and_leader(self):
+        """The leader is away while the site's lease ends, or returns just before."""
+        away_s = self.lease_s + self.random.choice([-0.5, 0.5])
+        return [self.any_way(self.next_site(), self.lease_s + 3), self.any_way([self.cluster.leader()], away_s)]
+
+    def site_disk(self):
+        return [Fault(self.next_site(), "kill", self.random.choice([0, 2]), self.random.choice(["wiped", "old"]))]
+
+    def everything(self):
+        return [Fault(self.cluster.nodes, "kill", 1)]
+
+    def etcd_quorum(self):
+        return [self.any_way(self.random.sample(self.cluster.etcd, 2), 4)]
+
+    def store_disks(self):
+        """All of the store comes back old or empty, with or without a coordinator that remembers."""
+        nodes = self.cluster.etcd + self.random.choice([[], self.cluster.coordinators])
+        return [Fault(nodes or self.cluster.coordinators, "kill", 0.5, self.random.choice(["wiped", "old"]))]
+
+
+def copy_disks(record, fault):
+    """Copies the disks as a snapshot would: while nothing writes."""
+    with outage(record, Fault(fault.nodes, "pause", 0)):
+        for node in fault.nodes:
+            node.copy_disk()
+
+
+def strike(record, load, fault):
+    with contextlib.ExitStack() as gates:
+        sites = [node for node in fault.nodes if node.role == "site"]
+        if fault.disk != "kept":
+            # An unanswered batch on a disk that is then lost has no tick that a client could learn.
+            for site in sites:
+                gates.enter_context(load.gates[site.name])
+        with outage(record, fault) as began:
+            gates.close()
+            time.sleep(fault.seconds)
+    if fault.disk == "kept":
+        for site in sites:
+            load.repeat_keys(site, began)
+
+
+@contextlib.contextmanager
+def outage(record, fault):
+    """Records for each node when it was surely away (`down` to `up`), and possibly (`began` to `back`)."""
+    began = now_ms()
+    for node in fault.nodes:
+        node.signal(SIGNALS[fault.how])
+    for node in fault.nodes:
+        if fault.how == "pause":
+            web.wait_for(lambda: node.state() == "T", 1)
+        elif web.wait_for(lambda: not node.is_alive(), 10) is None:
+            node.signal(signal.SIGKILL)
+            record.add("trouble", what=f"{node.name} outlived its {fault.how} by 10 s")
+    down = now_ms()
+    yield began
+    if fault.how != "pause":
+        for node in fault.nodes:
+            node.await_death()
+            if fault.disk != "kept":
+                node.replace_disk(fault.disk)
+    up = now_ms()
+    for node in fault.nodes:
+        node.signal(signal.SIGCONT) if fault.how == "pause" else node.start()
+    for node in fault.nodes:
+        if not web.wait_for(node.answers, 20):
+            record.add("trouble", what=f"{node.name} did not come back from its {fault.how}")
+        times = dict(began=began, down=down, up=up, back=now_ms())
+        record.add("outage", node=node.name, role=node.role, how=fault.how, disk=fault.disk, **times)

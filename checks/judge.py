@@ -1,0 +1,244 @@
+"""Holds a record against each promise of docs/guarantees.md.
+
+Each judge yields one (time, complaint) for each thing that it checks; the complaint is None if all was well.
+"""
+
+import bisect
+from collections import defaultdict
+from decimal import Decimal
+
+import workload
+from record import TICK_MS
+from truth import PROMISE_MS
+
+SKEW_MS = 100
+TOLERANCE = Decimal("1e-9")
+
+
+def verdict(at, holds, complaint):
+    return at, None if holds else complaint
+
+
+def answered_polls(record):
+    return [poll for poll in record["poll"] if poll["code"] == 200]
+
+
+def sightings(record):
+    return sorted(record["event"] + answered_polls(record), key=lambda sighting: sighting["at"])
+
+
+def first_events(record, rule):
+    """When each of a rule's changes first reached a stream, leaving out any that was already outdated."""
+    events = []
+    for event in sorted(record["event"], key=lambda event: event["at"]):
+        if event["status"]["rule"] == rule and (not events or event["status"]["epoch"] > events[-1]["status"]["epoch"]):
+            events.append(event)
+    return events
+
+
+def waits(record, truth):
+    """For each tick that begins 3 s on one side: how long after its end a stream held that status."""
+    for rule in workload.RULES:
+        events = first_events(record, rule)
+        for tick in truth.ticks:
+            start, due = (tick + 1) * TICK_MS, truth.steady_status(rule, tick)
+            span = (start, start + PROMISE_MS)
+            if due not in ("SAFE", "FIRING") or not (truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span)):
+                continue
+            if due == "SAFE" and truth.may_hold_safe_back(start):
+                continue
+            held = max(bisect.bisect_right(events, start, key=lambda event: event["at"]) - 1, 0)
+            at = next((event["at"] for event in events[held:] if event["status"]["status"] == due), float("inf"))
+            yield rule, tick, due, max(at - start, 0)
+
+
+def alerts_come_within_3_s(record, truth):
+    for rule, tick, due, wait_ms in waits(record, truth):
+        yield verdict((tick + 1) * TICK_MS, wait_ms <= PROMISE_MS, f"{rule}: {due} came after {wait_ms:.0f} ms")
+
+
+def no_old_status_is_served(record, truth):
+    """Whatever has become of the coordinators: they may answer 503, but not with the wrong side."""
+    for poll in answered_polls(record):
+        said, start = poll["status"]["status"], poll["sent"] - PROMISE_MS
+        if said != "UNCERTAIN" and truth.fleet_is_whole(start - TICK_MS, poll["at"]):
+            due = truth.steady_status(poll["rule"], int(start / TICK_MS) - 1)
+            is_back = truth.statuses[poll["rule"]].get(int(poll["at"] / TICK_MS), said) == said
+            yield verdict(poll["sent"], due in (None, said) or is_back, f"{poll['rule']}: {said} after 3 s of {due}")
+
+
+def some_replica_answers(record, truth):
+    answers = sorted(poll["at"] for poll in answered_polls(record))
+    for tick in truth.ticks[:-30:5]:
+        start, end = tick * TICK_MS, tick * TICK_MS + PROMISE_MS
+        if start >= truth.began and truth.coordinators_can_work(start, end):
+            yield verdict(start, bisect.bisect(answers, start) < bisect.bisect(answers, end), "no status for 3 s")
+
+
+def acknowledgements_hold(record, truth):
+    for site, acks in truth.acks.items():
+        for before, ack in zip([None, *acks], acks):
+            answer, records = ack["answer"], record["body"][ack["body"]]["records"]
+            is_whole = (answer["accepted"], answer["rejected"]) == (records, 0)
+            is_timely = ack["sent"] // TICK_MS <= answer["tick"] <= (ack["at"] + SKEW_MS) // TICK_MS
+            yield verdict(ack["at"], is_whole and is_timely, f"{site}: wrong count or tick in {answer}")
+            if before is None:
+                continue
+            losses = {o["disk"] for o in truth.outages("site", before["at"] - 1000, ack["at"]) if o["node"] == site}
+            is_same_log = before["answer"]["log"] == answer["log"]
+            if losses <= {"kept"}:
+                follows = is_same_log and answer["position"] > before["answer"]["position"]
+                yield verdict(ack["at"], follows, f"{site}: {answer} follows {before['answer']}")
+    for repeat in record["repeat"]:
+        yield verdict(repeat["at"], repeat["answer"] == repeat["first"], f"a repeated key got a new answer: {repeat}")
+
+
+def a_lost_disk_gets_a_new_log(record, truth):
+    for loss in record["outage"]:
+        if loss["role"] == "site" and loss["disk"] != "kept":
+            acks = truth.acks[loss["node"]]
+            before = {ack["answer"]["log"] for ack in acks if ack["at"] < loss["down"]}
+            noticed = loss["back"] + (PROMISE_MS if loss["disk"] == "old" else 0)
+            after = {ack["answer"]["log"] for ack in acks if ack["sent"] > noticed}
+            yield verdict(loss["back"], not before & after, f"{loss['node']} kept its log's id on a {loss['disk']} disk")
+
+
+def epochs_rise(record, _):
+    last = {}
+    for event in record["event"]:
+        epoch, client = event["status"]["epoch"], event["client"]
+        # After a 410 a client starts again, from the statuses in force.
+        restarted = any(gone["client"] == client and last.get(client, (0, 0))[1] < gone["at"] < event["at"] for gone in record["gone"])
+        rises = restarted or epoch > last.get(client, (0, 0))[0]
+        yield verdict(event["at"], rises and event["id"] == str(epoch) and epoch < 2**53, f"{client} went back to {epoch}")
+        last[client] = (epoch, event["at"])
+    for before, page in zip(record["page"], record["page"][1:]):
+        yield verdict(page["at"], page["page"]["epoch"] >= before["page"]["epoch"], "the webhook's epoch went back")
+
+
+def no_answer_is_older_than_one_already_given(record, _):
+    highest = defaultdict(lambda: [(0, 0)])
+    for sighting in sightings(record):
+        rule, epoch = sighting["status"]["rule"], sighting["status"]["epoch"]
+        if "sent" in sighting:
+            known = highest[rule][bisect.bisect(highest[rule], (sighting["sent"],)) - 1][1]
+            yield verdict(sighting["sent"], epoch >= known, f"{sighting['node']} gave {epoch} after {known} was seen")
+        if epoch > highest[rule][-1][1]:
+            highest[rule].append((sighting["at"], epoch))
+
+
+def an_epoch_has_one_meaning(record, _):
+    meanings = {}
+    for sighting in sightings(record):
+        status = sighting["status"]
+        meaning = [status.get(key) for key in ("rule", "status", "value", "partial")]
+        first = meanings.setdefault(status["epoch"], meaning)
+        yield verdict(sighting["at"], first == meaning, f"{status['epoch']} is both {first} and {meaning}")
+
+
+def a_resumed_stream_misses_nothing(record, truth):
+    epochs = sorted({sighting["status"]["epoch"] for sighting in sightings(record)})
+    for event in record["event"]:
+        if event["after"] is not None:
+            missed = epochs[bisect.bisect_right(epochs, event["after"]) : bisect.bisect_left(epochs, event["status"]["epoch"])]
+            yield verdict(event["at"], not missed, f"{event['client']} missed {missed}")
+    for gone in record["gone"]:
+        yield verdict(gone["at"], truth.lost_store(0, gone["at"]), f"{gone['client']} got 410 with no history lost")
+
+
+def a_site_past_its_lease_means_uncertain(record, truth):
+    for outage in truth.outages("site", 0, truth.ended):
+        lease_end = outage["down"] + truth.lease_ms + SKEW_MS
+        for poll in answered_polls(record):
+            if lease_end < poll["sent"] and poll["at"] < outage["up"]:
+                status = poll["status"]
+                holds = status["status"] == "UNCERTAIN" and outage["node"] in status["missing_sites"]
+                yield verdict(poll["sent"], holds, f"{outage['node']} is past its lease, yet {status}")
+
+
+def changes_are_true_at_their_cuts(record, truth):
+    cuts = {cut["epoch"]: cut for cut in record["cut"]}
+    for epoch, sighting in {each["status"]["epoch"]: each for each in reversed(sightings(record))}.items():
+        status, at = sighting["status"], sighting["at"]
+        if at > truth.ended - 1000 or (status["status"] == "UNCERTAIN" and not status.get("partial")):
+            continue
+        cut = cuts.get(epoch, {"code": None, "at": truth.ended})
+        if cut["code"] == 200:
+            yield at, next((f"{epoch}: {flaw}" for flaw in flaws_of(status, cut["cut"], truth)), None)
+        else:
+            yield verdict(at, truth.lost_store(at, cut["at"]), f"{epoch} has no cut: {cut['code']}")
+    for audit in record["audit"]:
+        yield verdict(audit["at"], audit["code"] in (0, 3), f"audit {audit['epoch']}: {audit['said']}")
+
+
+def flaws_of(status, cut, truth):
+    rule, tick, partial = workload.rule_named(status["rule"]), cut["tick"], status.get("partial")
+    sites = [part["site"] for part in cut["sites"]]
+    if (cut["rule"], cut["epoch"]) != (status["rule"], status["epoch"]):
+        yield "the cut is another change's"
+    if len(set(sites)) != len(sites) or not partial and set(sites) != set(truth.record.setup["sites"]):
+        yield f"the cut is over {sites}"
+    if partial and truth.lost_input(tick * TICK_MS, tick * TICK_MS) & set(sites):
+        return  # The data at hand are whatever the lost disk has left.
+    for part in cut["sites"]:
+        answers = [ack["answer"] for ack in truth.acks[part["site"]][slice(*truth.span(part["site"], tick))]]
+        due = (answers[0]["position"], answers[-1]["position"]) if answers else (None, None)
+        if (part["first"], part["last"]) != due or any(answer["log"] != part["log"] for answer in answers):
+            yield f"the cut names {part}, but {due} of {({answer['log'] for answer in answers})} were acknowledged"
+    exact = workload.value_of(rule, truth.sums(tick, sites))
+    said = status["status"] if not partial else "FIRING" if partial["across"] else "SAFE"
+    if workload.status_of(rule, exact) != said:
+        yield f"{said} at a true value of {exact}"
+        return
+    for value in (cut["value"], (partial or status)["value"]):
+        if abs(Decimal(value) - exact) > TOLERANCE * abs(exact):
+            yield f"the value is {value}, not {exact}"
+
+
+def a_healthy_fleet_is_never_uncertain(record, truth):
+    for sighting in sightings(record):
+        status = sighting["status"]
+        # A stream may hand on a change late, so an event is judged at the time of its change.
+        at = sighting.get("sent") or status["changed_at_unix_ms"]
+        span = (at - PROMISE_MS, sighting["at"])
+        if status["rule"] in workload.RULES and at < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span):
+            is_held_back = status.get("reason_code") == "flapping" and truth.may_hold_safe_back(at)
+            yield verdict(at, status["status"] != "UNCERTAIN" or is_held_back, f"UNCERTAIN: {status['reason']}")
+
+
+def each_change_of_side_is_paged(record, truth):
+    """Except around a lost store, which takes the memory of what was paged with it."""
+    for rule in workload.RULES:
+        pages = [page for page in record["page"] if page["page"]["alert"]["labels"]["alertname"] == rule]
+        events = first_events(record, rule)
+        for event, following in zip(events, events[1:]):
+            side, deadline = event["status"]["status"], event["at"] + PROMISE_MS
+            if side == "UNCERTAIN" or following["at"] < deadline or not truth.coordinators_can_work(event["at"], deadline):
+                continue
+            state = next((page["page"]["state"] for page in reversed(pages) if page["at"] <= deadline), "resolved")
+            holds = state == ("firing" if side == "FIRING" else "resolved") or side == "SAFE" and truth.lost_store(0, deadline)
+            yield verdict(event["at"], holds, f"{rule} is {side}, but its last page said {state}")
+
+
+def nodes_keep_running(record, truth):
+    yield truth.ended, None
+    for trouble in record["trouble"]:
+        yield truth.ended, trouble["what"]
+
+
+JUDGES = {
+    alerts_come_within_3_s: "1",
+    no_old_status_is_served: "1",
+    some_replica_answers: "1",
+    each_change_of_side_is_paged: "1",
+    acknowledgements_hold: "2",
+    a_lost_disk_gets_a_new_log: "2",
+    nodes_keep_running: "2",
+    epochs_rise: "3",
+    no_answer_is_older_than_one_already_given: "3",
+    an_epoch_has_one_meaning: "3",
+    a_resumed_stream_misses_nothing: "3",
+    a_site_past_its_lease_means_uncertain: "4",
+    changes_are_true_at_their_cuts: "2, 5",
+    a_healthy_fleet_is_never_uncertain: "6",
+}

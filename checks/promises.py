@@ -1,0 +1,103 @@
+#!/usr/bin/env python3
+"""Runs clusters under load and faults, records what their clients see, and checks each promise against that."""
+
+import argparse
+import multiprocessing
+import statistics
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import doctor
+import judge
+import trial
+from record import Record
+from truth import Truth
+
+
+def arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, default="target/release/safezone")
+    parser.add_argument("--seed", type=int, default=1, help="chooses the records and the faults, but not the scheduling")
+    parser.add_argument("--duration", type=int, default=240, metavar="SECONDS", help="of each trial; all run at once")
+    parser.add_argument("--trial", action="append", choices=trial.PLANS, help="only these; may be repeated")
+    parser.add_argument("--out", type=Path, help="a new folder for the records and the nodes' logs")
+    parser.add_argument("--judge", type=Path, metavar="FOLDER", help="run nothing, and judge an earlier run's records")
+    return parser.parse_args()
+
+
+def run_trials(args):
+    out = args.out or Path(tempfile.mkdtemp(prefix="safezone-check-"))
+    print(f"Recording to {out}", flush=True)
+    processes = []
+    for name in args.trial or trial.PLANS:
+        job = (name, args.binary.resolve(), out.resolve() / name, args.seed, args.duration)
+        processes.append(multiprocessing.Process(target=trial.run, args=job))
+        processes[-1].start()
+        time.sleep(2)  # Clusters that start together could choose the same free ports.
+    for process in processes:
+        process.join()
+    return out
+
+
+def circumstances(record, truth):
+    sent = sum(ack["answer"]["accepted"] for ack in record["ack"])
+    modes = Counter(episode["mode"] for episode in record["episode"])
+    loads = [sample["load"] for sample in record["load"]]
+    yield f"{sent:,} records in {len(record['ack']):,} batches, {len(record['outage'])} outages, modes {dict(modes)}"
+    delays = [ms for rule, tick, due, ms in judge.waits(record, truth) if truth.statuses[rule].get(tick - 1) != due]
+    if delays:
+        yield f"{len(delays)} crossings, delay median {statistics.median(delays):.0f} ms, worst {max(delays):.0f} ms"
+    worst = {what: max((s["ms"] for s in record["stall"] if s["what"] == what), default=0) for what in ("scheduler", "fsync")}
+    yield f"load {min(loads):.0f} to {max(loads):.0f}, {len(record['stall'])} stalls over 100 ms, worst in ms {worst}"
+
+
+def diagnosis(record, truth, at):
+    """What else was going on in the seconds around a complaint."""
+    outages = [o for role in ("site", "coordinator", "etcd") for o in truth.outages(role, at - 4000, at + 3000)]
+    words = [f"{o['node']} {o['how']}/{o['disk']} {o['began'] - at:+.0f}..{o['back'] - at:+.0f}" for o in outages[:7]]
+    stalls = [stall for stall in record["stall"] if abs(stall["at"] - at) < 4000]
+    return ", ".join(words + [f"{s['what']} stalled {s['ms']} ms at {s['at'] - at:+.0f}" for s in stalls[:5]])
+
+
+def report(folder):
+    """The lines to print, and how many checks failed."""
+    if not (folder / "record.jsonl.gz").exists():
+        return [f"{folder.name}: BROKEN, it left no record"], 1
+    record = Record.load(folder / "record.jsonl.gz")
+    truth = Truth(record)
+    lines, broken = [f"{folder.name}, seed {record.setup['seed']}"], 0
+    lines += [f"  {line}" for line in circumstances(record, truth)]
+    for check, promise in judge.JUDGES.items():
+        verdicts = list(check(record, truth))
+        complaints = sorted((at, complaint) for at, complaint in verdicts if complaint)
+        broken += len(complaints)
+        outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
+        lines.append(f"  {promise:<5}{check.__name__.replace('_', ' '):<44}{len(verdicts):>7} checks  {outcome}")
+        for (before, _), (at, complaint) in zip([(0, None), *complaints], complaints):
+            if at - before > 2000:
+                lines.append(f"       at {at:.0f}: {complaint[:300]}\n         near it: {diagnosis(record, truth, at)}")
+    return lines, broken
+
+
+def main():
+    args = arguments()
+    out = args.judge or run_trials(args)
+    with multiprocessing.Pool() as pool:
+        reports = pool.map(report, sorted(path for path in out.iterdir() if path.is_dir()))
+        records = sorted(out.glob("*/record.jsonl.gz"), reverse=True)
+        caught = pool.starmap(doctor.is_caught, [(lie, records) for lie in doctor.LIES])
+    for lines, _ in reports:
+        print("\n".join(lines))
+    print("doctored records")
+    for lie, outcome in zip(doctor.LIES, caught):
+        print(f"  {lie.__name__.replace('_', ' '):<49}{({True: 'caught', False: 'MISSED', None: 'not tried'})[outcome]}")
+    broken = sum(count for _, count in reports) + caught.count(False)
+    print(f"{broken} checks failed. The records are in {out}")
+    return 1 if broken or not reports else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,42 @@
+"""The record of a trial: one JSON object a line, each with a `kind`. Times are Unix milliseconds."""
+
+import gzip
+import json
+import time
+from collections import defaultdict
+
+TICK_MS = 100
+
+
+def now_ms():
+    return time.time() * 1000
+
+
+class Record:
+    def __init__(self):
+        self.entries = defaultdict(list)
+
+    def add(self, kind, **entry):
+        self.entries[kind].append(entry)
+        return entry
+
+    def __getitem__(self, kind):
+        return self.entries[kind]
+
+    @property
+    def setup(self):
+        return self["setup"][0]
+
+    def save(self, path):
+        with gzip.open(path, "wt", compresslevel=1) as file:
+            for kind, entries in list(self.entries.items()):
+                for entry in list(entries):
+                    print(json.dumps({"kind": kind, **entry}), file=file)
+
+    @classmethod
+    def load(cls, path):
+        record = cls()
+        with gzip.open(path, "rt") as file:
+            for line in file:
+                record.add(**json.loads(line))
+        return record

@@ -1,0 +1,126 @@
+"""Clients that write down what coordinators say, and meters of the machine that they run on."""
+
+import http.server
+import itertools
+import json
+import os
+import threading
+import time
+
+import web
+import workload
+from record import now_ms
+
+STALL_MS = 100
+
+
+def spawn(target, *args):
+    threading.Thread(target=target, args=args, daemon=True).start()
+
+
+def serve_webhook(record):
+    class Receiver(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(length := int(self.headers["Content-Length"]))
+            if len(body) == length:
+                record.add("page", at=now_ms(), page=json.loads(body))
+                self.send_response(204)
+                self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    server = http.server.HTTPServer(("127.0.0.1", 0), Receiver)
+    spawn(server.serve_forever)
+    return f"http://127.0.0.1:{server.server_port}/"
+
+
+class Watchers:
+    """A stream and a poller for each coordinator, and one of each that roams over all of them."""
+
+    def __init__(self, record, cluster):
+        self.record, self.coordinators, self.epochs = record, cluster.coordinators, {}
+        for node in self.coordinators:
+            spawn(self.follow, node.name, [node])
+            spawn(self.poll, [node])
+        spawn(self.follow, "roaming", self.coordinators, 3)
+        spawn(self.poll, self.coordinators)
+        spawn(self.meter, "scheduler", lambda: None)
+        spawn(self.meter, "fsync", self.syncer(cluster.directory / "fsync-meter"))
+        spawn(self.sample_load)
+
+    def follow(self, client, nodes, events_per_visit=None):
+        last = None
+        for node in itertools.cycle(nodes):
+            connection = web.connect(node.url, 1.5)
+            try:
+                connection.request("GET", "/v1/events", headers={"Last-Event-ID": last} if last else {})
+                stream = connection.getresponse()
+                if stream.status == 410:
+                    self.record.add("gone", client=client, at=now_ms())
+                    last = None
+                elif stream.status == 200:
+                    # A fresh stream begins with the statuses in force, and skips what lies between them.
+                    resumed = last is not None
+                    for event_id, status in itertools.islice(events_of(stream), events_per_visit):
+                        self.saw_event(client, event_id, status, int(last) if resumed else None)
+                        last = event_id
+            except web.NO_ANSWER:
+                pass
+            connection.close()
+            time.sleep(0.03)
+
+    def saw_event(self, client, event_id, status, after):
+        self.record.add("event", client=client, at=now_ms(), id=event_id, after=after, status=status)
+        self.saw(status)
+
+    def poll(self, nodes):
+        clients = [(node.name, web.Client(node.url)) for node in nodes]
+        for rule, (name, client) in itertools.cycle(itertools.product(workload.RULES, clients)):
+            sent = now_ms()
+            code, status = client.call(f"/v1/rules/{rule}")
+            self.record.add("poll", node=name, rule=rule, sent=sent, at=now_ms(), code=code, status=status)
+            if code == 200:
+                self.saw(status)
+            time.sleep(0.025)
+
+    def saw(self, status):
+        is_new = self.epochs.setdefault(status["epoch"], status) is status
+        if is_new and (status["status"] != "UNCERTAIN" or status.get("partial")):
+            spawn(self.fetch_cut, status["epoch"])
+
+    def fetch_cut(self, epoch):
+        for node in itertools.cycle(self.coordinators):
+            code, cut = web.get(node.url, f"/v1/cuts/{epoch}")
+            if code not in (0, 503):
+                self.record.add("cut", epoch=epoch, at=now_ms(), code=code, cut=cut)
+                return
+            time.sleep(0.05)
+
+    def meter(self, what, work):
+        while True:
+            began = now_ms()
+            time.sleep(0.02)
+            work()
+            if (late_ms := now_ms() - began - 20) > STALL_MS:
+                self.record.add("stall", what=what, at=began, ms=round(late_ms))
+
+    @staticmethod
+    def syncer(path):
+        file = os.open(path, os.O_WRONLY | os.O_CREAT)
+        return lambda: (os.pwrite(file, b"x", 0), os.fsync(file), time.sleep(0.02))
+
+    def sample_load(self):
+        while True:
+            self.record.add("load", at=now_ms(), load=os.getloadavg()[0])
+            time.sleep(5)
+
+
+def events_of(stream):
+    fields = {}
+    for line in stream:
+        name, _, value = line.decode().rstrip("\n").partition(": ")
+        if line != b"\n":
+            fields[name] = value
+        elif "data" in fields:
+            yield fields["id"], json.loads(fields.pop("data"))
