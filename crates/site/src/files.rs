@@ -31,6 +31,21 @@ pub fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
     sync_parent(path)
 }
 
+/// Makes `to` a directory of hard links to the files in `from`, durably. What it held before is removed.
+pub fn link_all(from: &Path, to: &Path) -> io::Result<()> {
+    if to.exists() {
+        fs::remove_dir_all(to)?;
+    }
+    create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            fs::hard_link(entry.path(), to.join(entry.file_name()))?;
+        }
+    }
+    File::open(to)?.sync_all()
+}
+
 /// A file's content, if it exists.
 pub fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
     match fs::read(path) {

@@ -21,6 +21,7 @@ use crate::state::{self, State, StateFile};
 use crate::{files, lock, window};
 
 const LOG_DIR: &str = "log";
+const SET_ASIDE_DIR: &str = "log.set-aside";
 const RULES_FILE: &str = "rules.toml";
 const STATE_FILE: &str = "state";
 
@@ -172,9 +173,17 @@ impl Writer {
     }
 
     /// Gives up a log whose ticks lie far in the future. They cannot change, so the ticks to come get a new one.
+    ///
+    /// The old one is linked aside and not moved, so that a crash before the state is saved finds it whole.
     fn begin_new_log(&mut self, machine: Now) -> anyhow::Result<()> {
-        tracing::error!("the sealed ticks are far ahead of the clock; beginning a new log");
         self.repair()?;
+        let aside = self.data.join(SET_ASIDE_DIR);
+        files::link_all(&self.data.join(LOG_DIR), &aside)
+            .with_context(|| format!("cannot set the log aside in {}", aside.display()))?;
+        tracing::error!(
+            old_log = %aside.display(),
+            "the sealed ticks are far ahead of the clock; beginning a new log, and keeping the old one until this happens again"
+        );
         let end = Some(Place { tick: machine.tick(), position: self.durable_position() });
         self.state.save(|state| {
             *state = State { term: state.term, removed: end, lost: end, ..State::default() };

@@ -1,7 +1,10 @@
+use std::path::PathBuf;
+
 use safezone_protocol::{Caveat, Tick};
 
 use super::{MEAN_OF_X, MINUTE_MS, Site};
 use crate::lock;
+use crate::log::Segment;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -86,4 +89,23 @@ fn a_lasting_step_forward_is_a_loss_and_a_later_step_back_begins_a_new_log() {
     assert_eq!(site.window(), (vec![1, 2], Some(Caveat::LostInput)));
     site.pass(5 * MINUTE_MS);
     assert_eq!(site.window(), (vec![0, 0], None));
+}
+
+#[test]
+fn a_lasting_step_back_sets_the_old_log_aside_and_only_the_last_such_log_is_kept() {
+    let contents = |dir: PathBuf| -> Vec<Vec<u8>> {
+        Segment::list(&dir).unwrap().iter().map(|segment| std::fs::read(&segment.path).unwrap()).collect()
+    };
+    let (mut site, _) = site();
+    for x in [1, 2] {
+        site.take_x(x);
+        let old = contents(site.dir.path().join("log"));
+        assert!(!old.is_empty());
+        step(&site, -YEAR_MS);
+        site.pass(0);
+        site.pass(MINUTE_MS);
+        assert!(site.segments().is_empty());
+        site.restart();
+        assert_eq!(contents(site.dir.path().join("log.set-aside")), old);
+    }
 }
