@@ -83,6 +83,11 @@ impl Costs {
         peaks.max().unwrap_or(0) as f64 / 1024.0
     }
 
+    /// The sum of the most that each coordinator and each member of etcd held.
+    pub fn central_rss_mib(&self) -> f64 {
+        self.peak_rss_kib.range(..Node::Site(0)).map(|(_, &kib)| kib).sum::<u64>() as f64 / 1024.0
+    }
+
     pub fn over(&self, ms: &Range<u64>) -> Cost {
         let [messages, bytes] = self.per_site_s(&self.link, ms);
         let [packets, payload] = self.per_site_s(&self.kernel, ms);

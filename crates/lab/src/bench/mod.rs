@@ -9,6 +9,7 @@ mod forecast;
 mod harm;
 pub mod leader;
 pub(crate) mod meter;
+mod prometheus;
 mod report;
 mod schedule;
 mod site;
@@ -22,13 +23,15 @@ use std::sync::Arc;
 pub use self::cost::Cost;
 pub use self::forecast::{Crossing, crossings};
 pub use self::harm::{Blow, Harm, Wound};
+use self::prometheus::Prometheus;
+pub use self::prometheus::{Comparison, Observed, Side};
 pub use self::report::{Evidence, Intake, Report, Stretch};
 pub use self::schedule::Faults;
 pub use self::site::{SitePlan, SiteReport, run_site};
 pub use self::timeline::{Change, Spell};
 pub use self::trial::Trial;
 use crate::clock;
-use crate::cluster::Spec;
+use crate::cluster::{Cluster, Spec};
 use crate::load::Format;
 use crate::scenario::Traffic;
 
@@ -44,13 +47,24 @@ pub struct Plan {
     pub faults: Vec<Faults>,
     /// Decides when they come and which sites they hit.
     pub seed: u64,
+    /// Whether Prometheus watches the same sites, for comparison.
+    pub prometheus: bool,
 }
 
 /// Plays a plan from its first tick to its last.
 pub async fn run(mut plan: Plan) -> anyhow::Result<Evidence> {
     let steps = [schedule::outages(&mut plan)?, schedule::schedule(&plan)].concat();
+    if plan.prometheus {
+        prometheus::ensure_comparable(&plan.spec, plan.traffic.rules())?;
+    }
     let bar = clock::progress("starting", plan.traffic.ticks());
-    let mut trial = Trial::start(plan.spec, Arc::clone(&plan.traffic), plan.format).await?;
+    let mut cluster = Cluster::start(plan.spec).await?;
+    let rival = if plan.prometheus {
+        Some(Prometheus::start(&mut cluster, plan.traffic.rules()).await?)
+    } else {
+        None
+    };
+    let mut trial = Trial::over(cluster, Arc::clone(&plan.traffic), plan.format, &[])?;
     let (start_ms, end_ms) = (trial.time_of(0), trial.time_of(plan.traffic.ticks()));
     let play = async {
         for step in steps {
@@ -65,5 +79,9 @@ pub async fn run(mut plan: Plan) -> anyhow::Result<Evidence> {
         played = play => played?,
         () = clock::show(&bar, start_ms, plan.traffic.fill_ticks()) => {}
     }
-    Ok(trial.finish().await?.0)
+    let (mut evidence, _cluster) = trial.finish().await?;
+    if let Some(rival) = rival {
+        evidence.prometheus = Some(rival.finish(evidence.record.from_ms..evidence.record.until_ms).await?);
+    }
+    Ok(evidence)
 }

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use super::cost::{Cost, Costs, seconds};
 use super::meter::Reading;
+use super::prometheus::{Comparison, Observed};
 use super::timeline::{self, Change, Spell};
 use crate::cluster::Node;
 use crate::load::Delivery;
@@ -54,6 +55,8 @@ pub struct Evidence {
     pub harms: Vec<(u64, String)>,
     /// Named stretches to give figures for, besides the whole and the steadiest.
     pub stretches: Vec<(String, Range<u64>)>,
+    /// What Prometheus did, if it ran.
+    pub prometheus: Option<Observed>,
 }
 
 /// The outcome of a run. Its JSON is the last line of `safezone bench --json`.
@@ -91,6 +94,9 @@ pub struct Report {
     pub uncertain: Vec<Spell>,
     /// Every change of status, when a client first saw it.
     pub changes: Vec<Change>,
+    /// The product beside Prometheus, if that ran.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub comparison: Option<Comparison>,
 }
 
 /// The figures for a stretch of time.
@@ -108,7 +114,7 @@ pub struct Stretch {
 impl Evidence {
     /// Checks the promises, and works out the figures.
     pub fn judge(self) -> Report {
-        let Self { record, mut intake, readings, harms, mut stretches } = self;
+        let Self { record, mut intake, readings, harms, mut stretches, prometheus } = self;
         let verdict = promises::check(&record);
         let mut delays_ms = verdict.alert_delays_ms.clone();
         delays_ms.sort_unstable();
@@ -139,6 +145,7 @@ impl Evidence {
             retries: intake.retries,
             faults: harms,
             uncertain: timeline::uncertain_spells(&record, &changes),
+            comparison: prometheus.map(|rival| Comparison::new(&record, &changes, &costs, rival)),
             changes,
         }
     }
@@ -161,13 +168,13 @@ impl Report {
         Ok(())
     }
 
-    /// Fails if a promise was broken, or if the run was too short to check anything.
+    /// Fails if a promise was broken, if the run was too short to check anything, or if a comparison is void.
     pub fn ensure_kept(&self) -> anyhow::Result<()> {
         if let Some(first) = self.verdict.broken.first() {
             bail!("{} promises were broken. The first was {first}", self.broken_promises);
         }
         ensure!(self.verdict.cuts_checked > 0, "no status with a cut was seen, so nothing was checked");
-        Ok(())
+        self.comparison.as_ref().map_or(Ok(()), Comparison::ensure_agreed)
     }
 }
 

@@ -50,7 +50,8 @@ impl Display for Report {
             )?;
         }
         write!(f, "\nbroken promises {}", self.broken_promises)?;
-        self.verdict.broken.iter().take(LINES_PER_LIST).try_for_each(|broken| write!(f, "\n  {broken}"))
+        self.verdict.broken.iter().take(LINES_PER_LIST).try_for_each(|broken| write!(f, "\n  {broken}"))?;
+        self.comparison.iter().try_for_each(|comparison| write!(f, "\n\n{comparison}"))
     }
 }
 

@@ -214,7 +214,7 @@ impl Trial {
             Record { sites, coordinators, configs, from_ms, until_ms, ledger, sightings, cuts, faults };
         let readings = std::mem::take(&mut *lock(&shared.readings));
         let harms = self.harms.into_iter().map(|(at_ms, harm)| (at_ms, format!("{harm:?}"))).collect();
-        Ok((Evidence { record, intake, readings, harms, stretches }, self.cluster))
+        Ok((Evidence { record, intake, readings, harms, stretches, prometheus: None }, self.cluster))
     }
 }
 

@@ -68,7 +68,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
     let record = Record { sites, coordinators, configs, from_ms, until_ms, ledger, sightings, cuts, faults };
     let stretches =
         traffic.stretches().map(|(name, ticks)| (name.into(), time_of(ticks.start)..time_of(ticks.end)));
-    Ok(Evidence { record, intake, readings, harms, stretches: stretches.collect() })
+    Ok(Evidence { record, intake, readings, harms, stretches: stretches.collect(), prometheus: None })
 }
 
 fn merge(dirs: &[PathBuf]) -> anyhow::Result<(u64, Merged)> {

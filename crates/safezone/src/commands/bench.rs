@@ -52,6 +52,9 @@ pub struct Args {
     /// Each region's round trip, such as 20ms,200ms [default: none, or 20 to 200 ms with faults]
     #[arg(long, value_parser = humantime::parse_duration, value_delimiter = ',')]
     rtt: Vec<Duration>,
+    /// Let Prometheus watch the same sites with the same rules, and compare; needs `prometheus` on the PATH
+    #[arg(long, conflicts_with_all = ["faults", "rtt"])]
+    prometheus: bool,
     /// Decides everything that is random
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -108,6 +111,6 @@ impl Args {
             );
             spec.dir = Some(dir.clone());
         }
-        Ok(Plan { spec, traffic, format: self.format, faults, seed: self.seed })
+        Ok(Plan { spec, traffic, format: self.format, faults, seed: self.seed, prometheus: self.prometheus })
     }
 }

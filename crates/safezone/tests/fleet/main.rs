@@ -11,6 +11,7 @@ mod failover;
 mod harness;
 mod operations;
 mod pages;
+mod prometheus;
 mod rule_changes;
 mod rule_files;
 mod security;

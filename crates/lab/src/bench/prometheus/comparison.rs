@@ -1,0 +1,245 @@
+//! The product and Prometheus, measured in the same way against the same oracle.
+
+use std::fmt::{self, Display, Formatter};
+use std::ops::Range;
+
+use anyhow::ensure;
+use safezone_coordinator::json::State;
+use safezone_protocol::{TICK_MS, Tick};
+use serde::Serialize;
+
+use super::Observed;
+use super::pager::Told;
+use crate::bench::Change;
+use crate::bench::cost::{Costs, seconds};
+use crate::bench::report::percentile;
+use crate::oracle::{Oracle, Truth};
+use crate::promises::{DEADLINE_MS, Record};
+
+const DEADLINE_TICKS: usize = (DEADLINE_MS / TICK_MS) as usize;
+/// Prometheus adds up sites that were scraped at different ticks, so it cannot agree exactly.
+const TOLERANCE: f64 = 0.001;
+
+/// The outcome of running both.
+#[derive(Debug, Serialize)]
+pub struct Comparison {
+    /// The product: all of its coordinators, and etcd.
+    pub safezone: Side,
+    /// Prometheus.
+    pub prometheus: Side,
+    /// How many times a rule was across for 3 s, after 3 s on the safe side.
+    pub crossings: usize,
+    /// The part of one scrape a site and second that Prometheus completed.
+    pub scrapes_made: f64,
+    /// The part of one evaluation a rule and second that it completed.
+    pub evaluations_made: f64,
+    /// How far its values lay outside the oracle's of the 3 s before, relatively: the median, for the worst rule.
+    pub value_error: f64,
+    /// That rule.
+    pub value_error_rule: String,
+}
+
+/// The figures for one of the two.
+#[derive(Debug, Serialize)]
+pub struct Side {
+    /// To and from sites, by the kernel's count, plus 52 bytes a packet. Null without `ss`.
+    pub wire_bytes_per_site_s: Option<f64>,
+    /// The processor time of all but the sites.
+    pub central_cores: f64,
+    /// The sum of those processes' peak memory.
+    pub central_rss_mib: f64,
+    /// From the end of each crossing's first tick until the alert arrived, in order of time.
+    pub alert_delays_ms: Vec<u64>,
+    /// Their median.
+    pub alert_delay_median_ms: Option<u64>,
+    /// The worst of them.
+    pub alert_delay_worst_ms: Option<u64>,
+    /// How many of them are over 3 s.
+    pub alerts_late: usize,
+    /// The crossings with no alert before the rule's next one, or the run's end.
+    pub alerts_missed: usize,
+    /// The crossings that found the alert already firing. They have no delay.
+    pub alerts_early: usize,
+}
+
+/// A rule's truth at each tick of the story.
+struct Story<'a> {
+    rule: &'a str,
+    first: Tick,
+    truths: Vec<Truth>,
+}
+
+/// From a crossing until the rule's next one.
+struct Crossing<'a> {
+    rule: &'a str,
+    ms: Range<u64>,
+}
+
+impl Comparison {
+    pub(in crate::bench) fn new(record: &Record, changes: &[Change], costs: &Costs, rival: Observed) -> Self {
+        let ms = record.from_ms..record.until_ms;
+        let (first, last) = (Tick::at(ms.start), Tick::at(ms.end) - 1);
+        let stories = Oracle::of_config(&record.ledger, 0).filter_map(|oracle| {
+            Some(Story { rule: &oracle.rule.name, first, truths: oracle.truths(first..=last, &[])? })
+        });
+        let stories: Vec<_> = stories.collect();
+        let mut crossings: Vec<_> = stories.iter().flat_map(Story::crossings).collect();
+        crossings.sort_by_key(|crossing| crossing.ms.start);
+
+        let told = changes.iter().map(|change| Told {
+            rule: change.rule.clone(),
+            at_ms: change.at_unix_ms,
+            is_firing: change.status == State::Firing,
+        });
+        let errors = stories.iter().map(|story| {
+            (story.error_of(rival.values.get(story.rule).map_or(&[], Vec::as_slice)), story.rule)
+        });
+        let (value_error, worst_rule) = errors.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
+        let evaluations: usize = rival.values.values().map(Vec::len).sum();
+        Self {
+            safezone: Side::new(costs, &ms, &told.collect::<Vec<_>>(), &crossings),
+            prometheus: Side::new(&Costs::new(record.sites, rival.readings), &ms, &rival.told, &crossings),
+            crossings: crossings.len(),
+            scrapes_made: rival.scrapes / record.sites as f64 / seconds(&ms),
+            evaluations_made: evaluations as f64 / stories.len() as f64 / seconds(&ms),
+            value_error,
+            value_error_rule: worst_rule.into(),
+        }
+    }
+
+    /// Fails if Prometheus did not compute the same values, as its costs would then be for another job.
+    pub fn ensure_agreed(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.value_error <= TOLERANCE,
+            "Prometheus's values of {} are off by {:.1e}, so the comparison is void; see if it kept up",
+            self.value_error_rule,
+            self.value_error
+        );
+        Ok(())
+    }
+}
+
+impl<'a> Story<'a> {
+    fn crossings(&self) -> Vec<Crossing<'a>> {
+        let all = |truths: &[Truth], across| truths.iter().all(|truth| truth.across == Some(across));
+        let around = (0..).zip(self.truths.windows(2 * DEADLINE_TICKS));
+        let clear = around.filter(|(_, truths)| {
+            let (before, after) = truths.split_at(DEADLINE_TICKS);
+            all(before, false) && all(after, true)
+        });
+        let starts: Vec<_> = clear.map(|(nth, _)| (self.first + nth).end_ms() + DEADLINE_MS).collect();
+        let ends = starts.iter().skip(1).chain([&u64::MAX]);
+        starts.iter().zip(ends).map(|(&start, &end)| Crossing { rule: self.rule, ms: start..end }).collect()
+    }
+
+    /// Infinite if there is nothing to compare.
+    fn error_of(&self, values: &[(u64, f64)]) -> f64 {
+        let error = |&(at_ms, value): &(u64, f64)| {
+            let end = Tick::at(at_ms).0.checked_sub(self.first.0)? as usize;
+            let recent = self.truths.get(end.checked_sub(DEADLINE_TICKS)?..end)?;
+            let recent = recent.iter().filter_map(|truth| truth.value);
+            let (low, high) = (recent.clone().reduce(f64::min)?, recent.reduce(f64::max)?);
+            let nearest = value.clamp(low, high);
+            Some(if nearest == value { 0.0 } else { ((value - nearest) / nearest).abs() })
+        };
+        let mut errors: Vec<_> = values.iter().filter_map(error).collect();
+        errors.sort_by(f64::total_cmp);
+        percentile(&errors, 50).unwrap_or(f64::INFINITY)
+    }
+}
+
+impl Side {
+    fn new(costs: &Costs, ms: &Range<u64>, told: &[Told], crossings: &[Crossing]) -> Self {
+        let (mut delays_ms, mut early) = (Vec::new(), 0);
+        for Crossing { rule, ms } in crossings {
+            let mut told = told.iter().filter(|told| told.rule == *rule && told.at_ms < ms.end);
+            if told.clone().rfind(|told| told.at_ms < ms.start).is_some_and(|held| held.is_firing) {
+                early += 1;
+            } else if let Some(alert) = told.find(|told| told.is_firing && told.at_ms >= ms.start) {
+                delays_ms.push(alert.at_ms - ms.start);
+            }
+        }
+        let (cost, mut sorted) = (costs.over(ms), delays_ms.clone());
+        sorted.sort_unstable();
+        Self {
+            wire_bytes_per_site_s: cost.kernel_bytes_per_site_s,
+            central_cores: cost.central_cores,
+            central_rss_mib: costs.central_rss_mib(),
+            alert_delay_median_ms: percentile(&sorted, 50),
+            alert_delay_worst_ms: percentile(&sorted, 100),
+            alerts_late: sorted.iter().filter(|&&delay_ms| delay_ms > DEADLINE_MS).count(),
+            alerts_missed: crossings.len() - early - sorted.len(),
+            alerts_early: early,
+            alert_delays_ms: delays_ms,
+        }
+    }
+}
+
+type Row = (&'static str, usize, fn(&Side) -> Option<f64>);
+
+const ROWS: [Row; 8] = [
+    ("wire bytes/site/s", 1, |side| side.wire_bytes_per_site_s),
+    ("central cores", 4, |side| Some(side.central_cores)),
+    ("central memory, MiB", 0, |side| Some(side.central_rss_mib)),
+    ("alert delay: median, ms", 0, |side| Some(side.alert_delay_median_ms? as f64)),
+    ("             worst, ms", 0, |side| Some(side.alert_delay_worst_ms? as f64)),
+    ("alerts after 3 s", 0, |side| Some(side.alerts_late as f64)),
+    ("       never", 0, |side| Some(side.alerts_missed as f64)),
+    ("       before the crossing", 0, |side| Some(side.alerts_early as f64)),
+];
+
+impl Display for Comparison {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let crossings = format!("{} crossings", self.crossings);
+        writeln!(f, "{crossings:<26}{:>12}{:>12}{:>12}", "safezone", "Prometheus", "ratio")?;
+        for (label, decimals, figure) in ROWS {
+            let (ours, theirs) = (figure(&self.safezone), figure(&self.prometheus));
+            let ratio =
+                ours.zip(theirs).map(|(ours, theirs)| theirs / ours).filter(|ratio| ratio.is_normal());
+            write!(f, "{label:<26}")?;
+            for (figure, decimals) in [(ours, decimals), (theirs, decimals), (ratio, 1)] {
+                write!(f, "{:>12}", figure.map_or("-".into(), |figure| format!("{figure:.decimals$}")))?;
+            }
+            writeln!(f)?;
+        }
+        write!(
+            f,
+            "Prometheus made {:.0}% of its scrapes and {:.0}% of its evaluations; its values are off by {:.1e}",
+            100.0 * self.scrapes_made,
+            100.0 * self.evaluations_made,
+            self.value_error
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of a rule whose limit is 1.
+    fn story(spells: &[(f64, usize)]) -> Story<'static> {
+        let spell = |&(value, ticks): &(f64, usize)| {
+            vec![Truth { value: Some(value), across: Some(value > 1.0) }; ticks]
+        };
+        Story { rule: "r", first: Tick(0), truths: spells.iter().flat_map(spell).collect() }
+    }
+
+    #[test]
+    fn each_lasting_crossing_is_timed_or_early_or_missed() {
+        let (safe, across) = ((0.5, 50), (2.0, 50));
+        let crossings = story(&[safe, across, safe, across, safe, across, safe, (2.0, 29), safe]).crossings();
+        let told = [(8200, true), (11_000, false), (15_000, true), (21_000, false)];
+        let told = told.map(|(at_ms, is_firing)| Told { rule: "r".into(), at_ms, is_firing });
+        let side = Side::new(&Costs::default(), &(0..1), &told, &crossings);
+        assert_eq!(side.alert_delays_ms, [3100]);
+        assert_eq!((side.alerts_late, side.alerts_early, side.alerts_missed), (1, 1, 1));
+    }
+
+    #[test]
+    fn a_value_may_be_stale_but_not_wrong_or_absent() {
+        let story = story(&[(2.0, 50), (4.0, 50)]);
+        assert_eq!(story.error_of(&[(6000, 2.0)]), 0.0);
+        assert_eq!(story.error_of(&[(9000, 2.0)]), 0.5);
+        assert_eq!(story.error_of(&[]), f64::INFINITY);
+    }
+}

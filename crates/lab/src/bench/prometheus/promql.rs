@@ -1,0 +1,184 @@
+//! The same rules in PromQL, over what sites serve at `/v1/sums`.
+//!
+//! Reading a series is what costs Prometheus most. So each is read once a second, by a recording rule that
+//! adds the sites up, and the statistics are worked out from those totals.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::bail;
+use safezone_rules::{Rule, RuleSet};
+use safezone_zones::{Binary, Expr, Limit, Statistic, Unary};
+use serde_json::{Value, json};
+
+/// The series that holds each rule's value, with the rule's name as its label `name`.
+pub const VALUE: &str = "fleet:value";
+const TOTAL: &str = "fleet:sum";
+
+/// A rule, and the labels under which sites serve each of its sums: those of the first rule that has it.
+struct Labelled<'a> {
+    rule: &'a Rule,
+    sums: Vec<(&'a str, &'a str)>,
+}
+
+/// Rules that share sums. Groups are evaluated in parallel, and each in order.
+#[derive(Default)]
+struct Group<'a> {
+    owners: BTreeSet<&'a str>,
+    rules: Vec<Labelled<'a>>,
+}
+
+/// The content of a Prometheus rule file.
+pub fn rule_file(rules: &RuleSet) -> anyhow::Result<Value> {
+    let groups = groups(rules).iter().map(Group::to_json).collect::<anyhow::Result<Vec<_>>>()?;
+    Ok(json!({ "groups": groups }))
+}
+
+fn groups(rules: &RuleSet) -> Vec<Group<'_>> {
+    let (mut labels, mut groups) = (BTreeMap::new(), Vec::<Group>::new());
+    for rule in rules.rules() {
+        let sums = rule.pane_indexes.iter().zip(&rule.sum_names).map(|(index, name)| {
+            *labels.entry((rule.window_ticks, index)).or_insert((rule.name.as_str(), name.as_str()))
+        });
+        let sums: Vec<_> = sums.collect();
+        let owners: BTreeSet<_> = sums.iter().map(|(owner, _)| *owner).collect();
+        let mut joined = Group::default();
+        for group in groups.extract_if(.., |group| !group.owners.is_disjoint(&owners)) {
+            joined.owners.extend(group.owners);
+            joined.rules.extend(group.rules);
+        }
+        joined.owners.extend(owners);
+        joined.rules.push(Labelled { rule, sums });
+        groups.push(joined);
+    }
+    groups
+}
+
+impl Group<'_> {
+    fn to_json(&self) -> anyhow::Result<Value> {
+        let add_up = |owner| {
+            let expr = format!("sum by (rule, sum) (safezone_window_value{{rule={owner:?}}})");
+            json!({ "record": TOTAL, "expr": expr })
+        };
+        let mut steps: Vec<_> = self.owners.iter().map(add_up).collect();
+        for labelled in &self.rules {
+            let name = &labelled.rule.name;
+            let beyond = match labelled.rule.condition.limit {
+                Limit::Above(limit) => format!("> {limit:?}"),
+                Limit::Below(limit) => format!("< {limit:?}"),
+            };
+            steps.push(json!({ "record": VALUE, "expr": labelled.value()?, "labels": { "name": name } }));
+            steps.push(json!({ "alert": name, "expr": format!("{VALUE}{{name={name:?}}} {beyond}") }));
+        }
+        Ok(json!({ "name": self.rules[0].rule.name, "rules": steps }))
+    }
+}
+
+impl Labelled<'_> {
+    fn value(&self) -> anyhow::Result<String> {
+        let condition = &self.rule.condition;
+        let counts = format!("{TOTAL}{{rule={:?}}}", self.sums[0].0);
+        let shares = format!("(({counts} > 0) / scalar(sum({counts})))");
+        let (value, records) = match &condition.statistic {
+            Statistic::Entropy { .. } => {
+                (format!("-sum({shares} * log2({shares}))"), format!("sum({counts})"))
+            }
+            Statistic::Herfindahl { .. } => (format!("sum({shares} ^ 2)"), format!("sum({counts})")),
+            statistic => (self.of_moments(statistic)?, self.sum(0)),
+        };
+        Ok(match condition.min_records {
+            0 | 1 => value,
+            least => format!("({value}) and {records} >= {least}"),
+        })
+    }
+
+    fn of_moments(&self, statistic: &Statistic) -> anyhow::Result<String> {
+        let (n, sum) = (self.sum(0), |index| self.sum(index));
+        let mean = |index, decimals: u32| format!("({} / {n} / 1e{decimals})", sum(index));
+        // The covariance, times n².
+        let spread = |x, y, xy| format!("({n} * {} - {} * {})", sum(xy), sum(x), sum(y));
+        Ok(match statistic {
+            Statistic::Mean { decimals } => mean(1, *decimals),
+            Statistic::Ratio { decimals: [x, y] } => format!("{} / {}", mean(1, *x), mean(2, *y)),
+            Statistic::Variance { decimals } => format!("{} / ({n} * 1e{decimals}) ^ 2", spread(1, 1, 2)),
+            Statistic::StdDev { decimals } => format!("sqrt{} / {n} / 1e{decimals}", spread(1, 1, 2)),
+            Statistic::Covariance { decimals: [x, y] } => {
+                format!("{} / {n} ^ 2 / 1e{}", spread(1, 2, 3), x + y)
+            }
+            Statistic::Correlation => {
+                format!("{} / sqrt({} * {})", spread(1, 2, 5), spread(1, 1, 3), spread(2, 2, 4))
+            }
+            Statistic::Slope { decimals: [x, y] } => {
+                format!("{} / {} * 1e{x} / 1e{y}", spread(1, 2, 4), spread(1, 1, 3))
+            }
+            Statistic::Cosine => format!("{} / sqrt({} * {})", sum(3), sum(1), sum(2)),
+            Statistic::Expression { decimals, formula } => {
+                translate(formula, &|term| mean(term + 1, decimals[term]))
+            }
+            _ => bail!(
+                "the rule {} cannot be put into PromQL here: `{}` has no translation; leave it out of the scenario",
+                self.rule.name,
+                self.rule.value
+            ),
+        })
+    }
+
+    /// One of the fleet's sums, without labels, so that any two can be combined.
+    fn sum(&self, index: usize) -> String {
+        let (owner, name) = self.sums[index];
+        format!("sum({TOTAL}{{rule={owner:?},sum={name:?}}})")
+    }
+}
+
+fn translate(formula: &Expr, mean: &impl Fn(usize) -> String) -> String {
+    match formula {
+        Expr::Constant(constant) => format!("vector({constant:?})"),
+        Expr::Mean(term) => mean(*term),
+        Expr::Unary(function, x) => {
+            let x = translate(x, mean);
+            match function {
+                Unary::Neg => format!("(-{x})"),
+                Unary::Abs => format!("abs({x})"),
+                Unary::Sqrt => format!("sqrt({x})"),
+                Unary::Log => format!("ln({x})"),
+                Unary::Exp => format!("exp({x})"),
+                Unary::Pow(exponent) => format!("({x} ^ {exponent:?})"),
+            }
+        }
+        Expr::Binary(function, x, y) => {
+            let (x, y) = (translate(x, mean), translate(y, mean));
+            match function {
+                Binary::Add => format!("({x} + {y})"),
+                Binary::Sub => format!("({x} - {y})"),
+                Binary::Mul => format!("({x} * {y})"),
+                Binary::Div => format!("({x} / {y})"),
+                Binary::Min => format!("clamp_max({x}, scalar({y}))"),
+                Binary::Max => format!("clamp_min({x}, scalar({y}))"),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rules(values: &[&str]) -> RuleSet {
+        let rule = |(nth, value)| format!("[[rule]]\nname = 'r{nth}'\nvalue = '{value}'\nabove = 1\n");
+        let rules: String = values.iter().enumerate().map(rule).collect();
+        RuleSet::parse(&format!("[fields]\nx = {{ type = 'number' }}\ny = {{ type = 'number' }}\n{rules}"))
+            .unwrap()
+    }
+
+    #[test]
+    fn rules_that_share_a_sum_share_a_group() {
+        let rules = rules(&["mean(x)", "mean(y)", "variance(x)"]);
+        let names = |group: &Group| group.rules.iter().map(|one| one.rule.name.clone()).collect::<Vec<_>>();
+        assert_eq!(groups(&rules).iter().map(names).collect::<Vec<_>>(), [vec!["r1"], vec!["r0", "r2"]]);
+    }
+
+    #[test]
+    fn a_rule_without_a_translation_is_refused_by_name() {
+        let error = rule_file(&rules(&["mean(x)", "quantile(x, 0.5, [1, 2])"])).unwrap_err();
+        assert!(error.to_string().starts_with("the rule r1 cannot be put into PromQL"), "{error}");
+    }
+}
