@@ -14,7 +14,6 @@ use safezone_ingest::{Decoder, Limits};
 use safezone_net::{Scope, Security};
 use safezone_rules::RuleSet;
 use tokio::sync::Semaphore;
-use tower_http::CompressionLevel;
 use tower_http::compression::CompressionLayer;
 use utoipa::OpenApi;
 
@@ -50,7 +49,7 @@ pub fn router(shared: Arc<Shared>, security: &Security, registry: Registry, limi
     let ingest =
         Router::new().route("/v1/records", post(ingest::records)).route("/v1/logs", post(ingest::logs));
     let read = Router::new()
-        .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new().quality(CompressionLevel::Fastest)))
+        .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new()))
         .route("/v1/audit", post(audit::audit));
     let ready = move || lock(&shared.fault).clone().map_or(Ok(()), Err);
     security
