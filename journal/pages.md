@@ -59,3 +59,4 @@ Pages in 20 minutes of hover at 40 sites, simulated (`cargo test --test fleet pa
 A `for` that is long enough to be quiet never tells on-call at all. `keep_firing_for` pages once, and at the first
 crossing, so the examples use it. On real processes only a few crossings and a failover are tested. One 20-minute run of
 `safezone load hover` proved nothing: it never reached the limit that `safezone scenario hover --config` had placed.
+The cause was [chance in the counts](prometheus-rival.md#enough-crossings), which `load` now leaves out.

@@ -38,6 +38,9 @@ impl Stage {
         let mut script = script.clone();
         script.sites = options.sites.unwrap_or(script.sites);
         script.busiest = options.busiest.unwrap_or(script.busiest);
+        if options.exact_counts {
+            script.noise.counting = 0.0;
+        }
         let window_ticks = rules.rules().iter().map(|rule| rule.window_ticks).max();
         let timeline = Timeline {
             fill_ticks: options.fill.map(ticks_in).or(window_ticks).unwrap_or(0),

@@ -52,6 +52,10 @@ pub struct Options {
     pub lease: Option<Duration>,
     /// The busiest site's rate, over the mean.
     pub busiest: Option<f64>,
+    /// Leaves out the chance in each tick's counts, which steering does not foresee. Far below a scenario's own
+    /// rate, that chance keeps a hovering value on one side of its limit for many minutes.
+    #[serde(default)]
+    pub exact_counts: bool,
     /// The text of a configuration to use instead of the scenario's. Its limits stay as written.
     pub config: Option<String>,
 }
@@ -84,6 +88,11 @@ impl Scenario {
     /// What happens in it, in a sentence.
     pub fn about(&self) -> &str {
         &self.script.about
+    }
+
+    /// Whether it steers a value along its limit.
+    pub fn steers(&self) -> bool {
+        !self.script.steer.is_empty()
     }
 
     /// Fits the story to the options. The result is the same on every host.

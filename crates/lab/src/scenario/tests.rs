@@ -113,3 +113,12 @@ fn a_pane_is_the_sums_of_its_batch_whichever_ticks_came_before() {
         }
     }
 }
+
+#[test]
+fn with_exact_counts_a_hover_crosses_its_placed_limit_at_a_low_rate_from_an_empty_window() {
+    let (hover, duration) = (Scenario::load("hover").unwrap(), Some(Duration::from_secs(300)));
+    let options = Options { sites: Some(8), rate: Some(1000.0), duration, ..Options::default() };
+    let config = Some(hover.plan(&options).unwrap().rules().source().into());
+    let options = Options { config, fill: Some(Duration::ZERO), exact_counts: true, ..options };
+    assert!(crate::bench::crossings(&hover.plan(&options).unwrap()).len() >= 40);
+}

@@ -40,6 +40,9 @@ pub struct Args {
     /// The busiest site's rate, over the mean [default: the scenario's]
     #[arg(long)]
     busiest: Option<f64>,
+    /// Leave the chance out of each tick's counts, so that a hover hovers at a low rate too
+    #[arg(long)]
+    exact_counts: bool,
     /// How batches are written
     #[arg(long, value_enum, default_value_t)]
     format: Format,
@@ -86,6 +89,7 @@ impl Args {
             fill: Some(self.fill),
             window: self.window,
             busiest: self.busiest,
+            exact_counts: self.exact_counts,
             ..Options::default()
         })?;
         let mut faults = self.faults.clone();

@@ -54,12 +54,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         urls = processes.filter(|entry| entry.role == Role::Site).map(|entry| entry.url).collect();
         config.get_or_insert(dir.join("safezone.toml"));
     }
-    let traffic = Scenario::load(&args.scenario)?.plan(&Options {
+    let scenario = Scenario::load(&args.scenario)?;
+    let traffic = scenario.plan(&Options {
         seed: args.seed,
         sites: Some(urls.len()),
         rate: Some(args.rate),
         duration: args.duration,
         fill: Some(Duration::ZERO),
+        exact_counts: scenario.steers(),
         config: config.as_deref().map(files::read).transpose()?,
         ..Options::default()
     })?;
