@@ -27,7 +27,7 @@ pub struct Comparison {
     pub safezone: Side,
     /// Prometheus.
     pub prometheus: Side,
-    /// How many times a rule was across for 3 s, after 3 s on the safe side.
+    /// How many times a rule crossed its limit and stayed across for 3 s.
     pub crossings: usize,
     /// The part of one scrape a site and second that Prometheus completed.
     pub scrapes_made: f64,
@@ -122,12 +122,12 @@ impl Comparison {
 impl<'a> Story<'a> {
     fn crossings(&self) -> Vec<Crossing<'a>> {
         let all = |truths: &[Truth], across| truths.iter().all(|truth| truth.across == Some(across));
-        let around = (0..).zip(self.truths.windows(2 * DEADLINE_TICKS));
-        let clear = around.filter(|(_, truths)| {
-            let (before, after) = truths.split_at(DEADLINE_TICKS);
+        let around = (0..).zip(self.truths.windows(1 + DEADLINE_TICKS));
+        let lasting = around.filter(|(_, truths)| {
+            let (before, after) = truths.split_at(1);
             all(before, false) && all(after, true)
         });
-        let starts: Vec<_> = clear.map(|(nth, _)| (self.first + nth).end_ms() + DEADLINE_MS).collect();
+        let starts: Vec<_> = lasting.map(|(nth, _)| (self.first + nth + 1).end_ms()).collect();
         let ends = starts.iter().skip(1).chain([&u64::MAX]);
         starts.iter().zip(ends).map(|(&start, &end)| Crossing { rule: self.rule, ms: start..end }).collect()
     }
@@ -185,7 +185,7 @@ const ROWS: [Row; 8] = [
     ("             worst, ms", 0, |side| Some(side.alert_delay_worst_ms? as f64)),
     ("alerts after 3 s", 0, |side| Some(side.alerts_late as f64)),
     ("       never", 0, |side| Some(side.alerts_missed as f64)),
-    ("       before the crossing", 0, |side| Some(side.alerts_early as f64)),
+    ("       already firing", 0, |side| Some(side.alerts_early as f64)),
 ];
 
 impl Display for Comparison {
