@@ -51,7 +51,7 @@ pub struct RuleView {
     pub reason: Option<Reason>,
     /// The value at the latest cut.
     pub exact: Option<Point>,
-    /// The leader's guess at the value now.
+    /// The value over each site's newest known sums, which may be a lease old.
     pub estimate: Option<f64>,
     /// How it is being watched.
     pub mode: Mode,

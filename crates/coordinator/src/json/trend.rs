@@ -43,7 +43,7 @@ pub struct Rule {
     pub mode: Option<Mode>,
     /// The value at the latest cut, which may leave missing sites out.
     pub exact: Option<Point>,
-    /// The leader's guess at the value now.
+    /// The value over each site's newest known sums, which may be a lease old.
     pub estimate: Option<f64>,
 }
 

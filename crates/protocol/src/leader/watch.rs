@@ -37,6 +37,8 @@ pub(super) struct Forecast {
     from: Tick,
     value: f64,
     slope: f64,
+    /// The value at the newest known sums, with no trend added. It lags, but is steady enough to show to people.
+    pub seen: f64,
 }
 
 impl Forecast {
@@ -201,7 +203,7 @@ impl Watch {
         let value = value_of(condition.judge(&sums))?;
         // A margin is in the value's units only while the window holds as many records as the reference.
         let scale = sign * condition.count(&proof.reference.sums) as f64 / condition.count(&sums) as f64;
-        let mut forecast = Forecast { from: proof.reference.anchor, value, slope: 0.0 };
+        let mut forecast = Forecast { from: proof.reference.anchor, value, slope: 0.0, seen: value };
         for site in roll.present() {
             let Some(course) = proof.floor_of(site).and_then(|floor| floor.course) else { continue };
             let slope = scale * f64::from(course.trend);
@@ -217,6 +219,6 @@ impl Watch {
             self.points.iter().rev().find(|point| SLOPE_TICKS.contains(&last.tick.since(point.tick)));
         let slope =
             before.map_or(0.0, |before| (last.value - before.value) / last.tick.since(before.tick) as f64);
-        Some(Forecast { from: last.tick, value: last.value, slope })
+        Some(Forecast { from: last.tick, value: last.value, slope, seen: last.value })
     }
 }

@@ -84,7 +84,7 @@ impl Leader {
                     .map_or(checked_through, |cut| cut.tick.max(checked_through)),
                 reason: watch.said.as_ref()?.reason.clone(),
                 exact: watch.exact(),
-                estimate: watch.forecast.map(|forecast| forecast.at(now.tick())),
+                estimate: watch.forecast.map(|forecast| forecast.seen),
                 mode: if watch.proof().is_some() { Mode::Zone } else { Mode::Paced },
             })
         });
