@@ -65,7 +65,7 @@ function Definition({ rule: { expression, window_ms, labels, annotations } }) {
 function WhyUncertain({ current: { reason, reason_code, partial, missing_sites } }) {
   const side = partial?.across ? html`<b>across the limit</b>` : "not across the limit";
   return html`
-    <${Notice} status="UNCERTAIN" title="Uncertain, because ${reason}">
+    <${Notice} status="UNCERTAIN" title="Uncertain: ${reason}">
       ${partial && html`<p>On the data at hand, the value is ${side}.</p>`}
       <p>${ADVICE[reason_code]} ${missing_sites.length > 0 && html`<a href="#/fleet">See the fleet.</a>`}</p>
     <//>

@@ -195,6 +195,7 @@ async fn each_call_needs_the_token_of_its_scope() -> Result<()> {
     );
     assert_eq!(call(COORDINATOR, "/v1/sites", &["--json", "{}"]), [401, 401, 401, 403, 200]);
     assert_eq!(call(COORDINATOR, "/v1/config", &[]), [401, 401, 401, 200, 200]);
+    assert_eq!(call(COORDINATOR, "/", &[]), [401, 401, 401, 200, 200]);
     assert_eq!(call(Node::Site(0), "/metrics", &[]), [401, 403, 401, 200, 200]);
     assert_eq!(call(Node::Site(0), "/healthz", &[]), [200; 5]);
     Ok(())

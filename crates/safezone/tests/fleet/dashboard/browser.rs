@@ -24,6 +24,7 @@ impl Browser {
         let address = cluster.free_address().unwrap();
         let mut driver = Command::new("chromedriver");
         driver.arg(format!("--port={}", address.port())).env("TMPDIR", cluster.dir()).stdout(Stdio::null());
+        #[expect(clippy::zombie_processes, reason = "the cluster's group kills it")]
         cluster.group().spawn(&mut driver).unwrap();
 
         let http = reqwest::Client::builder().no_proxy().timeout(2 * PATIENCE).build().unwrap();
