@@ -54,8 +54,7 @@ impl Schedule {
     /// The rarest heartbeats that leave a second of the lease in which to probe a late one.
     pub fn for_lease(lease_ms: u64) -> Self {
         let lease_ticks = lease_ms / TICK_MS;
-        let silence_ticks =
-            (lease_ticks - (lease_ticks / 2).min(if crate::off("late-heartbeat") { 25 } else { 10 })).max(1);
+        let silence_ticks = (lease_ticks - (lease_ticks / 2).min(10)).max(1);
         let beat_ticks = silence_ticks.min(BEAT_TICKS);
         Self { beat_ticks, heartbeat_ticks: silence_ticks - silence_ticks % beat_ticks }
     }

@@ -21,10 +21,3 @@ pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use sealed::{Caveat, SealedTick, Span};
 pub use status::{Change, Cut, Decision, Inputs, Mover, Reason, Status};
 pub use view::{Mode, Point, RuleView, SiteView, View};
-
-/// Whether the environment variable `OFF` names a mechanism.
-fn off(mechanism: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    !OFF.is_empty() && OFF.split(',').any(|name| name == mechanism)
-}

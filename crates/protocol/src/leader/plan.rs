@@ -108,7 +108,7 @@ impl Leader {
         if watch.last_cut >= self.beat || watch.is_proved_at(self.beat) {
             return;
         }
-        let calm = crate::off("strain") || watch.habits.strain < MAX_STRAIN;
+        let calm = watch.habits.strain < MAX_STRAIN;
         if calm && self.affords(self.beat, Expense::Cut) && self.resync(now, index) {
             return;
         }
@@ -130,8 +130,7 @@ impl Leader {
         };
         let ended = now.tick() - 1;
         // A recovery can wait for the beat. So can a value that keeps crossing, whose forecasts are poor.
-        let urgent =
-            !crate::off("extra-cuts") && matches!(outcome.finding, Finding::Safe(_)) && !watch.hovers(ended);
+        let urgent = matches!(outcome.finding, Finding::Safe(_)) && !watch.hovers(ended);
         // While SAFE is held back, a site that returns costs no cut if the floors show that it brings no crossing.
         let is_held_back =
             watch.said.as_ref().is_some_and(|said| matches!(said.reason, Some(Reason::Flapping(_))));
@@ -168,7 +167,7 @@ impl Leader {
         let slack = watch.slack_at(self.beat, watch.rule.condition.judge(&sums));
         watch.note_motion();
         let records: Vec<f64> = (0..self.roll.len()).map(|site| watch.records_of(SiteId(site))).collect();
-        let shares = share_out(&records, if crate::off("motion") { &records } else { &watch.habits.motion });
+        let shares = share_out(&records, &watch.habits.motion);
         let name = (self.orders.next_version(), self.beat);
         let Some(proof) = Proof::new(&watch.rule.condition, sums, shares, name, slack) else { return false };
 
@@ -181,7 +180,7 @@ impl Leader {
         if !watch.is_paced() {
             let slack =
                 watch.outcome.as_ref().and_then(|outcome| watch.slack_at(outcome.tick, outcome.finding));
-            watch.habits.bar = f64::from(!crate::off("bar")) * BAR * slack.unwrap_or(0.0).abs();
+            watch.habits.bar = BAR * slack.unwrap_or(0.0).abs();
             self.direct(now, index, Method::Paced);
         }
     }
@@ -232,11 +231,11 @@ fn would_last(watch: &Watch, beat: Tick, beat_ticks: u64) -> bool {
         [Some(first), Some(last)] => first.min(last) > watch.habits.bar,
         _ => true,
     };
-    roomy && (crate::off("strain") || watch.habits.strain < MAX_STRAIN) && !watch.hovers(beat)
+    roomy && watch.habits.strain < MAX_STRAIN && !watch.hovers(beat)
 }
 
 /// Whether the slack has outgrown the allowances, and that has cost as much as new ones would.
 fn is_too_tight(watch: &Watch, beat: Tick) -> bool {
     let (Some(proof), Some(total)) = (watch.proof(), watch.total) else { return false };
-    !crate::off("widening") && watch.habits.waste > WIDEN_WASTE && total.at(beat) > WIDEN_GROWTH * proof.slack
+    watch.habits.waste > WIDEN_WASTE && total.at(beat) > WIDEN_GROWTH * proof.slack
 }

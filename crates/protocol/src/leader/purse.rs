@@ -68,6 +68,6 @@ impl Purse {
             Expense::Floors => 4.0,
             Expense::Cut => 5.0,
         };
-        crate::off("purse") || self.pockets.iter().all(|pocket| pocket.balance - amount >= left)
+        self.pockets.iter().all(|pocket| pocket.balance - amount >= left)
     }
 }

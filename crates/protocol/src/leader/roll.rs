@@ -136,10 +136,7 @@ impl Roll {
         let is_member = |site: &SiteId| matches!(self.seats.get(site.index()), Some(Some(_)));
         let flaps = |losses: &[u64]| {
             let (first, last) = (losses[0], losses[losses.len() - 1]);
-            !crate::off("flap-hold")
-                && losses.len() == FLAPS
-                && last - first <= FLAP_SPAN_MS
-                && now.steady_ms < last + HOLD_MS
+            losses.len() == FLAPS && last - first <= FLAP_SPAN_MS && now.steady_ms < last + HOLD_MS
         };
         let duplicate = self.duplicate.filter(|(_, until_ms)| now.steady_ms < *until_ms);
         let mut doubts = Doubts {

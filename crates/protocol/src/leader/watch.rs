@@ -95,9 +95,7 @@ impl Watch {
 
     /// Whether the value keeps crossing. Floors and forecasts are then no use, and pacing alone is cheapest.
     pub fn hovers(&self, tick: Tick) -> bool {
-        !crate::off("hover")
-            && self.is_paced()
-            && self.crossings[0].is_some_and(|crossing| tick.since(crossing) < HOVER_TICKS)
+        self.is_paced() && self.crossings[0].is_some_and(|crossing| tick.since(crossing) < HOVER_TICKS)
     }
 
     pub fn wants_cut(&self) -> bool {
@@ -185,7 +183,7 @@ impl Watch {
         let base =
             self.proof().and_then(|proof| proof.floor_of(site)).map(|floor| (floor.from, &floor.base[..]));
         let part = self.outcome.as_ref().and_then(|outcome| Some((outcome.tick, outcome.sums_of(site)?)));
-        base.filter(|_| !crate::off("rebase")).into_iter().chain(part).max_by_key(|(tick, _)| *tick)
+        base.into_iter().chain(part).max_by_key(|(tick, _)| *tick)
     }
 
     /// The newest known sums of the sites that are present, added up.

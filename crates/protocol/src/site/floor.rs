@@ -95,29 +95,19 @@ impl Keeper {
     /// States a floor, with the sums at `sealed` as the new base.
     pub fn state(&mut self, around: Surroundings<'_>, sealed: &SealedTick) {
         let Some(zone) = self.reference.zone(&around.rule.condition) else { return };
-        let base = match &self.floor {
-            Some(old) if crate::off("rebase") => old.base.clone(),
-            _ => sample(sealed, around.index, around.rule).sums,
-        };
+        let base = sample(sealed, around.index, around.rule).sums;
         let at_base = zone.margin(self.share.fraction(), &vec![0; base.len()]);
         if self.floor.is_some() && self.margin.is_finite() {
             self.moved += self.margin - at_base;
         }
-        self.margin = if crate::off("rebase") {
-            self.moved = 0.0;
-            self.margin_from(&base, around, sealed)
-        } else {
-            at_base
-        };
+        self.margin = at_base;
         let outlook = Outlook::of(&self.reference, self.share, around, sealed).unwrap_or_default();
         // A flat floor needs no upkeep, so it is used wherever the allowance dwarfs the movement.
         let reach = (outlook.slope.abs() + CAUTION * outlook.error) * around.schedule.heartbeat_ticks as f64;
-        let course =
-            (!crate::off("slopes") && reach > FLAT_ROOM.start() * self.allowance() && reach.is_finite())
-                .then_some(Course {
-                    slope: (outlook.slope - CAUTION * outlook.error) as f32,
-                    trend: outlook.trend as f32,
-                });
+        let course = (reach > FLAT_ROOM.start() * self.allowance() && reach.is_finite()).then_some(Course {
+            slope: (outlook.slope - CAUTION * outlook.error) as f32,
+            trend: outlook.trend as f32,
+        });
         let allowance = self.allowance() * if course.is_some() { SLOPING_PART } else { 1.0 };
         let level = ((self.margin - allowance) as f32).next_down();
         let reference = self.reference.version;
@@ -129,8 +119,7 @@ impl Keeper {
     /// the fleet that adds up to the real slack, so allowances shrink and grow with it, and nobody is told.
     fn allowance(&self) -> f64 {
         let share = f64::from(self.reference.slack) * self.share.fraction();
-        ALLOWANCE_PART
-            * (share + if crate::off("own-slack") { 0.0 } else { self.moved }).max(LEAST_PART * share)
+        ALLOWANCE_PART * (share + self.moved).max(LEAST_PART * share)
     }
 
     fn margin_from(&self, base: &[i128], around: Surroundings<'_>, sealed: &SealedTick) -> f64 {
