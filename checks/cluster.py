@@ -90,6 +90,15 @@ class Cluster:
             shutil.rmtree(node.data, ignore_errors=True)
             shutil.rmtree(node.old_disk, ignore_errors=True)
 
+    def restart(self, nodes):
+        for node in nodes:
+            node.signal(signal.SIGKILL)
+        for node in nodes:
+            node.await_death()
+            node.start()
+        if not web.wait_for(lambda: all(web.get(node.url, "/readyz")[0] == 200 for node in nodes), 30):
+            raise RuntimeError("the cluster did not come back")
+
     def run(self, *words):
         url = ",".join(node.url for node in self.coordinators)
         return subprocess.run([self.binary, *words, "--url", url], capture_output=True, text=True, timeout=60)

@@ -65,7 +65,7 @@ def an_acknowledged_record_is_not_counted(record, truth):
     ack = truth.acks[site][truth.span(site, cut["tick"])[0]]
     extra = workload.sums_of({"origin": "west", "latency_ms": 190, "size_kib": 1})
     body = record["body"][ack["body"]]
-    record.add("body", records=body["records"], sums=workload.total([body["sums"], extra]))
+    record.add("body", **body | {"sums": workload.total([body["sums"], extra])})
     ack["body"] = len(record["body"]) - 1
 
 
@@ -110,6 +110,48 @@ def a_healthy_fleet_is_uncertain(record, truth):
     middle(decided_polls(record, truth))["status"]["status"] = "UNCERTAIN"
 
 
+def no_partial_finding_comes(record, truth):
+    middle(judge.partial_findings_come_within_3_s(record, truth))
+    for event in record["event"]:
+        event["status"]["partial"] = None
+
+
+def a_new_rule_stays_uncertain(record, truth):
+    middle(judge.a_new_rule_is_decided_within_3_s(record, truth))
+    for event in record["event"]:
+        event["status"]["status"] = "UNCERTAIN"
+
+
+def one_page_is_lost(record, truth):
+    middle([] if truth.lost_store(0, truth.ended) else [True])
+    lost = middle(judge.pages_of(record, workload.STEERED))["page"]["id"]
+    record["page"][:] = [page for page in record["page"] if page["page"]["id"] != lost]
+
+
+def a_page_is_made_up(record, _):
+    page = middle(judge.pages_of(record, workload.STEERED))["page"]
+    page["state"] = "firing" if page["state"] == "resolved" else "resolved"
+
+
+def alertmanager_is_told_3_s_late(record, _):
+    for post in record["alerts"]:
+        post["at"] += 3100
+
+
+def the_history_lacks_a_change(record, truth):
+    epochs = middle([] if truth.lost_store(0, truth.ended) else record["history"])["epochs"]
+    epochs.remove(middle(epochs))
+
+
+def a_cut_changes_later(record, _):
+    middle(again for again in record["cut_again"] if again["code"] == 200)["cut"]["tick"] += 1
+
+
+def a_status_hides_its_age(record, truth):
+    at, _ = middle(judge.a_status_shows_the_age_of_its_evidence(record, truth))
+    next(poll for poll in record["poll"] if poll["sent"] == at)["status"]["checked_through_tick"] = at // 100 + 1
+
+
 LIES = {
     events_come_3_s_late: judge.alerts_come_within_3_s,
     the_wrong_side_is_served: judge.no_old_status_is_served,
@@ -129,6 +171,14 @@ LIES = {
     a_cut_names_another_batch: judge.changes_are_true_at_their_cuts,
     a_value_is_off_by_2e_9: judge.changes_are_true_at_their_cuts,
     a_healthy_fleet_is_uncertain: judge.a_healthy_fleet_is_never_uncertain,
+    no_partial_finding_comes: judge.partial_findings_come_within_3_s,
+    a_new_rule_stays_uncertain: judge.a_new_rule_is_decided_within_3_s,
+    one_page_is_lost: judge.no_page_is_lost_or_made_up,
+    a_page_is_made_up: judge.no_page_is_lost_or_made_up,
+    alertmanager_is_told_3_s_late: judge.alertmanager_is_told_within_3_s,
+    the_history_lacks_a_change: judge.the_history_is_kept,
+    a_cut_changes_later: judge.the_history_is_kept,
+    a_status_hides_its_age: judge.a_status_shows_the_age_of_its_evidence,
 }
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import signal
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import web
 from record import now_ms
@@ -17,6 +17,8 @@ class Fault:
     how: str
     seconds: float
     disk: str = "kept"  # or "wiped", or "old"
+    cut_from: tuple = ()  # where `how` is "cut"
+    head_start_s: float = 0  # If it has one, it strikes that long before the crossing. If not, just after it.
 
 
 class Chooser:
@@ -71,6 +73,60 @@ class Chooser:
         """All of the store comes back old or empty, with or without a coordinator that remembers."""
         nodes = self.cluster.etcd + self.random.choice([[], self.cluster.coordinators])
         return [Fault(nodes or self.cluster.coordinators, "kill", 0.5, self.random.choice(["wiped", "old"]))]
+
+    def leader_first(self):
+        """The whole crossing happens behind the leader's back."""
+        return [Fault([self.cluster.leader()], self.random.choice(["pause", "pause", "kill"]), 4.5, head_start_s=0.2)]
+
+    def site_first(self):
+        """The rest of the fleet crosses while a site is missing."""
+        head_start_s = self.lease_s + 0.5
+        return [replace(self.any_way(self.next_site(), head_start_s + 5), head_start_s=head_start_s)]
+
+    def site_first_then_leader(self):
+        site = self.site_first()
+        return [*site, self.any_way([self.cluster.leader(), *self.cluster.etcd_leader()], 3.2)]
+
+    def leader_with_pages_waiting(self):
+        return self.leader()
+
+    def old_store_with_pages_waiting(self):
+        return [Fault(self.cluster.etcd + self.cluster.coordinators, "kill", 0.5, "old")]
+
+    def leader_cut_from(self, others):
+        return [Fault([self.cluster.leader()], "cut", 6, cut_from=others, head_start_s=self.random.choice([0, 0.1, 2]))]
+
+    def leader_from_sites(self):
+        return self.leader_cut_from(self.cluster.sites)
+
+    def leader_from_one_site(self):
+        """For longer than the lease. The site is still reachable, so this excuses nothing."""
+        return [replace(fault, seconds=self.lease_s + 4) for fault in self.leader_cut_from(self.next_site())]
+
+    def leader_from_peers(self):
+        return self.leader_cut_from(self.cluster.coordinators)
+
+    def leader_from_etcd(self):
+        return self.leader_cut_from(self.cluster.etcd)
+
+    def leader_from_all(self):
+        return self.leader_cut_from(self.cluster.nodes)
+
+    def site_from_all(self):
+        """It goes on acknowledging records, which must count once it is back."""
+        return [replace(fault, how="cut", cut_from=self.cluster.coordinators) for fault in self.site_first()]
+
+
+def cut(record, network, fault):
+    began = now_ms()
+    network.set_cut(fault.nodes, fault.cut_from, True)
+    down = now_ms()
+    time.sleep(fault.seconds)
+    up = now_ms()
+    network.set_cut(fault.nodes, fault.cut_from, False)
+    how = "cut from " + "+".join(sorted({node.role for node in fault.cut_from}))
+    for node in fault.nodes:
+        record.add("outage", node=node.name, role=node.role, how=how, disk="kept", began=began, down=down, up=up, back=now_ms())
 
 
 def copy_disks(record, fault):

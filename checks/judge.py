@@ -5,13 +5,15 @@ Each judge yields one (time, complaint) for each thing that it checks; the compl
 
 import bisect
 from collections import defaultdict
+from datetime import datetime
 from decimal import Decimal
 
 import workload
 from record import TICK_MS
-from truth import PROMISE_MS
+from truth import PROMISE_MS, SKEW_MS
 
-SKEW_MS = 100
+# A leader finds out within 10 s that its store has gone backward, and then claims a new term.
+FINDS_OUT_MS = 10_000 + PROMISE_MS
 TOLERANCE = Decimal("1e-9")
 
 
@@ -57,6 +59,28 @@ def alerts_come_within_3_s(record, truth):
         yield verdict((tick + 1) * TICK_MS, wait_ms <= PROMISE_MS, f"{rule}: {due} came after {wait_ms:.0f} ms")
 
 
+def partial_findings_come_within_3_s(record, truth):
+    for name, rule in workload.RULES.items():
+        events = first_events(record, name)
+        for site, ticks in truth.stragglers():
+            rest = set(record.setup["sites"]) - {site}
+            sides = [workload.status_of(rule, workload.value_of(rule, truth.sums(tick, rest))) for tick in range(ticks.start, ticks.stop + 31)]
+            for nth, tick in enumerate(ticks):
+                start, end = (tick + 1) * TICK_MS, (tick + 1) * TICK_MS + PROMISE_MS
+                if set(sides[nth : nth + 31]) in ({"SAFE"}, {"FIRING"}) and truth.coordinators_can_work(start, end):
+                    held = [event for event in events if event["at"] <= start][-1:] + [e for e in events if start < e["at"] <= end]
+                    found = [(event["status"].get("partial") or {}).get("across") for event in held]
+                    yield verdict(start, (sides[nth] == "FIRING") in found, f"{name} without {site} is {sides[nth]}, but across was {found}")
+
+
+def a_new_rule_is_decided_within_3_s(record, truth):
+    for applied in record["apply"]:
+        span = (applied["sent"], applied["at"] + PROMISE_MS)
+        if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span) and not truth.may_hold_safe_back(span[1]):
+            said = {event["status"]["status"] for event in first_events(record, applied["rule"]) if event["at"] <= span[1]}
+            yield verdict(applied["at"], applied["code"] == 0 and said - {"UNCERTAIN"}, f"{applied} was followed by {said}")
+
+
 def no_old_status_is_served(record, truth):
     """Whatever has become of the coordinators: they may answer 503, but not with the wrong side."""
     for poll in answered_polls(record):
@@ -78,8 +102,8 @@ def some_replica_answers(record, truth):
 def acknowledgements_hold(record, truth):
     for site, acks in truth.acks.items():
         for before, ack in zip([None, *acks], acks):
-            answer, records = ack["answer"], record["body"][ack["body"]]["records"]
-            is_whole = (answer["accepted"], answer["rejected"]) == (records, 0)
+            answer, body = ack["answer"], record["body"][ack["body"]]
+            is_whole = (answer["accepted"], answer["rejected"]) == (body["records"], body["bad"])
             is_timely = ack["sent"] // TICK_MS <= answer["tick"] <= (ack["at"] + SKEW_MS) // TICK_MS
             yield verdict(ack["at"], is_whole and is_timely, f"{site}: wrong count or tick in {answer}")
             if before is None:
@@ -143,7 +167,29 @@ def a_resumed_stream_misses_nothing(record, truth):
             missed = epochs[bisect.bisect_right(epochs, event["after"]) : bisect.bisect_left(epochs, event["status"]["epoch"])]
             yield verdict(event["at"], not missed, f"{event['client']} missed {missed}")
     for gone in record["gone"]:
-        yield verdict(gone["at"], truth.lost_store(0, gone["at"]), f"{gone['client']} got 410 with no history lost")
+        yield verdict(gone["at"], truth.lost_store(gone["at"] - FINDS_OUT_MS, gone["at"]), f"{gone['client']} got 410 with no history lost")
+
+
+def the_history_is_kept(record, truth):
+    """All that clients saw since the store was last lost is still there at the end, on every replica."""
+    seen = {sighting["status"]["epoch"]: sighting["status"]["changed_at_unix_ms"] for sighting in sightings(record)}
+    for history in record["history"]:
+        if not truth.lost_store(0, truth.ended):
+            missed = {epoch for epoch, at in seen.items() if at < truth.ended} - set(history["epochs"])
+            is_in_order = history["epochs"] == sorted(set(history["epochs"]))
+            yield verdict(history["at"], is_in_order and not missed, f"{history['node']}'s history lacks {missed}, or is out of order")
+    for first, again in zip(record["cut"], record["cut_again"]):
+        if first["code"] == 200 and (again["code"] == 200 or not truth.lost_store(seen[first["epoch"]] - FINDS_OUT_MS, truth.ended)):
+            yield verdict(again["at"], again["cut"] == first["cut"], f"the cut of {first['epoch']} is now {again['cut']}")
+
+
+def a_status_shows_the_age_of_its_evidence(record, truth):
+    """SAFE or FIRING never claims to be checked through a tick that some site cannot have reported."""
+    for outage in truth.outages("site", 0, truth.ended):
+        for poll in answered_polls(record):
+            if outage["down"] < poll["sent"] and poll["at"] < outage["up"] and poll["status"]["status"] != "UNCERTAIN":
+                ahead = poll["status"]["checked_through_tick"] - outage["down"] // TICK_MS
+                yield verdict(poll["sent"], ahead <= 0, f"checked {ahead:.0f} ticks past the loss of {outage['node']}: {poll['status']}")
 
 
 def a_site_past_its_lease_means_uncertain(record, truth):
@@ -168,7 +214,9 @@ def changes_are_true_at_their_cuts(record, truth):
         else:
             yield verdict(at, truth.lost_store(at, cut["at"]), f"{epoch} has no cut: {cut['code']}")
     for audit in record["audit"]:
-        yield verdict(audit["at"], audit["code"] in (0, 3), f"audit {audit['epoch']}: {audit['said']}")
+        since = cuts[audit["epoch"]]["at"]
+        may_lack_records = truth.lost_input(since, audit["at"]) or truth.lost_store(since - FINDS_OUT_MS, audit["at"])
+        yield verdict(audit["at"], audit["code"] == 0 or audit["code"] == 3 and may_lack_records, f"audit {audit['epoch']}: {audit['said']}")
 
 
 def flaws_of(status, cut, truth):
@@ -206,18 +254,58 @@ def a_healthy_fleet_is_never_uncertain(record, truth):
             yield verdict(at, status["status"] != "UNCERTAIN" or is_held_back, f"UNCERTAIN: {status['reason']}")
 
 
+def lasting_sides(record, truth, rule):
+    """Each SAFE or FIRING that clients held for 3 s: its side, its start, and the end of those 3 s."""
+    events = first_events(record, rule)
+    for event, following in zip(events, events[1:]):
+        side, deadline = event["status"]["status"], event["at"] + PROMISE_MS
+        if side != "UNCERTAIN" and deadline <= following["at"] and truth.coordinators_can_work(event["at"], deadline):
+            yield side, event["at"], deadline
+
+
+def pages_of(record, rule):
+    return [page for page in record["page"] if page["page"]["alert"]["labels"]["alertname"] == rule]
+
+
 def each_change_of_side_is_paged(record, truth):
-    """Except around a lost store, which takes the memory of what was paged with it."""
+    """Except a recovery from a page that a lost store has forgotten."""
     for rule in workload.RULES:
-        pages = [page for page in record["page"] if page["page"]["alert"]["labels"]["alertname"] == rule]
-        events = first_events(record, rule)
-        for event, following in zip(events, events[1:]):
-            side, deadline = event["status"]["status"], event["at"] + PROMISE_MS
-            if side == "UNCERTAIN" or following["at"] < deadline or not truth.coordinators_can_work(event["at"], deadline):
-                continue
-            state = next((page["page"]["state"] for page in reversed(pages) if page["at"] <= deadline), "resolved")
-            holds = state == ("firing" if side == "FIRING" else "resolved") or side == "SAFE" and truth.lost_store(0, deadline)
-            yield verdict(event["at"], holds, f"{rule} is {side}, but its last page said {state}")
+        for side, start, deadline in lasting_sides(record, truth, rule):
+            if not truth.was_refusing(start, deadline):
+                last = next((page for page in reversed(pages_of(record, rule)) if page["at"] <= deadline), None)
+                state = last["page"]["state"] if last else "resolved"
+                holds = state == ("firing" if side == "FIRING" else "resolved") or side == "SAFE" and truth.lost_store(last["at"], deadline)
+                yield verdict(start, holds, f"{rule} is {side}, but its last page said {state}")
+
+
+def no_page_is_lost_or_made_up(record, truth):
+    """However short the spell, and however long the receiver refused. Only a lost store excuses anything."""
+    for rule in workload.RULES:
+        decided = [event for event in first_events(record, rule) if event["status"]["status"] != "UNCERTAIN"]
+        sides = {each["status"]["epoch"]: each["status"]["status"] for each in sightings(record) if each["status"]["rule"] == rule}
+        paged = {page["page"]["alert"]["evidence"]["epoch"] for page in pages_of(record, rule)}
+        for before, event in zip(decided, decided[1:]):
+            is_turn = before["status"]["status"] != event["status"]["status"]
+            until = max([event["at"], *(r["ended"] for r in record["refusal"] if r["began"] <= event["at"])]) + FINDS_OUT_MS
+            if is_turn and until < truth.ended and not truth.lost_store(before["at"] - FINDS_OUT_MS, until):
+                yield verdict(event["at"], event["status"]["epoch"] in paged, f"no page for {event['status']}")
+        for page in pages_of(record, rule):
+            side, due = sides.get(page["page"]["alert"]["evidence"]["epoch"]), {"firing": "FIRING", "resolved": "SAFE"}[page["page"]["state"]]
+            if page["at"] < truth.ended and (side or not truth.lost_store(page["at"], page["at"] + PROMISE_MS)):
+                yield verdict(page["at"], side == due, f"a page rests on a change to {side}: {page['page']}")
+    last_seen = {}
+    for nth, page in enumerate(record["page"]):
+        before, at = last_seen.get(page["page"]["id"], (nth - 1, None))
+        yield verdict(page["at"], before == nth - 1 or truth.lost_store(at, page["at"]), f"{page['page']['id']} came again after other pages")
+        last_seen[page["page"]["id"]] = (nth, page["at"])
+
+
+def alertmanager_is_told_within_3_s(record, truth):
+    for rule in workload.RULES:
+        for side, start, deadline in lasting_sides(record, truth, rule):
+            last = next((post for post in reversed(record["alerts"]) if post["at"] <= deadline and rule in post["ends"]), None)
+            fires = bool(last) and datetime.fromisoformat(last["ends"][rule]).timestamp() * 1000 > deadline
+            yield verdict(start, fires == (side == "FIRING"), f"{rule} is {side}, but Alertmanager was last told {last}")
 
 
 def nodes_keep_running(record, truth):
@@ -228,9 +316,12 @@ def nodes_keep_running(record, truth):
 
 JUDGES = {
     alerts_come_within_3_s: "1",
+    partial_findings_come_within_3_s: "1",
     no_old_status_is_served: "1",
     some_replica_answers: "1",
     each_change_of_side_is_paged: "1",
+    no_page_is_lost_or_made_up: "1",
+    alertmanager_is_told_within_3_s: "1",
     acknowledgements_hold: "2",
     a_lost_disk_gets_a_new_log: "2",
     nodes_keep_running: "2",
@@ -238,7 +329,10 @@ JUDGES = {
     no_answer_is_older_than_one_already_given: "3",
     an_epoch_has_one_meaning: "3",
     a_resumed_stream_misses_nothing: "3",
+    the_history_is_kept: "3, 5",
     a_site_past_its_lease_means_uncertain: "4",
+    a_status_shows_the_age_of_its_evidence: "4",
     changes_are_true_at_their_cuts: "2, 5",
     a_healthy_fleet_is_never_uncertain: "6",
+    a_new_rule_is_decided_within_3_s: "6",
 }

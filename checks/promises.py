@@ -95,6 +95,8 @@ def main():
     for lie, outcome in zip(doctor.LIES, caught):
         print(f"  {lie.__name__.replace('_', ' '):<49}{({True: 'caught', False: 'MISSED', None: 'not tried'})[outcome]}")
     broken = sum(count for _, count in reports) + caught.count(False)
+    # A whole run must have tried everything: a check that met no occasion has shown nothing.
+    broken += 0 if args.trial else caught.count(None)
     print(f"{broken} checks failed. The records are in {out}")
     return 1 if broken or not reports else 0
 

@@ -38,9 +38,9 @@ class Load:
     def fill_pool(self, mix, size, count):
         self.pools[mix, size] = range(len(self.bodies), len(self.bodies) + count)
         for _ in range(count):
-            body, sums = workload.make_batch(self.random, mix, size)
+            body, sums, bad = workload.make_batch(self.random, mix, size)
             self.bodies.append(body)
-            self.record.add("body", records=size, sums=sums)
+            self.record.add("body", records=size, bad=bad, sums=sums)
 
     def feed(self, site, size):
         client = web.Client(site.url, 2)

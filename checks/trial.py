@@ -1,5 +1,6 @@
 """A trial: one cluster under load, and episodes that each strike a fault around a crossing."""
 
+import contextlib
 import random
 import threading
 import time
@@ -9,9 +10,11 @@ import faults
 import web
 import workload
 from cluster import Cluster
+from network import Network
+from receiver import Receiver
 from record import Record, now_ms
 from senders import Load
-from watchers import Watchers, serve_webhook
+from watchers import Watchers
 
 SITES = 12
 # The promises assume one lost coordinator in any 3 s.
@@ -24,6 +27,7 @@ class Plan:
     window_s: int
     lease_s: int
     episodes: str
+    is_relayed: bool = False
 
 
 PLANS = {
@@ -33,15 +37,20 @@ PLANS = {
     "disasters": Plan(3, 5, 3, "store_disks store_disks etcd_quorum site_disk site_and_leader everything"),
     "lone": Plan(1, 20, 10, "leader site_briefly site_past_its_lease site_and_leader store_disks site_disk nothing"),
     "lone-short": Plan(1, 2, 3, "leader site_briefly site_past_its_lease site_and_leader store_disks site_disk everything"),
+    "partitions": Plan(3, 5, 3, "leader_from_sites leader_from_one_site leader_from_peers leader_from_etcd leader_from_all", True),
+    "distant": Plan(3, 20, 10, "both_leaders leader_from_sites leader_from_one_site leader_from_all site_from_all", True),
+    "ambushes": Plan(3, 10, 3, "leader_first site_first site_first_then_leader leader_with_pages_waiting old_store_with_pages_waiting"),
+    "lone-ambushes": Plan(1, 10, 10, "leader_first leader_first site_from_all leader_with_pages_waiting old_store_with_pages_waiting", True),
 }
 
 
 class Trial:
-    def __init__(self, record, cluster, plan, seed):
+    def __init__(self, record, cluster, receiver, network, plan, seed):
+        self.receiver, self.network = receiver, network
         self.record, self.cluster, self.plan, self.random = record, cluster, plan, random.Random(seed)
         self.chooser = faults.Chooser(cluster, self.random, plan.lease_s)
         self.load = Load(record, cluster.sites, plan.window_s, seed)
-        Watchers(record, cluster)
+        self.watchers = Watchers(record, cluster)
 
     def run(self, duration_s):
         deadline = time.monotonic() + duration_s
@@ -52,30 +61,49 @@ class Trial:
             deck = deck or self.random.sample(kinds, len(kinds))
             self.episode(deck.pop())
         self.record.add("end", at=now_ms())
+        self.watchers.look_back()
         self.load.stop()
 
     def episode(self, kind):
         chosen = getattr(self.chooser, kind)()
-        for fault in chosen:
-            if fault.disk == "old":
+        old_disks = [fault for fault in chosen if fault.disk == "old"]
+        with contextlib.ExitStack() as refusal:
+            if kind.endswith("with_pages_waiting"):
+                refusal.enter_context(self.receiver.refusing())
+                self.cross(gently=False)
+                time.sleep(REST_S)
+            for fault in old_disks:
                 faults.copy_disks(self.record, fault)
+                refusal.close()
                 # A rollback can be noticed only once the site has reported a later position.
                 time.sleep(self.plan.lease_s + 8)
-        if self.random.random() < 0.25:
-            threading.Thread(target=self.apply_a_rule, daemon=True).start()
-        if self.random.random() < 0.15:
-            self.hover(6)
-        mode = self.mode()
-        self.cross(gently=self.random.random() < 0.5 and self.plan.window_s <= 20)
-        self.record.add("episode", at=now_ms(), episode=kind, mode=mode)
-        delay_s = self.random.uniform(0, 1.6)
-        strikes = [threading.Timer(delay_s, faults.strike, (self.record, self.load, fault)) for fault in chosen]
-        for strike in strikes:
-            strike.start()
-        for strike in strikes:
-            strike.join()
+            if kind == "old_store_with_pages_waiting":
+                self.cross(gently=False)
+                time.sleep(REST_S)
+            if self.random.random() < 0.25:
+                threading.Thread(target=self.apply_a_rule, daemon=True).start()
+            if self.random.random() < 0.15:
+                self.hover(6)
+            self.strike_around_a_crossing(kind, chosen)
         time.sleep(REST_S)
         self.audit()
+
+    def strike_around_a_crossing(self, kind, chosen):
+        mode, head_start_s = self.mode(), max((fault.head_start_s for fault in chosen), default=0)
+        strikes = [self.strike(0, fault) for fault in chosen if fault.head_start_s]
+        time.sleep(head_start_s)
+        self.cross(gently=self.random.random() < 0.5 and self.plan.window_s <= 20 and not strikes)
+        self.record.add("episode", at=now_ms(), episode=kind, mode=mode)
+        delay_s = self.random.uniform(0, 1.6)
+        strikes += [self.strike(delay_s, fault) for fault in chosen if not fault.head_start_s]
+        for strike in strikes:
+            strike.join()
+
+    def strike(self, delay_s, fault):
+        how, means = (faults.cut, self.network) if fault.how == "cut" else (faults.strike, self.load)
+        timer = threading.Timer(delay_s, how, (self.record, means, fault))
+        timer.start()
+        return timer
 
     def cross(self, gently):
         """Returns about when the steered rule crosses: along a trend, or with no warning."""
@@ -100,7 +128,8 @@ class Trial:
         name = f"added-{int(now_ms())}"
         path = self.cluster.directory / f"{name}.toml"
         path.write_text(workload.config(self.plan.window_s, self.plan.lease_s, name))
-        self.record.add("apply", rule=name, code=self.cluster.run("rules", "apply", path).returncode, at=now_ms())
+        sent = now_ms()
+        self.record.add("apply", rule=name, sent=sent, code=self.cluster.run("rules", "apply", path).returncode, at=now_ms())
 
     def audit(self):
         for cut in self.record["cut"][-1:]:
@@ -113,10 +142,13 @@ def run(name, binary, directory, seed, duration_s):
     plan, record = PLANS[name], Record()
     directory.mkdir(parents=True)
     config = workload.config(plan.window_s, plan.lease_s)
-    with Cluster(binary, directory, config, SITES, plan.coordinators, "--webhook", serve_webhook(record)) as cluster:
+    receiver = Receiver(record)
+    threading.excepthook = lambda crash: record.add("trouble", what=f"the check itself failed: {crash.exc_value!r}")
+    with Cluster(binary, directory, config, SITES, plan.coordinators, *receiver.flags) as cluster:
+        network = Network(cluster, random.Random(seed)) if plan.is_relayed else None
         sites = [site.name for site in cluster.sites]
         record.add("setup", name=name, seed=seed, at=now_ms(), sites=sites, **vars(plan))
-        Trial(record, cluster, plan, f"{name}/{seed}").run(duration_s)
+        Trial(record, cluster, receiver, network, plan, f"{name}/{seed}").run(duration_s)
         for node in cluster.nodes:
             if not node.is_alive():
                 record.add("trouble", what=f"{node.name} died by itself")

@@ -8,6 +8,7 @@ import workload
 from record import TICK_MS
 
 PROMISE_MS = 3000
+SKEW_MS = 100
 
 
 class Truth:
@@ -62,6 +63,17 @@ class Truth:
 
     def fleet_is_whole(self, start, end):
         return start >= self.began and not self.outages("site", start, end) and not self.lost_input(start, end)
+
+    def stragglers(self):
+        """Each spell in which one site is surely missing: the site, and the ticks that begin 3 s with all others up."""
+        for outage in self.outages("site", self.began, self.ended):
+            start, end = outage["down"] + self.lease_ms + SKEW_MS, outage["up"] - PROMISE_MS
+            if self.outages("site", start, outage["up"]) == [outage] and not self.lost_input(start, outage["up"]):
+                yield outage["node"], range(int(start / TICK_MS), int(end / TICK_MS) - 1)
+
+    def was_refusing(self, start, end):
+        """The webhook's receiver, whose sender may then wait 2 s before it tries again."""
+        return any(refusal["began"] <= end and start <= refusal["ended"] + 2000 for refusal in self.record["refusal"])
 
     def coordinators_can_work(self, start, end):
         """Within the timing model: a lone one is up, or at most one of three and one member of etcd is lost."""

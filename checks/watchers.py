@@ -1,6 +1,6 @@
 """Clients that write down what coordinators say, and meters of the machine that they run on."""
 
-import http.server
+import contextlib
 import itertools
 import json
 import os
@@ -16,23 +16,6 @@ STALL_MS = 100
 
 def spawn(target, *args):
     threading.Thread(target=target, args=args, daemon=True).start()
-
-
-def serve_webhook(record):
-    class Receiver(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = self.rfile.read(length := int(self.headers["Content-Length"]))
-            if len(body) == length:
-                record.add("page", at=now_ms(), page=json.loads(body))
-                self.send_response(204)
-                self.end_headers()
-
-        def log_message(self, *_):
-            pass
-
-    server = http.server.HTTPServer(("127.0.0.1", 0), Receiver)
-    spawn(server.serve_forever)
-    return f"http://127.0.0.1:{server.server_port}/"
 
 
 class Watchers:
@@ -97,6 +80,18 @@ class Watchers:
                 return
             time.sleep(0.05)
 
+    def look_back(self):
+        """Asks each replica for the whole history, and for every cut once more."""
+        for node in self.coordinators:
+            connection, epochs, asked = web.connect(node.url, 1.5), [], now_ms()
+            with contextlib.suppress(*web.NO_ANSWER):
+                connection.request("GET", "/v1/events", headers={"Last-Event-ID": "0"})
+                epochs.extend(status["epoch"] for _, status in events_of(connection.getresponse(), asked + 1500))
+            self.record.add("history", node=node.name, at=asked, epochs=epochs)
+        for first, node in zip(list(self.record["cut"]), itertools.cycle(self.coordinators)):
+            code, cut = web.get(node.url, f"/v1/cuts/{first['epoch']}")
+            self.record.add("cut_again", epoch=first["epoch"], at=now_ms(), code=code, cut=cut)
+
     def meter(self, what, work):
         while True:
             began = now_ms()
@@ -116,9 +111,9 @@ class Watchers:
             time.sleep(5)
 
 
-def events_of(stream):
+def events_of(stream, until_ms=float("inf")):
     fields = {}
-    for line in stream:
+    for line in itertools.takewhile(lambda _: now_ms() < until_ms, stream):
         name, _, value = line.decode().rstrip("\n").partition(": ")
         if line != b"\n":
             fields[name] = value

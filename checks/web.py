@@ -29,8 +29,9 @@ class Client:
         is_json = "json" in answer.getheader("Content-Type", "")
         return answer.status, json.loads(text) if is_json else text
 
-    def send_batch(self, body, key):
-        return self.call("/v1/records", body, {"Content-Type": "application/x-ndjson", "Idempotency-Key": key})
+    def send_batch(self, batch, key):
+        body, headers = batch
+        return self.call("/v1/records", body, headers | {"Idempotency-Key": key})
 
 
 def get(url, path):

@@ -1,5 +1,6 @@
 """The rules, the batches that are sent, and each rule's value from exact integer sums."""
 
+import gzip
 import json
 from collections import namedtuple
 from decimal import ROUND_HALF_EVEN, Decimal, localcontext
@@ -36,7 +37,10 @@ def config(window_s, lease_s, added=None):
 
 
 def make_batch(random, mix, count):
-    """A body and its sums. Numbers come in halves, to be rounded, and some fields are absent."""
+    """A body with its headers, its sums, and how many bad records it has besides.
+
+    Numbers come in halves, to be rounded, and some fields are absent.
+    """
     records = []
     for _ in range(count):
         hot = random.random() < MIXES[mix]
@@ -49,8 +53,16 @@ def make_batch(random, mix, count):
         if random.random() < 0.05:
             record[random.choice(list(record))] = random.choice([None, ""])
         records.append(record)
-    body = "".join(json.dumps(record) + "\n" for record in records)
-    return body.encode(), total(map(sums_of, records))
+    bad = [{"origin": "east", "latency_ms": "slow"}] * random.choice([0, 0, 0, 2])
+    return encode(random, bad + records), total(map(sums_of, records)), len(bad)
+
+
+def encode(random, records):
+    if random.random() < 0.25:
+        body, headers = json.dumps(records).encode(), {"Content-Type": "application/json"}
+    else:
+        body, headers = "".join(json.dumps(record) + "\n" for record in records).encode(), {"Content-Type": "application/x-ndjson"}
+    return (gzip.compress(body), headers | {"Content-Encoding": "gzip"}) if random.random() < 0.25 else (body, headers)
 
 
 def sums_of(record):

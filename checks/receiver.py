@@ -1,0 +1,47 @@
+"""Stands where a webhook's receiver and Alertmanager would, and writes down what each is told."""
+
+import contextlib
+import http.server
+import json
+import threading
+
+from record import now_ms
+
+
+class Receiver:
+    def __init__(self, record):
+        self.record, self.is_refusing = record, False
+        receiver = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(length := int(self.headers["Content-Length"]))
+                if len(body) == length:
+                    self.send_response(receiver.take(self.path, json.loads(body)))
+                    self.send_header("Content-Length", "0")
+                    self.end_headers()
+
+            def log_message(self, *_):
+                pass
+
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        server.handle_error = lambda *_: None  # Senders die in the middle of their requests.
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}/"
+        self.flags = ["--webhook", url, "--alertmanager", url]
+
+    def take(self, path, body):
+        if path == "/api/v2/alerts":
+            self.record.add("alerts", at=now_ms(), ends={alert["labels"]["alertname"]: alert["endsAt"] for alert in body})
+        elif self.is_refusing:
+            return 500
+        else:
+            self.record.add("page", at=now_ms(), page=body)
+        return 200
+
+    @contextlib.contextmanager
+    def refusing(self):
+        began, self.is_refusing = now_ms(), True
+        yield
+        self.is_refusing = False
+        self.record.add("refusal", began=began, ended=now_ms())
