@@ -54,6 +54,8 @@ pub struct Order {
     pub probe: bool,
     /// A log that was found rolled back, and needs a new id.
     pub renew_log: Option<LogId>,
+    /// The site's input up to this tick was found to be lost, and it has not said so itself.
+    pub lost_through: Option<Tick>,
 }
 
 /// How a site is to watch one rule.

@@ -65,6 +65,11 @@ impl RuleSet {
         self.lease_ms
     }
 
+    /// The length of the longest window; 0 if there are no rules.
+    pub fn longest_window_ticks(&self) -> u64 {
+        self.rules().iter().map(|rule| rule.window_ticks).max().unwrap_or(0)
+    }
+
     /// The declared fields, by name.
     pub fn fields(&self) -> &[Field] {
         &self.fields

@@ -16,7 +16,7 @@ use crate::log::format::{self, Contents, Group, Header, Tail};
 use crate::log::{Catalog, Place, Segment, columns};
 use crate::shared::{Core, Machine};
 use crate::state::{self, State, StateFile};
-use crate::window::{self, Window};
+use crate::window::Window;
 
 pub struct Recovered {
     pub core: Core,
@@ -41,7 +41,7 @@ pub fn recover(
     let now = clock.read(machine());
 
     if let Some(loss) = replay.news_of_loss(state.get(), sealed + 1) {
-        let in_window = loss.tick + window::longest_ticks(rules) > now.tick();
+        let in_window = loss.tick + rules.longest_window_ticks() > now.tick();
         tracing::error!(through_tick = %loss.tick, in_window, "acknowledged input is damaged or gone");
         state.save(|state| {
             state.note_loss(loss);

@@ -143,6 +143,7 @@ impl Uplink {
                 Output::SaveTerm(term) => {
                     self.shared.inbox.ask(|wishes| wishes.term = wishes.term.max(Some(term)))
                 }
+                Output::NoteLoss(tick) => self.shared.inbox.ask(|wishes| wishes.lost_through = Some(tick)),
                 Output::RenewLog(log) => self.shared.inbox.ask(|wishes| wishes.renew_log = Some(log)),
                 Output::Install(rules) if rules.source() == self.rules.source() => {}
                 Output::Install(rules) => {

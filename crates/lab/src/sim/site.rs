@@ -46,6 +46,7 @@ struct Log {
     id: LogId,
     entries: Vec<Entry>,
     sealed: Tick,
+    lost_through: Option<Tick>,
     term: Term,
     rules: Arc<RuleSet>,
 }
@@ -84,6 +85,7 @@ impl SiteHost {
         }
         log.entries.iter().for_each(|entry| ledger.replay(entry.tick, entry.span(), entry.pane(&log.rules)));
         ledger.resume(log.sealed, 0);
+        log.lost_through.into_iter().for_each(|tick| ledger.window().note_loss(tick));
         ledger.handle_horizon(Horizon::NONE);
         let rules = ledger.rules(now).clone();
         let (incarnation, tick, position) =
@@ -124,6 +126,7 @@ impl SiteHost {
             Disk::Empty => std::mem::replace(&mut self.log, Log::new(outside)).entries,
             Disk::Old(age_ms) => {
                 self.log.sealed = Tick::at(outside.agenda.now_ms - age_ms);
+                self.log.lost_through = self.log.lost_through.filter(|tick| *tick <= self.log.sealed);
                 let kept = self.log.entries.partition_point(|entry| entry.tick <= self.log.sealed);
                 self.log.entries.split_off(kept)
             }
@@ -243,6 +246,10 @@ impl SiteHost {
                     process.ledger.window().renew_log(self.log.id);
                 }
                 Output::RenewLog(_) => {}
+                Output::NoteLoss(tick) => {
+                    self.log.lost_through = self.log.lost_through.max(Some(tick));
+                    process.ledger.window().note_loss(tick);
+                }
             }
         }
         if let Some(due_ms) =
@@ -293,7 +300,7 @@ impl Process {
 impl Log {
     fn new(outside: &mut Outside) -> Self {
         let (id, rules) = (LogId(outside.agenda.rng.random()), outside.plan.traffic.rules().clone());
-        Self { id, entries: Vec::new(), sealed: Tick(0), term: Term(0), rules }
+        Self { id, entries: Vec::new(), sealed: Tick(0), lost_through: None, term: Term(0), rules }
     }
 }
 

@@ -107,6 +107,7 @@ impl Leader {
             asks,
             probe: false,
             renew_log: seat.rolled_back,
+            lost_through: seat.untold_loss(self.rules.set.longest_window_ticks()),
         }
     }
 }

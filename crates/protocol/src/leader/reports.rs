@@ -173,8 +173,9 @@ impl Leader {
         let seat = &self.roll[site];
         let behind = seat.version < self.orders.version && now.steady_ms >= seat.confirm_by_ms;
         let other_rules = seat.rules_digest != Some(self.rules.set.digest());
-        let unsettled =
-            behind || other_rules || seat.presence == Presence::Joining || seat.rolled_back.is_some();
+        let log_is_unsettled =
+            seat.rolled_back.is_some() || seat.untold_loss(self.rules.set.longest_window_ticks()).is_some();
+        let unsettled = behind || other_rules || seat.presence == Presence::Joining || log_is_unsettled;
         if unsettled && seat.may_be_probed(now) {
             post.send(site, seat.route.via, self.probe(now, site));
         }

@@ -119,6 +119,13 @@ impl Seat {
         (mark.log, mark.lost_through) != (known_log, known_loss)
     }
 
+    /// A loss that is still in a window, and that the site does not own up to. It is told, so that the loss
+    /// stays known even if the store is lost next.
+    pub fn untold_loss(&self, window_ticks: u64) -> Option<Tick> {
+        let mark = self.mark.filter(|_| self.caveats.is_empty())?;
+        mark.lost_through.filter(|through| mark.tick < *through + window_ticks)
+    }
+
     /// Whether something is overdue: a heartbeat, or the confirmation of the plan's `version`.
     pub fn owes_word(&self, now: Now, version: u64, patience_for_absent_ms: u64) -> bool {
         if self.presence == Presence::Absent {

@@ -50,6 +50,8 @@ pub enum Output {
     Install(Arc<RuleSet>),
     /// This log was rolled back. If it is still the current one, give it a new id.
     RenewLog(LogId),
+    /// Input up to this tick was lost. Save that, and seal ticks with [`Caveat::LostInput`] while it is in a window.
+    NoteLoss(Tick),
 }
 
 /// One site. It keeps a link to every coordinator.
@@ -199,6 +201,7 @@ impl Site {
         if order.rules_digest != self.duties.rules.digest() && order.version > self.duties.version {
             self.install(order);
         }
+        self.outputs.extend(order.lost_through.map(Output::NoteLoss));
         self.outputs.extend(order.renew_log.map(Output::RenewLog));
         if order.rules_digest == self.duties.rules.digest() {
             self.duties.adopt(order);

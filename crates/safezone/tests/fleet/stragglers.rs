@@ -91,6 +91,26 @@ async fn a_wiped_site_keeps_the_status_uncertain_until_its_loss_has_left_the_win
 }
 
 #[tokio::test]
+async fn a_loss_stays_known_when_the_store_is_wiped_too() {
+    let traffic = crossing_traffic(4);
+    let mut trial = start(lone(&traffic), &traffic).await;
+    next_cut(&trial, "the coordinator knows of the site's input", is_certain).await;
+    let (wound, last_tick) = take_down(&mut trial).await;
+    trial.cluster.wipe(Node::Site(SITE)).unwrap();
+    trial.mend(wound).await.unwrap();
+    let lost = FaultKind::InputLost { site: SITE, ticks: Tick(0)..=last_tick, noticeable: true };
+    trial.note_fault(lost, last_tick.end_ms()..clock::unix_ms() + WINDOW_MS);
+    sight(&trial, "the loss is noticed", |status| status.reason_code == Some(ReasonCode::LostInput)).await;
+
+    let wound = trial.hurt(Harm::Leader(Blow::Kill)).await.unwrap();
+    trial.cluster.wipe(Node::Coordinator(0)).unwrap();
+    trial.mend(wound).await.unwrap();
+    let whole = next_cut(&trial, "the loss has left the window", is_certain).await;
+    assert!(Tick(whole.tick) + 2 >= last_tick + WINDOW_MS / TICK_MS);
+    judge(trial).await;
+}
+
+#[tokio::test]
 async fn a_site_back_from_an_old_disk_keeps_the_status_uncertain_until_its_loss_has_left_the_window() {
     let traffic = crossing_traffic(4);
     let mut trial = start(lone(&traffic), &traffic).await;

@@ -148,7 +148,7 @@ impl Window {
 
         let mut ends =
             self.eras[1..].iter().map(|era| era.from).chain(self.fills.iter().map(|f| f.ticks().end));
-        if ends.any(|end| end + longest_ticks(self.rules()) <= tick) {
+        if ends.any(|end| end + self.rules().longest_window_ticks() <= tick) {
             self.replan();
         }
     }
@@ -203,9 +203,4 @@ impl Window {
         gaps.note(Caveat::Filling, known_from - 1);
         Plan { eras, fill: None, gaps }
     }
-}
-
-/// The length of the longest window of a rule set.
-pub(crate) fn longest_ticks(rules: &RuleSet) -> u64 {
-    rules.rules().iter().map(|rule| rule.window_ticks).max().unwrap_or(0)
 }

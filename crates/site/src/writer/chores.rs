@@ -18,7 +18,7 @@ use crate::metrics::Metrics;
 use crate::recovery::{self, Recovered};
 use crate::shared::{Machine, Shared};
 use crate::state::{self, State, StateFile};
-use crate::{files, lock, window};
+use crate::{files, lock};
 
 const LOG_DIR: &str = "log";
 const SET_ASIDE_DIR: &str = "log.set-aside";
@@ -70,6 +70,11 @@ impl Writer {
             let saved = self.state.save(|state| state.term = term);
             self.complain("save the term", saved);
         }
+        if let Some(tick) = wishes.lost_through {
+            let saved = self.state.save(|state| state.note_loss(Place { tick, position: 0 }));
+            self.complain("save a loss that the coordinator found", saved);
+            lock(&self.shared.core).ledger.window().note_loss(tick);
+        }
         if wishes.renew_log == Some(self.state.get().log) {
             tracing::error!("the coordinator has seen this log reach further; it gets a new id");
             let saved = self.state.save(State::renew_log);
@@ -117,7 +122,7 @@ impl Writer {
 
     /// The first tick of any window that may yet be sealed, here or after a restart.
     fn oldest_needed(&self) -> Tick {
-        let longest = window::longest_ticks(&self.rules).max(window::longest_ticks(&self.shared.rules()));
+        let longest = self.rules.longest_window_ticks().max(self.shared.rules().longest_window_ticks());
         lock(&self.shared.core).now().tick() - longest - 2 * CATCH_UP_TICKS
     }
 
@@ -158,7 +163,7 @@ impl Writer {
             (core.clock.read(machine), core.ledger.open_tick())
         };
         tracing::warn!(step_ms = offset_ms(machine) - offset_ms(old), "following the clock's step");
-        let longest = window::longest_ticks(&self.rules);
+        let longest = self.rules.longest_window_ticks();
         if machine.tick() + longest.max(MAX_WAIT_TICKS) < open {
             return self.begin_new_log(machine);
         }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-use safezone_protocol::{LogId, Term};
+use safezone_protocol::{LogId, Term, Tick};
 use safezone_rules::RuleSet;
 use tokio::sync::oneshot;
 
@@ -46,6 +46,7 @@ pub struct Wishes {
     pub term: Option<Term>,
     pub rules: Option<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
+    pub lost_through: Option<Tick>,
     pub stop: bool,
 }
 
