@@ -12,6 +12,10 @@ impl Source for Replica {
         self.glance(|vouched| (vouched.view.leader == self.id).then_some(vouched.view.term)).flatten()
     }
 
+    fn is_following(&self) -> bool {
+        self.glance(|vouched| vouched.view.leader != self.id) == Some(true)
+    }
+
     async fn confirm(&self) {
         self.store.confirm().await;
     }

@@ -27,6 +27,9 @@ pub trait Source: Send + Sync + 'static {
     /// The term in which this coordinator leads and can vouch for statuses, as far as it knows.
     fn leading(&self) -> Option<Term>;
 
+    /// Whether it holds another leader's word.
+    fn is_following(&self) -> bool;
+
     /// Waits until it knows of everything that was stored before this call.
     fn confirm(&self) -> impl Future<Output = ()> + Send;
 

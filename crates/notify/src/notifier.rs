@@ -9,10 +9,10 @@ use futures::future::join_all;
 use prometheus_client::registry::Registry;
 use reqwest::{Certificate, Url, redirect};
 use safezone_net::now;
-use safezone_protocol::Term;
 use safezone_protocol::coordinator::STEP_MS;
+use safezone_protocol::{Epoch, Term};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::destination::{Destination, Metrics};
 use crate::fence::Fence;
@@ -21,6 +21,9 @@ use crate::{Ledger, Source, alertmanager};
 
 const STEP: Duration = Duration::from_millis(STEP_MS);
 const STORE_RETRY: Duration = Duration::from_millis(50);
+
+/// A spell without a leader that is longer than any failover, and in which the store may have been put back.
+const OUTAGE: Duration = Duration::from_secs(2);
 
 /// Where pages go. Every coordinator must be given the same.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -81,23 +84,32 @@ impl Notifier {
         if self.alertmanagers.is_empty() && self.webhooks.is_empty() {
             return;
         }
+        let mut last_led: Option<Instant> = None;
         loop {
             let Some(term) = source.leading() else {
+                if source.is_following() {
+                    last_led = Some(Instant::now());
+                }
                 sleep(STEP).await;
                 continue;
             };
+            let after_outage = last_led.is_none_or(|at| at.elapsed() > OUTAGE);
             let fence = Fence::new(source.clone(), term);
             tokio::select! {
                 biased;
                 () = async { while source.leading() == Some(term) { sleep(STEP).await } } => {}
-                () = self.lead(&*source, term, &fence) => {}
+                () = self.lead(&*source, term, after_outage, &fence) => {}
             }
+            last_led = Some(Instant::now());
             self.webhooks.iter().for_each(|webhook| _ = webhook.destination.undelivered.set(0));
         }
     }
 
-    async fn lead(&self, source: &impl Source, term: Term, fence: &Fence) {
+    async fn lead(&self, source: &impl Source, term: Term, after_outage: bool, fence: &Fence) {
         let mut loaded = load(source).await;
+        if after_outage {
+            loaded.doubt_before(Epoch::start_of(term));
+        }
         catch_up(&mut loaded, source);
         loaded.set_receivers(self.webhooks.iter().map(|webhook| webhook.receiver.as_str()));
         let (ledger, saved) = (watch::Sender::new(loaded), watch::Sender::new(Ledger::default()));

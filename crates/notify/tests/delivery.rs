@@ -64,6 +64,10 @@ impl Source for Leader {
         (self.store.term.load(SeqCst) == self.term.0).then_some(self.term)
     }
 
+    fn is_following(&self) -> bool {
+        self.leading().is_none()
+    }
+
     async fn confirm(&self) {}
 
     fn news(&self, after: Epoch) -> News {

@@ -10,15 +10,18 @@ use std::collections::BTreeMap;
 
 use outbox::Outbox;
 pub use outbox::Page;
-use safezone_protocol::{Change, Epoch};
+use safezone_protocol::{Caveat, Change, Epoch, Reason, Status};
 use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use crate::damper::Damper;
+use crate::damper::{Damper, Delays};
 use crate::{Alert, Evidence, Kind, News};
 
 /// How long Alertmanager is told to believe in a firing alert, and so how long a resolved one is worth repeating.
 pub(crate) const ALERT_LIFETIME_MS: u64 = 15 * 60 * 1000;
+
+/// A rule that has just been applied is UNCERTAIN until its first cut. That alone pages nobody for this long.
+const FILL_GRACE_MS: u64 = 10_000;
 
 /// The alerts as of an epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +31,8 @@ pub struct Ledger {
     /// The alerts that fire, and those that resolved lately. No two have the same labels.
     alerts: Vec<Alert>,
     outboxes: BTreeMap<String, Outbox>,
+    /// What receivers were told before this epoch is not known for sure.
+    doubted_before: Epoch,
 }
 
 /// Decides one kind of alert for one rule.
@@ -36,6 +41,8 @@ struct Watch {
     damper: Damper,
     /// The last change that could tell whether the alert is called for.
     evidence: Option<Evidence>,
+    /// The least that the alert waits before it fires, whatever the rule says.
+    grace_ms: u64,
 }
 
 impl Ledger {
@@ -91,6 +98,12 @@ impl Ledger {
         }
     }
 
+    /// The store may have come back from an old disk, which has forgotten that an alert was resolved. So each alert
+    /// that fires is paged again, at the first change from `epoch` on that calls for it.
+    pub fn doubt_before(&mut self, epoch: Epoch) {
+        self.doubted_before = epoch;
+    }
+
     /// The pages that a receiver has yet to get, oldest first.
     pub fn undelivered(&self, receiver: &str) -> &[Page] {
         self.outboxes.get(receiver).map_or(&[], Outbox::pages)
@@ -104,17 +117,26 @@ impl Ledger {
     }
 
     fn take(&mut self, change: &Change, rule: &Rule, evidence: &Evidence) {
+        let is_filling =
+            matches!(change.status, Status::Uncertain { reason: Reason::Incomplete(_, Caveat::Filling), .. });
+        let mut repeated = Vec::new();
         let watches = self.watches.entry(rule.name.clone()).or_default();
         for (kind, watch) in Kind::ALL.into_iter().zip(watches) {
             let called_for = kind.called_for(&change.status);
             watch.damper.handle_input(change.at_unix_ms, called_for);
+            watch.grace_ms = if is_filling && kind == Kind::Uncertain { FILL_GRACE_MS } else { 0 };
             if called_for.is_some() {
                 watch.evidence = Some(evidence.clone());
             }
             if let (Some(true), Some(alert)) = (called_for, find_firing(&mut self.alerts, kind, rule)) {
+                let was_doubted = alert.evidence.epoch < self.doubted_before;
                 alert.evidence = evidence.clone();
+                if was_doubted && change.epoch >= self.doubted_before {
+                    repeated.push(alert.clone());
+                }
             }
         }
+        self.announce(repeated);
     }
 
     fn turn_due(&mut self, now_ms: u64, rules: &RuleSet) -> bool {
@@ -123,7 +145,9 @@ impl Ledger {
             for (kind, watch) in
                 Kind::ALL.into_iter().zip(self.watches.get_mut(&rule.name).into_iter().flatten())
             {
-                let due_ms = watch.damper.due_ms(kind.delays(rule));
+                let delays = kind.delays(rule);
+                let due_ms =
+                    watch.damper.due_ms(Delays { on_ms: delays.on_ms.max(watch.grace_ms), ..delays });
                 let Some(due_ms) = due_ms.filter(|due_ms| *due_ms <= now_ms) else { continue };
                 let evidence = watch.evidence.clone().expect("a damper turns only on a known input");
                 if watch.damper.turn() {

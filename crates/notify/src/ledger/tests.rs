@@ -26,6 +26,11 @@ fn status(word: &str) -> Status {
         "safe" => Status::Safe(decision(false)),
         "firing" => Status::Firing(decision(true)),
         "uncertain" => uncertain(None),
+        "filling" => Status::Uncertain {
+            reason: Reason::Incomplete(SiteId(0), Caveat::Filling),
+            missing: Vec::new(),
+            partial: None,
+        },
         "partly-safe" => uncertain(Some(decision(false))),
         "partly-across" => uncertain(Some(decision(true))),
         _ => panic!("no such status: {word}"),
@@ -109,6 +114,29 @@ fn neither_uncertainty_nor_a_partial_finding_resolves_a_firing_alert() {
     story.expect(3, "uncertain", &[]);
     story.expect(9000, "", &[]);
     story.expect(9001, "safe", &["-narrow", "-SafezoneUncertain", "-SafezonePartialFinding"]);
+}
+
+#[test]
+fn applying_a_rule_pages_only_if_its_window_is_slow_to_fill() {
+    let mut story = Story::new("");
+    story.expect(0, "filling", &[]);
+    story.expect(2, "safe", &[]);
+    story.expect(20, "filling", &[]);
+    story.expect(29, "", &[]);
+    story.expect(30, "", &["+SafezoneUncertain"]);
+    story.expect(31, "safe", &["-SafezoneUncertain"]);
+    story.expect(40, "filling", &[]);
+    story.expect(41, "uncertain", &["+SafezoneUncertain"]);
+}
+
+#[test]
+fn after_an_outage_an_alert_is_paged_once_more_when_it_is_found_to_hold() {
+    let mut story = Story::new("uncertain_for = \"1m\"");
+    story.expect(0, "firing", &["+narrow"]);
+    story.ledger.doubt_before(Epoch(2));
+    story.expect(10, "uncertain", &[]);
+    story.expect(11, "firing", &["+narrow"]);
+    story.expect(12, "firing", &[]);
 }
 
 #[test]
