@@ -134,7 +134,9 @@ impl Seat {
         }
         let heartbeat =
             self.next_due.is_some_and(|due| now.unix_ms >= due.end_ms().saturating_add(PATIENCE_MS));
-        heartbeat || (self.version < version && now.steady_ms >= self.confirm_by_ms)
+        let confirmation = self.version < version && now.steady_ms >= self.confirm_by_ms;
+        // A joining site whose confirmation came too late to count believes that it is back.
+        heartbeat || confirmation || (self.presence == Presence::Joining && self.was_late)
     }
 
     pub fn may_be_probed(&self, now: Now) -> bool {
