@@ -142,7 +142,7 @@ impl Leader {
         if !in_step {
             return;
         }
-        seat.heard_ms = Some(now.steady_ms);
+        seat.renew_lease(now);
         seat.through = seat.through.max(report.through);
         if seat.version == self.orders.version && self.claimed {
             seat.presence = Presence::Present;

@@ -1,6 +1,6 @@
 //! What the leader knows of one site: its lease, its process, and whether its log has lost anything.
 
-use crate::budget::PATIENCE_MS;
+use crate::budget::{MAX_ROUND_TRIP_MS, PATIENCE_MS};
 use crate::message::{Process, Report, RuleIndex};
 use crate::route::Route;
 use crate::store::Mark;
@@ -45,7 +45,7 @@ pub(super) enum Speaker {
 pub(super) struct Seat {
     pub presence: Presence,
     pub route: Route,
-    /// When its last valid report came.
+    /// When its last valid report came, or would have come over a sound network.
     pub heard_ms: Option<u64>,
     pub lag_ms: Option<i64>,
     /// Whether it has spoken since it was last probed, and not in time.
@@ -80,6 +80,13 @@ impl Seat {
         self.lag_ms = Some(lag_ms);
         self.was_late = !(-MAX_LEAD_MS..=MAX_LAG_MS).contains(&lag_ms);
         !self.was_late
+    }
+
+    /// Starts the lease afresh on the last report. Time that it spent held up is no sign of life, and is taken off.
+    pub fn renew_lease(&mut self, now: Now) {
+        let lag_ms = self.lag_ms.unwrap_or(0).max(0).cast_unsigned();
+        let held_up_ms = lag_ms.saturating_sub(MAX_ROUND_TRIP_MS / 2);
+        self.heard_ms = self.heard_ms.max(Some(now.steady_ms.saturating_sub(held_up_ms)));
     }
 
     /// Tells a restart from a straggling message, and both from two processes with one name.
