@@ -83,7 +83,9 @@ impl Leader {
     /// A candidate for `term`. `last_view` is the last word of the leader before it.
     pub fn new(now: Now, me: CoordinatorId, term: Term, stored: &Stored, last_view: Option<&View>) -> Self {
         let epoch = last_view.map_or(stored.epoch, |view| view.epoch.max(stored.epoch));
-        let missing = last_view.map_or(&[][..], |view| &view.missing);
+        // A leader that missed everyone may have been cut off itself, and a candidate needs someone to ask.
+        let missing = last_view.map(|view| &view.missing[..]);
+        let missing = missing.filter(|missing| missing.len() < stored.fleet.members().count()).unwrap_or(&[]);
         let mut leader = Self {
             me,
             term,
