@@ -41,9 +41,12 @@ impl Plan {
         };
         // Sites forecast from their past, so they are quiet only once most of that has had a full window.
         options.fill = options.window.filter(|_| is_quiet).map(|window| 3 * window);
-        let (story, config) = if is_quiet { dice.quiet_story() } else { (dice.story(), CONFIG.into()) };
-        let scenario = Scenario::from_text(&story, &config).expect("the stories are valid");
-        let mut plan = Self::new(seed, scenario.plan(&options).expect("the stories fit every fleet"));
+        // Very rarely, a small fleet's own noise drowns the story.
+        let traffic = (0..10).find_map(|_| {
+            let (story, config) = if is_quiet { dice.quiet_story() } else { (dice.story(), CONFIG.into()) };
+            Scenario::from_text(&story, &config).expect("the stories are valid").plan(&options).ok()
+        });
+        let mut plan = Self::new(seed, traffic.expect("some story fits the fleet"));
         plan.coordinators = dice.pick(&[1, 3, 3, 3, 3]);
         plan.round_trip_ms = dice.pick(&[2..=10, 20..=200, 20..=200, 180..=200]);
         plan.skew_ms = dice.pick(&[0, 100, 100]);
