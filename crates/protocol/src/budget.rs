@@ -26,6 +26,12 @@ pub const PULSE_MS: u64 = 100;
 /// How long the first standby waits for a pulse. Each further one waits a pulse longer.
 pub const TAKEOVER_MS: u64 = 400;
 
+/// How often a leader writes to the store while some standby does not hear its pulse.
+pub const SIGN_MS: u64 = 2 * PULSE_MS;
+
+/// How long such a standby waits for a write, as the leader must first notice.
+pub const IDLE_MS: u64 = TAKEOVER_MS + PULSE_MS;
+
 /// The ticks from one beat to the next, unless the lease is shorter.
 pub const BEAT_TICKS: u64 = 15;
 

@@ -79,7 +79,7 @@ pub struct Stored {
     pub marks: Arc<BTreeMap<SiteId, Mark>>,
 }
 
-/// Writes that take effect together, and only while `term` is the stored term.
+/// Writes that take effect together, and only while `term` is the stored term. With none, it is a sign of life.
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
     /// The leader's term.
@@ -104,6 +104,8 @@ pub enum Request {
         expected: Term,
         /// The term that is to begin.
         term: Term,
+        /// Whether to give up at any write that the claimant had not seen when it asked.
+        only_if_idle: bool,
     },
     /// Write as the leader.
     Commit(Commit),
@@ -118,6 +120,6 @@ pub enum Reply {
     Claimed(Stored),
     /// The commit is durable.
     Committed,
-    /// The stored term is another. This is the store as it stands.
+    /// The stored term is another, or the store was not idle. This is the store as it stands.
     Refused(Stored),
 }

@@ -46,12 +46,10 @@ impl SharedCopy {
         let mut outcome = Ok(());
         self.whole.send_if_modified(|copy| {
             let before = copy.stamp;
-            outcome = copy.apply(arrivals).map(|news| {
-                self.stored.send_if_modified(|stored| {
-                    *stored = copy.stored.clone();
-                    news
-                });
-            });
+            outcome = copy.apply(arrivals);
+            if copy.stamp != before {
+                self.stored.send_replace(copy.stored.clone());
+            }
             copy.stamp != before
         });
         outcome
@@ -87,11 +85,10 @@ pub struct LocalCopy {
 }
 
 impl LocalCopy {
-    /// Returns whether there is a new term, new rules, a new fleet or new marks.
-    fn apply(&mut self, mut arrivals: Vec<Arrival>) -> anyhow::Result<bool> {
+    fn apply(&mut self, mut arrivals: Vec<Arrival>) -> anyhow::Result<()> {
         arrivals.retain(|arrival| arrival.record.stamp > self.stamp);
         if arrivals.is_empty() {
-            return Ok(false);
+            return Ok(());
         }
         let config = arrivals.iter().rev().find_map(|arrival| arrival.record.config.as_ref());
         if let Some(config) = config {
@@ -99,16 +96,13 @@ impl LocalCopy {
             self.forget_redefined(&rules.set);
             self.stored.rules = rules;
         }
-        let mut news = false;
-        for arrival in arrivals {
-            news |= self.push(arrival);
-        }
+        arrivals.into_iter().for_each(|arrival| self.push(arrival));
         let running = self.stored.rules.set.rules();
         self.statuses.retain(|name, _| running.iter().any(|rule| rule.name == *name));
         let in_force = [self.stamp, self.sources.rules, self.sources.fleet, self.sources.marks];
         let statuses = self.statuses.values().map(|published| published.stamp);
         self.history.trim(self.retention, statuses.chain(in_force).collect());
-        Ok(news)
+        Ok(())
     }
 
     fn compile(&self, config: &Config) -> anyhow::Result<Rules> {
@@ -131,12 +125,8 @@ impl LocalCopy {
         }
     }
 
-    fn push(&mut self, Arrival { mut record, packed, bytes }: Arrival) -> bool {
+    fn push(&mut self, Arrival { mut record, packed, bytes }: Arrival) {
         let stamp = record.stamp;
-        let news = stamp.term != self.stamp.term
-            || record.config.is_some()
-            || record.fleet.is_some()
-            || record.marks.is_some();
         if record.config.is_some() {
             self.sources.rules = stamp;
         }
@@ -153,6 +143,5 @@ impl LocalCopy {
         self.stored.term = stamp.term;
         self.stored.leader = Some(stamp.author);
         self.stored.epoch = self.history.epoch();
-        news
     }
 }

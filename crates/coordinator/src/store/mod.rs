@@ -79,7 +79,7 @@ impl Store {
         self.copy.stored.borrow().clone()
     }
 
-    /// The same, with word of each new term, rules, fleet or marks.
+    /// The same, with word of each record.
     pub fn watch_stored(&self) -> watch::Receiver<Stored> {
         self.copy.stored.subscribe()
     }

@@ -26,20 +26,22 @@ impl Writer {
     /// only before any later one does.
     pub async fn carry_out(&mut self, request: &Request) -> Option<Reply> {
         match request {
-            &Request::Claim { expected, term } => Some(self.claim(expected, term).await),
+            &Request::Claim { expected, term, only_if_idle } => {
+                Some(self.claim(expected, term, only_if_idle).await)
+            }
             Request::Commit(commit) => Some(self.commit(commit).await),
             Request::Abandon => None,
         }
     }
 
-    async fn claim(&mut self, expected: Term, term: Term) -> Reply {
-        let mut lost_back_to = None;
+    async fn claim(&mut self, expected: Term, term: Term, only_if_idle: bool) -> Reply {
+        let (seen, mut lost_back_to) = (self.store.copy.stamp(), None);
         loop {
             let (known, stored) = self.look();
             if self.owns(known, term) {
                 return Reply::Claimed(stored);
             }
-            if known.term > expected || known.term >= term {
+            if known.term > expected || known.term >= term || (only_if_idle && known > seen) {
                 return Reply::Refused(stored);
             }
             // A claim restates all that is in force. That seeds an empty store, mends one that went

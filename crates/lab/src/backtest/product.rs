@@ -132,7 +132,7 @@ impl ProductHub {
     fn serve(&mut self, now: Now, id: CoordinatorId, request: Request) {
         let reply = match request {
             Request::Abandon => return,
-            Request::Claim { expected, term } if expected == self.stored.term => {
+            Request::Claim { expected, term, .. } if expected == self.stored.term => {
                 (self.stored.term, self.stored.leader) = (term, Some(id));
                 Reply::Claimed(self.stored.clone())
             }

@@ -49,8 +49,10 @@ pub struct Process {
     /// When it could last vouch.
     pub vouched_ms: u64,
     /// The copy as the state machine last heard of it.
-    told: Arc<State>,
+    told: Stamp,
     request: Option<(u64, Request)>,
+    /// The copy when that request was made.
+    asked_at: Stamp,
     /// The transaction that was last sent, and the term that was last claimed.
     sent: (Stamp, Stamp),
     claimed: Option<Term>,
@@ -82,7 +84,7 @@ impl Replica {
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
         let machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
         let (view, vouched_ms, request, sent, claimed, sites, sockets, dialed, accepted) = Default::default();
-        let told = copy.clone();
+        let told = copy.stamp;
         self.process = Some(Process {
             machine,
             copy,
@@ -90,6 +92,7 @@ impl Replica {
             vouched_ms,
             told,
             request,
+            asked_at: Stamp::default(),
             sent,
             claimed,
             sites,
@@ -162,6 +165,7 @@ impl Replica {
                 Output::Store(request) => {
                     self.serial += 1;
                     (process.request, process.sent) = (Some((self.serial, request)), Default::default());
+                    process.asked_at = process.copy.stamp;
                     self.write(outside, now, None);
                 }
             }
@@ -182,7 +186,10 @@ impl Replica {
         let next = match &request {
             Request::Abandon => return,
             Request::Claim { term, .. } if owns(*term) => Err(Reply::Claimed(stored.clone())),
-            Request::Claim { expected, term } if stored.term > *expected || stored.term >= *term => {
+            Request::Claim { expected, term, .. } if stored.term > *expected || stored.term >= *term => {
+                Err(Reply::Refused(stored.clone()))
+            }
+            Request::Claim { only_if_idle: true, .. } if *stamp > process.asked_at => {
                 Err(Reply::Refused(stored.clone()))
             }
             Request::Claim { term, .. } => {
@@ -232,14 +239,11 @@ impl Process {
     }
 
     fn step(&mut self, outside: &mut Outside, now: Now, id: CoordinatorId) {
-        let (told, stored) = (&self.told.stored, &self.copy.stored);
-        let is_news = (told.term, told.rules.version, &told.fleet.version)
-            != (stored.term, stored.rules.version, &stored.fleet.version)
-            || !Arc::ptr_eq(&told.marks, &stored.marks);
+        let (is_news, stored) = (self.told != self.copy.stamp, &self.copy.stored);
         let is_own_claim =
             matches!(self.request, Some((_, Request::Claim { .. }))) && stored.leader == Some(id);
         if is_news && !is_own_claim {
-            self.told = self.copy.clone();
+            self.told = self.copy.stamp;
             let strangers: Vec<SiteId> =
                 self.sites.keys().copied().filter(|site| !self.is_member(*site)).collect();
             strangers.into_iter().for_each(|site| self.hang_up(outside, now, site));

@@ -5,9 +5,9 @@
 //! it, through the others, to send something. That fails, and the site dials again.
 
 use super::Post;
-use crate::Now;
 use crate::message::{PeerMessage, ToSite};
 use crate::store::Fleet;
+use crate::{Now, Term};
 
 /// A site that knows that its link is down has dialed again by then.
 const FIRST_WAIT_MS: u64 = 1_500;
@@ -19,16 +19,27 @@ const MAX_WAIT_MS: u64 = 24_000;
 pub(super) struct Knocks {
     due_ms: u64,
     wait_ms: u64,
+    handed_over_to: Term,
 }
 
 impl Knocks {
     pub fn new(now: Now) -> Self {
-        Self { due_ms: now.steady_ms + FIRST_WAIT_MS, wait_ms: FIRST_WAIT_MS }
+        Self { due_ms: now.steady_ms + FIRST_WAIT_MS, wait_ms: FIRST_WAIT_MS, handed_over_to: Term(0) }
     }
 
     /// A link has gone down, or another coordinator can be reached again.
     pub fn hasten(&mut self, now: Now) {
-        *self = Self { due_ms: self.due_ms.min(now.steady_ms + FIRST_WAIT_MS), ..Self::new(now) };
+        (self.due_ms, self.wait_ms) = (self.due_ms.min(now.steady_ms + FIRST_WAIT_MS), FIRST_WAIT_MS);
+    }
+
+    /// This coordinator was deposed by one that it cannot hear, and so cannot be asked to knock. It knocks unasked,
+    /// or its sites might go on sending their heartbeats here.
+    pub fn hand_over(&mut self, term: Term, post: &mut Post) {
+        if std::mem::replace(&mut self.handed_over_to, term) != term {
+            for site in post.links.clone() {
+                post.peers().for_each(|peer| post.send(site, None, ToSite::Knock(peer)));
+            }
+        }
     }
 
     pub fn step(&mut self, now: Now, fleet: &Fleet, post: &mut Post) {

@@ -121,7 +121,10 @@ impl Coordinator {
                 self.standby.hearsay(now);
             }
             PeerMessage::Here { hears: Some(term) } => {
-                self.leader.iter_mut().for_each(|leader| leader.witness(term))
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term() == term) {
+                    leader.witness(term);
+                    self.company.heard_follower(now, from);
+                }
             }
             PeerMessage::Down(..) | PeerMessage::Here { .. } => {}
             PeerMessage::Pulse { term, .. } if term < self.standby.term => {}
@@ -150,19 +153,20 @@ impl Coordinator {
             Reply::Refused(stored) => {
                 self.leader = None;
                 self.stored = stored;
+                self.company.sign_of_life(now);
                 self.follow_store(now);
             }
         }
     }
 
-    /// This replica's copy of the store has a new term, new rules, a new fleet or new marks.
+    /// This replica's copy of the store has a new record.
     pub fn handle_stored(&mut self, now: Now, stored: Stored) {
         // A candidate learns of its own claim from the reply.
         let own_term = self.leader.as_ref().map(|leader| leader.term());
         let own_claim = own_term == Some(stored.term) && stored.leader == Some(self.post.me);
         let new_leader = stored.term > self.standby.term && !own_claim;
         self.stored = stored;
-        self.company.store_changed(now);
+        self.company.sign_of_life(now);
         if new_leader {
             self.step_down();
             self.follow_store(now);
@@ -174,15 +178,20 @@ impl Coordinator {
         let gap_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.last_step_ms, now.steady_ms));
         if gap_ms > 2 * PULSE_MS {
             self.standby.excuse(gap_ms);
+            self.company.sign_of_life(now);
         }
         if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs()) {
             self.step_down();
             self.standby.take_over_now();
         }
-        // One that was deposed and hears no peer would only start a duel, in which nobody finishes a cut.
-        let would_duel = self.standby.led_last && !self.is_in_touch(now);
-        if self.leader.is_none() && self.standby.is_due(now) && !would_duel {
-            self.stand_for_leader(now);
+        // One that was deposed by a leader that lives would only start a duel, in which nobody finishes a cut.
+        let would_duel = self.standby.led_last && !self.is_in_touch(now) && !self.company.is_store_idle(now);
+        if self.leader.is_none() && self.standby.is_due(now) {
+            if would_duel {
+                self.knocks.hand_over(self.standby.term, &mut self.post);
+            } else {
+                self.stand_for_leader(now);
+            }
         }
         self.campaign(now);
         if self.company.is_newly_alone(now)
@@ -191,6 +200,9 @@ impl Coordinator {
             leader.seek_witness();
         }
         if let Some(leader) = &mut self.leader {
+            if self.company.followers(now) + 1 < self.post.coordinators.into() {
+                leader.show_life(now);
+            }
             leader.step(now, &mut self.post);
         }
         if self.leading().is_none() {
@@ -267,15 +279,18 @@ impl Coordinator {
     /// Sends a candidate's claim once it is known not to be cut off, and withdraws one that is getting nowhere.
     fn campaign(&mut self, now: Now) {
         let Some(candidate) = self.leader.as_ref().filter(|leader| !leader.is_claimed()) else { return };
-        // If the leader was heard a moment ago it is surely gone, and some sites may have gone with it.
+        // A leader that was heard a moment ago and writes nothing is gone, and some sites may have gone with it.
+        let is_gone = self.standby.last_view(now).is_some() && self.company.is_store_idle(now);
         let (heard, asked) = candidate.sites_heard();
-        let enough = if self.standby.last_view(now).is_some() { asked / 2 + 1 } else { asked.max(1) };
-        let is_in_touch = self.is_in_touch(now);
-        if !is_in_touch && candidate.has_stood_too_long(now) {
+        let enough = if is_gone { asked / 2 + 1 } else { asked.max(1) };
+        let (is_in_touch, is_abandoned) = (self.is_in_touch(now), self.company.is_store_abandoned(now));
+        let is_heard = is_in_touch || heard >= enough;
+        if !is_in_touch && !is_abandoned && candidate.has_stood_too_long(now) {
             self.step_down();
             self.standby.try_again(now);
-        } else if let Some(expected) = self.unsent_claim.take_if(|_| is_in_touch || heard >= enough) {
-            self.post.store(Request::Claim { expected, term: candidate.term() });
+        } else if let Some(expected) = self.unsent_claim.take_if(|_| is_heard || is_abandoned) {
+            // The store also looks abandoned to one that is cut off from it.
+            self.post.store(Request::Claim { expected, term: candidate.term(), only_if_idle: !is_heard });
         }
     }
 
@@ -284,7 +299,6 @@ impl Coordinator {
         self.post.coordinators == 1
             || self.stored.leader.is_none_or(|leader| leader == self.post.me)
             || self.company.hears_peer(now)
-            || self.company.is_store_abandoned(now)
     }
 
     fn step_down(&mut self) {

@@ -34,8 +34,12 @@ impl Post {
     }
 
     pub fn tell_peers(&mut self, message: &PeerMessage) {
-        let peers = (0..self.coordinators).map(CoordinatorId).filter(|peer| *peer != self.me);
-        self.outputs.extend(peers.map(|peer| Output::Peer(peer, message.clone())));
+        self.outputs.extend(self.peers().map(|peer| Output::Peer(peer, message.clone())));
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = CoordinatorId> + use<> {
+        let me = self.me;
+        (0..self.coordinators).map(CoordinatorId).filter(move |peer| *peer != me)
     }
 
     pub fn store(&mut self, request: store::Request) {

@@ -28,7 +28,7 @@ use self::seat::Presence;
 use self::verdict::Said;
 use self::watch::Watch;
 use self::word::Word;
-use crate::budget::{CUT_DEADLINE_MS, Schedule};
+use crate::budget::{CUT_DEADLINE_MS, IDLE_MS, SIGN_MS, Schedule};
 use crate::coordinator::Post;
 use crate::store::{Fleet, Request, Rules, Stored};
 use crate::{Caveat, CoordinatorId, Now, Reason, SiteId, Status, Term, Tick, View};
@@ -179,6 +179,12 @@ impl Leader {
             .seats_mut()
             .filter(|seat| seat.presence == Presence::Absent)
             .for_each(|seat| seat.probed_ms = None);
+    }
+
+    /// Some standby does not hear the pulse, and has only the store to go by.
+    pub fn show_life(&mut self, now: Now) {
+        // With sites missing it leaves the store idle at times, so that a standby that reaches them all can try.
+        self.outbox.show_life(now, if self.doubts.missing.is_empty() { SIGN_MS } else { IDLE_MS + SIGN_MS });
     }
 
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {

@@ -20,7 +20,11 @@ pub(super) struct Outbox {
     /// The last epoch given out.
     pub epoch: Epoch,
     next: Commit,
-    in_flight: Option<(Commit, u64)>,
+    in_flight: Option<Commit>,
+    /// When the last commit was sent.
+    sent_ms: u64,
+    /// Whether a commit is wanted even if it is empty.
+    owes_sign: bool,
     rules_version: u64,
     marks_due_ms: u64,
 }
@@ -32,6 +36,8 @@ impl Outbox {
             epoch: if Bug::EpochReused.is_planted() { reused } else { Epoch::start_of(term) },
             next: Commit { term, ..Commit::default() },
             in_flight: None,
+            sent_ms: now.steady_ms,
+            owes_sign: false,
             rules_version: stored.rules.version,
             marks_due_ms: now.steady_ms + MARKS_MS / 10,
         }
@@ -70,42 +76,50 @@ impl Outbox {
         self.marks_due_ms = 0;
     }
 
+    pub fn show_life(&mut self, now: Now, every_ms: u64) {
+        self.owes_sign = now.steady_ms >= self.sent_ms + every_ms;
+    }
+
     /// The next commit, if there is one to make and the last is done. `fill_marks` is called when they are due.
     pub fn take(&mut self, now: Now, fill_marks: impl FnOnce(&mut Commit)) -> Option<Commit> {
-        if self.in_flight.is_some() {
-            return None;
-        }
         if now.steady_ms >= self.marks_due_ms {
             self.marks_due_ms = now.steady_ms + MARKS_MS;
             fill_marks(&mut self.next);
         }
-        let Commit { term, changes, rules, fleet, marks } = &self.next;
-        if changes.is_empty() && rules.is_none() && fleet.is_none() && marks.is_none() {
+        if self.in_flight.is_some() {
             return None;
         }
-        let empty = Commit { term: *term, ..Commit::default() };
+        if !std::mem::take(&mut self.owes_sign) && is_empty(&self.next) {
+            return None;
+        }
+        let empty = Commit { term: self.next.term, ..Commit::default() };
         let commit = std::mem::replace(&mut self.next, empty);
-        self.in_flight = Some((commit.clone(), now.steady_ms));
+        (self.in_flight, self.sent_ms) = (Some(commit.clone()), now.steady_ms);
         Some(commit)
     }
 
     /// The commit in flight is durable.
     pub fn landed(&mut self) -> Option<Commit> {
-        self.in_flight.take().map(|(commit, _)| commit)
+        self.in_flight.take()
     }
 
     /// Whether every change that has been decided is stored.
     pub fn is_settled(&self) -> bool {
-        self.next.changes.is_empty()
-            && self.in_flight.as_ref().is_none_or(|(commit, _)| commit.changes.is_empty())
+        self.next.changes.is_empty() && self.in_flight.as_ref().is_none_or(|commit| commit.changes.is_empty())
     }
 
+    /// Whether something that matters waits for a store that is slow.
     pub fn is_stalled(&self, now: Now) -> bool {
-        self.in_flight.as_ref().is_some_and(|(_, sent_ms)| now.steady_ms > sent_ms + STALL_MS)
+        let matters = |commit: &Commit| !is_empty(commit) || !is_empty(&self.next);
+        self.in_flight.as_ref().is_some_and(matters) && now.steady_ms > self.sent_ms + STALL_MS
     }
 
     pub fn is_exhausted(&self) -> bool {
         let end = Epoch::start_of(Term(self.next.term.0 + 1));
         self.epoch.0 + SPARE_EPOCHS >= end.0 || self.next.changes.len() as u64 >= SPARE_EPOCHS
     }
+}
+
+fn is_empty(Commit { changes, rules, fleet, marks, .. }: &Commit) -> bool {
+    changes.is_empty() && rules.is_none() && fleet.is_none() && marks.is_none()
 }

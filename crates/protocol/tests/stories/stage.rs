@@ -194,7 +194,7 @@ impl Stage {
     fn transact(&mut self, id: u8, request: Request) -> Option<Reply> {
         Some(match request {
             Request::Abandon => return None,
-            Request::Claim { expected, term } if expected == self.store.term => {
+            Request::Claim { expected, term, .. } if expected == self.store.term => {
                 self.note(&format!("c{id} leads"));
                 (self.store.term, self.store.leader) = (term, Some(CoordinatorId(id)));
                 Reply::Claimed(self.store.clone())

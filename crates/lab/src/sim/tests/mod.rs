@@ -3,7 +3,6 @@ mod planted;
 mod stories;
 mod tampered;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -42,7 +41,7 @@ fn episode(at_ms: u64, for_ms: u64, mishap: Mishap) -> Episode {
     Episode { at_ms, cue: None, for_ms, mishap }
 }
 
-fn assert_seeds_keep_the_promises(seeds: Range<u64>) {
+fn assert_seeds_keep_the_promises(seeds: impl IntoParallelIterator<Item = u64>) {
     seeds.into_par_iter().for_each(|seed| {
         let verdict = run(&Plan::draw(seed)).verdict;
         assert_eq!(verdict.broken, [], "replay it with `safezone sim --seed {seed}`");
@@ -52,6 +51,11 @@ fn assert_seeds_keep_the_promises(seeds: Range<u64>) {
 #[test]
 fn the_first_200_seeds_break_no_promise() {
     assert_seeds_keep_the_promises(0..200);
+}
+
+#[test]
+fn seeds_that_found_bugs_break_no_promise() {
+    assert_seeds_keep_the_promises([575, 821, 5317, 5558, 6614, 9213, 9637, 11_759, 13_459, 16_409]);
 }
 
 #[test]

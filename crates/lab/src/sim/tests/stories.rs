@@ -98,6 +98,34 @@ fn a_standby_that_hears_nobody_does_not_take_over() {
 }
 
 #[test]
+fn a_deposed_leader_that_hears_no_peer_starts_no_duel_and_takes_over_when_it_is_the_last() {
+    let (mut plan, crossing_ms) = plan(7, 5, FLOOD);
+    plan.episodes = vec![
+        episode(35_000, 40_000, Mishap::CutPeers(Target::Leader, Way::Both)),
+        episode(40_000, 35_000, Mishap::Kill(Target::Standby(1), Disk::Intact)),
+        episode(crossing_ms, 10_000, Mishap::Kill(Target::Leader, Disk::Intact)),
+    ];
+    // With every coordinator harmed, the checker asks for no deadline.
+    let Outcome { record, verdict, start_ms } = run(&plan);
+    assert_eq!(verdict.broken, []);
+    let alert = record.sightings.iter().find(|seen| seen.status.status == State::Firing).unwrap();
+    assert!(alert.at_ms <= start_ms + crossing_ms + 3000);
+    let earlier = record.cuts.iter().filter(|cut| cut.epoch < alert.status.epoch);
+    assert_eq!(earlier.count(), 2, "one status from each of the first two leaders");
+}
+
+#[test]
+fn a_standby_that_wakes_or_returns_deposes_nobody() {
+    for mishap in [Mishap::Pause(Target::Standby(1)), Mishap::Isolate(Target::Standby(1), Way::Both)] {
+        let (mut plan, _) = plan(8, 5, FLOOD);
+        plan.episodes = vec![episode(35_000, 30_000, mishap)];
+        let outcome = run(&plan);
+        assert_one_timely_alert(&outcome);
+        assert_eq!(outcome.record.cuts.len(), 3, "a new leader would have restated the status");
+    }
+}
+
+#[test]
 fn a_site_whose_disk_recovers_is_back_without_waiting_for_its_heartbeat() {
     let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
     plan.episodes = vec![episode(crossing_ms - 13_000, 12_000, Mishap::SlowDisk(0))];
