@@ -15,7 +15,8 @@ fn assert_one_timely_alert(outcome: &Outcome) {
 /// Kills the leader, and the store's with it, when it has sent its last reference before a crossing to half of
 /// the fleet. Gives the outcome if the crossing came while the fleet was torn, and no site saw anything amiss.
 fn tear_before_crossing(ramp_at: f64) -> Option<Outcome> {
-    let story = format!("busiest = 1\npush = [{{ kind = 'shift', curve = [[{ramp_at}, 0], [1, 0.5]] }}]");
+    let curve = [[ramp_at, 0.0], [ramp_at + 0.2, 0.5]];
+    let story = format!("busiest = 1\npush = [{{ kind = 'shift', curve = {curve:?} }}]");
     let (mut plan, crossing_ms) = plan(1, 800, &story);
     let (at_ms, cue) = (crossing_ms - 700, Some(Cue::References(400)));
     plan.episodes = vec![
@@ -53,7 +54,7 @@ fn tear_before_crossing(ramp_at: f64) -> Option<Outcome> {
 #[test]
 fn a_crossing_that_every_local_check_passes_fires_with_400_sites_on_each_reference() {
     // When the leader resyncs is its own affair, so the story is moved until one comes just before the crossing.
-    let outcome = (0..12).find_map(|nth| tear_before_crossing(0.04 + 0.01 * f64::from(nth)));
+    let outcome = (0..12).find_map(|nth| tear_before_crossing(0.31 + 0.01 * f64::from(nth)));
     assert!(outcome.expect("no resync came just before a crossing").verdict.cuts_checked > 0);
 }
 
