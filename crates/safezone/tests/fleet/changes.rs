@@ -79,7 +79,7 @@ async fn two_processes_with_one_name_make_the_status_uncertain() {
 
     // Until a window has passed, the twin's empty log cannot be told from a loss.
     let doubted_ms = traffic.rules().lease_ms() + 10_000;
-    trial.note_fault(FaultKind::Impaired(1), from_ms..clock::unix_ms() + doubted_ms);
+    trial.note_fault(FaultKind::Twin(1), from_ms..clock::unix_ms() + doubted_ms);
     next_cut(&trial, "the status is certain again", is_certain).await;
     judge(trial).await;
 }
