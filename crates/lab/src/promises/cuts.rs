@@ -124,9 +124,12 @@ fn gaps_at_site(
         check_inputs(case, site, inputs, tick, &losses, is_whole)
             .map(|()| losses.into_iter().map(|loss| loss.0).collect())
     };
-    // A tick from just before a loss may have been answered for by either process.
-    given(losses(record, site, tick.end_ms() - SLACK_MS))
-        .or_else(|failure| given(losses(record, site, seen.at_ms)).map_err(|_| failure))
+    // A tick from just before a loss may have been answered for by any process that ran until the cut was seen.
+    let (first_ms, last_ms) = (tick.end_ms() - SLACK_MS, seen.at_ms);
+    let mut onsets_ms =
+        record.faults.iter().map(|fault| fault.from_ms).filter(|ms| (first_ms..=last_ms).contains(ms));
+    given(losses(record, site, first_ms))
+        .or_else(|failure| onsets_ms.find_map(|ms| given(losses(record, site, ms)).ok()).ok_or(failure))
 }
 
 fn check_inputs(
