@@ -39,8 +39,9 @@ impl Company {
         self.peers_heard_ms.insert(peer, now.steady_ms).is_none_or(|ms| now.steady_ms >= ms + SILENCE_MS)
     }
 
-    pub fn heard_follower(&mut self, now: Now, peer: CoordinatorId) {
-        self.followers_ms.insert(peer, now.steady_ms);
+    /// True if that standby had not been following.
+    pub fn heard_follower(&mut self, now: Now, peer: CoordinatorId) -> bool {
+        self.followers_ms.insert(peer, now.steady_ms).is_none_or(|ms| now.steady_ms >= ms + SILENCE_MS)
     }
 
     /// How many standbys are known to hear this coordinator's pulse.

@@ -107,9 +107,7 @@ impl Coordinator {
     /// Another coordinator's message has arrived.
     pub fn handle_peer(&mut self, now: Now, from: CoordinatorId, message: PeerMessage) {
         if self.company.heard_peer(now, from) {
-            // It may be the only way to some sites.
             self.knocks.hasten(now);
-            self.leader.iter_mut().for_each(|leader| leader.probe_absent());
         }
         match message {
             PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), report),
@@ -123,7 +121,10 @@ impl Coordinator {
             PeerMessage::Here { hears: Some(term) } => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term() == term) {
                     leader.witness(term);
-                    self.company.heard_follower(now, from);
+                    // It may be the only way to some sites, and it relays now that it knows whom to.
+                    if self.company.heard_follower(now, from) {
+                        leader.probe_absent();
+                    }
                 }
             }
             PeerMessage::Down(..) | PeerMessage::Here { .. } => {}
