@@ -127,6 +127,22 @@ fn a_standby_that_wakes_or_returns_deposes_nobody() {
 }
 
 #[test]
+fn a_site_remembers_its_loss_when_the_store_forgets() {
+    let (mut plan, _) = plan(9, 5, FLOOD);
+    plan.coordinators = 1;
+    plan.episodes = vec![
+        episode(40_000, 500, Mishap::Kill(Target::Site(0), Disk::Empty)),
+        episode(43_000, 500, Mishap::Kill(Target::Leader, Disk::Intact)),
+        episode(43_100, 1, Mishap::StoreRollback(100)),
+        episode(43_200, 100, Mishap::Kill(Target::Site(0), Disk::Intact)),
+    ];
+    let Outcome { record, verdict, start_ms } = run(&plan);
+    assert_eq!(verdict.broken, []);
+    let later = record.sightings.iter().filter(|seen| (43_500..49_500).contains(&(seen.at_ms - start_ms)));
+    assert_eq!(later.map(|seen| seen.status.status == State::Uncertain).min(), Some(true));
+}
+
+#[test]
 fn a_site_whose_disk_recovers_is_back_without_waiting_for_its_heartbeat() {
     let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
     plan.episodes = vec![episode(crossing_ms - 13_000, 12_000, Mishap::SlowDisk(0))];
