@@ -90,7 +90,9 @@ impl Window {
         let mut caveats = Vec::new();
         for (index, (rule, plan)) in rules.rules().iter().zip(&self.plans).enumerate() {
             spans.push(self.add_up(plan, &mut sums[rule.range.clone()]));
-            let caveat = self.gaps.within(rule, tick).or(plan.gaps.within(rule, tick));
+            // Sums that are still filling are no use even for a partial finding, so nothing may hide that.
+            let own = plan.gaps.within(rule, tick);
+            let caveat = own.filter(|own| **own == Caveat::Filling).or(self.gaps.within(rule, tick)).or(own);
             caveats.extend(caveat.map(|caveat| (index, caveat.clone())));
         }
         SealedTick { tick, rules, sums, spans, caveats, log: self.log, position: self.position }
