@@ -20,8 +20,9 @@ fn a_calm_fleet_sends_only_heartbeats() {
 #[test]
 fn a_broken_floor_costs_one_site_a_report() {
     let mut stage = Stage::settled(1);
-    stage.windows[0] = [65_000, 35_000];
-    assert_snapshot!(stage.run(4_000));
+    stage.run(1_500);
+    stage.growth[0] = [220, -220];
+    assert_snapshot!(stage.run(12_000));
 }
 
 #[test]
