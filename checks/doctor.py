@@ -116,6 +116,12 @@ def no_partial_finding_comes(record, truth):
         event["status"]["partial"] = None
 
 
+def a_partial_finding_after_a_wipe_is_off(record, truth):
+    cuts = (cut["cut"] for cut in record["cut"] if cut["code"] == 200 and cut["cut"]["partial"])
+    disks = lambda cut: {loss["disk"] for loss in truth.losses(cut["tick"] * 100, cut["tick"] * 100)}
+    middle(cut for cut in cuts if disks(cut) == {"wiped"})["value"] *= 1 + 2e-9
+
+
 def a_new_rule_stays_uncertain(record, truth):
     middle(judge.a_new_rule_is_decided_within_3_s(record, truth))
     for event in record["event"]:
@@ -172,6 +178,7 @@ LIES = {
     a_value_is_off_by_2e_9: judge.changes_are_true_at_their_cuts,
     a_healthy_fleet_is_uncertain: judge.a_healthy_fleet_is_never_uncertain,
     no_partial_finding_comes: judge.partial_findings_come_within_3_s,
+    a_partial_finding_after_a_wipe_is_off: judge.changes_are_true_at_their_cuts,
     a_new_rule_stays_uncertain: judge.a_new_rule_is_decided_within_3_s,
     one_page_is_lost: judge.no_page_is_lost_or_made_up,
     a_page_is_made_up: judge.no_page_is_lost_or_made_up,

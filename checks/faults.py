@@ -93,6 +93,14 @@ class Chooser:
     def old_store_with_pages_waiting(self):
         return [Fault(self.cluster.etcd + self.cluster.coordinators, "kill", 0.5, "old")]
 
+    def old_store_that_missed_a_recovery(self):
+        """It shows the alert as paged already, and the next crossing comes while it is away."""
+        return [Fault(self.cluster.etcd + self.cluster.coordinators, "kill", 2.5, "old", head_start_s=0.2)]
+
+    def site_disk_then_store(self):
+        site = Fault(self.next_site(), "kill", 0, "wiped", head_start_s=3)
+        return [site, Fault(self.cluster.etcd + self.cluster.coordinators, "kill", 0.5, "wiped")]
+
     def leader_cut_from(self, others):
         return [Fault([self.cluster.leader()], "cut", 6, cut_from=others, head_start_s=self.random.choice([0, 0.1, 2]))]
 

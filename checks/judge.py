@@ -79,6 +79,8 @@ def a_new_rule_is_decided_within_3_s(record, truth):
         if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span) and not truth.may_hold_safe_back(span[1]):
             said = {event["status"]["status"] for event in first_events(record, applied["rule"]) if event["at"] <= span[1]}
             yield verdict(applied["at"], applied["code"] == 0 and said - {"UNCERTAIN"}, f"{applied} was followed by {said}")
+            pages = [page for page in record["page"] if page["page"]["alert"]["labels"]["rule"] == applied["rule"] and page["at"] <= span[1]]
+            yield verdict(applied["at"], all(page["page"]["alert"]["kind"] != "uncertain" for page in pages), f"{applied} paged on-call")
 
 
 def no_old_status_is_served(record, truth):
@@ -210,7 +212,7 @@ def changes_are_true_at_their_cuts(record, truth):
             continue
         cut = cuts.get(epoch, {"code": None, "at": truth.ended})
         if cut["code"] == 200:
-            yield at, next((f"{epoch}: {flaw}" for flaw in flaws_of(status, cut["cut"], truth)), None)
+            yield at, next((f"{epoch}: {flaw}" for flaw in flaws_of(status, at, cut["cut"], truth)), None)
         else:
             yield verdict(at, truth.lost_store(at, cut["at"]), f"{epoch} has no cut: {cut['code']}")
     for audit in record["audit"]:
@@ -219,21 +221,28 @@ def changes_are_true_at_their_cuts(record, truth):
         yield verdict(audit["at"], audit["code"] == 0 or audit["code"] == 3 and may_lack_records, f"audit {audit['epoch']}: {audit['said']}")
 
 
-def flaws_of(status, cut, truth):
+def flaws_of(status, seen_at, cut, truth):
     rule, tick, partial = workload.rule_named(status["rule"]), cut["tick"], status.get("partial")
     sites = [part["site"] for part in cut["sites"]]
     if (cut["rule"], cut["epoch"]) != (status["rule"], status["epoch"]):
         yield "the cut is another change's"
     if len(set(sites)) != len(sites) or not partial and set(sites) != set(truth.record.setup["sites"]):
         yield f"the cut is over {sites}"
-    if partial and truth.lost_input(tick * TICK_MS, tick * TICK_MS) & set(sites):
-        return  # The data at hand are whatever the lost disk has left.
+    # A partial finding is over the data at hand. A new disk may answer for a tick from just before the loss.
+    losses = truth.losses(tick * TICK_MS, seen_at) if partial else []
+    if any(loss["disk"] == "old" and loss["node"] in sites for loss in losses):
+        return  # A client cannot tell which batches an old disk has left.
+    rows = []
     for part in cut["sites"]:
-        answers = [ack["answer"] for ack in truth.acks[part["site"]][slice(*truth.span(part["site"], tick))]]
+        acks = truth.acks[part["site"]][slice(*truth.span(part["site"], tick))]
+        if any(loss["node"] == part["site"] for loss in losses):
+            acks = [ack for ack in acks if ack["answer"]["log"] == part["log"]]
+        rows += [truth.record["body"][ack["body"]]["sums"] for ack in acks]
+        answers = [ack["answer"] for ack in acks]
         due = (answers[0]["position"], answers[-1]["position"]) if answers else (None, None)
         if (part["first"], part["last"]) != due or any(answer["log"] != part["log"] for answer in answers):
             yield f"the cut names {part}, but {due} of {({answer['log'] for answer in answers})} were acknowledged"
-    exact = workload.value_of(rule, truth.sums(tick, sites))
+    exact = workload.value_of(rule, workload.total(rows))
     said = status["status"] if not partial else "FIRING" if partial["across"] else "SAFE"
     if workload.status_of(rule, exact) != said:
         yield f"{said} at a true value of {exact}"

@@ -41,6 +41,7 @@ PLANS = {
     "distant": Plan(3, 20, 10, "both_leaders leader_from_sites leader_from_one_site leader_from_all site_from_all", True),
     "ambushes": Plan(3, 10, 3, "leader_first site_first site_first_then_leader leader_with_pages_waiting old_store_with_pages_waiting"),
     "lone-ambushes": Plan(1, 10, 10, "leader_first leader_first site_from_all leader_with_pages_waiting old_store_with_pages_waiting", True),
+    "lost-stores": Plan(1, 10, 3, "old_store_that_missed_a_recovery site_disk_then_store nothing nothing"),
 }
 
 
@@ -72,6 +73,9 @@ class Trial:
                 refusal.enter_context(self.receiver.refusing())
                 self.cross(gently=False)
                 time.sleep(REST_S)
+            if kind == "old_store_that_missed_a_recovery":
+                time.sleep(self.plan.window_s)
+                self.settle_on("across")
             for fault in old_disks:
                 faults.copy_disks(self.record, fault)
                 refusal.close()
@@ -80,6 +84,8 @@ class Trial:
             if kind == "old_store_with_pages_waiting":
                 self.cross(gently=False)
                 time.sleep(REST_S)
+            if kind == "old_store_that_missed_a_recovery":
+                self.settle_on("safe")
             if self.random.random() < 0.25:
                 threading.Thread(target=self.apply_a_rule, daemon=True).start()
             if self.random.random() < 0.15:
@@ -113,6 +119,12 @@ class Trial:
             return
         while sign * self.load.excess() < 0.03:
             self.load.shove(f"far-{self.load.mix}")
+
+    def settle_on(self, side):
+        while (self.load.excess() > 0) != (side == "across"):
+            self.cross(gently=False)
+        self.load.mix = side
+        time.sleep(REST_S)
 
     def hover(self, seconds):
         for _ in range(seconds * 10):

@@ -52,10 +52,12 @@ class Truth:
     def outages(self, role, start, end):
         return [o for o in self.record["outage"] if o["role"] == role and o["began"] <= end and o["back"] >= start]
 
+    def losses(self, start, end):
+        """Outages whose lost records may be in the window. A site learns of its loss within a second or so."""
+        return [outage for outage in self.outages("site", start - self.window_ms - 1000, end) if outage["disk"] != "kept"]
+
     def lost_input(self, start, end):
-        """Sites whose lost records may be in the window. A site learns of its loss within a second or so."""
-        outages = self.outages("site", start - self.window_ms - 1000, end)
-        return {outage["node"] for outage in outages if outage["disk"] != "kept"}
+        return {loss["node"] for loss in self.losses(start, end)}
 
     def lost_store(self, start, end):
         outages = self.outages("etcd", start, end) + self.outages("coordinator", start, end)
