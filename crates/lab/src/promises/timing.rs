@@ -174,8 +174,8 @@ impl Stretch<'_> {
             let delay_ms = news
                 .iter()
                 .take_while(|seen| seen.at_ms <= until_ms)
-                .filter(tells)
-                .find(of_run)
+                .find(tells)
+                .filter(of_run)
                 .map(|seen| seen.at_ms.saturating_sub(began_ms));
             match run[0] {
                 _ if !is_news => {}
