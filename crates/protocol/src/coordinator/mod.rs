@@ -178,7 +178,7 @@ impl Coordinator {
     pub fn handle_step(&mut self, now: Now) {
         let gap_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.last_step_ms, now.steady_ms));
         if gap_ms > 2 * PULSE_MS {
-            self.standby.excuse(gap_ms);
+            self.standby.excuse(now, gap_ms);
             self.company.sign_of_life(now);
         }
         if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs()) {

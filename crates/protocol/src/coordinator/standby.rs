@@ -105,8 +105,10 @@ impl Standby {
     }
 
     /// This process did not run for a while, so the leader's silence meanwhile means nothing.
-    pub fn excuse(&mut self, paused_ms: u64) {
-        self.takeover_ms += paused_ms;
+    pub fn excuse(&mut self, now: Now, paused_ms: u64) {
+        // A wait that began on waking, with what had piled up, has not been eaten by the pause.
+        let longest_ms = self.takeover_ms.max(now.steady_ms + TAKEOVER_MS);
+        self.takeover_ms = (self.takeover_ms + paused_ms).min(longest_ms);
     }
 
     pub fn is_due(&self, now: Now) -> bool {
