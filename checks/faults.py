@@ -19,6 +19,7 @@ class Fault:
     disk: str = "kept"  # or "wiped", or "old"
     cut_from: tuple = ()  # where `how` is "cut"
     head_start_s: float = 0  # If it has one, it strikes that long before the crossing. If not, just after it.
+    waits_for_a_beat: bool = False
 
 
 class Chooser:
@@ -77,6 +78,10 @@ class Chooser:
     def leader_first(self):
         """The whole crossing happens behind the leader's back."""
         return [Fault([self.cluster.leader()], self.random.choice(["pause", "pause", "kill"]), 4.5, head_start_s=0.2)]
+
+    def leader_in_a_cut(self):
+        """It falls asleep while the sites' answers are on their way, and sleeps past their deadline."""
+        return [Fault([self.cluster.leader()], "pause", 2, waits_for_a_beat=True)]
 
     def site_first(self):
         """The rest of the fleet crosses while a site is missing."""

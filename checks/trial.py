@@ -12,11 +12,12 @@ import workload
 from cluster import Cluster
 from network import Network
 from receiver import Receiver
-from record import Record, now_ms
+from record import TICK_MS, Record, now_ms
 from senders import Load
 from watchers import Watchers
 
 SITES = 12
+BEAT_S = 1.5
 # The promises assume one lost coordinator in any 3 s.
 REST_S = 3.3
 
@@ -41,6 +42,7 @@ PLANS = {
     "distant": Plan(3, 20, 10, "both_leaders leader_from_sites leader_from_one_site leader_from_all site_from_all", True),
     "ambushes": Plan(3, 10, 3, "leader_first site_first site_first_then_leader leader_with_pages_waiting old_store_with_pages_waiting"),
     "lone-ambushes": Plan(1, 10, 10, "leader_first leader_first site_from_all leader_with_pages_waiting old_store_with_pages_waiting", True),
+    "lone-naps": Plan(1, 5, 10, "leader_in_a_cut", True),
     "lost-stores": Plan(1, 10, 3, "old_store_that_missed_a_recovery site_disk_then_store nothing nothing"),
 }
 
@@ -107,6 +109,8 @@ class Trial:
 
     def strike(self, delay_s, fault):
         how, means = (faults.cut, self.network) if fault.how == "cut" else (faults.strike, self.load)
+        if fault.waits_for_a_beat:
+            delay_s = BEAT_S - (time.time() - TICK_MS / 1000) % BEAT_S
         timer = threading.Timer(delay_s, how, (self.record, means, fault))
         timer.start()
         return timer
