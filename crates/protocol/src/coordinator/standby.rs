@@ -88,7 +88,7 @@ impl Standby {
     /// The last word of any leader, if it is recent enough to say which sites not to wait for.
     pub fn last_view(&self, now: Now) -> Option<&View> {
         let (view, heard_ms) = self.last_view.as_ref()?;
-        (now.steady_ms < heard_ms + PROMISE_MS).then_some(view)
+        (now.steady_ms < heard_ms + PROMISE_MS / 2).then_some(view)
     }
 
     /// A candidacy found nobody. Others' links may be about to come back, and the leader's pulse with them.
