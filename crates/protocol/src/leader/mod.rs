@@ -214,7 +214,10 @@ impl Leader {
             return;
         }
         if now.steady_ms > std::mem::replace(&mut self.stepped_ms, now.steady_ms) + PAUSE_MS {
+            // The cuts that were under way are stale, and it is not the sites that let their deadlines pass.
             self.slept_through = now.tick() - 1;
+            self.watches.iter_mut().for_each(|watch| watch.gatherings.clear());
+            self.roll.pardon(now);
             self.cut_everything(now);
         }
         let roll_call = now.steady_ms >= self.roll_call_ms;

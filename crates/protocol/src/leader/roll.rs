@@ -30,6 +30,8 @@ pub(super) struct Roll {
     expected_until_ms: u64,
     /// When sites were lately lost, oldest first.
     losses: BTreeMap<SiteId, Vec<u64>>,
+    /// Until then, a loss is the leader's own doing.
+    pardoned_until_ms: u64,
     /// A site with two processes, and until when that counts against it.
     pub duplicate: Option<(SiteId, u64)>,
 }
@@ -48,8 +50,13 @@ pub(super) struct Doubts {
 impl Roll {
     /// Every site starts out present, but for those that the last leader found missing.
     pub fn new(now: Now, fleet: &Fleet, marks: &BTreeMap<SiteId, Mark>, missing: &[SiteId]) -> Self {
-        let mut roll =
-            Self { seats: Vec::new(), expected_until_ms: 0, losses: BTreeMap::new(), duplicate: None };
+        let mut roll = Self {
+            seats: Vec::new(),
+            expected_until_ms: 0,
+            losses: BTreeMap::new(),
+            pardoned_until_ms: 0,
+            duplicate: None,
+        };
         roll.set_fleet(now, fleet);
         for (site, _) in fleet.members() {
             let presence =
@@ -117,9 +124,15 @@ impl Roll {
         heard.min().map(|ms| ms + lease_ms).filter(|_| !Bug::SafePastLease.is_planted())
     }
 
+    /// The leader has slept. Leases that end before it can have heard the sites again do not count as flaps.
+    pub fn pardon(&mut self, now: Now) {
+        self.pardoned_until_ms = now.steady_ms + CUT_DEADLINE_MS;
+    }
+
     pub fn lose(&mut self, now: Now, site: SiteId) {
+        let is_pardoned = now.steady_ms < self.pardoned_until_ms;
         let seat = &mut self[site];
-        let flapped = seat.presence == Presence::Present && seat.heard_ms.is_some();
+        let flapped = seat.presence == Presence::Present && seat.heard_ms.is_some() && !is_pardoned;
         (seat.presence, seat.probed_ms) = (Presence::Absent, None);
         if flapped {
             let losses = self.losses.entry(site).or_default();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_coordinator::json::State;
+use safezone_coordinator::json::{ReasonCode, State};
 
 use super::*;
 
@@ -124,6 +124,22 @@ fn a_standby_that_wakes_or_returns_deposes_nobody() {
         assert_one_timely_alert(&outcome);
         assert_eq!(outcome.record.cuts.len(), 3, "a new leader would have restated the status");
     }
+}
+
+#[test]
+fn a_leader_that_sleeps_blames_no_site() {
+    let reasons_after = |naps: Vec<Episode>| {
+        let plan = Plan { coordinators: 1, episodes: naps, ..plan(10, 5, FLOOD).0 };
+        let Outcome { record, verdict, .. } = run(&plan);
+        assert_eq!(verdict.broken, []);
+        record.sightings.iter().filter_map(|seen| seen.status.reason_code).collect::<Vec<_>>()
+    };
+    let nap = |at_ms, for_ms| episode(at_ms, for_ms, Mishap::Pause(Target::Leader));
+    let crossing_ms = plan(10, 5, FLOOD).1;
+    let during_a_cut = Episode { cue: Some(Cue::References(5)), ..nap(crossing_ms - 500, 1600) };
+    assert_eq!(reasons_after(vec![during_a_cut]), []);
+    let past_every_lease = (0..3).map(|nth| nap(35_000 + nth * 14_000, 11_000)).collect();
+    assert!(!reasons_after(past_every_lease).contains(&ReasonCode::Flapping));
 }
 
 #[test]
