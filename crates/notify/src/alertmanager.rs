@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use reqwest::header::HeaderMap;
 use safezone_net::now;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
@@ -21,13 +22,50 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
 
+/// An alert that Alertmanager held when this leader began.
+#[derive(Deserialize)]
+struct Held {
+    labels: BTreeMap<String, String>,
+    #[serde(rename = "startsAt")]
+    starts_at: String,
+}
+
 /// Keeps one Alertmanager's picture fresh. It never returns.
 pub(crate) async fn keep_informed(
     to: &Destination,
-    mut ledger: watch::Receiver<Ledger>,
+    ledger: watch::Receiver<Ledger>,
     url: &str,
     fence: &Fence,
 ) {
+    tokio::join!(resolve_forgotten(to, ledger.clone(), fence), keep_sending(to, ledger, url, fence));
+}
+
+/// A store that came back old or empty has forgotten alerts, which would go on firing until they lapse.
+async fn resolve_forgotten(to: &Destination, ledger: watch::Receiver<Ledger>, fence: &Fence) {
+    let mut held: Vec<Held> = loop {
+        match to.get(TIMEOUT).await {
+            Some(answer) => break serde_json::from_slice(&answer).unwrap_or_default(),
+            None => tokio::time::sleep(RESEND).await,
+        }
+    };
+    held.retain(|alert| alert.labels.contains_key("rule"));
+    while !held.is_empty() {
+        held.retain(|held| ledger.borrow().alerts().iter().all(|known| known.labels != held.labels));
+        let (over, open): (Vec<_>, _) =
+            held.into_iter().partition(|held| ledger.borrow().is_at_rest(&held.labels));
+        held = open;
+        let ends_at = timestamp(now().unix_ms);
+        let resolved =
+            |held: &Held| json!({"labels": held.labels, "startsAt": held.starts_at, "endsAt": ends_at});
+        let body = Value::from_iter(over.iter().map(resolved)).to_string().into_bytes();
+        if !over.is_empty() && !to.post(body, HeaderMap::new(), TIMEOUT, fence).await {
+            held.extend(over);
+        }
+        tokio::time::sleep(RESEND).await;
+    }
+}
+
+async fn keep_sending(to: &Destination, mut ledger: watch::Receiver<Ledger>, url: &str, fence: &Fence) {
     loop {
         let body = body(now().unix_ms, ledger.borrow_and_update().alerts(), url);
         let resend = tokio::time::sleep(RESEND);

@@ -32,6 +32,11 @@ impl Damper {
         }
     }
 
+    /// Whether the switch is off, and known to be right.
+    pub fn is_at_rest(&self) -> bool {
+        !self.on && self.input == Some(false)
+    }
+
     /// When the switch is to turn, unless the input changes first.
     pub fn due_ms(&self, delays: Delays) -> Option<u64> {
         self.input?;

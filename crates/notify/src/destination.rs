@@ -59,6 +59,12 @@ impl Destination {
         }
     }
 
+    /// What it answers to a GET, if it can be reached.
+    pub async fn get(&self, timeout: Duration) -> Option<Vec<u8>> {
+        let response = self.http.get(self.url.clone()).timeout(timeout).send().await.ok()?;
+        Some(response.bytes().await.ok()?.into())
+    }
+
     /// Posts JSON once. True if it was taken.
     pub async fn post(&self, json: Vec<u8>, headers: HeaderMap, timeout: Duration, fence: &Fence) -> bool {
         let request = self.http.post(self.url.clone()).timeout(timeout).headers(headers);

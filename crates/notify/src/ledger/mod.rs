@@ -39,6 +39,8 @@ pub struct Ledger {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Watch {
     damper: Damper,
+    /// The alert's labels, as of the last change.
+    labels: BTreeMap<String, String>,
     /// The last change that could tell whether the alert is called for.
     evidence: Option<Evidence>,
     /// The least that the alert waits before it fires, whatever the rule says.
@@ -54,6 +56,11 @@ impl Ledger {
     /// The alerts that fire, and those that resolved lately.
     pub fn alerts(&self) -> &[Alert] {
         &self.alerts
+    }
+
+    /// Whether these are the labels of one of our alerts, which does not fire and which the status does not call for.
+    pub(crate) fn is_at_rest(&self, labels: &BTreeMap<String, String>) -> bool {
+        self.watches.values().flatten().any(|watch| watch.labels == *labels && watch.damper.is_at_rest())
     }
 
     /// Takes in the running rules, the changes after [`Self::epoch`], and the time. True if it has changed.
@@ -124,6 +131,7 @@ impl Ledger {
         for (kind, watch) in Kind::ALL.into_iter().zip(watches) {
             let called_for = kind.called_for(&change.status);
             watch.damper.handle_input(change.at_unix_ms, called_for);
+            watch.labels = kind.labels(rule);
             watch.grace_ms = if is_filling && kind == Kind::Uncertain { FILL_GRACE_MS } else { 0 };
             if called_for.is_some() {
                 watch.evidence = Some(evidence.clone());

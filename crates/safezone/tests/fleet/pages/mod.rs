@@ -103,6 +103,31 @@ async fn damping_holds_across_a_failover_and_leaves_the_status_alone() -> Result
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_leader_resolves_an_alert_that_the_store_knows_nothing_of_and_leaves_others_alone() -> Result<()>
+{
+    let mut chain = Chain::start("").await?;
+    chain.turn(false, Node::Coordinator(0)).await?;
+    let firing = |name| json!({"labels": {"alertname": name, "rule": RULE}});
+    let (forgotten, foreign) = (firing("SafezonePartialFinding"), firing("Foreign"));
+    chain
+        .cluster
+        .http()
+        .post(&chain.alerts_url)
+        .json(&[forgotten, foreign])
+        .send()
+        .await?
+        .error_for_status()?;
+    ensure!(chain.alert("SafezonePartialFinding").await?.is_some());
+
+    let leader = Node::Coordinator(chain.cluster.leader().await?);
+    chain.cluster[leader].kill();
+    let resolved = async || chain.alert("SafezonePartialFinding").await.ok()?.is_none().then_some(());
+    wait_until("the forgotten alert is resolved", PATIENCE, resolved).await?;
+    ensure!(chain.alert("Foreign").await?.is_some());
+    Ok(())
+}
+
 fn text<'a>(alert: &'a Value, annotation: &str) -> &'a str {
     alert["annotations"][annotation].as_str().unwrap()
 }
