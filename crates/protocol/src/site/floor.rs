@@ -27,7 +27,10 @@ const CAUTION: f64 = 3.0;
 const SLOPING_PART: f64 = 0.15;
 
 /// A flat floor is kept while the margin is above it by between this little and this much of the allowance.
-const FLAT_ROOM: RangeInclusive<f64> = 0.5..=2.0;
+const FLAT_ROOM: RangeInclusive<f64> = 0.6..=3.0;
+
+/// A floor slopes if the margin is likely to move by more than this part of the allowance before the next heartbeat.
+const FLAT_REACH: f64 = 0.7;
 
 /// What a floor is stated from.
 #[derive(Clone, Copy)]
@@ -103,8 +106,8 @@ impl Keeper {
         self.margin = at_base;
         let outlook = Outlook::of(&self.reference, self.share, around, sealed).unwrap_or_default();
         // A flat floor needs no upkeep, so it is used wherever the allowance dwarfs the movement.
-        let reach = (outlook.slope.abs() + CAUTION * outlook.error) * around.schedule.heartbeat_ticks as f64;
-        let course = (reach > FLAT_ROOM.start() * self.allowance() && reach.is_finite()).then_some(Course {
+        let reach = (outlook.slope.abs() + outlook.error) * around.schedule.heartbeat_ticks as f64;
+        let course = (reach > FLAT_REACH * self.allowance() && reach.is_finite()).then_some(Course {
             slope: (outlook.slope - CAUTION * outlook.error) as f32,
             trend: outlook.trend as f32,
         });
