@@ -123,6 +123,10 @@ impl Site {
     pub fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool) {
         self.uplink.set_link(now, coordinator, up);
         if up {
+            // Links come up together. One report is enough, and is repeated on them all if it is not acknowledged.
+            if self.uplink.has_just_reported() && self.uplink.leader != Some(coordinator) {
+                return;
+            }
             let mut links = self.uplink.usual_links();
             links.retain(|link| *link != coordinator && self.uplink.leader.is_some());
             links.push(coordinator);

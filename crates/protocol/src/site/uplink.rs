@@ -66,6 +66,11 @@ impl Uplink {
         }
     }
 
+    /// Whether a report awaits its acknowledgement, and has not had to be repeated yet.
+    pub fn has_just_reported(&self) -> bool {
+        self.unacked.is_some_and(|unacked| unacked.wait_ms == PATIENCE_MS)
+    }
+
     pub fn acked(&mut self, number: u64) {
         self.unacked.take_if(|unacked| unacked.number <= number);
     }
