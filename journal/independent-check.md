@@ -1,0 +1,86 @@
+# The independent check
+
+**The problem.** The simulator, the oracle and the tests were written beside the product, and share its blind spots.
+So two people who had not written the product listed its promises, and checked them from outside with
+[`checks/`](../checks/README.md). The second also reviewed every fault test that its author had changed.
+
+    cargo build --release && python3 checks/promises.py --seed N
+
+## What is promised, and how it is checked
+
+Counts are from the run at 504b3b2. Only F broke any of them, four times, and all 27 doctored records were caught.
+
+| Promise | Held against | Checks |
+|---|---|---|
+| 1. An alert or a recovery within 3 s, the loss of a coordinator included | exact values from the acknowledgements, at every tick | 42,007 |
+| 1. So is a partial finding | the same, without the missing site | 767 |
+| 503, never an old status; and some replica answers | polls of every replica, 40 a second | 225,180; 4,898 |
+| Webhooks are told in time; no page is lost or made up; a repeat follows its original | a receiver that sometimes refuses | 566; 2,723 |
+| Alertmanager is told of each firing and resolution | a stand-in's last word | 600 |
+| 2. Acknowledged input survives; a key counts once; a bad record is rejected alone | each answer, in NDJSON, arrays and gzip; keys repeated after restarts | 1,164,599 |
+| A lost disk gets a new log | the answers before and after | 17 |
+| 3. Epochs rise, across replicas too | streams and the webhook; polls that roam | 6,932; 312,606 |
+| A resumed stream misses nothing; history and cuts are kept | all that any client saw; a replay at the end | 4,090; 1,085 |
+| 4. UNCERTAIN past a lease; a status shows its age | polls while a site is dead, paused or cut off | 14,828; 8,383 |
+| 5. A change is true at its cut to 1e-9, and `audit` agrees | the cut's batches, added up again to 40 digits | 1,762 |
+| 6. A healthy fleet is never UNCERTAIN; a new rule is soon decided, and pages nobody | every status; rules applied mid-run | 197,506; 54 |
+
+**Not checked from outside:** that an acknowledgement waits for its fsync (a kill loses no writes), clocks, slow and
+full disks, twins, changes of the fleet, credentials, damping, signatures, OTLP, Arrow, `tail`, statistics other than
+entropy, correlation and means, and fleets above 12 sites. These rest on the simulator and the authors' tests.
+
+## The runs
+
+All of them, on one 32-core machine that was busy with other work (load 16 to 102). Trials were added along the way.
+
+| Commit | Seed | Trials | Outages | Crossings | Worst delay | Broken |
+|---|---|---|---|---|---|---|
+| 727e3e1, by the first checker | | 6 × 100 s | 128 | | 1.33 s | A, B, C. The contract and 35 adversarial backtests were clean |
+| 5dc21c9 | 201 | 6 × 180 s | 221 | 89 | 1.50 s | D |
+| 5dc21c9 | 202 | 4 new × 150 s | 72 | 85 | 2.02 s | nothing |
+| 5dc21c9 without the fixes of A and B | 203 | 2 × 150 s | 46 | 37 | 1.48 s | A, B, as hoped |
+| e30a25a | 204 | 10 × 240 s | 404 | 239 | 1.84 s | D |
+| e30a25a, to try a new trial | 204 | 1 × 240 s | 20 | 33 | 1.31 s | C, D, E, F |
+| dcdefdb, the trial that found D | 201 | 1 × 180 s | 14 | 7 | 1.21 s | nothing |
+| dcdefdb | 204 | 11 × 240 s | 424 | 278 | 1.65 s | F, and a mistake of the judge's (below) |
+| 84432d6 | 205 | 12 × 240 s | 469 | 279 | 2.38 s, and recoveries that G held back | F, G |
+| 504b3b2 | 205 | 12 × 240 s | 471 | 280 | 1.85 s | F |
+
+| | Found | Then |
+|---|---|---|
+| A | A store back from an old disk sent a page again, so the webhook's epoch went backward | Fixed in 1d83464 by its finder. Verified by the second checker: it returns when that is reverted |
+| B | A lone coordinator that woke from a pause served SAFE for 0.4 s over a crossing | Fixed in 3ec79dc, and verified in the same way: 14 old answers without the fix, 0 with it |
+| C | Changing only a rule's limit or name made it UNCERTAIN for up to 1.5 s, and paged | No page since 7eedaba. The UNCERTAIN stays, as an exception to promise 6 |
+| D | A site's disk was wiped, then the store's. SAFE came back on a cut that lacked acknowledged records | Fixed in 4e5e9ea. Still undetectable if the store is lost before the site is back, which promise 5 now assumes away |
+| E | An old store showed a resolved alert as paged, so the next crossing reached no webhook. The fix of A had only documented that | Fixed in 7eedaba, except for a store that is put back within 2 s |
+| F | An empty store never resolved an alert that it had not heard of, so Alertmanager kept it firing for 15 minutes | Fixed in b5d8f74 |
+| G | A lone coordinator that was paused during a cut blamed the sites. After three pauses it held SAFE back for a minute | Fixed in 70b77a6 |
+
+**One judge was changed after it had failed** (84432d6). It skipped partial findings over a wiped site, except when the
+cut's tick came just before the wipe. Then it held the new disk's answer against the old disk's batches. It now works all
+of them out from the log that the cut names, which is stricter. For an old disk it still skips them, and now does so for
+those ticks too. This change awaits a review by someone other than its author.
+
+## Tests that their authors changed
+
+| Change | As strict? | Justified? |
+|---|---|---|
+| `tail`: stalls the fsync instead of pausing the site (29c79ad) | Stricter. With keys that change on each start, the old test passes and the new one fails | Yes |
+| Pages, paused leader (24ec91c) | Stricter: never wrong, where it was wrong for under 3 s | Yes, the system was fixed with it |
+| `failover*.toml`: window 10 s → 15 s (0f9c520) | Stricter: a backtest fires 50 times, not 8. The fleet tests set their own window | Yes |
+| `torn_reference`: `step` traffic, cut earlier (before 6a880ec) | The first set-up was never committed, so it cannot be compared. This one fails unless the reference is torn, and passes on `failover` traffic too | Yes. The pacing that it exposed was fixed in the system |
+| 400 sites on each reference: a steeper ramp (dcdefdb) | The same conditions and assertions. The old ramps still keep the promises, but no longer set the trap | Yes |
+| Transcripts regenerated in 2d28ea7, 7611e52, 9f80c57, 9d6f3de and acd0e83 | Yes. Each still tells its story, and no alert moved by over 0.1 s. The case that 9f80c57 displaced got a story of its own | Yes |
+| `a_broken_floor_costs_one_site_a_report` regenerated (31b12c2) | **No.** It came to show a resync of the whole fleet | No. Mended in 703a45c |
+| Two planted bugs about references (cac5269, though 9d6f3de's message tells of it) | No test had used them. The new ones are caught. That the old ones were harmless is plausible, and was not shown: one survives only as part of the other | Yes |
+| Prometheus: all crossings that last 3 s (f0ef58f) | More crossings, chosen from the truth alone, and the same for both sides. One that finds the alert firing has no delay, and is counted apart | Yes |
+| `--exact-counts` (8554139) | Off by default in `bench`; both sides get the same traffic. It takes noise out, which should favour floors, so messages and bytes measured with it must say so | Yes, for delays |
+| Checker: twins, filling, either disk of a site, "flapping" from any sighting, a clock's slack (b998bec, d234af8, f14f41d) | Looser, narrowly. A cut must still match one disk exactly, or be a twin's empty log. b998bec gives no reasons | Yes, but twins are an exception to the promises, and guarantees.md lists it |
+| Simulator: a site with only half-open links is excused for a lease after *any* fault; a clock step for its whole offset (d234af8) | **Looser**, and the commit does not say so. It rests on the network's state, not the protocol's | It matches the exception "Only sites dial", which is a real gap in promises 1 and 6 |
+| The twin test declares a twin (8604970) | Looser by one case: a partial finding on the twin's empty log | Yes, the same exception |
+| Seeds: odd ones are quiet (d234af8); a story that cannot be planned is drawn again (6006620) | Old seed N is now 2N, so a sweep must be twice as long to cover the same | Yes |
+| Printed delays (d234af8, 60d6955) | No verdict changes. An alert that comes after its stretch, or rests on an earlier crossing's cut, is left out, so a printed worst can be too low | Yes |
+| Zones' room: a quantile on a bucket's bound is exempt (e2490d7); shorter inputs for sums (13d9c07) | The first is looser, about cost and not safety. The second follows a chunk of 64 records, not 512 | Yes |
+
+One old excuse is wider than the documents. The simulator's checker lets SAFE be held back after two losses of a site
+in a whole run, or one spell of a slow disk, where the runbook says three in three minutes. `checks/` asks for three in four.
