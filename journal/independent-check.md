@@ -45,7 +45,7 @@ All of them, on one 32-core machine that was busy with other work (load 14 to 10
 | dcdefdb | 204 | 11 × 240 s | 424 | 278 | 1.65 s | F, and a mistake of the judge's (below) |
 | 84432d6 | 205 | 12 × 240 s | 469 | 279 | 2.38 s, and recoveries that G held back | F, G |
 | 504b3b2 | 205 | 12 × 240 s | 471 | 280 | 1.85 s | F |
-| 4b345bb: `failovers`, `lone-naps`, `lone-short`, `lost-stores` | 205 | 4 × 150 s | 113 | 63 | 1.62 s | nothing |
+| 4b345bb: `failovers`, `lone-naps`, `lone-short`, `lost-stores` | 205 | 4 × 150 s | 113 | 63 | 1.62 s | nothing. It reached the episode that showed F in `lost-stores`, but ended before the one in `lone-short` |
 
 | | Found | Then |
 |---|---|---|
