@@ -224,7 +224,8 @@ impl Leader {
         if roll_call {
             self.roll_call_ms = now.steady_ms + ROLL_CALL_MS;
         }
-        if self.claimed {
+        // Nothing is decided for a fleet that the store may have replaced. Every rule is cut anew once that is known.
+        if self.claimed && !self.outbox.is_changing_fleet() {
             self.purse.refill(now, self.schedule);
             self.decide(now, roll_call);
             self.plan(now);

@@ -103,9 +103,16 @@ impl Outbox {
         self.in_flight.take()
     }
 
-    /// Whether every change that has been decided is stored.
+    /// Whether the store may already hold a fleet other than the leader's.
+    pub fn is_changing_fleet(&self) -> bool {
+        self.in_flight.as_ref().is_some_and(|commit| commit.fleet.is_some())
+    }
+
+    /// Whether every change that has been decided is stored, and none is being put off.
     pub fn is_settled(&self) -> bool {
-        self.next.changes.is_empty() && self.in_flight.as_ref().is_none_or(|commit| commit.changes.is_empty())
+        self.next.changes.is_empty()
+            && !self.is_changing_fleet()
+            && self.in_flight.as_ref().is_none_or(|commit| commit.changes.is_empty())
     }
 
     /// Whether something that matters waits for a store that is slow.
