@@ -183,8 +183,10 @@ impl Leader {
 
     /// Some standby does not hear the pulse, and has only the store to go by.
     pub fn show_life(&mut self, now: Now) {
-        // With sites missing it leaves the store idle at times, so that a standby that reaches them all can try.
-        self.outbox.show_life(now, if self.doubts.missing.is_empty() { SIGN_MS } else { IDLE_MS + SIGN_MS });
+        // With sites missing or late it leaves the store idle at times, so that a standby that reaches all can try.
+        let mut gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
+        let reaches_all = self.doubts.missing.is_empty() && gatherings.all(|cut| now.steady_ms < cut.late_ms);
+        self.outbox.show_life(now, if reaches_all { SIGN_MS } else { IDLE_MS + SIGN_MS });
     }
 
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {
