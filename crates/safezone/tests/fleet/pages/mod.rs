@@ -108,23 +108,18 @@ async fn a_new_leader_resolves_an_alert_that_the_store_knows_nothing_of_and_leav
 {
     let mut chain = Chain::start("").await?;
     chain.turn(false, Node::Coordinator(0)).await?;
-    let firing = |name| json!({"labels": {"alertname": name, "rule": RULE}});
-    let (forgotten, foreign) = (firing("SafezonePartialFinding"), firing("Foreign"));
-    chain
-        .cluster
-        .http()
-        .post(&chain.alerts_url)
-        .json(&[forgotten, foreign])
-        .send()
-        .await?
-        .error_for_status()?;
+    // Ours carry the rule's own labels. With others, it is the alert of another fleet's rule of the same name.
+    let firing = |name, severity| json!({"labels": {"alertname": name, "rule": RULE, "severity": severity}});
+    let alerts =
+        [firing("SafezonePartialFinding", "page"), firing("Foreign", "page"), firing(RULE, "staging")];
+    chain.cluster.http().post(&chain.alerts_url).json(&alerts).send().await?.error_for_status()?;
     ensure!(chain.alert("SafezonePartialFinding").await?.is_some());
 
     let leader = Node::Coordinator(chain.cluster.leader().await?);
     chain.cluster[leader].kill();
     let resolved = async || chain.alert("SafezonePartialFinding").await.ok()?.is_none().then_some(());
     wait_until("the forgotten alert is resolved", PATIENCE, resolved).await?;
-    ensure!(chain.alert("Foreign").await?.is_some());
+    ensure!(chain.alert("Foreign").await?.is_some() && chain.alert(RULE).await?.is_some());
     Ok(())
 }
 
