@@ -120,6 +120,20 @@ fn recorded_logs_show_when_a_rule_would_have_fired() {
 }
 
 #[test]
+fn an_unreadable_log_does_not_pass_for_a_quiet_site() {
+    let config = "window = '5s'\n[fields]\nms = { type = 'number' }\n[[rule]]\nname = 'slow'\nvalue = 'mean(ms)'\nabove = 100";
+    let folder = tempfile::tempdir().unwrap();
+    let open_with = |second: &[u8]| {
+        let paths = ["first", "second"].map(|name| folder.path().join(name));
+        std::fs::write(&paths[0], "{\"time\": 1800000000}\n{\"time\": 1800000010}\n").unwrap();
+        std::fs::write(&paths[1], second).unwrap();
+        Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &paths, "time").map(drop)
+    };
+    open_with(b"").unwrap();
+    assert!(open_with(b"\x1f\x8b\x08").unwrap_err().to_string().contains("second is JSON with a time"));
+}
+
+#[test]
 fn the_audit_catches_each_kind_of_wrong_answer() {
     let outcome = play("sites-down-crossing", &options(&[Protocol::Push]));
     let (rule, Shape { fill_ticks, ticks, .. }) = (&outcome.rules.rules()[0], outcome.shape);

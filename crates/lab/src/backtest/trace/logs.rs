@@ -36,9 +36,7 @@ impl Logs {
         let spans: Vec<_> =
             paths.par_iter().map(|path| Log::open(path, time_field)?.span()).collect::<Result<_>>()?;
         let span = spans.into_iter().flatten().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
-        let (first, last) = span.with_context(|| {
-            format!("no record has a time in `{time_field}`; name the field that has it with --time-field")
-        })?;
+        let (first, last) = span.context("the logs are empty")?;
         let fill_ticks =
             rules.rules().iter().map(|rule| rule.window_ticks).max().context("there are no rules")?;
         let ticks = last.0 - first.0 + 1;
@@ -132,12 +130,18 @@ impl Log {
         Ok(None)
     }
 
-    /// The first record's tick and the latest.
+    /// The first record's tick and the latest. A file of which nothing can be read must not pass for a quiet site.
     fn span(mut self) -> Result<Option<(Tick, Tick)>> {
         let mut span: Option<(Tick, Tick)> = None;
         while let Some((tick, _)) = self.next()? {
             span = Some(span.map_or((tick, tick), |(first, last)| (first, last.max(tick))));
         }
+        ensure!(
+            span.is_some() || self.skipped == 0,
+            "no line of {} is JSON with a time in `{}`; decompress it, or name the field with --time-field",
+            self.path.display(),
+            self.time_field
+        );
         Ok(span)
     }
 
