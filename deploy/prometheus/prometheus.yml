@@ -1,4 +1,4 @@
-# ca.pem and read.token come from the authority's directory, and go beside this file.
+# ca.pem and read.token come from the authority's directory, and go beside this file, owned by Prometheus's user.
 rule_files: [safezone.rules.yml]
 
 scrape_configs:
