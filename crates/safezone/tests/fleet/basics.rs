@@ -31,6 +31,10 @@ async fn killing_sites_under_load_loses_and_doubles_nothing() {
         let wound = trial.hurt(Harm::Site(Blow::Kill, kill % 4)).await.unwrap();
         trial.mend(wound).await.unwrap();
     }
+    // A restart can fit between two batches. This one waits, so that some batch has to be sent again.
+    let wound = trial.hurt(Harm::Site(Blow::Kill, 0)).await.unwrap();
+    trial.run_until(clock::unix_ms() + 300).await.unwrap();
+    trial.mend(wound).await.unwrap();
     // This cut's window holds every kill, and the checker recomputes it from what was acknowledged.
     next_cut(&trial, "a whole cut", is_certain).await;
 
