@@ -12,6 +12,9 @@ const MAX_LAG_MS: i64 = 700;
 /// Nor may its tick end further ahead than this.
 const MAX_LEAD_MS: i64 = 300;
 
+/// A clock that ran ahead prolongs the doubt about a loss by at most this, the largest step that a site follows at once.
+const MAX_DOUBTED_LEAD_MS: u64 = 10_000;
+
 /// An absent site that answers, but not in time, is asked again after this long. It has no way to tell that it is late.
 const RECHECK_MS: u64 = 800;
 
@@ -48,6 +51,8 @@ pub(super) struct Seat {
     /// When its last valid report came, or would have come over a sound network.
     pub heard_ms: Option<u64>,
     pub lag_ms: Option<i64>,
+    /// The last tick that it can have stamped a batch with while its clock was seen to run ahead.
+    stamped_through: Tick,
     /// Whether it has spoken since it was last probed, and not in time.
     pub was_late: bool,
     /// The tick that it has confirmed its checks through.
@@ -78,6 +83,11 @@ impl Seat {
     pub fn is_timely(&mut self, now: Now, report: &Report) -> bool {
         let lag_ms = now.unix_ms.cast_signed().saturating_sub_unsigned(report.through.end_ms());
         self.lag_ms = Some(lag_ms);
+        if lag_ms < -MAX_LEAD_MS {
+            let lead_ms = lag_ms.unsigned_abs().min(MAX_DOUBTED_LEAD_MS);
+            self.stamped_through =
+                self.stamped_through.max(Tick::at(now.unix_ms + lead_ms + RECHECK_MS + PATIENCE_MS));
+        }
         self.was_late = !(-MAX_LEAD_MS..=MAX_LAG_MS).contains(&lag_ms);
         !self.was_late
     }
@@ -116,7 +126,8 @@ impl Seat {
         let rolled_back =
             log == mark.log && (started_short || (through > mark.tick && position < mark.position));
         if rolled_back || log != mark.log {
-            mark.lost_through = known_loss.max(Some(process.boot_tick.max(mark.tick)));
+            mark.lost_through =
+                known_loss.max(Some(process.boot_tick.max(mark.tick).max(self.stamped_through)));
         }
         self.rolled_back = rolled_back.then_some(log);
         // A rolled-back log keeps its old mark until it is renamed, so that the next leader sees the same.

@@ -57,7 +57,7 @@ fn the_first_200_seeds_break_no_promise() {
 fn seeds_that_found_bugs_break_no_promise() {
     assert_seeds_keep_the_promises([
         317, 575, 821, 5317, 5558, 6614, 9213, 9637, 11_759, 13_459, 16_409, 19_098, 29_460, 37_771, 47_706,
-        60_497,
+        60_497, 123_440,
     ]);
 }
 
