@@ -30,6 +30,15 @@ The mended guide was followed again on fresh containers, with other names and an
   and 4,371 requests that nginx had served. A rotation of nginx's log under traffic lost none either.
 - A shutdown and boot of all five hosts: every service came back, with the same sums.
 - The runbook's missing site, with `retire` and `add`; renewing, and revoking a site; replacing a member of etcd; an audit.
-- `rules check` and `rules test` on `examples/` and on the documents' own samples, and a backtest of nginx's logs.
+- `rules check` and `rules test` on `examples/` and on the samples of the rules' page, and a backtest of nginx's logs.
 
 The demo's calm spell took 96 and 104 messages, where heartbeats alone would be 32. That was left as it is.
+
+## The tests on two cores
+
+`taskset -c 30,31 ./test.sh`, in a fresh clone, on a machine of 32 cores whose load was 2 to 19.
+
+| Commit | Result |
+|---|---|
+| `0004b74` | 311 of 313. Neither failure was for want of cores. One test planted an alert without its rule's labels, so it could never pass, and was replaced. The other was the simulator's seed 11759, since fixed |
+| `29131ca` | All 314, in 15 minutes |
