@@ -4,13 +4,14 @@ import contextlib
 import http.server
 import json
 import threading
+from datetime import datetime
 
 from record import now_ms
 
 
 class Receiver:
     def __init__(self, record):
-        self.record, self.is_refusing = record, False
+        self.record, self.is_refusing, self.alerts = record, False, {}
         receiver = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -20,6 +21,13 @@ class Receiver:
                     self.send_response(receiver.take(self.path, json.loads(body)))
                     self.send_header("Content-Length", "0")
                     self.end_headers()
+
+            def do_GET(self):
+                body = json.dumps(receiver.firing()).encode()
+                self.send_response(200 if self.path == "/api/v2/alerts" else 404)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
 
             def log_message(self, *_):
                 pass
@@ -33,11 +41,16 @@ class Receiver:
     def take(self, path, body):
         if path == "/api/v2/alerts":
             self.record.add("alerts", at=now_ms(), ends={alert["labels"]["alertname"]: alert["endsAt"] for alert in body})
+            self.alerts.update({frozenset(alert["labels"].items()): alert for alert in body})
         elif self.is_refusing:
             return 500
         else:
             self.record.add("page", at=now_ms(), page=body)
         return 200
+
+    def firing(self):
+        """As Alertmanager lists them: the last word on each set of labels, unless it has ended."""
+        return [alert for alert in list(self.alerts.values()) if datetime.fromisoformat(alert["endsAt"]).timestamp() * 1000 > now_ms()]
 
     @contextlib.contextmanager
     def refusing(self):
