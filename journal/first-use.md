@@ -36,9 +36,10 @@ The demo's calm spell took 96 and 104 messages, where heartbeats alone would be 
 
 ## The tests on two cores
 
-`taskset -c 30,31 ./test.sh`, in a fresh clone, on a machine of 32 cores whose load was 2 to 19.
+`taskset -c 30,31 ./test.sh`, in a fresh clone, on a machine of 32 cores whose load was at first 2 to 19.
 
 | Commit | Result |
 |---|---|
 | `0004b74` | 311 of 313. Neither failure was for want of cores. One test planted an alert without its rule's labels, so it could never pass, and was replaced. The other was the simulator's seed 11759, since fixed |
 | `29131ca` | All 314, in 15 minutes |
+| `360003b`, without `cargo-nextest` | All passed, in 17 minutes, though the load rose to 115 |
