@@ -1,7 +1,7 @@
 # The baseline: the classic protocol
 
 Later versions need something real to be measured against, so the first version ran the method of Sharfman,
-Schuster and Keren end to end, with one coordinator. It is at the tag `baseline`.
+Schuster and Keren end to end, with one coordinator. It is at the tag `baseline` (ee0a794).
 
 ## Its design
 
@@ -37,6 +37,52 @@ alert takes 0.43 s and 0.40 s (56 crossings each), where push takes 0.92 s.
 Far from the limit it costs little more than its heartbeats (0.111). Near the limit it resyncs back to back, and
 only the round trip holds it to about ten times the cost of push. That is the problem that the next version had
 to solve.
+
+## Against floors
+
+The tag and a9a6002 ran in turn, on seeds 1 to 3, on a 32-core machine with nothing else on it. No run broke a promise.
+On real processes, `safezone bench kestrel --sites 800 --rate 200 --window 1m --fill 1m --seed N` plays one crossing and
+its recovery in two minutes. Traffic is for each site and second.
+
+| | baseline | a9a6002 |
+|---|--:|--:|
+| messages | 0.894, 0.795, 0.943 | 0.245, 0.289, 0.293 |
+| in the worst 10 s | 4.43, 4.17, 4.90 | 0.83, 1.04, 1.04 |
+| in the steady 28 s | 0.128, 0.180, 0.231 | 0.150, 0.142, 0.152 |
+| the kernel's packets | 1.51, 1.35, 1.59 | 0.49, 0.58, 0.59 |
+| the kernel's bytes | 142, 126, 149 | 47, 54, 57 |
+| alert, ms | 29, 36, 29 | 14, 117, 22 |
+| the leader's cores | 0.035, 0.033, 0.037 | 0.024, 0.024, 0.025 |
+| the leader's MiB | 24 | 29 |
+
+With the 10-minute window (`--fill 10m`, one run each), the tag sent 0.772 messages on an 8-core machine: 3.74 in the worst
+10 s, and 1.37 packets and 130 bytes. Its alert took 73 ms. 504b3b2 sent 0.283, 1.05, 0.57 and 53, and took 119 ms.
+The tag's first attempt failed at the start, on a port that clashed with the ephemeral range.
+
+`safezone backtest --scenario NAME --sites 800 --seed N`, as ranges over the seeds:
+
+| | Messages, baseline | a9a6002 | Worst 10 s, baseline | a9a6002 | Alert ms, baseline | a9a6002 |
+|---|--:|--:|--:|--:|--:|--:|
+| calm | 0.114–0.115 | 0.116 | 0.50 | 0.70 | | |
+| slow | 0.163–0.165 | 0.130–0.133 | 2.26–2.30 | 0.71–1.00 | 325–455 | 210–215 |
+| surge | 0.251–0.286 | 0.131–0.136 | 3.54–4.41 | 0.70–1.00 | 215–645 | 115–215 |
+| hover | 7.35–7.46 | 0.683–0.694 | 8.78–9.21 | 1.50–1.70 | 425–455 | 715–815 |
+
+Floors gain nothing in a calm. In a hover they send a tenth as much, and the median alert takes nearly twice as long.
+
+## Real processes against the backtest
+
+The backtest played `kestrel` from a copy of its file with the same `rate` and `window`, and `--rtt 1ms..2ms`. It counts a cold
+start of about 7 messages a site, which a real run leaves in its fill. The last column takes those out.
+
+| Story, window | Real | Backtest | Difference | Without the cold start |
+|---|--:|--:|--:|--:|
+| 12 m, 1 m | 0.147 | 0.154 | −5% | +2% |
+| 2 m, 10 m | 0.283 | 0.267 | +6% | +37% |
+| 2 m, 1 m | 0.245, 0.289, 0.293 | 0.265, 0.269, 0.267 | −8%, +7%, +10% | +20%, +38%, +42% |
+
+So the long story agrees, and **the short ones agree only because two errors cancel**. Real sites spend 5 to 10 more messages
+each on a quick crossing. A guess, not tested: real batches land a tick early or late, which breaks tight floors.
 
 ## The backtest's speed
 

@@ -1,6 +1,6 @@
 # Keeping pulses ahead of the sites
 
-Every run here was on a 32-core machine shared with other work, at load averages of 28 to 136. CPU times mean
+Unless it says otherwise, a run here was on a 32-core machine shared with other work, at load averages of 28 to 136. CPU times mean
 something; delays are upper bounds.
 
 ## The duel
@@ -30,9 +30,28 @@ The duel is gone, but **neither run of the new build passed**: sites that seal s
 quiet machine. That the 90 s without a leader was this duel is likely, and not shown. 10,000 sites with three
 coordinators were not run, because the stand-ins need 30,000 open files and the limit was 20,000.
 
-## What a coordinator costs
+## On a quiet machine
 
-These are from before that change.
+With nothing else running, every run passed, and none had an UNCERTAIN. Each had six crossings. With three coordinators, both
+leaders are killed at each crossing, and the mean is for all three together. Stand-ins were up to 0.4 s late.
+
+| `safezone bench-leader …` | Commit | Cores, mean | Worst second | MiB | Alerts, s |
+|---|---|--:|--:|--:|---|
+| `--sites 6000 --coordinators 3` | 5dc21c9 | 0.38 | 0.99 | 121 | 0.58 to 0.69 |
+| | 504b3b2 | 0.40, 0.40, 0.38 | 1.13, 1.09, 0.96 | 125 | 0.58 to 0.79 |
+| | 26adc98 | 0.55, 0.54 | 1.34, 1.16 | 125 | 0.66 to 0.87 |
+| `--sites 10000` | 5dc21c9 | 0.15 | 0.62 | 184 | 0.24 to 1.41 |
+| | 504b3b2 | 0.20, 0.19 | 1.21, 0.73 | 191 | 0.26 to 1.52 |
+
+26adc98 ran on another machine, where the sites of `bench kestrel` also took half as much again. So its higher figures are
+probably the machine's. The limit on open files was the same, so **a failover at 10,000 sites has still not been run**.
+
+With 800 real sites and 64 rules, in the [runs against Prometheus](prometheus-rival.md), the leader took 0.056 core and
+164 MiB with a 10-minute window, and 0.069 and 168 with one minute.
+
+## On the busy machine
+
+These are from before the duel was mended.
 
 | `safezone bench-leader …` | Cores, mean / worst second | MiB | Alerts | Stand-ins late by |
 |---|--:|--:|---|--:|

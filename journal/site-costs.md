@@ -19,6 +19,10 @@ with builds (load 50 to 150 on 32 cores), so times are noisy. The window held 90
 Arrow, with `--format arrow --rate 3000000 --batch 30000 --duration 60s` at 29c79ad: 3.0 million records a second on
 0.136 core, which is 22 million a core, with a p99 of 6.2 ms against a bare 3.9.
 
+The same at 5dc21c9, for 2 and 64 rules side by side at load 28 to 39: 0.095 and 0.163 core, 20.4 and 34.0 MiB, a p99 of 8.3 and
+9.4 ms against a bare 5.3 and 6.0, and restarts of 194 and 516 ms. Arrow, three runs of 30 s on a quiet machine: 3.0 million a
+second on 0.174 to 0.178 core, which is 17 million a core, with a p99 of 3.1 ms against a bare 1.0.
+
 **The p99 of seconds** came in both first runs, which ran side by side while the machine's load passed 150. I did not find
 whether the disk or the scheduler stalled, and it did not come again. It did show that the comparison was unfair:
 batches were timed from when they were due, and the bare fsyncs one after another, so a stall counted once for them.

@@ -1,6 +1,6 @@
 //! A real Prometheus beside the product. Each second it scrapes the same sites' sums, and evaluates the same rules.
 //!
-//! `journal/prometheus-rival.md` has the settings that were tried.
+//! `journal/prometheus-rival.md` explains its settings.
 
 mod comparison;
 mod pager;

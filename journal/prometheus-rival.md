@@ -1,0 +1,56 @@
+# Prometheus as a rival
+
+The obvious way to do this job is to scrape every site's sums and evaluate the rules centrally. To be worth having, the product
+was to take 1/40 of the wire bytes and 1/20 of the central processor time, and to alert sooner. **It misses on bytes.**
+
+## Making it fair
+
+Both watch the same sites in the same run, and the oracle checks Prometheus's values too.
+
+- It scrapes sums that the sites have already windowed, so it needs no range queries.
+- A recording rule reads each series once a second and adds the sites up. The statistics use those totals.
+- Rules that share no sums are in separate groups, which run in parallel.
+- `GOGC=400`, and no compression of its log, trade memory and disk for processor time. So its memory figure is not its least.
+- Sites compress as Prometheus's own exporters do. The fastest level sent a third more.
+- An alert counts when Prometheus posts it, with no Alertmanager to wait for. Our own figures include etcd and the standbys.
+
+No figures were kept for what each of the other settings earns.
+
+## Enough crossings
+
+Steering knows only expected counts. At the 1,000 records a second that one machine can give 800 sites, chance keeps a hovering
+value on one side of its limit for many minutes. `--exact-counts` leaves that chance out. And at first a crossing counted only after
+a calm, which left three. Now every crossing that lasts 3 s counts, unless the alert was still firing.
+
+## Results
+
+`safezone bench many-rules --prometheus --coordinators 3 --exact-counts`, with Prometheus 2.42, on 32 cores. One run each, as
+safezone / Prometheus. No promise was broken. The first two had the machine to themselves; the third shared it, at loads up to 90.
+
+| | `--sites 800 --window 1m --fill 1m --duration 3m` | `--sites 800 --fill 10m --duration 160s` | `--sites 160 --fill 10m` |
+|---|--:|--:|--:|
+| commit | 5dc21c9 | 504b3b2 | 504b3b2 |
+| wire bytes/site/s | 1,133 / 6,609 = **1/5.8** | 327 / 7,507 = **1/23** | 207 / 6,840 = **1/33** |
+| central cores | 0.30 / 13.2 = 1/44 | 0.30 / 13.5 = 1/44 | 0.36 / 2.7 = 1/7.5 |
+| central MiB | 546 / 12,100 | 452 / 14,081 | 274 / 3,085 |
+| crossings | 10 | 10 | 59 |
+| median delay, ms | 596 / 1,195 | 952 / 1,273 | 860 / 920 |
+| worst delay, ms | 1,533 / 3,329 | 1,476 / 1,895 | 1,432 / 2,958 |
+
+The lead in delay is small, and rests on few crossings at 800 sites.
+
+## Why the bytes miss
+
+One rule hovers, so every site reports at every beat, and the messages are about 0.7 a second in all three runs. What differs is
+how much each carries.
+
+The first run shortened the window to save time, on the guess that it would not matter. It matters most. The backtest, at 800
+sites and the same rate, gives 1,094 bytes for a 1-minute window and a 3-minute story, 302 with a 10-minute window, and 212
+with a 10-minute story too. At 150,000 records a second the short window still costs 806. Probably the calm rules' floors keep
+breaking, as a short window moves faster; that was not traced.
+
+The scenario as written, 20 minutes after a 10-minute fill, was run only at 160 sites. There 1/40 allows 171 bytes. Its quietest 20 s
+took 141, and the whole story 207. The backtest's estimate for it is a fifth too low (175, where the run's own count gives 223).
+
+00c2934 came after these runs, and took the backtest from 175 bytes to 160, and the second run's from 320 to 297. That would not close
+the gap, and the comparison was not repeated.
