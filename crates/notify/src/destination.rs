@@ -59,10 +59,10 @@ impl Destination {
         }
     }
 
-    /// What it answers to a GET, if it can be reached.
+    /// What it answers to a GET, if that succeeds.
     pub async fn get(&self, timeout: Duration) -> Option<Vec<u8>> {
         let response = self.http.get(self.url.clone()).timeout(timeout).send().await.ok()?;
-        Some(response.bytes().await.ok()?.into())
+        Some(response.error_for_status().ok()?.bytes().await.ok()?.into())
     }
 
     /// Posts JSON once. True if it was taken.
