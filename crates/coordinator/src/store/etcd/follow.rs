@@ -64,7 +64,7 @@ async fn look(member: &Member, keys: &Keys, copy: &SharedCopy) -> anyhow::Result
             "limit": RECORDS_PER_PAGE,
             "serializable": true,
         });
-        let page: Range = member.call("kv/range", &request).await?;
+        let page: Range = member.range(&request).await?;
         for pair in page.kvs {
             after = pair.key;
             records.push(Packed(pair.value.into()));

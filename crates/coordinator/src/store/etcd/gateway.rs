@@ -69,7 +69,16 @@ impl Member {
         Self { url: url.trim_end_matches('/').to_owned(), http }
     }
 
-    /// Calls a method, such as `kv/range`.
+    /// Reads a range of keys.
+    ///
+    /// The call runs to its end even if it is dropped, so that its connection goes back to the pool. Otherwise every
+    /// attempt that loses a race costs a new connection, and those alone can keep a slow member slow.
+    pub async fn range(&self, request: &Value) -> anyhow::Result<Range> {
+        let (member, request) = (self.clone(), request.clone());
+        tokio::spawn(async move { member.call("kv/range", &request).await }).await?
+    }
+
+    /// Calls a method, such as `kv/txn`.
     pub async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> anyhow::Result<T> {
         let response = self.post(method, request).timeout(CALL_TIMEOUT).send().await?;
         let status = response.status();

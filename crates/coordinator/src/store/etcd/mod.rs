@@ -74,7 +74,7 @@ impl Etcd {
     async fn compact(&self) {
         let request = &json!({"key": encode(self.keys.head())});
         let compact = |member: Member| async move {
-            let revision = member.call::<Range>("kv/range", request).await?.header.revision;
+            let revision = member.range(request).await?.header.revision;
             // This fails if nothing was written since the last time. If it fails otherwise, the next will do.
             let _ = member.call::<IgnoredAny>("kv/compaction", &json!({"revision": revision})).await;
             Ok(())
@@ -87,9 +87,7 @@ impl Etcd {
 impl Backend for Etcd {
     async fn head(&self) -> Stamp {
         let request = &json!({"key": encode(self.keys.head())});
-        self.members
-            .race(GAP, |member| async move { head_in(&member.call("kv/range", request).await?) })
-            .await
+        self.members.race(GAP, |member| async move { head_in(&member.range(request).await?) }).await
     }
 
     async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Stamp {
@@ -123,7 +121,7 @@ impl Backend for Etcd {
         let prefix = self.keys.records();
         let request =
             &json!({"key": encode(&prefix), "range_end": encode(self.keys.records_end()), "keys_only": true});
-        let listed: Range = self.members.race(SLOW_GAP, |member| member.call("kv/range", request)).await;
+        let listed: Range = self.members.race(SLOW_GAP, |member| member.range(request)).await;
         let stamp = |key: &[u8]| str::from_utf8(key).ok()?.strip_prefix(&prefix)?.parse().ok();
         listed.kvs.iter().filter_map(|pair| stamp(&pair.key)).collect()
     }
@@ -140,7 +138,7 @@ impl Backend for Etcd {
 
     async fn note(&self) -> Option<Vec<u8>> {
         let request = &json!({"key": encode(self.keys.note())});
-        let mut found: Range = self.members.race(GAP, |member| member.call("kv/range", request)).await;
+        let mut found: Range = self.members.race(GAP, |member| member.range(request)).await;
         found.kvs.pop().map(|pair| pair.value)
     }
 
