@@ -4,6 +4,7 @@ Each judge yields one (time, complaint) for each thing that it checks; the compl
 """
 
 import bisect
+import itertools
 from collections import defaultdict
 from datetime import datetime
 from decimal import Decimal
@@ -230,8 +231,11 @@ def flaws_of(status, seen_at, cut, truth):
         yield f"the cut is over {sites}"
     # A partial finding is over the data at hand. A new disk may answer for a tick from just before the loss.
     losses = truth.losses(tick * TICK_MS, seen_at) if partial else []
-    if any(loss["disk"] == "old" and loss["node"] in sites for loss in losses):
-        return  # A client cannot tell which batches an old disk has left.
+    for loss, part in itertools.product(losses, cut["sites"]):
+        if loss["disk"] == "old" and loss["node"] == part["site"]:
+            logs_before = {ack["answer"]["log"] for ack in truth.acks[part["site"]] if ack["at"] < loss["began"]}
+            if loss["began"] <= tick * TICK_MS or part["log"] not in logs_before:
+                return  # A client cannot tell which batches an old disk has left.
     rows = []
     for part in cut["sites"]:
         acks = truth.acks[part["site"]][slice(*truth.span(part["site"], tick))]
