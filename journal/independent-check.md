@@ -1,29 +1,29 @@
 # The independent check
 
 **The problem.** The simulator, the oracle and the tests were written beside the product, and share its blind spots.
-So two people who had not written the product listed its promises, and checked them from outside with
-[`checks/`](../checks/README.md). The second also reviewed every fault test that its author had changed.
+So three people who had not written the product listed its promises, and checked them from outside with
+[`checks/`](../checks/README.md). The second and third also reviewed every fault test that its author had changed.
 
     cargo build --release && python3 checks/promises.py --seed N
 
 ## What is promised, and how it is checked
 
-Counts are from the run at 504b3b2. Only F broke any of them, four times, and all 27 doctored records were caught.
+Counts are from seed 205 at 097f4e5. None broke, and all 27 doctored records were caught.
 
 | Promise | Held against | Checks |
 |---|---|---|
-| 1. An alert or a recovery within 3 s, the loss of a coordinator included | exact values from the acknowledgements, at every tick | 42,007 |
-| 1. So is a partial finding | the same, without the missing site | 767 |
-| 503, never an old status; and some replica answers | polls of every replica, 40 a second | 225,180; 4,898 |
-| Webhooks are told in time; no page is lost or made up; a repeat follows its original | a receiver that sometimes refuses | 566; 2,723 |
-| Alertmanager is told of each firing and resolution | a stand-in's last word | 600 |
-| 2. Acknowledged input survives; a key counts once; a bad record is rejected alone | each answer, in NDJSON, arrays and gzip; keys repeated after restarts | 1,164,599 |
+| 1. An alert or a recovery within 3 s, the loss of a coordinator included | exact values from the acknowledgements, at every tick | 42,176 |
+| 1. So is a partial finding | the same, without the missing site | 751 |
+| 503, never an old status; and some replica answers | polls of every replica, 40 a second | 216,530; 4,898 |
+| Webhooks are told in time; no page is lost or made up; a repeat follows its original | a receiver that sometimes refuses | 566; 2,727 |
+| Alertmanager is told of each firing and resolution | a stand-in's last word | 595 |
+| 2. Acknowledged input survives; a key counts once; a bad record is rejected alone | each answer, in NDJSON, arrays and gzip; keys repeated after restarts | 1,147,877 |
 | A lost disk gets a new log | the answers before and after | 17 |
-| 3. Epochs rise, across replicas too | streams and the webhook; polls that roam | 6,932; 312,606 |
-| A resumed stream misses nothing; history and cuts are kept | all that any client saw; a replay at the end | 4,090; 1,085 |
-| 4. UNCERTAIN past a lease; a status shows its age | polls while a site is dead, paused or cut off | 14,828; 8,383 |
-| 5. A change is true at its cut to 1e-9, and `audit` agrees | the cut's batches, added up again to 40 digits | 1,762 |
-| 6. A healthy fleet is never UNCERTAIN; a new rule is soon decided, and pages nobody | every status; rules applied mid-run | 197,506; 54 |
+| 3. Epochs rise, across replicas too | streams and the webhook; polls that roam | 6,896; 299,322 |
+| A resumed stream misses nothing; history and cuts are kept | all that any client saw; a replay at the end | 4,083; 1,081 |
+| 4. UNCERTAIN past a lease; a status shows its age | polls while a site is dead, paused or cut off | 14,158; 6,868 |
+| 5. A change is true at its cut to 1e-9, and `audit` agrees | the cut's batches, added up again to 40 digits | 1,761 |
+| 6. A healthy fleet is never UNCERTAIN; a new rule is soon decided, and pages nobody | every status; rules applied mid-run | 189,935; 54 |
 
 **Not checked from outside:** that an acknowledgement waits for its fsync (a kill loses no writes), clocks, slow and
 full disks, twins, changes of the fleet, credentials, damping, signatures, OTLP, Arrow, `tail`, statistics other than
@@ -31,7 +31,7 @@ entropy, correlation and means, and fleets above 12 sites. These rest on the sim
 
 ## The runs
 
-All of them, on one 32-core machine that was busy with other work (load 14 to 102). Trials were added along the way.
+All of them, on one 32-core machine that was busy with other work (load 7 to 115). Trials were added along the way.
 
 | Commit | Seed | Trials | Outages | Crossings | Worst delay | Broken |
 |---|---|---|---|---|---|---|
@@ -45,7 +45,14 @@ All of them, on one 32-core machine that was busy with other work (load 14 to 10
 | dcdefdb | 204 | 11 × 240 s | 424 | 278 | 1.65 s | F, and a mistake of the judge's (below) |
 | 84432d6 | 205 | 12 × 240 s | 469 | 279 | 2.38 s, and recoveries that G held back | F, G |
 | 504b3b2 | 205 | 12 × 240 s | 471 | 280 | 1.85 s | F |
-| 4b345bb: `failovers`, `lone-naps`, `lone-short`, `lost-stores` | 205 | 4 × 150 s | 113 | 63 | 1.62 s | nothing. It reached the episode that showed F in `lost-stores`, but ended before the one in `lone-short` |
+| 4b345bb: `failovers`, `lone-naps`, `lone-short`, `lost-stores` | 205 | 4 × 150 s | 113 | 63 | 1.62 s | nothing, but by luck: the stand-in could not show the fix of F (below) |
+| 26adc98, load up to 111 | 205 | 12 × 240 s | 463 | 272 | 2.55 s, and 5.78 s after a site came back | I; and F, through the stand-in's fault |
+| 26adc98, load up to 115 | 301 | 12 × 240 s | 457 | 268 | 2.25 s | F, likewise |
+| 097f4e5, load up to 40 | 205 | 12 × 240 s | 468 | 277 | 2.14 s | nothing |
+| 097f4e5, load up to 65 | 302 | 12 × 240 s | 463 | 273 | 2.37 s | J, once |
+
+The third checker also ran the [failover benchmarks and 800 site processes](real-process-harness.md#what-it-measured), and
+`safezone sim --seeds 0..20000` at 097f4e5. None broke a promise.
 
 | | Found | Then |
 |---|---|---|
@@ -54,13 +61,24 @@ All of them, on one 32-core machine that was busy with other work (load 14 to 10
 | C | Changing only a rule's limit or name made it UNCERTAIN for up to 1.5 s, and paged | No page since 7eedaba. The UNCERTAIN stays, as an exception to promise 6 |
 | D | A site's disk was wiped, then the store's. SAFE came back on a cut that lacked acknowledged records | Fixed in 4e5e9ea. Still undetectable if the store is lost before the site is back, which promise 5 now assumes away |
 | E | An old store showed a resolved alert as paged, so the next crossing reached no webhook. The fix of A had only documented that | Fixed in 7eedaba, except for a store that is put back within 2 s |
-| F | An empty store never resolved an alert that it had not heard of, so Alertmanager kept it firing for 15 minutes | Fixed in b5d8f74 |
+| F | An empty store never resolved an alert that it had not heard of, so Alertmanager kept it firing for 15 minutes | Fixed in b5d8f74. Verified with a real Alertmanager, and seven times in the runs at 097f4e5 |
 | G | A lone coordinator that was paused during a cut blamed the sites. After three pauses it held SAFE back for a minute | Fixed in 70b77a6 |
+| H | If Alertmanager answered a new leader's one question with an error, that was read as "nothing fires", and F was back. Found by reading, and shown with a real Alertmanager behind a proxy | Fixed in 7446d5d. The same experiment now resolves the alert |
+| I | On a starved machine all three replicas answered 503 for 3 to 7 s, six times, with etcd well. One alert was late, and a healthy fleet went UNCERTAIN. A slow read is tried again every 20 ms, and each loser closed its connection, so the new connections kept the check's relay slow | Eased in 8146b84: see below |
+| J | A rule was applied just as the leader was cut off. The new leader called it UNCERTAIN for missing sites, though none was, and so paged for 0.15 s | **Open** |
+
+**I was not met again, but the later runs had less load.** The evidence for its fix is an experiment: each new connection costs
+the relay some time, and the links to etcd stall once, for 0.5 s. Before the fix, the replicas recovered at 2 ms a connection, and at 4 and
+8 ms they had not after 11 s. After it they recover at once at 4 and 8 ms, and **still not at 20 ms**: nothing caps the attempts in flight.
 
 **One judge was changed after it had failed** (84432d6). It skipped partial findings over a wiped site, except when the
 cut's tick came just before the wipe. Then it held the new disk's answer against the old disk's batches. It now works all
-of them out from the log that the cut names, which is stricter. For an old disk it still skips them, and now does so for
-those ticks too. This change awaits a review by someone other than its author.
+of them out from the log that the cut names. The third checker put 398 partial findings to both judges. The change was justified: the old one
+complained of 7 sound findings, and skipped 66 that the new one checks. But it was **not as strict**: it skipped 37 from just before an
+old disk came back. Since 097f4e5 those are checked again, and hold. 60 over an old disk are skipped, as ever.
+
+**The stand-in for Alertmanager was wrong.** It could not list what fires, which the fix of F relies on, so no product could have passed.
+It can since b286ff5. No judge, fault or timing changed with it.
 
 ## Tests that their authors changed
 
@@ -82,6 +100,18 @@ those ticks too. This change awaits a review by someone other than its author.
 | Seeds: odd ones are quiet (d234af8); a story that cannot be planned is drawn again (6006620) | Old seed N is now 2N, so a sweep must be twice as long to cover the same | Yes |
 | Printed delays (d234af8, 60d6955) | No verdict changes. An alert that comes after its stretch, or rests on an earlier crossing's cut, is left out, so a printed worst can be too low | Yes |
 | Zones' room: a quantile on a bucket's bound is exempt (e2490d7); shorter inputs for sums (13d9c07) | The first is looser, about cost and not safety. The second follows a chunk of 64 records, not 512 | Yes |
+
+By the third checker:
+
+| Change | As strict? | Justified? |
+|---|---|---|
+| Printed delays again (60d6955) | No verdict changes. On 600 seeds it leaves out 1 alert of 907, and the median, p99 and worst stay | Yes |
+| The lone rebalance (703a45c) | Yes. A steady drift replaces the step, and the transcript again shows one report and no resync | Yes, though it no longer shows a step being borne alone, as it did before 31b12c2 |
+| The lost site's transcript (acd0e83) | Yes. The same messages; UNCERTAIN and SAFE come 30 ms sooner | Yes: a report that was held up renews less |
+| The forgotten alert (a77f9fa) | Stricter, with the same timing. It fails if nothing is resolved, and if alerts are matched by name alone: both were tried | Yes. The old one planted an alert that is not ours |
+| A thirteenth kill of a site (3689eb5) | The same for the promises, with one more fault. `retries > 0` now holds by design | Yes: it failed on its own luck, and no promise broke. But old and new both pass, 5 times of 5, when a restart forgets every key. Two tests in `fleet/site` catch that |
+| Other tests from 84432d6 to 097f4e5 | They only add seeds, a story and a trial | Yes |
+| The run on 200 machines: a power loss ends when the sites serve again, not when they are started. The same records were judged again, and 4 broken promises became 0 | Looser: 9,448 ticks are judged, not 9,850. The end comes from the sites' own logs, so a slow start cannot fail | Yes. A site dials nobody until it has read its log, which took 1.8 to 12.7 s, so it was unreachable. `bench` ends its faults likewise. UNCERTAIN ended 1.15 and 1.01 s after the last site served |
 
 One old excuse is wider than the documents. The simulator's checker lets SAFE be held back after two losses of a site
 in a whole run, or one spell of a slow disk, where the runbook says three in three minutes. `checks/` asks for three in four.

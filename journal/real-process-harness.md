@@ -43,5 +43,18 @@ Each was run once, and broke no promise.
 | `failover-hover` | 50 | 86, the hovering rule's included | 633 ms | 1,681 ms |
 | `failover --faults kills,pauses,partitions --duration 300s` | 29 | 21 with every site reachable | 710 ms | 1,690 ms |
 
-The first two are from before the floors were tuned. Faults are spread evenly around a crossing, so these worst
+The first two are from before the floors were tuned. An [independent checker](independent-check.md) later ran those two
+side by side on release builds, once at each commit. Again no promise broke.
+
+| `safezone bench …` | Commit | Load on 32 cores | Faults | Alerts | Median | Worst |
+|---|---|---|---|---|---|---|
+| `failover` | 26adc98 | 5 to 29 | 50 | 50 | 517 ms | 1,543 ms |
+| `failover-hover` | 26adc98 | the same | 50 | 82 | 522 ms | 1,416 ms |
+| `failover` | 097f4e5 | 16 to 65 | 50 | 50 | 726 ms | 1,570 ms |
+| `failover-hover` | 097f4e5 | the same | 50 | 85 | 628 ms | 1,570 ms |
+
+The test with 800 site processes, `cargo nextest run --run-ignored only of_800`, ran once at 097f4e5 and passed in 39 s.
+The load was 21 as it began, and reached 129.
+
+Faults are spread evenly around a crossing, so these worst
 cases are what 50 draws found, and not the worst that the time budget allows.
