@@ -42,7 +42,7 @@ The price is that each site's share is halved, which doubles the curvature that 
 
 A heartbeat every 7 s of a 10 s lease leaves time for one to be lost. Instead it comes at 9 s, and one that is 350 ms late is asked for
 on every route. That is 16% of all calm traffic. The risk was UNCERTAIN on a lossy network, since TCP may take most of the remaining
-second to send a packet again. [The run on 200 machines](full-scale.md) tested that.
+second to send a packet again. [At 0.5% loss](full-scale.md) it did not come about.
 
 ## Failover inside the 3 s
 

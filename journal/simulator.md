@@ -22,6 +22,9 @@ sealing, and models the rest. A seed takes about 0.13 s of CPU. [testing.md](../
 | 504b3b2 | 100000..130000 | fresh | 6 |
 | **10f5fc2** | **0..10000** | used to find bugs | **0** |
 | 10f5fc2 | 200000..230000 | fresh | 2 |
+| 10f5fc2, with a first fix for 123440 | 300000..320000 | fresh | 12, of which 7 were that fix's doing |
+| **360003b** | **0..10000** | used to find bugs | **0** |
+| 360003b | 400000..420000 | fresh | 4 |
 
 Seeds up to 80,000 were used to find bugs, on the commits in between. The 10,000 at 10f5fc2, of which 50 have 800 sites,
 had 167,343 cuts recomputed, and 12.0 million ticks at which only one status was right.
@@ -36,7 +39,7 @@ Recoveries include those for which SAFE is held back, for up to 45 s, after a si
 
 ## What still fails
 
-About one fresh seed in 7,500. These all fail at 10f5fc2, and the checker has not been taught to excuse them.
+About one fresh seed in 6,000. The checker has not been taught to excuse them. 
 
 | Seeds | What happens |
 |---|---|
@@ -47,7 +50,10 @@ About one fresh seed in 7,500. These all fail at 10f5fc2, and the checker has no
 | 31100 | All sites were gone, and one returns to a paced rule just after a beat. The partial finding is 30 ms late |
 | 105126 | The store forgets a loss of input, which is found again and dated later. UNCERTAIN for another window |
 | 118436 | A site that had no input yet gets an empty disk. The leader cannot know that nothing was lost; the checker expects it to |
-| 123440 | A site's clock is 9 s ahead, it gets a twin, and it loses its disk. **SAFE comes back** once a window has passed, though the lost input bore later ticks |
+| 417269 | A twin answers a new leader before the real site does. **SAFE is stored on a cut with the twin's empty window**, and UNCERTAIN follows 0.26 s later. Without asking every process that has the name, nobody can tell |
+| 311297 | Two leaders are lost within 1.4 s, while a site's lease ends. Clients get 503, and hold FIRING for 4 s too long |
+| 304108, 307617, 319546 | Two coordinators are paused or cut off within seconds, and a site counts as missing though it is up |
+| 306079, 401135, 410828, 411229 | A late partial finding, and three that are UNCERTAIN for too long. Not traced |
 
 The first row could be closed by acknowledging heartbeats, which would double calm traffic.
 
@@ -68,6 +74,7 @@ The first row could be closed by acknowledging heartbeats, which would double ca
 | A standby that woke gave a dead leader as long again as it had slept | dcd72d5 |
 | A new leader called a site missing that had been back for 3 s | 8f38d3a |
 | **SAFE on a cut without a site that had been added**, when the store's answer was lost | 6bf770b |
+| **SAFE while lost input was in the window**, since a clock that ran ahead had stamped it with later ticks (seed 123440). Adding the whole lead to the doubt kept seven other seeds UNCERTAIN for too long; the last tick that was heard is enough | 360003b |
 
 It missed two that [`checks/`](../checks/README.md) found: a loss of input that was forgotten with the store, and a
 leader that blamed the sites for its own pause. Its checker excuses what follows a lone coordinator's loss, or a store

@@ -1,0 +1,29 @@
+# The journal
+
+One file for each decision: the problem, what was tried and what it measured, and where we guessed wrong. Figures are those of the commit
+that each names. [docs/](../docs) says how things are now.
+
+| The method | |
+|---|---|
+| [baseline](baseline.md) | The classic protocol, which everything is measured against |
+| [floors](floors.md) | Why sites check at beats and write their own floors |
+| [silence](silence.md) | What each mechanism earns, and how the tuning went |
+| [zones](zones.md), [expression zones](expression-zones.md) | Safe functions that are proved, for any statistic |
+
+| The site | |
+|---|---|
+| [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
+| [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
+| [costs](site-costs.md) | Processor, memory and disk |
+
+| The coordinator | |
+|---|---|
+| [store](store.md), [under load](coordinator-under-load.md) | Terms, epochs and failover |
+| [pages](pages.md), [dashboard](dashboard.md), [credentials](credentials.md) | What on-call sees, and who may connect |
+
+| Checking it | |
+|---|---|
+| [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
+| [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
+| [Prometheus](prometheus-rival.md) | The rival, run for real |
+| [a host's record](test-bed-record.md), [full scale](full-scale.md) | 120 million records a second on 204 machines |
