@@ -97,6 +97,14 @@ impl Outcome {
         Self { tick, finding: condition.judge(&total), whole, void, parts, total }
     }
 
+    /// A site that was still filling the rule's window when it answered.
+    pub fn filling_site(&self) -> Option<SiteId> {
+        let is_filling = |part: &Part| part.sample.caveat == Some(Caveat::Filling);
+        SiteId::number(&self.parts)
+            .find(|(_, part)| part.as_ref().is_some_and(is_filling))
+            .map(|(site, _)| site)
+    }
+
     pub fn sums_of(&self, site: SiteId) -> Option<&[i128]> {
         Some(&self.parts.get(site.index())?.as_ref()?.sample.sums)
     }

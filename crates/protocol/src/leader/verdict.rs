@@ -6,7 +6,7 @@ use super::gathering::{Outcome, same_side, value_of};
 use super::roll::Doubts;
 use super::watch::Watch;
 use crate::message::RuleIndex;
-use crate::{Reason, Status, Tick};
+use crate::{Caveat, Reason, Status, Tick};
 
 /// A status, less the details that may move without a new epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +73,8 @@ impl Watch {
     /// Nothing is in doubt any more, but the last cut is from when something was. It still gives a partial finding.
     fn await_whole_cut(&mut self, doubts: &Doubts, fleet_version: u64) -> Option<Status> {
         let reason = self.said.as_ref().and_then(|said| said.reason.clone());
+        let filling = self.outcome.as_ref().and_then(Outcome::filling_site);
+        let reason = reason.or(filling.map(|site| Reason::Incomplete(site, Caveat::Filling)));
         self.say(reason.or(Some(Reason::MissingSites)), true, doubts, fleet_version)
     }
 
