@@ -18,8 +18,8 @@ Each target's last run: ten minutes on one core of a busy machine. **None failed
 | `json` | 20e7e15 | 11.1 million | 1787 |
 | `expression` | 20e7e15 | 2.6 million | 9457 |
 | `config` | b427bb3 | 7.1 million | 9295 |
-| `log` | b427bb3 | 73.8 million | 871 |
-| `wire` | b427bb3 | 116.9 million | 1589 |
+| `log` | 097f4e5 | 46.9 million | 870 |
+| `wire` | 097f4e5 | 87.4 million | 1607 |
 
 What they do not reach: inputs over 4 KiB, a site's recovery across several segments and its other files, and what the
 state machines do with a message that decodes but makes no sense.
