@@ -50,9 +50,11 @@ All of them, on one 32-core machine that was busy with other work (load 7 to 115
 | 26adc98, load up to 115 | 301 | 12 × 240 s | 457 | 268 | 2.25 s | F, likewise |
 | 097f4e5, load up to 40 | 205 | 12 × 240 s | 468 | 277 | 2.14 s | nothing |
 | 097f4e5, load up to 65 | 302 | 12 × 240 s | 463 | 273 | 2.37 s | J, once |
+| **b2ad2f0, after the last fix**, load up to 70 | 302 | 12 × 240 s | 487 | 277 | 2.24 s | nothing |
+| **b2ad2f0**, side by side with that | 303 | 12 × 240 s | 499 | 272 | 1.80 s | nothing |
 
 The third checker also ran the [failover benchmarks and 800 site processes](real-process-harness.md#what-it-measured), and
-`safezone sim --seeds 0..20000` at 097f4e5. None broke a promise.
+`safezone sim` on seeds 0..20000 at 097f4e5 and 0..10000 at b2ad2f0. None broke a promise.
 
 | | Found | Then |
 |---|---|---|
@@ -65,9 +67,9 @@ The third checker also ran the [failover benchmarks and 800 site processes](real
 | G | A lone coordinator that was paused during a cut blamed the sites. After three pauses it held SAFE back for a minute | Fixed in 70b77a6 |
 | H | If Alertmanager answered a new leader's one question with an error, that was read as "nothing fires", and F was back. Found by reading, and shown with a real Alertmanager behind a proxy | Fixed in 7446d5d. The same experiment now resolves the alert |
 | I | On a starved machine all three replicas answered 503 for 3 to 7 s, six times, with etcd well. One alert was late, and a healthy fleet went UNCERTAIN. A slow read is tried again every 20 ms, and each loser closed its connection, so the new connections kept the check's relay slow | Eased in 8146b84: see below |
-| J | A rule was applied just as the leader was cut off. The new leader called it UNCERTAIN for missing sites, though none was, and so paged for 0.15 s | **Open** |
+| J | A rule was applied just as the leader was cut off. The new leader called it UNCERTAIN for missing sites, though none was, and so paged for 0.15 s | Fixed in b2ad2f0. Rules applied on purpose at that moment paged 7 times in 100 before, and 0 in 100 after. No test pins it |
 
-**I was not met again, but the later runs had less load.** The evidence for its fix is an experiment: each new connection costs
+**Finding I did not come again, but the later runs had less load.** The evidence for its fix is an experiment: each new connection costs
 the relay some time, and the links to etcd stall once, for 0.5 s. Before the fix, the replicas recovered at 2 ms a connection, and at 4 and
 8 ms they had not after 11 s. After it they recover at once at 4 and 8 ms, and **still not at 20 ms**: nothing caps the attempts in flight.
 
@@ -78,7 +80,11 @@ complained of 7 sound findings, and skipped 66 that the new one checks. But it w
 old disk came back. Since 097f4e5 those are checked again, and hold. 60 over an old disk are skipped, as ever.
 
 **The stand-in for Alertmanager was wrong.** It could not list what fires, which the fix of F relies on, so no product could have passed.
-It can since b286ff5. No judge, fault or timing changed with it.
+It can since b286ff5. No judge, fault or timing changed with it. Someone other than their author reviewed and accepted this
+change and 097f4e5.
+
+The fixes of H, I and J began as the third checker's trial patches, so that checker is not independent of those lines. The judges that
+they then passed were written before them, by others.
 
 ## Tests that their authors changed
 
@@ -110,7 +116,7 @@ By the third checker:
 | The lost site's transcript (acd0e83) | Yes. The same messages; UNCERTAIN and SAFE come 30 ms sooner | Yes: a report that was held up renews less |
 | The forgotten alert (a77f9fa) | Stricter, with the same timing. It fails if nothing is resolved, and if alerts are matched by name alone: both were tried | Yes. The old one planted an alert that is not ours |
 | A thirteenth kill of a site (3689eb5) | The same for the promises, with one more fault. `retries > 0` now holds by design | Yes: it failed on its own luck, and no promise broke. But old and new both pass, 5 times of 5, when a restart forgets every key. Two tests in `fleet/site` catch that |
-| Other tests from 84432d6 to 097f4e5 | They only add seeds, a story and a trial | Yes |
+| Other tests from 84432d6 to b2ad2f0 | They only add seeds, a story and a trial | Yes |
 | The run on 200 machines: a power loss ends when the sites serve again, not when they are started. The same records were judged again, and 4 broken promises became 0 | Looser: 9,448 ticks are judged, not 9,850. The end comes from the sites' own logs, so a slow start cannot fail | Yes. A site dials nobody until it has read its log, which took 1.8 to 12.7 s, so it was unreachable. `bench` ends its faults likewise. UNCERTAIN ended 1.15 and 1.01 s after the last site served |
 
 One old excuse is wider than the documents. The simulator's checker lets SAFE be held back after two losses of a site
