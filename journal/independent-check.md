@@ -1,7 +1,7 @@
 # The independent check
 
 **The problem.** The simulator, the oracle and the tests were written beside the product, and share its blind spots.
-So three people who had not written the product listed its promises, and checked them from outside with
+So checkers who had not written the product listed its promises, and checked them from outside with
 [`checks/`](../checks/README.md). The second and third also reviewed every fault test that its author had changed.
 
     cargo build --release && python3 checks/promises.py --seed N
