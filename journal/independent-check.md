@@ -52,6 +52,7 @@ All of them, on one 32-core machine that was busy with other work (load 7 to 115
 | 097f4e5, load up to 65 | 302 | 12 × 240 s | 463 | 273 | 2.37 s | J, once |
 | **b2ad2f0, after the last fix**, load up to 70 | 302 | 12 × 240 s | 487 | 277 | 2.24 s | nothing |
 | **b2ad2f0**, side by side with that | 303 | 12 × 240 s | 499 | 272 | 1.80 s | nothing |
+| **b2ad2f0**, by a fourth checker, who had drafted none of the fixes; load up to 16 | 404 | 12 × 240 s | 465 | 274 | 2.28 s | nothing |
 
 The third checker also ran the [failover benchmarks and 800 site processes](real-process-harness.md#what-it-measured), and
 `safezone sim` on seeds 0..20000 at 097f4e5 and 0..10000 at b2ad2f0. None broke a promise.
