@@ -41,9 +41,9 @@ impl Stage {
         if options.exact_counts {
             script.noise.counting = 0.0;
         }
-        let window_ticks = rules.rules().iter().map(|rule| rule.window_ticks).max();
+        let window_ticks = rules.longest_window_ticks();
         let timeline = Timeline {
-            fill_ticks: options.fill.map(ticks_in).or(window_ticks).unwrap_or(0),
+            fill_ticks: options.fill.map_or(window_ticks, ticks_in),
             story_ticks: options.duration.map_or(script.duration.0, ticks_in),
         };
         ensure!(script.sites > 0 && script.regions > 0, "a scenario needs at least one site and one region");
