@@ -20,6 +20,7 @@ pub struct Metrics {
     pub seal_delay_seconds: Histogram,
     pub incomplete_rules: Gauge,
     pub links: Gauge,
+    pub plan_version: Gauge,
 }
 
 impl Metrics {
@@ -52,6 +53,11 @@ impl Metrics {
             seal_delay_seconds: seconds(registry, "seal_delay_seconds", "Time from a tick's end to its seal"),
             incomplete_rules: gauge(registry, "incomplete_rules", "Rules whose window lacks some input"),
             links: gauge(registry, "links", "Coordinators that this site is linked to"),
+            plan_version: gauge(
+                registry,
+                "plan_version",
+                "The leader's last order that this site has followed",
+            ),
         }
     }
 }

@@ -130,6 +130,7 @@ impl Uplink {
             }
         }
         self.shared.metrics.links.set(self.outboxes.iter().flatten().count() as i64);
+        self.shared.metrics.plan_version.set(self.site.plan_version() as i64);
         self.flush();
     }
 

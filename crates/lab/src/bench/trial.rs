@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use safezone_coordinator::json::RuleStatus;
 use safezone_net::{Client, ClientArgs};
-use safezone_protocol::TICK_MS;
+use safezone_protocol::{TICK_MS, Tick};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -69,6 +69,17 @@ impl Trial {
         format: Format,
         later_configs: &[&str],
     ) -> anyhow::Result<Self> {
+        Self::timed(cluster, traffic, format, later_configs, |earliest| earliest)
+    }
+
+    /// The same, from the tick that `first_tick` chooses. It is given the earliest that will do.
+    pub fn timed(
+        cluster: Cluster,
+        traffic: Arc<Traffic>,
+        format: Format,
+        later_configs: &[&str],
+        first_tick: impl FnOnce(Tick) -> Tick,
+    ) -> anyhow::Result<Self> {
         let configs = [&[traffic.rules().source()], later_configs].concat();
         let shared = Shared {
             sent: Mutex::new((Ledger::new(&configs)?, Intake::default())),
@@ -82,7 +93,7 @@ impl Trial {
             client_thread: Background::new("clients", 1)?,
             meter_thread: Background::new("meter", 1)?,
             encoder: Arc::new(Encoder::new(format, traffic.rules())),
-            start_ms: clock::unix_ms().next_multiple_of(TICK_MS) + LEAD_MS,
+            start_ms: first_tick(Tick((clock::unix_ms() + LEAD_MS).div_ceil(TICK_MS))).0 * TICK_MS,
             shared: Arc::new(shared),
             harms: Vec::new(),
             faults: Vec::new(),

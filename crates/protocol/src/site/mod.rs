@@ -176,6 +176,11 @@ impl Site {
         self.outputs.pop_front()
     }
 
+    /// The version of the leader's plan that this site follows. Each order raises it, and it is 0 when a term begins.
+    pub fn plan_version(&self) -> u64 {
+        self.duties.version
+    }
+
     /// Checks the floors, and decides whether this beat needs a report.
     fn on_beat(&mut self, beat: Tick) -> Option<Occasion> {
         self.checked = beat;

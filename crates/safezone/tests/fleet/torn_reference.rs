@@ -1,49 +1,90 @@
-//! A leader that dies in the middle of a resync.
+//! A leader that dies in the middle of an order, just as a flood takes the value across.
+//!
+//! What it orders depends on where its beats fall. A beat that sees the flood begin can draw a plain cut, and then
+//! pacing, so only the test that places the flood can count on a new reference.
 
 use std::time::Duration;
 
 use safezone_coordinator::json::State;
+use safezone_lab::bench::Trial;
 use safezone_lab::clock;
 use safezone_lab::cluster::{Cluster, Node, Party, wait_until};
+use safezone_lab::load::Format;
 use safezone_lab::promises::{DEADLINE_MS, FaultKind};
+use safezone_protocol::Tick;
+use safezone_protocol::budget::BEAT_TICKS;
 
-use crate::harness::{audit, crossing_ms, judge, replicated, start, state, traffic};
+use crate::harness::{audit, crossing_ms, judge, replicated, state, traffic};
 
-/// No other message to a site is this long: a reference holds 31 sums.
+/// No other order to a site is this long: a reference holds 31 sums.
 const REFERENCE_BYTES: u64 = 62;
 
-async fn bytes_received(cluster: &Cluster, site: usize) -> u64 {
-    let answer =
-        cluster.http().get(format!("{}/metrics", cluster.url(Node::Site(site)))).send().await.unwrap();
-    let metrics = answer.text().await.unwrap();
-    let series = metrics.split_once("safezone_link_bytes_total{direction=\"received\"} ").unwrap().1;
-    series.lines().next().unwrap().parse().unwrap()
-}
+/// The phase of the scenario `step` at which its flood begins.
+const FLOOD: f64 = 0.25;
 
 #[tokio::test]
 async fn a_reference_that_reaches_only_half_of_the_sites_hides_no_crossing() {
+    // The flood begins just after a beat, so the leader learns of it as late as can be, from broken floors.
+    let wait = |flood: Tick| (BEAT_TICKS + 1 - flood.0 % BEAT_TICKS) % BEAT_TICKS;
+    let [first, second] = tear_an_order(wait).await;
+    assert!(first >= REFERENCE_BYTES, "the order had no reference");
+    assert!(second < REFERENCE_BYTES, "the second region got the reference too");
+}
+
+#[tokio::test]
+async fn nor_does_any_other_order_wherever_the_beats_fall() {
+    tear_an_order(|_| 0).await;
+}
+
+/// Kills the leader once one region has an order that the other lacks, and holds the fleet to its promises.
+///
+/// `wait` is told when the flood could begin, and says by how many ticks to put it off. Gives the bytes that a site of
+/// each region received from a second before the crossing until the kill.
+async fn tear_an_order(wait: impl FnOnce(Tick) -> u64) -> [u64; 2] {
     // After a calm spell the rule is watched by a zone, and the leader can afford a new reference.
     let traffic = traffic("step", 8);
-    let mut trial = start(replicated(&traffic), &traffic).await;
+    let cluster = Cluster::start(replicated(&traffic)).await.unwrap();
+    let first_tick = |earliest| earliest + wait(earliest + traffic.tick_at(FLOOD));
+    let mut trial = Trial::timed(cluster, traffic.clone(), Format::Ndjson, &[], first_tick).unwrap();
+    trial.run_until(trial.time_of(traffic.fill_ticks())).await.unwrap();
     let (leader, crossing_ms) = (trial.cluster.leader().await.unwrap(), crossing_ms(&trial, &traffic, 0));
 
-    // The flood that takes the value across makes the leader send a new reference. Only the first region can hear it.
+    // Only the first region can hear what the leader makes of the flood.
     trial.run_until(crossing_ms - 1000).await.unwrap();
     let (cluster, torn_ms) = (&trial.cluster, clock::unix_ms());
     cluster.network().partition(|from, to| (from, to) == (Party::Coordinator(leader), Party::Region(1)));
     clock::sleep_until(torn_ms + 20).await;
-    let before = [bytes_received(cluster, 0).await, bytes_received(cluster, 1).await];
-    let has_it = async |site: usize| bytes_received(cluster, site).await >= before[site] + REFERENCE_BYTES;
-    let arrived = async || has_it(0).await.then_some(());
-    wait_until("the first region has a new reference", Duration::from_secs(3), arrived).await.unwrap();
-    let is_torn = !has_it(1).await;
+    let before = [Heard::by(cluster, 0).await, Heard::by(cluster, 1).await];
+    let ordered = async || (Heard::by(cluster, 0).await.plan > before[0].plan).then_some(());
+    wait_until("the first region has a new order", Duration::from_secs(3), ordered).await.unwrap();
     trial.cluster[Node::Coordinator(leader)].kill();
     trial.note_fault(FaultKind::CoordinatorLost(leader), torn_ms..u64::MAX);
-    assert!(is_torn, "the second region got the reference too");
+    let after = [Heard::by(&trial.cluster, 0).await, Heard::by(&trial.cluster, 1).await];
+    assert!(after[1].plan < after[0].plan, "the second region got the order too");
 
     let alert = state(&trial, State::Firing).await;
     trial.run_until(crossing_ms + DEADLINE_MS + 500).await.unwrap();
     let (report, cluster) = judge(trial).await;
     assert_eq!(report.verdict.alert_delays_ms.len(), 1, "{report}");
     audit(&cluster, alert.status.epoch);
+    [0, 1].map(|site| after[site].bytes - before[site].bytes)
+}
+
+/// What a site has had from the coordinators.
+struct Heard {
+    plan: u64,
+    bytes: u64,
+}
+
+impl Heard {
+    async fn by(cluster: &Cluster, site: usize) -> Self {
+        let answer = cluster.http().get(format!("{}/metrics", cluster.url(Node::Site(site)))).send().await;
+        let metrics = answer.unwrap().text().await.unwrap();
+        let series =
+            |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap();
+        Self {
+            plan: series("safezone_site_plan_version"),
+            bytes: series("safezone_link_bytes_total{direction=\"received\"}"),
+        }
+    }
 }
