@@ -100,6 +100,11 @@ impl Epoch {
     pub fn start_of(term: Term) -> Self {
         Self(term.0 * Self::PER_TERM)
     }
+
+    /// The term that gave it out.
+    pub fn term(self) -> Term {
+        Term(self.0 / Self::PER_TERM)
+    }
 }
 
 /// A reading of both clocks. Ticks follow the wall clock; leases and timeouts follow the steady one.

@@ -118,8 +118,7 @@ impl World<'_> {
         };
         changes.sort_by_key(|change| change.epoch);
         for change in changes {
-            let starts_term =
-                stream.cursor.is_none_or(|last| last.0 / Epoch::PER_TERM != change.epoch.0 / Epoch::PER_TERM);
+            let starts_term = stream.cursor.is_none_or(|last| last.term() != change.epoch.term());
             let resumed = place.is_some() && !(stream.has_gap && starts_term);
             self.note(
                 client,

@@ -77,7 +77,7 @@ impl Ledger {
             }
             // Going by each change's own time gives the same pages whether it is taken at once or in a replay.
             self.turn_due(change.at_unix_ms, &news.rules);
-            if change.epoch.0 / Epoch::PER_TERM > self.epoch.0 / Epoch::PER_TERM {
+            if change.epoch.term() > self.epoch.term() {
                 // On an old disk, pages still wait that were delivered long ago, and followed by later epochs.
                 self.outboxes.values_mut().for_each(|outbox| outbox.raise_to(change.epoch));
             }
