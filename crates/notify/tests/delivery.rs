@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use axum::routing::{MethodRouter, post};
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use reqwest::Url;
@@ -12,7 +13,7 @@ use safezone_notify::{News, Notifier, NotifyArgs, Source};
 use safezone_protocol::store::Fleet;
 use safezone_protocol::{Change, Cut, Decision, Epoch, Status, Term, Tick};
 use safezone_rules::RuleSet;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -71,7 +72,15 @@ impl Source for Leader {
     async fn confirm(&self) {}
 
     fn news(&self, after: Epoch) -> News {
-        let changes = self.store.changes.lock().unwrap()[after.0 as usize..].to_vec();
+        let changes = self
+            .store
+            .changes
+            .lock()
+            .unwrap()
+            .iter()
+            .filter(|change| change.epoch > after)
+            .cloned()
+            .collect();
         News { rules: self.rules.clone(), fleet: Arc::new(Fleet::default()), changes }
     }
 
@@ -99,15 +108,19 @@ struct Receiver {
 
 impl Receiver {
     async fn start() -> Self {
+        Self::serving(|take| Router::new().fallback_service(take)).await
+    }
+
+    async fn serving(routes: impl FnOnce(MethodRouter) -> Router) -> Self {
         let (listener, url) = listen().await;
         let (broken, (sender, bodies)) = (Arc::new(AtomicBool::new(false)), mpsc::unbounded_channel());
         let is_broken = broken.clone();
-        let router = Router::new().fallback(async move |Json(body): Json<Value>| {
+        let take = post(async move |Json(body): Json<Value>| {
             let status = if is_broken.load(SeqCst) { StatusCode::BAD_GATEWAY } else { StatusCode::OK };
             let _ = sender.send(body);
             status
         });
-        tokio::spawn(axum::serve(listener, router).into_future());
+        tokio::spawn(axum::serve(listener, routes(take)).into_future());
         Self { url, broken, bodies }
     }
 
@@ -192,4 +205,28 @@ async fn alertmanager_is_told_of_a_resolved_alert_again_and_again() {
     assert_eq!(first[0], second[0]);
     assert_eq!(second[1]["labels"]["alertname"], "SafezoneWatchdog");
     assert!(first[1]["endsAt"].as_str() < second[1]["endsAt"].as_str());
+}
+
+#[tokio::test]
+async fn a_forgotten_alert_is_resolved_though_alertmanager_first_fails_to_list_it() {
+    let labels = json!({"alertname": "slow", "rule": "slow"});
+    let (held, asked) =
+        (json!([{"labels": labels, "startsAt": "2020-01-01T00:00:00Z"}]), Arc::new(AtomicBool::new(false)));
+    let list =
+        async move || if asked.swap(true, SeqCst) { Ok(Json(held)) } else { Err(StatusCode::BAD_GATEWAY) };
+    let mut alertmanager = Receiver::serving(|take| Router::new().fallback_service(take.get(list))).await;
+
+    // The store has lost the change that fired, and holds only the recovery.
+    let store = Arc::new(Store::default());
+    (0..2).for_each(|_| store.flip());
+    store.changes.lock().unwrap().remove(0);
+    store.elect(&NotifyArgs { alertmanager: vec![alertmanager.url.clone()], ..NotifyArgs::default() });
+
+    for _ in 0..6 {
+        let told = alertmanager.next().await;
+        if told[0]["labels"] == labels {
+            return assert_eq!(told[0]["startsAt"], "2020-01-01T00:00:00Z");
+        }
+    }
+    panic!("the alert still fires");
 }

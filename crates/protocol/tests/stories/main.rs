@@ -83,3 +83,15 @@ fn a_leader_that_wakes_vouches_for_nothing_until_it_has_cut_again() {
     let transcript: String = (0..100).map_while(|_| (!stage.vouches()).then(|| stage.run(10))).collect();
     assert!(stage.vouches() && transcript.contains("FIRING"), "{transcript}");
 }
+
+#[test]
+fn a_window_that_fills_during_a_failover_is_not_blamed_on_missing_sites() {
+    for filled_ms in (0..1_000).step_by(50) {
+        let mut stage = Stage::settled(2);
+        (stage.dead, stage.filling) = (Some(0), true);
+        let filling = stage.run(filled_ms);
+        stage.filling = false;
+        let transcript = filling + &stage.run(3_000);
+        assert!(transcript.contains("SAFE") && !transcript.contains("MissingSites"), "{transcript}");
+    }
+}

@@ -9,7 +9,7 @@ use safezone_protocol::message::{PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
-use safezone_protocol::{CoordinatorId, Epoch, LogId, Now, SealedTick, SiteId, Term, Tick};
+use safezone_protocol::{Caveat, CoordinatorId, Epoch, LogId, Now, SealedTick, SiteId, Term, Tick};
 use safezone_rules::RuleSet;
 
 use crate::tell;
@@ -47,6 +47,8 @@ pub struct Stage {
     /// Pairs of a site and a coordinator between which everything is lost.
     pub cut_off: BTreeSet<(usize, u8)>,
     pub dead: Option<u8>,
+    /// Whether the sites are still filling the rule's window from their logs.
+    pub filling: bool,
     transcript: String,
 }
 
@@ -81,6 +83,7 @@ impl Stage {
             growth: [[0; 2]; 3],
             cut_off: BTreeSet::new(),
             dead: None,
+            filling: false,
             transcript: String::new(),
         };
         (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
@@ -124,7 +127,7 @@ impl Stage {
         for ((site, window), growth) in self.sites.iter_mut().zip(&mut self.windows).zip(self.growth) {
             *window = [window[0] + growth[0], window[1] + growth[1]];
             let (rules, sums) = (self.store.rules.set.clone(), vec![window[0], window[1], 0]);
-            let (spans, caveats) = (vec![None], Vec::new());
+            let (spans, caveats) = (vec![None], Vec::from_iter(self.filling.then_some((0, Caveat::Filling))));
             site.handle_sealed(
                 now,
                 SealedTick { tick, rules, sums, spans, caveats, log: LogId(7), position: 0 },
