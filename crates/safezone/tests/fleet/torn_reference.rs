@@ -14,7 +14,7 @@ use safezone_lab::promises::{DEADLINE_MS, FaultKind};
 use safezone_protocol::Tick;
 use safezone_protocol::budget::BEAT_TICKS;
 
-use crate::harness::{audit, crossing_ms, judge, replicated, state, traffic};
+use crate::harness::{RULE, audit, crossing_ms, judge, replicated, state, traffic};
 
 /// No other order to a site is this long: a reference holds 31 sums.
 const REFERENCE_BYTES: u64 = 62;
@@ -28,7 +28,7 @@ const FLOOD: f64 = 0.25;
 #[tokio::test]
 async fn a_reference_that_reaches_only_half_of_the_sites_hides_no_crossing() {
     // The flood begins just after a beat, so the leader learns of it as late as can be, from broken floors.
-    let [first, second] = tear(1, Some(1)).await;
+    let Torn { bytes: [first, second], .. } = tear(1, Some(1)).await;
     assert!(first >= REFERENCE_BYTES, "the order had no reference");
     assert!(second < REFERENCE_BYTES, "the second region got the reference too");
 }
@@ -41,15 +41,22 @@ async fn nor_does_the_first_order_wherever_the_beats_fall() {
 #[tokio::test]
 async fn a_leader_that_alerts_through_standbys_and_then_tears_a_reference_leaves_the_alert_standing() {
     // A beat sees the flood's first ticks, and the first order is a cut at the crossing that they foretell.
-    let [first, _] = tear(2, Some(12)).await;
+    let Torn { bytes: [first, _], had_alerted } = tear(2, Some(12)).await;
+    assert!(had_alerted, "the alert was the next leader's");
     assert!(first >= REFERENCE_BYTES, "the order had no reference");
+}
+
+/// How far the leader got.
+struct Torn {
+    /// What a site of each region received, from a second before the crossing on.
+    bytes: [u64; 2],
+    had_alerted: bool,
 }
 
 /// Kills the leader once one region has its `nth` order and the other has not, and holds the fleet to its promises.
 ///
-/// The flood begins `after_beat` ticks after a beat, or else as the clock has it. Gives the bytes that a site of each
-/// region received from a second before the crossing on.
-async fn tear(nth: u64, after_beat: Option<u64>) -> [u64; 2] {
+/// The flood begins `after_beat` ticks after a beat, or else as the clock has it.
+async fn tear(nth: u64, after_beat: Option<u64>) -> Torn {
     // After a calm spell the rule is watched by a zone, and the leader can afford a new reference.
     let traffic = traffic("step", 8);
     let cluster = Cluster::start(replicated(&traffic)).await.unwrap();
@@ -74,6 +81,7 @@ async fn tear(nth: u64, after_beat: Option<u64>) -> [u64; 2] {
         if has_it { Some(Heard::by(cluster, 0).await) } else { None }
     };
     let first = wait_until("the first region has the order", Duration::from_secs(3), ordered).await.unwrap();
+    let killed_ms = clock::unix_ms();
     trial.cluster[Node::Coordinator(leader)].kill();
     trial.note_fault(FaultKind::CoordinatorLost(leader), torn_ms..u64::MAX);
     tokio::time::sleep(WIRE_IS_EMPTY).await;
@@ -82,10 +90,13 @@ async fn tear(nth: u64, after_beat: Option<u64>) -> [u64; 2] {
 
     let alert = state(&trial, State::Firing).await;
     trial.run_until(crossing_ms + DEADLINE_MS + 500).await.unwrap();
+    let had_alerted = trial.sightings(&mut 0).into_iter().map(|sighting| sighting.status).any(|status| {
+        status.rule == RULE && status.status == State::Firing && status.changed_at_unix_ms <= killed_ms
+    });
     let (report, cluster) = judge(trial).await;
     assert_eq!(report.verdict.alert_delays_ms.len(), 1, "{report}");
     audit(&cluster, alert.status.epoch);
-    [first.bytes - before[0].bytes, second.bytes - before[1].bytes]
+    Torn { bytes: [first.bytes - before[0].bytes, second.bytes - before[1].bytes], had_alerted }
 }
 
 /// What a site has had from the coordinators.
