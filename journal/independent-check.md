@@ -67,12 +67,11 @@ The third checker also ran the [failover benchmarks and 800 site processes](real
 | F | An empty store never resolved an alert that it had not heard of, so Alertmanager kept it firing for 15 minutes | Fixed in b5d8f74. Verified with a real Alertmanager, and seven times in the runs at 097f4e5 |
 | G | A lone coordinator that was paused during a cut blamed the sites. After three pauses it held SAFE back for a minute | Fixed in 70b77a6 |
 | H | If Alertmanager answered a new leader's one question with an error, that was read as "nothing fires", and F was back. Found by reading, and shown with a real Alertmanager behind a proxy | Fixed in 7446d5d. The same experiment now resolves the alert |
-| I | On a starved machine all three replicas answered 503 for 3 to 7 s, six times, with etcd well. One alert was late, and a healthy fleet went UNCERTAIN. A slow read is tried again every 20 ms, and each loser closed its connection, so the new connections kept the check's relay slow | Eased in 8146b84: see below |
-| J | A rule was applied just as the leader was cut off. The new leader called it UNCERTAIN for missing sites, though none was, and so paged for 0.15 s | Fixed in b2ad2f0. Rules applied on purpose at that moment paged 7 times in 100 before, and 0 in 100 after. No test pins it |
+| I | On a starved machine all three replicas answered 503 for 3 to 7 s, six times, with etcd well. One alert was late, and a healthy fleet went UNCERTAIN. A slow read is tried again every 20 ms, and each loser closed its connection, so the new connections kept the check's relay slow | Eased in 8146b84 and 05c358f: see below |
+| J | A rule was applied just as the leader was cut off. The new leader called it UNCERTAIN for missing sites, though none was, and so paged for 0.15 s | Fixed in b2ad2f0. Rules applied on purpose at that moment paged 7 times in 100 before, and 0 in 100 after. |
 
-**Finding I did not come again, but the later runs had less load.** The evidence for its fix is an experiment: each new connection costs
-the relay some time, and the links to etcd stall once, for 0.5 s. Before the fix, the replicas recovered at 2 ms a connection, and at 4 and
-8 ms they had not after 11 s. After it they recover at once at 4 and 8 ms, and **still not at 20 ms**: nothing caps the attempts in flight.
+**Finding I did not come again, but the later runs had less load.** Its first fix did less than we then thought.
+[The store's journal](store.md#haste-that-kept-etcd-slow) has the experiment, the second fix, and the cost at which that one fails too.
 
 **One judge was changed after it had failed** (84432d6). It skipped partial findings over a wiped site, except when the
 cut's tick came just before the wipe. Then it held the new disk's answer against the old disk's batches. It now works all
@@ -119,6 +118,17 @@ By the third checker:
 | A thirteenth kill of a site (3689eb5) | The same for the promises, with one more fault. `retries > 0` now holds by design | Yes: it failed on its own luck, and no promise broke. But old and new both pass, 5 times of 5, when a restart forgets every key. Two tests in `fleet/site` catch that |
 | Other tests from 84432d6 to b2ad2f0 | They only add seeds, a story and a trial | Yes |
 | The run on 200 machines: a power loss ends when the sites serve again, not when they are started. The same records were judged again, and 4 broken promises became 0 | Looser: 9,448 ticks are judged, not 9,850. The end comes from the sites' own logs, so a slow start cannot fail | Yes. A site dials nobody until it has read its log, which took 1.8 to 12.7 s, so it was unreachable. `bench` ends its faults likewise. UNCERTAIN ended 1.15 and 1.01 s after the last site served |
+
+**The torn-reference test failed in CI, and was replaced** (a45f6bf and two commits after it). [It was wrong](real-process-harness.md#wrong-guesses)
+in 2 of the 15 places where a beat can fall. Two more checkers, who wrote none of it, reviewed the replacement in turn.
+
+| They found | Then |
+|---|---|
+| The old test's failures were its own. Ten runs at those two places, carried on to the end, kept every promise | |
+| The old test and the new both passed **with no partition**, as they read the far region while the order was on its way | It is read 150 ms later. With no partition, 7 runs of 7 fail |
+| The new tests had lost a case: a leader that alerts through standbys, and then tears a reference | A third test, which asserts that alert |
+| A takeover that is 1.8 s late, and a new leader that drops FIRING, are both caught | |
+| 63 runs of 63 pass on 8 cores, 21 at a time, and 24 of 24 with three on two cores. With nine on two cores, 22 of 54 pass, and 9 of 18 of the old test | Left. The load itself is then up to 2 s late, so the set-up fails. Promises held in the 12 failures that were judged; 20 were not |
 
 One old excuse is wider than the documents. The simulator's checker lets SAFE be held back after two losses of a site
 in a whole run, or one spell of a slow disk, where the runbook says three in three minutes. `checks/` asks for three in four.

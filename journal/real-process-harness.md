@@ -31,6 +31,10 @@ the test bed on real machines.
   paced for minutes (0.667 messages per site per second on `bench calm --duration 40s`). No backtest had shown that,
   because they all start with the window full. With the protocol fixed (0.213 on the same command over 50 s), the
   second set-up passed as it stood.
+- **A seed fixes the run.** It does not fix the beats, which follow the wall clock. That same test failed in CI after many passes.
+  Forcing each of the 15 places, three times, failed it twice: where a beat sees the first ticks of the flood, the leader
+  foresees the crossing and orders a plain cut. Then two relayed probes were long enough to pass for a reference, or the leader
+  paced and sent none. Sites now publish the version of the order that they follow, and a test can place its traffic against the beats.
 
 ## What it measured
 

@@ -39,6 +39,32 @@ were measured by editing `etcd/race.rs`, and are in no commit.
 250 ms is the longest of these that fits the budget; 100 ms leaves no room for distance between members. A standby's copy
 had the commit about 1 ms later (worst 9 ms), because it follows every member and so never has to notice a dead one.
 
+## Haste that kept etcd slow
+
+Each attempt that waits needs a connection of its own. Where those are dear, the attempts are the load. An
+[outside check](independent-check.md) met that on a starved machine, as 503 from every replica for seconds. To make it happen at will, all
+links of a real cluster go through one thread, in which each new connection costs some time, and the links to etcd stall once, for 0.5 s.
+The table gives how long the replicas then answered 503, in one or two runs each. "Never" is the 30 s that we watched.
+
+| A connection costs | 8 ms | 20 ms | 40 ms |
+|---|--:|--:|--:|
+| full haste for 2 s of each request (b2ad2f0) | never | never | never |
+| each request slows down by its own age | 2 s | never | never |
+| the same, and writes that lose are left to finish (12 s watched) | | never | never |
+| **all requests slow down by a shared backlog** (05c358f) | **1 s** | **3 s** | never |
+| all requests take turns by a shared backlog | 1 s | 2 s | 6 s |
+
+Slowing each request did little, since a candidate gives up its claim every 700 ms and makes a new one. Taking turns does best, but a
+commit could lose every turn to the reads, so we kept the form in which a first attempt never waits. The other three are in no commit.
+At 20 ms there was a second spell of up to 2 s some 18 s later, with no stall; we did not trace it.
+
+The price is a later retry after an election. With a timeout of 250 ms, in three runs of 20 kills and 20 pauses, the median commit went from
+278–339 ms to 297–336, and the worst from 469 to 525. The budget has 700.
+
+**We twice believed a fix that was none.** The experiment first charged for connections from the start. etcd's first election then
+filled the pool, so the stall needed no new ones, and both b2ad2f0 at 8 ms and the second row at 20 ms seemed to recover at once.
+A count of zero new connections gave it away.
+
 ## A linearizable read for each status
 
 The leader's word alone would let a client see a change on one replica and then its predecessor on another. One read of
