@@ -27,7 +27,8 @@ Counts are from seed 205 at 097f4e5. None broke, and all 27 doctored records wer
 
 **Not checked from outside:** that an acknowledgement waits for its fsync (a kill loses no writes), clocks, slow and
 full disks, twins, changes of the fleet, credentials, damping, signatures, OTLP, Arrow, `tail`, statistics other than
-entropy, correlation and means, and fleets above 12 sites. These rest on the simulator and the authors' tests.
+entropy, correlation and means, fleets above 12 sites, undefined values, refused settings, and round trips over 160 ms. These rest on the
+simulator and the authors' tests. Coordinators are up to 10 ms apart in the simulator, and no further anywhere.
 
 ## The runs
 
@@ -50,9 +51,10 @@ All of them, on one 32-core machine that was busy with other work (load 7 to 115
 | 26adc98, load up to 115 | 301 | 12 × 240 s | 457 | 268 | 2.25 s | F, likewise |
 | 097f4e5, load up to 40 | 205 | 12 × 240 s | 468 | 277 | 2.14 s | nothing |
 | 097f4e5, load up to 65 | 302 | 12 × 240 s | 463 | 273 | 2.37 s | J, once |
-| **b2ad2f0, after the last fix**, load up to 70 | 302 | 12 × 240 s | 487 | 277 | 2.24 s | nothing |
-| **b2ad2f0**, side by side with that | 303 | 12 × 240 s | 499 | 272 | 1.80 s | nothing |
-| **b2ad2f0**, by a fourth checker, who had drafted none of the fixes; load up to 16 | 404 | 12 × 240 s | 465 | 274 | 2.28 s | nothing |
+| b2ad2f0, load up to 70 | 302 | 12 × 240 s | 487 | 277 | 2.24 s | nothing |
+| b2ad2f0, side by side with that | 303 | 12 × 240 s | 499 | 272 | 1.80 s | nothing |
+| b2ad2f0, by a fourth checker, who had drafted none of the fixes; load up to 16 | 404 | 12 × 240 s | 465 | 274 | 2.28 s | nothing |
+| **a6a0fc7, after the last fix**, by another who had written nothing; load up to 21 | 739 | 12 × 240 s | 486 | 267 | 1.89 s | nothing |
 
 The third checker also ran the [failover benchmarks and 800 site processes](real-process-harness.md#what-it-measured), and
 `safezone sim` on seeds 0..20000 at 097f4e5 and 0..10000 at b2ad2f0. None broke a promise.
