@@ -1,7 +1,8 @@
 # Prometheus as a rival
 
 The obvious way to do this job is to scrape every site's sums and evaluate the rules centrally. To be worth having, the product
-was to take 1/40 of the wire bytes and 1/20 of the central processor time, and to alert sooner. **It misses on bytes.**
+was to take 1/40 of the wire bytes and 1/20 of the central processor time, and to alert sooner. It does all three on the scenario as
+written ([three runs](../docs/performance.md#against-prometheus)). On quicker traffic **it misses on bytes**.
 
 ## Making it fair
 
@@ -22,7 +23,7 @@ Steering knows only expected counts. At the 1,000 records a second that one mach
 value on one side of its limit for many minutes. `--exact-counts` leaves that chance out. And at first a crossing counted only after
 a calm, which left three. Now every crossing that lasts 3 s counts, unless the alert was still firing.
 
-## Results
+## The first runs
 
 `safezone bench many-rules --prometheus --coordinators 3 --exact-counts`, with Prometheus 2.42, on 32 cores. One run each, as
 safezone / Prometheus. No promise was broken. The first two had the machine to themselves; the third shared it, at loads up to 90.
@@ -39,7 +40,7 @@ safezone / Prometheus. No promise was broken. The first two had the machine to t
 
 The lead in delay is small, and rests on few crossings at 800 sites.
 
-## Why the bytes miss
+## Why their bytes missed
 
 One rule hovers, so every site reports at every beat, and the messages are about 0.7 a second in all three runs. What differs is
 how much each carries.
@@ -49,8 +50,19 @@ sites and the same rate, gives 1,094 bytes for a 1-minute window and a 3-minute 
 with a 10-minute story too. At 150,000 records a second the short window still costs 806. Probably the calm rules' floors keep
 breaking, as a short window moves faster; that was not traced.
 
-The scenario as written, 20 minutes after a 10-minute fill, was run only at 160 sites. There 1/40 allows 171 bytes. Its quietest 20 s
+The scenario as written, 20 minutes after a 10-minute fill, was at first run only at 160 sites. There 1/40 allows 171 bytes. Its quietest 20 s
 took 141, and the whole story 207. The backtest's estimate for it is a fifth too low (175, where the run's own count gives 223).
 
-00c2934 came after these runs, and took the backtest from 175 bytes to 160, and the second run's from 320 to 297. That would not close
-the gap, and the comparison was not repeated.
+00c2934 came after these runs, and took the backtest from 175 bytes to 160, and the second run's from 320 to 297. We guessed that this
+would not close the gap, and called the target missed. **That was wrong.** The scenario as written, at 800 sites, then took 154, 173 and 175 bytes:
+1/48, 1/42 and 1/43. How much of that is the change, and how much the size of the fleet, was not separated. The first of those runs shared the machine
+with other work during its fill.
+
+## A tighter wire format
+
+Of 179 bytes in `backtest --scenario many-rules --sites 800 --seed 7`, 89 are packet headers. A report averages 120 bytes: 63 for the sums of
+paced rules and cuts, 30 for floors, and 26 for the rest, which hardly changes.
+
+So f2769bd sends a shape that repeats as one byte, and each difference in about as many bits as it has. We expected 10%, and got 5: **179 → 170**.
+It costs a codec of our own, 140 more lines and a new wire version, and the second message on a link grows, since widths must be learnt.
+It is reverted. Fewer packets would count for more than smaller ones.
