@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use axum::routing::{MethodRouter, post};
+use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use reqwest::Url;
@@ -108,19 +108,19 @@ struct Receiver {
 
 impl Receiver {
     async fn start() -> Self {
-        Self::serving(|take| Router::new().fallback_service(take)).await
+        Self::also_serving(MethodRouter::new()).await
     }
 
-    async fn serving(routes: impl FnOnce(MethodRouter) -> Router) -> Self {
+    async fn also_serving(others: MethodRouter) -> Self {
         let (listener, url) = listen().await;
         let (broken, (sender, bodies)) = (Arc::new(AtomicBool::new(false)), mpsc::unbounded_channel());
         let is_broken = broken.clone();
-        let take = post(async move |Json(body): Json<Value>| {
+        let methods = others.post(async move |Json(body): Json<Value>| {
             let status = if is_broken.load(SeqCst) { StatusCode::BAD_GATEWAY } else { StatusCode::OK };
             let _ = sender.send(body);
             status
         });
-        tokio::spawn(axum::serve(listener, routes(take)).into_future());
+        tokio::spawn(axum::serve(listener, Router::new().fallback_service(methods)).into_future());
         Self { url, broken, bodies }
     }
 
@@ -214,7 +214,7 @@ async fn a_forgotten_alert_is_resolved_though_alertmanager_first_fails_to_list_i
         (json!([{"labels": labels, "startsAt": "2020-01-01T00:00:00Z"}]), Arc::new(AtomicBool::new(false)));
     let list =
         async move || if asked.swap(true, SeqCst) { Ok(Json(held)) } else { Err(StatusCode::BAD_GATEWAY) };
-    let mut alertmanager = Receiver::serving(|take| Router::new().fallback_service(take.get(list))).await;
+    let mut alertmanager = Receiver::also_serving(get(list)).await;
 
     // The store has lost the change that fired, and holds only the recovery.
     let store = Arc::new(Store::default());
