@@ -44,7 +44,7 @@ impl Published {
     fn follows(&self, cursor: Epoch) -> bool {
         // A cursor in the gap between two changes is either a number that was skipped, or a change that
         // the store lost. The store's going backward always starts a new term, which tells them apart.
-        let skipped = cursor >= Epoch::start_of(self.stamp.term) || cursor.0 < Epoch::PER_TERM;
+        let skipped = cursor.term() >= self.stamp.term || cursor.term().0 == 0;
         self.previous == cursor || (self.previous < cursor && skipped)
     }
 }
