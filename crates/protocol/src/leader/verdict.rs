@@ -73,8 +73,8 @@ impl Watch {
     /// Nothing is in doubt any more, but the last cut is from when something was. It still gives a partial finding.
     fn await_whole_cut(&mut self, doubts: &Doubts, fleet_version: u64) -> Option<Status> {
         let reason = self.said.as_ref().and_then(|said| said.reason.clone());
-        let filling = self.outcome.as_ref().and_then(Outcome::filling_site);
-        let reason = reason.or(filling.map(|site| Reason::Incomplete(site, Caveat::Filling)));
+        let filling = || Some(Reason::Incomplete(self.outcome.as_ref()?.filling_site()?, Caveat::Filling));
+        let reason = reason.or_else(filling);
         self.say(reason.or(Some(Reason::MissingSites)), true, doubts, fleet_version)
     }
 
