@@ -48,7 +48,7 @@ Each was run once, and broke no promise.
 | `failover --faults kills,pauses,partitions --duration 300s` | 29 | 21 with every site reachable | 710 ms | 1,690 ms |
 
 The first two are from before the floors were tuned. An [independent checker](independent-check.md) later ran those two
-side by side on release builds, once at each commit. Again no promise broke.
+side by side on release builds, once at each commit. The last two rows are our own, after the backoff at etcd. Again no promise broke.
 
 | `safezone bench …` | Commit | Load on 32 cores | Faults | Alerts | Median | Worst |
 |---|---|---|---|---|---|---|
@@ -56,6 +56,8 @@ side by side on release builds, once at each commit. Again no promise broke.
 | `failover-hover` | 26adc98 | the same | 50 | 82 | 522 ms | 1,416 ms |
 | `failover` | 097f4e5 | 16 to 65 | 50 | 50 | 726 ms | 1,570 ms |
 | `failover-hover` | 097f4e5 | the same | 50 | 85 | 628 ms | 1,570 ms |
+| `failover` | ead3647 | 3 at the end | 50 | 50 | 814 ms | 1,311 ms |
+| `failover-hover` | ead3647 | the same | 50 | 85 | 613 ms | 1,533 ms |
 
 The test with 800 site processes, `cargo nextest run --run-ignored only of_800`, ran once at 097f4e5 and passed in 39 s.
 The load was 21 as it began, and reached 129.

@@ -25,7 +25,7 @@ sealing, and models the rest. A seed takes about 0.13 s of CPU. [testing.md](../
 | 10f5fc2, with a first fix for 123440 | 300000..320000 | fresh | 12, of which 7 were that fix's doing |
 | **360003b** | **0..10000** | used to find bugs | **0** |
 | 360003b | 400000..420000 | fresh | 4 |
-| b2ad2f0 | 0..10000 | used to find bugs | 0 |
+| b2ad2f0, and again ead3647 | 0..10000 | used to find bugs | 0 |
 
 Seeds up to 80,000 were used to find bugs, on the commits in between. The 10,000 at 10f5fc2, of which 50 have 800 sites,
 had 167,343 cuts recomputed, and 12.0 million ticks at which only one status was right.
