@@ -98,6 +98,7 @@ fn code(reason: &Reason) -> ReasonCode {
         Reason::Incomplete(_, Caveat::LacksField(_)) => ReasonCode::LacksField,
         Reason::Incomplete(_, Caveat::ShortLog) => ReasonCode::ShortLog,
         Reason::Incomplete(_, Caveat::LostInput) => ReasonCode::LostInput,
+        Reason::Incomplete(_, Caveat::InputBlocked) => ReasonCode::InputBlocked,
         Reason::Flapping(_) => ReasonCode::Flapping,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
         Reason::Undefined(Undefined::NoVariance) => ReasonCode::NoVariance,
@@ -121,6 +122,9 @@ fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
         }
         Reason::Incomplete(site, Caveat::LostInput) => {
             format!("{} lost acknowledged input that is still in the window", name(site))
+        }
+        Reason::Incomplete(site, Caveat::InputBlocked) => {
+            format!("{} has been unable to take records for a lease", name(site))
         }
         Reason::Flapping(site) => format!("{} keeps dropping out, so SAFE is held back", name(site)),
         Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),

@@ -18,6 +18,6 @@ mod view;
 pub mod wire;
 
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
-pub use sealed::{Caveat, SealedTick, Span};
+pub use sealed::{Caveat, InputHealth, SealedTick, Span};
 pub use status::{Change, Cut, Decision, Inputs, Mover, Reason, Status};
 pub use view::{Mode, Point, RuleView, SiteView, View};

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use safezone_zones::{Condition, Zone};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caveat, CoordinatorId, LogId, SiteId, Span, Term, Tick, View};
+use crate::{Caveat, CoordinatorId, InputHealth, LogId, SiteId, Span, Term, Tick, View};
 
 /// A rule's place in the rule set that a message names by its digest.
 pub type RuleIndex = usize;
@@ -129,6 +129,8 @@ pub struct Report {
     pub log: LogId,
     /// Its position in that log at `through`.
     pub position: u64,
+    /// How its input was faring at `through`. A change in this is never a reason to send a report.
+    pub input: InputHealth,
     /// The rules whose sums are incomplete at `through`.
     pub caveats: Vec<(RuleIndex, Caveat)>,
     /// Its parts of cuts.

@@ -28,6 +28,23 @@ pub enum Caveat {
     ShortLog,
     /// Acknowledged input in the window was damaged or lost.
     LostInput,
+    /// The site has been unable to take input for a lease, so its window lacks what shippers are trying to send.
+    InputBlocked,
+}
+
+/// How a site's input is faring. It changes no status: it is for the fleet view, and for alerts on the pipeline.
+///
+/// The counts start from zero with each process, like Prometheus counters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputHealth {
+    /// Records that were turned away because they were malformed.
+    pub rejected: u64,
+    /// Records that were turned away because they were older than the greatest age.
+    pub late: u64,
+    /// Fields of accepted records that could not be read, and so were taken as absent.
+    pub unreadable: u64,
+    /// The ticks since a record was last accepted, or since the process started if none has been.
+    pub idle_ticks: u64,
 }
 
 /// A site's window at a sealed tick.
@@ -47,4 +64,6 @@ pub struct SealedTick {
     pub log: LogId,
     /// The position of the last batch stamped with this tick or an earlier one; 0 if there is none.
     pub position: u64,
+    /// How the site's input is faring.
+    pub input: InputHealth,
 }

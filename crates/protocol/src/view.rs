@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CoordinatorId, Epoch, LogId, Reason, SiteId, Term, Tick};
+use crate::{CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
 /// The leader's word that the stored statuses are still right.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,4 +76,6 @@ pub struct SiteView {
     pub position: u64,
     /// The records in its window at its last known sums, for the rule that counts most.
     pub records: u64,
+    /// How its input was faring at its last report, if this leader has had one.
+    pub input: Option<InputHealth>,
 }

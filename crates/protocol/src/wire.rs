@@ -104,6 +104,9 @@ enum Place {
     Log,
     Tick,
     Position,
+    Rejected,
+    Late,
+    Unreadable,
     First,
     Number,
 }
@@ -171,6 +174,9 @@ impl Message for Report {
         memory.number(Place::Tick, &mut self.through.0);
         memory.number(Place::Log, &mut self.log.0);
         memory.number(Place::Position, &mut self.position);
+        memory.number(Place::Rejected, &mut self.input.rejected);
+        memory.number(Place::Late, &mut self.input.late);
+        memory.number(Place::Unreadable, &mut self.input.unreadable);
         for sample in &mut self.samples {
             memory.number(Place::Tick, &mut sample.tick.0);
             memory.sums(sample.rule, &mut sample.sums);

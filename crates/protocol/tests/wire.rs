@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use safezone_protocol::message::{Process, Report, Sample};
 use safezone_protocol::wire::Codec;
-use safezone_protocol::{LogId, Span, Term, Tick};
+use safezone_protocol::{InputHealth, LogId, Span, Term, Tick};
 
 fn report(number: u64, rule: usize, sums: Vec<i128>) -> Report {
     let span = Some(Span { first: number / 2, last: number });
@@ -14,6 +14,7 @@ fn report(number: u64, rule: usize, sums: Vec<i128>) -> Report {
         through: Tick(number),
         log: LogId(0x9f2c),
         position: number,
+        input: InputHealth { rejected: number, late: number / 3, unreadable: !number, idle_ticks: 4 },
         caveats: Vec::new(),
         samples: vec![Sample { rule, tick: Tick(number), span, sums, caveat: None }],
         standing: None,

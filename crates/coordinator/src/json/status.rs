@@ -43,6 +43,8 @@ pub enum ReasonCode {
     ShortLog,
     /// A site lost input that it had acknowledged.
     LostInput,
+    /// A site has been unable to take records for a lease.
+    InputBlocked,
     /// A site keeps dropping out, so SAFE is held back.
     Flapping,
     /// The window holds too few records.

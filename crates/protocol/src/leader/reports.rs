@@ -143,6 +143,7 @@ impl Leader {
             return;
         }
         seat.renew_lease(now);
+        seat.input = Some(report.input);
         seat.through = seat.through.max(report.through);
         if seat.version == self.orders.version && self.claimed {
             seat.presence = Presence::Present;

@@ -68,6 +68,7 @@ pub(super) struct Seat {
     pub probed_ms: Option<u64>,
     pub rules_digest: Option<u64>,
     pub caveats: Vec<(RuleIndex, Caveat)>,
+    pub input: Option<crate::InputHealth>,
     pub mark: Option<Mark>,
     /// A log that it must rename.
     pub rolled_back: Option<LogId>,

@@ -43,6 +43,7 @@ impl Leader {
             present: seat.presence == Presence::Present,
             silent_ms: seat.heard_ms.map(|ms| now.steady_ms.saturating_sub(ms)),
             lag_ms: seat.lag_ms,
+            input: seat.input,
             via: seat.route.via,
             log: seat.mark.map(|mark| mark.log),
             position: seat.mark.map_or(0, |mark| mark.position),

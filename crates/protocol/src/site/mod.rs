@@ -303,6 +303,7 @@ impl Site {
             through: latest.tick,
             log: latest.log,
             position: latest.position,
+            input: latest.input,
             caveats: self.caveats(),
             samples,
             standing: None,

@@ -130,7 +130,16 @@ impl Stage {
             let (spans, caveats) = (vec![None], Vec::from_iter(self.filling.then_some((0, Caveat::Filling))));
             site.handle_sealed(
                 now,
-                SealedTick { tick, rules, sums, spans, caveats, log: LogId(7), position: 0 },
+                SealedTick {
+                    tick,
+                    rules,
+                    sums,
+                    spans,
+                    caveats,
+                    log: LogId(7),
+                    position: 0,
+                    input: Default::default(),
+                },
             );
         }
     }

@@ -95,7 +95,16 @@ impl Window {
             let caveat = own.filter(|own| **own == Caveat::Filling).or(self.gaps.within(rule, tick)).or(own);
             caveats.extend(caveat.map(|caveat| (index, caveat.clone())));
         }
-        SealedTick { tick, rules, sums, spans, caveats, log: self.log, position: self.position }
+        SealedTick {
+            tick,
+            rules,
+            sums,
+            spans,
+            caveats,
+            log: self.log,
+            position: self.position,
+            input: Default::default(),
+        }
     }
 
     /// Changes the rules. Panes of `from` and later ticks are made for the new ones, and none has been pushed.
