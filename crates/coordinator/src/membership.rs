@@ -26,7 +26,7 @@ pub fn changed(fleet: &Fleet, change: &FleetChange) -> anyhow::Result<Fleet> {
             plain && (1..=NAME_BYTES_MAX).contains(&name.len()),
             "{name:?} cannot name a site: use up to {NAME_BYTES_MAX} letters, digits, '-', '_' and '.'"
         );
-        next.sites.push(Member { name: name.clone(), retired: false });
+        next.sites.push(Member::new(name.clone()));
     }
     ensure!(next.members().next().is_some(), "a fleet needs at least one site");
     next.version += u64::from(next.sites != fleet.sites);

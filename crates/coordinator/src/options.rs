@@ -149,6 +149,7 @@ impl Options {
             rules: Rules { version: 1, set: Arc::new(set) },
             fleet: Arc::new(fleet),
             marks: Arc::default(),
+            alerts: Arc::default(),
         })
     }
 

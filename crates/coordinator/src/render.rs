@@ -23,7 +23,7 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
         rule: change.rule.clone(),
         status,
         epoch: change.epoch.0,
-        value: whole.map(|decision| decision.value),
+        value: whole.and_then(|decision| decision.value),
         checked_through_tick: cut_tick.unwrap_or((Tick::at(change.at_unix_ms) - 1).0),
         reason: why.map(|why| explain(why, missing, fleet)),
         reason_code: why.map(code),

@@ -103,7 +103,7 @@ impl Evidence {
             Status::Firing(_) => ("FIRING", &[][..]),
             Status::Uncertain { missing, .. } => ("UNCERTAIN", &missing[..]),
         };
-        let finding = decision.map(|decision| finding(rule, decision.value, decision.across));
+        let finding = decision.and_then(|decision| Some(finding(rule, decision.value?, decision.across)));
         let detail = match (reason, finding) {
             (Some(reason), Some(finding)) => format!("{reason}; over the data at hand, {finding}"),
             (reason, finding) => reason.or(finding).unwrap_or_default(),
@@ -113,7 +113,7 @@ impl Evidence {
             status: status.into(),
             summary: format!("{} is {status}: {detail}", rule.name),
             cut_tick: decision.map(|decision| decision.cut.tick),
-            value: decision.map(|decision| decision.value),
+            value: decision.and_then(|decision| decision.value),
             movers: names(
                 fleet,
                 decision.iter().flat_map(|decision| &decision.movers).map(|mover| mover.site),

@@ -37,11 +37,18 @@ impl Store {
     fn flip(&self) {
         let mut changes = self.changes.lock().unwrap();
         let across = changes.len().is_multiple_of(2);
-        let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, inputs: Vec::new() });
-        let decision = Decision { value: 9.0, across, cut, movers: Vec::new(), moved_since: None };
+        let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, ..Cut::default() });
+        let decision = Decision { value: Some(9.0), across, cut, ..Decision::default() };
         let status = if across { Status::Firing(decision) } else { Status::Safe(decision) };
         let (epoch, at_unix_ms) = (Epoch(changes.len() as u64 + 1), safezone_net::now().unix_ms);
-        changes.push(Arc::new(Change { epoch, rule: "slow".into(), rules_version: 1, at_unix_ms, status }));
+        changes.push(Arc::new(Change {
+            epoch,
+            rule: "slow".into(),
+            group: Default::default(),
+            rules_version: 1,
+            at_unix_ms,
+            status,
+        }));
     }
 
     /// Starts a new leader. The old one runs on.

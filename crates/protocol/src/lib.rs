@@ -19,5 +19,5 @@ pub mod wire;
 
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use sealed::{Caveat, InputHealth, SealedTick, Span};
-pub use status::{Change, Cut, Decision, Inputs, Mover, Reason, Status};
+pub use status::{AlertId, Change, Cut, Decision, Group, Inputs, Mover, Reason, Status};
 pub use view::{Mode, Point, RuleView, SiteView, View};

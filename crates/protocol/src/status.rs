@@ -1,11 +1,56 @@
 //! What clients are told, and the evidence for it.
 
+use std::fmt;
 use std::sync::Arc;
 
 use safezone_zones::Undefined;
 use serde::{Deserialize, Serialize};
 
 use crate::{Caveat, Epoch, LogId, SiteId, Span, Tick};
+
+/// One group of a rule: the names in its `by`, as written there, each with its value. It is empty for the rule itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Group(pub Vec<(String, String)>);
+
+impl Group {
+    /// Whether this stands for the rule itself.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// Shows `{customer="acme"}`, or nothing for the rule itself. Values come from outside, so they are escaped.
+impl fmt::Display for Group {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_empty() {
+            return Ok(());
+        }
+        let labels: Vec<_> = self.0.iter().map(|(name, value)| format!("{name}={value:?}")).collect();
+        write!(f, "{{{}}}", labels.join(", "))
+    }
+}
+
+/// Names one alert: a rule, or one group of a rule.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AlertId {
+    /// The rule's name.
+    pub rule: String,
+    /// The group, which is empty for the rule itself.
+    pub group: Group,
+}
+
+impl AlertId {
+    /// The alert of a rule itself. It sorts before the alerts of that rule's groups.
+    pub fn of_rule(rule: impl Into<String>) -> Self {
+        Self { rule: rule.into(), group: Group::default() }
+    }
+}
+
+impl fmt::Display for AlertId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}", self.rule, self.group)
+    }
+}
 
 /// The inputs of one site at a cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,8 +63,8 @@ pub struct Inputs {
     pub span: Option<Span>,
 }
 
-/// The inputs of many sites at one and the same tick. Rules with the same window share one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The inputs of many sites at one and the same tick. Rules with the same window share one, and so do their groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     /// The last tick of the window.
     pub tick: Tick,
@@ -27,6 +72,8 @@ pub struct Cut {
     pub fleet_version: u64,
     /// The sites that it covers, by id.
     pub inputs: Vec<Inputs>,
+    /// The sites that it leaves out because they are away for maintenance.
+    pub excluded: Vec<SiteId>,
 }
 
 /// How far one site moved a value.
@@ -36,14 +83,16 @@ pub struct Mover {
     pub site: SiteId,
     /// The value, less what it would be had this site's sums stayed as they were at `Decision::moved_since`.
     pub moved_by: f64,
+    /// The value over this site's sums alone, if they have one.
+    pub own_value: Option<f64>,
 }
 
 /// A value, and the cut that it was computed from.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Decision {
-    /// The exact value at the cut.
-    pub value: f64,
-    /// Whether it is strictly beyond the limit.
+    /// The exact value at the cut. A grouped rule's own status has none, nor has a group whose value is undefined.
+    pub value: Option<f64>,
+    /// Whether the alert fires over these inputs, with `for`, `keep_firing_for` and `recover_at` applied.
     pub across: bool,
     /// The inputs.
     pub cut: Arc<Cut>,
@@ -51,6 +100,10 @@ pub struct Decision {
     pub movers: Vec<Mover>,
     /// The earlier cut that movers are measured from. With none, a site is compared with its absence.
     pub moved_since: Option<Tick>,
+    /// The sums that the value was computed from, added up over the cut's sites.
+    pub sums: Vec<i128>,
+    /// The same sums at `moved_since`.
+    pub earlier_sums: Option<Vec<i128>>,
 }
 
 /// Why a status is uncertain.
@@ -104,17 +157,26 @@ impl Status {
     }
 }
 
-/// One change of one rule's status. A new leader restates every status, so two in a row may be alike.
+/// One change of the status of a rule, or of one of its groups. A new leader restates every status, so two in a row may be alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     /// Its place among all changes.
     pub epoch: Epoch,
     /// The rule's name.
     pub rule: String,
+    /// The group, which is empty for the rule itself.
+    pub group: Group,
     /// The version of the rule set that holds the rule's definition.
     pub rules_version: u64,
     /// When the leader decided it.
     pub at_unix_ms: u64,
     /// The new status.
     pub status: Status,
+}
+
+impl Change {
+    /// The alert that changed.
+    pub fn alert(&self) -> AlertId {
+        AlertId { rule: self.rule.clone(), group: self.group.clone() }
+    }
 }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, CoordinatorId, Epoch, LogId, SiteId, Term, Tick};
+use crate::{AlertId, Change, CoordinatorId, Epoch, LogId, SiteId, Term, Tick};
 
 /// The sites that a whole cut must cover.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fleet {
-    /// Rises with each change of membership.
+    /// Rises with each change of membership, labels or maintenance.
     pub version: u64,
     /// Every site there has ever been. A site's id is its index.
     pub sites: Vec<Member>,
@@ -24,12 +24,37 @@ pub struct Member {
     pub name: String,
     /// Whether it has left the fleet.
     pub retired: bool,
+    /// What an operator has said about it, such as its region. Rules select and group sites by these.
+    pub labels: BTreeMap<String, String>,
+    /// Its leave to be away, which may have expired.
+    pub maintenance: Option<Maintenance>,
+}
+
+/// An operator's permission for a site to be away without making any rule UNCERTAIN.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Maintenance {
+    /// When it expires.
+    pub until_unix_ms: u64,
+    /// Why the site may be away. It may be empty.
+    pub reason: String,
+}
+
+impl Member {
+    /// A site that has just joined.
+    pub fn new(name: String) -> Self {
+        Self { name, retired: false, labels: BTreeMap::new(), maintenance: None }
+    }
+
+    /// Its maintenance, unless that has expired by `unix_ms`.
+    pub fn maintenance_at(&self, unix_ms: u64) -> Option<&Maintenance> {
+        self.maintenance.as_ref().filter(|maintenance| unix_ms < maintenance.until_unix_ms)
+    }
 }
 
 impl Fleet {
     /// The first version of a fleet.
     pub fn of(names: impl IntoIterator<Item = String>) -> Self {
-        let sites = names.into_iter().map(|name| Member { name, retired: false }).collect();
+        let sites = names.into_iter().map(Member::new).collect();
         Self { version: 1, sites }
     }
 
@@ -62,6 +87,49 @@ pub struct Mark {
     pub lost_through: Option<Tick>,
 }
 
+/// What a new leader must know about an alert to carry on where the last one stopped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AlertState {
+    /// The fingerprint of the rule. The state says nothing about a rule that has since been redefined.
+    pub fingerprint: u64,
+    /// The alert over all of the rule's sites.
+    pub whole: Track,
+    /// The partial finding, over the sites at hand.
+    pub partial: Track,
+}
+
+impl AlertState {
+    /// Since when the value has been seen across the limit, if the alert is waiting out its `for`.
+    pub fn pending_since(&self) -> Option<Tick> {
+        self.whole.pending_since()
+    }
+}
+
+/// Whether an alert fires, and how long its value has said otherwise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Track {
+    /// Whether it fires.
+    pub firing: bool,
+    /// The wait for `for` if it does not fire, or for `keep_firing_for` if it does.
+    pub wait: Option<Wait>,
+}
+
+impl Track {
+    /// The start of the wait for `for`, if there is one.
+    pub fn pending_since(&self) -> Option<Tick> {
+        self.wait.filter(|_| !self.firing).map(|wait| wait.since)
+    }
+}
+
+/// A run of judged ticks at which the value was on the other side of the limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The first of them.
+    pub since: Tick,
+    /// The last of them.
+    pub seen: Tick,
+}
+
 /// The store's content, history aside. An empty store gives term 0 and the command line's rules and fleet.
 #[derive(Clone, Debug)]
 pub struct Stored {
@@ -77,6 +145,27 @@ pub struct Stored {
     pub fleet: Arc<Fleet>,
     /// The sites' marks.
     pub marks: Arc<BTreeMap<SiteId, Mark>>,
+    /// The alerts that have a state. A claim carries them over.
+    pub alerts: Arc<BTreeMap<AlertId, AlertState>>,
+}
+
+impl Stored {
+    /// The content of an empty store.
+    pub fn new(rules: Rules, fleet: Arc<Fleet>) -> Self {
+        let (marks, alerts) = (Arc::default(), Arc::default());
+        Self { term: Term(0), leader: None, epoch: Epoch(0), rules, fleet, marks, alerts }
+    }
+
+    /// Applies the [`Commit::alerts`] of a commit.
+    pub fn update_alerts(&mut self, updates: impl IntoIterator<Item = (AlertId, Option<AlertState>)>) {
+        for (id, state) in updates {
+            let alerts = Arc::make_mut(&mut self.alerts);
+            match state {
+                Some(state) => alerts.insert(id, state),
+                None => alerts.remove(&id),
+            };
+        }
+    }
 }
 
 /// Writes that take effect together, and only while `term` is the stored term. With none, it is a sign of life.
@@ -92,6 +181,8 @@ pub struct Commit {
     pub fleet: Option<Arc<Fleet>>,
     /// Replaces all marks.
     pub marks: Option<Arc<BTreeMap<SiteId, Mark>>>,
+    /// Sets the states of alerts, in order. None removes a state.
+    pub alerts: Vec<(AlertId, Option<AlertState>)>,
 }
 
 /// The caller retries a request until it has a [`Reply`] or a newer request, so a retry must be harmless.

@@ -49,6 +49,10 @@ pub struct RuleView {
     pub checked_through: Tick,
     /// Why it is uncertain now, which may differ from why it became so.
     pub reason: Option<Reason>,
+    /// Those of the rule's own sites that are missing now.
+    pub missing: Vec<SiteId>,
+    /// Those of the rule's own sites that are away for maintenance now.
+    pub excluded: Vec<SiteId>,
     /// The value at the latest cut.
     pub exact: Option<Point>,
     /// The value over each site's newest known sums, which may be a lease old.

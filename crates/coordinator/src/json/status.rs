@@ -90,8 +90,8 @@ pub struct RuleStatus {
 pub struct Partial {
     /// Whether the value is across the limit.
     pub across: bool,
-    /// The value over the data at hand.
-    pub value: f64,
+    /// The value over the data at hand. A grouped rule has none of its own.
+    pub value: Option<f64>,
 }
 
 /// The inputs that a change, or its partial finding, was computed from.
@@ -103,8 +103,8 @@ pub struct Cut {
     pub epoch: u64,
     /// The last tick of the window.
     pub tick: u64,
-    /// The exact value over these inputs.
-    pub value: f64,
+    /// The exact value over these inputs. A grouped rule has none of its own.
+    pub value: Option<f64>,
     /// Whether that is across the limit.
     pub across: bool,
     /// Whether this is the partial finding of an UNCERTAIN status.

@@ -69,6 +69,7 @@ struct Sources {
     rules: Stamp,
     fleet: Stamp,
     marks: Stamp,
+    alerts: Vec<Stamp>,
 }
 
 /// What the records add up to.
@@ -101,7 +102,10 @@ impl LocalCopy {
         self.statuses.retain(|name, _| running.iter().any(|rule| rule.name == *name));
         let in_force = [self.stamp, self.sources.rules, self.sources.fleet, self.sources.marks];
         let statuses = self.statuses.values().map(|published| published.stamp);
-        self.history.trim(self.retention, statuses.chain(in_force).collect());
+        self.history.trim(
+            self.retention,
+            statuses.chain(in_force).chain(self.sources.alerts.iter().copied()).collect(),
+        );
         Ok(())
     }
 
@@ -136,8 +140,18 @@ impl LocalCopy {
         if let Some(marks) = record.marks.take() {
             (self.stored.marks, self.sources.marks) = (marks, stamp);
         }
+        if stamp.term != self.stamp.term {
+            self.stored.alerts = Arc::default();
+            self.sources.alerts.clear();
+        }
+        if !record.alerts.is_empty() {
+            self.sources.alerts.push(stamp);
+        }
+        self.stored.update_alerts(std::mem::take(&mut record.alerts));
         for published in self.history.push(record, &packed, bytes) {
-            self.statuses.insert(published.change.rule.clone(), published.clone());
+            if published.change.group.is_empty() {
+                self.statuses.insert(published.change.rule.clone(), published.clone());
+            }
         }
         self.stamp = stamp;
         self.stored.term = stamp.term;

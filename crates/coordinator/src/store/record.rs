@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-use safezone_protocol::store::{Commit, Fleet, Mark};
-use safezone_protocol::{Change, CoordinatorId, Cut, Epoch, Inputs, LogId, SiteId, Span, Status, Term};
+use safezone_protocol::store::{AlertState, Commit, Fleet, Mark};
+use safezone_protocol::{
+    AlertId, Change, CoordinatorId, Cut, Epoch, Inputs, LogId, SiteId, Span, Status, Term,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::json::Config;
@@ -65,6 +67,7 @@ pub struct Record {
     pub config: Option<Config>,
     pub fleet: Option<Arc<Fleet>>,
     pub marks: Option<Arc<BTreeMap<SiteId, Mark>>>,
+    pub alerts: Vec<(AlertId, Option<AlertState>)>,
     inputs: Vec<Columns>,
 }
 
@@ -88,6 +91,7 @@ impl Record {
             config,
             fleet: commit.fleet.clone(),
             marks: commit.marks.clone(),
+            alerts: commit.alerts.clone(),
             inputs,
         }
     }
@@ -129,7 +133,7 @@ fn take_inputs(mut change: Change, cuts: &mut Vec<Arc<Cut>>) -> (Change, Option<
         Status::Uncertain { partial, .. } => partial.as_mut(),
     };
     let index = decision.map(|decision| {
-        let bare = Cut { inputs: Vec::new(), ..*decision.cut };
+        let bare = Cut { inputs: Vec::new(), excluded: decision.cut.excluded.clone(), ..*decision.cut };
         let cut = std::mem::replace(&mut decision.cut, Arc::new(bare));
         cuts.iter().position(|known| *known == cut).unwrap_or_else(|| {
             cuts.push(cut);

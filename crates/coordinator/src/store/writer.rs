@@ -46,13 +46,14 @@ impl Writer {
             }
             // A claim restates all that is in force. That seeds an empty store, mends one that went
             // backward, and brings every copy to agree with the new leader's.
-            let Stored { rules, fleet, marks, epoch, .. } = stored;
+            let Stored { rules, fleet, marks, alerts, epoch, .. } = stored;
             let restated = Commit {
                 term,
                 changes: Vec::new(),
                 rules: Some(rules),
                 fleet: Some(fleet),
                 marks: Some(marks),
+                alerts: alerts.iter().map(|(id, state)| (id.clone(), Some(*state))).collect(),
             };
             let stamp = self.next_stamp(term);
             let record = Record::new(stamp, epoch, &restated).pack();

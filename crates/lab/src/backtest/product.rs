@@ -101,6 +101,7 @@ impl ProductHub {
             rules: Rules { version: 1, set: rules },
             fleet: Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}")))),
             marks: Arc::default(),
+            alerts: Arc::default(),
         };
         let replica = |id| Replica {
             coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone()),
@@ -154,6 +155,7 @@ impl ProductHub {
         if let Some(marks) = commit.marks {
             self.stored.marks = marks;
         }
+        self.stored.update_alerts(commit.alerts);
         for change in commit.changes {
             self.stored.epoch = change.epoch;
             let decision = change.status.decision();
@@ -169,7 +171,7 @@ impl ProductHub {
                 },
                 at_ms: now.unix_ms,
                 cut_tick: decision.map(|decision| decision.cut.tick.0),
-                value: decision.map(|decision| decision.value),
+                value: decision.and_then(|decision| decision.value),
                 across: decision.map(|decision| decision.across),
                 left_out: self
                     .stored

@@ -56,15 +56,12 @@ fn recompute(case: &Case, seen: &Sighting, cut: &Cut) -> Result<bool, Failure> {
     let Some(truths) = case.oracle.truths(tick..=tick, &gaps) else { return Ok(false) };
     let truth = truths[0];
     let (value, across) = match status.partial {
-        Some(partial) => (Some(partial.value), partial.across),
+        Some(partial) => (partial.value, partial.across),
         None => (status.value, status.status == State::Firing),
     };
     let is_true =
         |value: Option<f64>| truth.value.zip(value).is_some_and(|(exact, value)| agree(exact, value));
-    if cut.rule != status.rule
-        || status.cut_tick != Some(cut.tick)
-        || !is_true(value)
-        || !is_true(Some(cut.value))
+    if cut.rule != status.rule || status.cut_tick != Some(cut.tick) || !is_true(value) || !is_true(cut.value)
     {
         let why = format!("its value is {value:?}, but the inputs at tick {tick} give {:?}", truth.value);
         return Err((Promise::ConsistentCut, why));

@@ -75,7 +75,7 @@ impl World<'_> {
                 let rules = RuleSet::parse(self.outside.plan.next_config.as_ref()?).ok()?;
                 return process.machine.apply_rules(now, Arc::new(rules)).ok().map(drop);
             }
-            Chore::Add(site) => fleet.sites.push(Member { name: format!("site-{site}"), retired: false }),
+            Chore::Add(site) => fleet.sites.push(Member::new(format!("site-{site}"))),
             Chore::Retire(site) => fleet.sites[site].retired = true,
         }
         process.machine.apply_fleet(now, Arc::new(fleet)).ok()

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use safezone_protocol::store::{Commit, Fleet, Rules, Stored};
-use safezone_protocol::{Change, CoordinatorId, Epoch, Term};
+use safezone_protocol::{Change, CoordinatorId, Term};
 
 use super::agenda::Detail;
 use super::network::Node;
@@ -32,8 +32,7 @@ pub struct State {
 
 impl State {
     pub fn empty(rules: Rules, fleet: Fleet) -> Self {
-        let (fleet, marks) = (Arc::new(fleet), Arc::default());
-        let stored = Stored { term: Term(0), leader: None, epoch: Epoch(0), rules, fleet, marks };
+        let stored = Stored::new(rules, Arc::new(fleet));
         Self { stamp: Stamp::default(), stored, history: Vec::new(), statuses: BTreeMap::new() }
     }
 
@@ -45,9 +44,12 @@ impl State {
         stored.rules = commit.rules.clone().unwrap_or_else(|| stored.rules.clone());
         stored.fleet = commit.fleet.clone().unwrap_or_else(|| stored.fleet.clone());
         stored.marks = commit.marks.clone().unwrap_or_else(|| stored.marks.clone());
+        stored.update_alerts(commit.alerts.iter().cloned());
         for change in commit.changes.iter().cloned().map(Arc::new) {
             stored.epoch = change.epoch;
-            next.statuses.insert(change.rule.clone(), (commit.term, change.clone()));
+            if change.group.is_empty() {
+                next.statuses.insert(change.rule.clone(), (commit.term, change.clone()));
+            }
             next.history.push(change);
         }
         next.statuses.retain(|name, _| stored.rules.set.rules().iter().any(|rule| rule.name == *name));
@@ -128,7 +130,7 @@ impl Outside<'_> {
             let finding = change.status.decision().map_or(String::new(), |decision| {
                 let seconds = (decision.cut.tick.end_ms() as f64 - start_ms as f64) / 1000.0;
                 let side = if decision.across { "across" } else { "not across" };
-                format!(", {side} at {seconds:.1} ({:.5})", decision.value)
+                format!(", {side} at {seconds:.1} ({:.5})", decision.value.unwrap_or(f64::NAN))
             });
             let reason = status.reason.map_or(String::new(), |reason| format!(": {reason}"));
             let (rule, state, epoch) = (&change.rule, status.status, change.epoch);

@@ -15,8 +15,8 @@ fn rules(rule_tail: &str) -> Arc<RuleSet> {
 }
 
 fn decision(across: bool) -> Decision {
-    let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, inputs: Vec::new() });
-    Decision { value: if across { 0.25 } else { 1.0 }, across, cut, movers: Vec::new(), moved_since: None }
+    let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, ..Cut::default() });
+    Decision { value: Some(if across { 0.25 } else { 1.0 }), across, cut, ..Decision::default() }
 }
 
 fn status(word: &str) -> Status {
@@ -58,6 +58,7 @@ impl Story {
         self.news.changes.push(Arc::new(Change {
             epoch,
             rule,
+            group: Default::default(),
             rules_version: 1,
             at_unix_ms,
             status: status(word),

@@ -136,18 +136,21 @@ impl Outcome {
                 let mut unmoved = self.total.clone();
                 add(&mut unmoved, earlier.and_then(|earlier| earlier.sums_of(site)).unwrap_or_default());
                 subtract(&mut unmoved, &part.sample.sums);
-                Some(Mover { site, moved_by: value - value_of(condition.judge(&unmoved))? })
+                let own_value = value_of(condition.judge(&part.sample.sums));
+                Some(Mover { site, moved_by: value - value_of(condition.judge(&unmoved))?, own_value })
             })
             .filter(|mover| mover.moved_by != 0.0)
             .collect();
         movers.sort_by(|a, b| b.moved_by.abs().total_cmp(&a.moved_by.abs()));
         movers.truncate(MOVERS);
         Some(Decision {
-            value,
+            value: Some(value),
             across: matches!(self.finding, Finding::Across(_)),
-            cut: Arc::new(Cut { tick: self.tick, fleet_version, inputs }),
+            cut: Arc::new(Cut { tick: self.tick, fleet_version, inputs, excluded: Vec::new() }),
             movers,
             moved_since: earlier.map(|earlier| earlier.tick),
+            sums: self.total.clone(),
+            earlier_sums: earlier.map(|earlier| earlier.total.clone()),
         })
     }
 }

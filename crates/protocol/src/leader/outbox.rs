@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::planted::Bug;
 use crate::store::{Commit, Fleet, Rules, Stored};
-use crate::{Change, Epoch, Now, Status, Term};
+use crate::{Change, Epoch, Group, Now, Status, Term};
 
 /// How often marks are stored. Input that a site took within this time of a failover can be lost unnoticed.
 const MARKS_MS: u64 = 10_000;
@@ -55,6 +55,7 @@ impl Outbox {
         self.next.changes.push(Change {
             epoch: self.epoch,
             rule,
+            group: Group::default(),
             rules_version,
             at_unix_ms: now.unix_ms,
             status,
@@ -127,6 +128,6 @@ impl Outbox {
     }
 }
 
-fn is_empty(Commit { changes, rules, fleet, marks, .. }: &Commit) -> bool {
-    changes.is_empty() && rules.is_none() && fleet.is_none() && marks.is_none()
+fn is_empty(Commit { changes, rules, fleet, marks, alerts, .. }: &Commit) -> bool {
+    changes.is_empty() && rules.is_none() && fleet.is_none() && marks.is_none() && alerts.is_empty()
 }

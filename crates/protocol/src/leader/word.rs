@@ -84,6 +84,8 @@ impl Leader {
                     .as_ref()
                     .map_or(checked_through, |cut| cut.tick.max(checked_through)),
                 reason: watch.said.as_ref()?.reason.clone(),
+                missing: self.doubts.missing.clone(),
+                excluded: Vec::new(),
                 exact: watch.exact(),
                 estimate: watch.forecast.map(|forecast| forecast.seen),
                 mode: if watch.proof().is_some() { Mode::Zone } else { Mode::Paced },

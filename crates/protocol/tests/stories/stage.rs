@@ -64,6 +64,7 @@ impl Stage {
             rules: Rules { version: 1, set: set.clone() },
             fleet: Arc::new(Fleet::of((0..3).map(|site| format!("site-{site}")))),
             marks: Arc::default(),
+            alerts: Arc::default(),
         };
         let boot = |incarnation| Boot {
             incarnation,
@@ -212,6 +213,7 @@ impl Stage {
                 Reply::Claimed(self.store.clone())
             }
             Request::Commit(commit) if commit.term == self.store.term => {
+                self.store.update_alerts(commit.alerts);
                 for change in commit.changes {
                     self.note(&format!("*** {}", tell::change(&change)));
                     self.store.epoch = change.epoch;

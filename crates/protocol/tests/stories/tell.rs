@@ -42,7 +42,7 @@ pub fn change(change: &Change) -> String {
     };
     let evidence = change.status.decision().map(|decision| {
         let cut = &decision.cut;
-        format!(": {:.3} over {} sites at {}", decision.value, cut.inputs.len(), time(cut.tick))
+        format!(": {:.3} over {} sites at {}", decision.value.unwrap(), cut.inputs.len(), time(cut.tick))
     });
     format!("epoch {} {name}{}", change.epoch, evidence.unwrap_or_default())
 }

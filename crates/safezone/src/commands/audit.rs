@@ -64,7 +64,12 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
         last: inputs.last,
     });
     let question = Question { config: config.source, rule: cut.rule.clone(), tick: cut.tick };
-    let claim = Claim { question, value: cut.value, across: cut.across, witnesses: witnesses.collect() };
+    let claim = Claim {
+        question,
+        value: cut.value.unwrap_or(f64::NAN),
+        across: cut.across,
+        witnesses: witnesses.collect(),
+    };
 
     let first_url = args.coordinator.url.split(',').next().unwrap_or_default().into();
     let credentials = ClientArgs { url: first_url, ..args.coordinator.clone() }.client()?;
@@ -76,7 +81,7 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
 
 fn print(out: &mut impl Write, cut: &Cut, report: &Report) -> std::io::Result<()> {
     writeln!(out, "{} at tick {}, over {} sites", cut.rule, cut.tick, cut.sites.len())?;
-    writeln!(out, "  the cut   {}", cut.value)?;
+    writeln!(out, "  the cut   {}", cut.value.unwrap_or(f64::NAN))?;
     if let Some(value) = report.recomputed_value {
         writeln!(out, "  the logs  {value}, from {} records", report.records)?;
     }

@@ -61,7 +61,7 @@ fn row(rule: &Rule, now_unix_ms: u64) -> [String; 7] {
 pub fn doubts(status: &RuleStatus) -> String {
     let partial = status.partial.map(|partial| {
         let side = if partial.across { "ACROSS" } else { "not across" };
-        format!("; the data at hand give {:.4}, {side} the limit", partial.value)
+        format!("; the data at hand give {:.4}, {side} the limit", partial.value.unwrap_or(f64::NAN))
     });
     status.reason.clone().unwrap_or_default() + &partial.unwrap_or_default()
 }

@@ -56,7 +56,7 @@ async fn every_replica_serves_every_call() {
             batches,
             [("site-0", Some(1), Some(1)), ("site-1", Some(1), Some(1)), ("site-2", None, None)]
         );
-        assert_eq!((cut.value, &*cut.movers[0].site), (50.0, "site-0"));
+        assert_eq!((cut.value.unwrap(), &*cut.movers[0].site), (50.0, "site-0"));
 
         let sites: Sites = client.get("/v1/sites").await.unwrap();
         assert_eq!(sites.sites[0].url.as_deref(), Some(cluster.url(Node::Site(0))));
@@ -175,7 +175,7 @@ async fn sites_join_and_retire_through_a_standby() {
     safezone(&["sites", "add", "paris", "--url", &standby]);
     let alert = until(&cluster, |status| status.status == State::Firing).await;
     let cut: Cut = client.get(&format!("/v1/cuts/{}", alert.epoch)).await.unwrap();
-    assert_eq!((cut.value, cut.fleet_version, cut.sites.len()), (50.0, 2, 3));
+    assert_eq!((cut.value.unwrap(), cut.fleet_version, cut.sites.len()), (50.0, 2, 3));
 
     safezone(&["sites", "retire", "paris", "--url", &standby]);
     assert_eq!(until(&cluster, |status| status.status == State::Safe).await.value, Some(1.0));

@@ -33,6 +33,7 @@ fn seed(sites: u32) -> Stored {
         rules: rules(1),
         fleet: Arc::new(Fleet::of((0..sites).map(|index| format!("site-{index}")))),
         marks: Arc::default(),
+        alerts: Arc::default(),
     }
 }
 
@@ -51,7 +52,12 @@ fn cut(sites: u32, window: u64) -> Arc<Cut> {
         let span = (site % 97 != 3).then(|| Span { first: last - noise((site, window)) % 100_000, last });
         Inputs { site: SiteId(site), log: LogId(noise(site)), span }
     };
-    Arc::new(Cut { tick: Tick(17_990_000_000), fleet_version: 1, inputs: (0..sites).map(inputs).collect() })
+    Arc::new(Cut {
+        tick: Tick(17_990_000_000),
+        fleet_version: 1,
+        inputs: (0..sites).map(inputs).collect(),
+        excluded: Vec::new(),
+    })
 }
 
 fn marks(sites: u32) -> Arc<BTreeMap<SiteId, Mark>> {
@@ -65,8 +71,15 @@ fn marks(sites: u32) -> Arc<BTreeMap<SiteId, Mark>> {
 }
 
 fn change(rule: &str, epoch: Epoch, cut: Arc<Cut>) -> Change {
-    let decision = Decision { value: 0.5, across: false, cut, movers: Vec::new(), moved_since: None };
-    Change { epoch, rule: rule.into(), rules_version: 1, at_unix_ms: 0, status: Status::Safe(decision) }
+    let decision = Decision { value: Some(0.5), across: false, cut, ..Decision::default() };
+    Change {
+        epoch,
+        rule: rule.into(),
+        group: Default::default(),
+        rules_version: 1,
+        at_unix_ms: 0,
+        status: Status::Safe(decision),
+    }
 }
 
 fn commit(term: u64, changes: &[(&str, u64)]) -> Commit {

@@ -41,7 +41,7 @@ fn a_cut_that_lacks_a_site_is_caught() {
 
 #[test]
 fn a_value_that_is_off_in_the_eighth_digit_is_caught() {
-    assert_breaks(Promise::ConsistentCut, |record| record.cuts[1].value *= 1.0 + 1e-8);
+    assert_breaks(Promise::ConsistentCut, |record| *record.cuts[1].value.as_mut().unwrap() *= 1.0 + 1e-8);
 }
 
 #[test]

@@ -30,12 +30,13 @@ fn twenty_minutes_of_hover_send_at_most_ten_pages_when_damped() {
 fn change(reported: &Value) -> Arc<Change> {
     let tick = Tick(reported["cut_tick"].as_u64().unwrap());
     let across = reported["status"] == "FIRING";
-    let cut = Arc::new(Cut { tick, fleet_version: 1, inputs: Vec::new() });
+    let cut = Arc::new(Cut { tick, fleet_version: 1, ..Cut::default() });
     let value = reported["value"].as_f64().unwrap();
-    let decision = Decision { value, across, cut, movers: Vec::new(), moved_since: None };
+    let decision = Decision { value: Some(value), across, cut, ..Decision::default() };
     Arc::new(Change {
         epoch: Epoch(reported["epoch"].as_u64().unwrap()),
         rule: reported["rule"].as_str().unwrap().into(),
+        group: Default::default(),
         rules_version: 1,
         at_unix_ms: reported["at_ms"].as_u64().unwrap(),
         status: if across { Status::Firing(decision) } else { Status::Safe(decision) },
