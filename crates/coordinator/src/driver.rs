@@ -10,7 +10,7 @@ use safezone_net::now;
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage};
 use safezone_protocol::store::{Fleet, Reply, Request, Stored};
-use safezone_protocol::{CoordinatorId, Now, SiteId, View};
+use safezone_protocol::{CoordinatorId, Event, Now, SiteId, View};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -20,6 +20,9 @@ use crate::store::{Store, Writer};
 
 /// Room for a whole fleet's answers to a cut. When it is full, links stop reading.
 const INPUTS_MAX: usize = 32_768;
+
+/// Events that wait to be logged. Any more are dropped, so that a blocked log cannot stop the driver.
+const EVENTS_MAX: usize = 1_024;
 
 /// A question for the state machine.
 type Call = Box<dyn FnOnce(&mut Coordinator, Now) + Send>;
@@ -84,6 +87,7 @@ pub struct Driver {
     fleet: Arc<Fleet>,
     stored: watch::Receiver<Stored>,
     requests: watch::Sender<(u64, Arc<Request>)>,
+    events: mpsc::Sender<Event>,
     metrics: Metrics,
 }
 
@@ -97,8 +101,10 @@ impl Driver {
         let (requests, pending) = watch::channel((0, Arc::new(Request::Abandon)));
         let writer = Writer::new(store.clone(), id);
         tokio::spawn(write(writer, pending, mailbox.handle.inputs.clone(), metrics.clone()));
+        let (events, unlogged) = mpsc::channel(EVENTS_MAX);
+        tokio::spawn(log(unlogged));
         let links = HashMap::new();
-        Self { machine, mailbox, links, peers, fleet, stored, requests, metrics }
+        Self { machine, mailbox, links, peers, fleet, stored, requests, events, metrics }
     }
 
     /// Runs until it is dropped.
@@ -181,6 +187,7 @@ impl Driver {
                     }
                 }
                 Output::Peer(peer, message) => self.peers.send(peer, message),
+                Output::Event(event) => drop(self.events.try_send(event)),
                 Output::Store(request) => {
                     self.requests.send_modify(|last| *last = (last.0 + 1, Arc::new(request)));
                 }
@@ -195,6 +202,13 @@ impl Driver {
     fn close(&mut self, site: SiteId) {
         self.links.remove(&site);
         self.machine.handle_link(now(), site, false);
+    }
+}
+
+/// Logs events on a thread that may block.
+async fn log(mut events: mpsc::Receiver<Event>) {
+    while let Some(event) = events.recv().await {
+        let _ = tokio::task::spawn_blocking(move || tracing::info!("{event}")).await;
     }
 }
 

@@ -9,8 +9,8 @@ use anyhow::{Context, anyhow, ensure};
 use humantime::Duration;
 use safezone_net::SecurityArgs;
 use safezone_notify::NotifyArgs;
-use safezone_protocol::budget::{MAX_ELECTION_TIMEOUT_MS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
 use safezone_protocol::store::{Fleet, Rules, Stored};
+use safezone_protocol::timing::{MAX_ELECTION_TIMEOUT_MS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
 use safezone_protocol::{CoordinatorId, Epoch, Term};
 use safezone_rules::RuleSet;
 

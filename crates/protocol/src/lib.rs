@@ -3,20 +3,27 @@
 //! There is no socket, clock, disk or runtime here. Inputs are `handle_*(now, …)`; outputs come from
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
-pub mod budget;
 pub mod coordinator;
+mod election;
+mod event;
 mod ids;
 mod leader;
+mod link_probes;
 pub mod message;
+mod outbox;
 pub mod planted;
+mod publish;
 mod route;
 mod sealed;
 pub mod site;
+mod sites;
 mod status;
 pub mod store;
+pub mod timing;
 mod view;
 pub mod wire;
 
+pub use event::Event;
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use sealed::{Caveat, InputHealth, SealedTick, Span};
 pub use status::{AlertId, Change, Cut, Decision, Group, Inputs, Mover, Reason, Status};

@@ -26,7 +26,7 @@ pub enum ToSite {
         number: u64,
     },
     /// This coordinator has no link to the site. The site may not know, as a dead link shows only when it is used.
-    Knock(CoordinatorId),
+    ProbeLink(CoordinatorId),
 }
 
 /// Brings a site up to the leader's plan.
@@ -220,7 +220,7 @@ impl Floor {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// The leader is alive, and its store works.
-    Pulse {
+    LeaderHeartbeat {
         /// Its term.
         term: Term,
         /// Its wall clock.

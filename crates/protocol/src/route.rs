@@ -1,6 +1,6 @@
 //! Which way messages go between a site and the leader.
 
-use crate::budget::PATIENCE_MS;
+use crate::timing::PATIENCE_MS;
 use crate::{CoordinatorId, Now};
 
 /// Each end sends the way it last heard from the other, and prefers the direct link.

@@ -159,7 +159,7 @@ impl Message for ToSite {
                 memory.number(Place::Incarnation, incarnation);
                 memory.number(Place::Number, number);
             }
-            Self::Knock(_) => {}
+            Self::ProbeLink(_) => {}
         }
     }
 }

@@ -123,6 +123,7 @@ impl ProductHub {
                     self.outputs.push_back(HubOutput::Send(id, site, bytes));
                 }
                 coordinator::Output::Peer(to, message) => self.between_peers.push((id, to, message)),
+                coordinator::Output::Event(_) => {}
                 coordinator::Output::Store(request) => {
                     replica.request = Some((now.steady_ms + COMMIT_MS, request))
                 }

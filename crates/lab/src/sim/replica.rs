@@ -162,6 +162,7 @@ impl Replica {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
                     }
                 }
+                Output::Event(_) => {}
                 Output::Store(request) => {
                     self.serial += 1;
                     (process.request, process.sent) = (Some((self.serial, request)), Default::default());

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use safezone_zones::{Condition, Finding};
 
-use super::roll::Roll;
-use crate::budget::{CUT_DEADLINE_MS, PATIENCE_MS};
 use crate::message::Sample;
+use crate::sites::SiteTracker;
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
 use crate::{Caveat, Cut, Decision, Inputs, LogId, Mover, Now, SiteId, Tick};
 
 /// How many of the sites that moved a value are named.
@@ -34,9 +34,9 @@ pub(super) struct Gathering {
 
 impl Gathering {
     /// Waits for every site that is present now.
-    pub fn new(now: Now, tick: Tick, roll: &Roll) -> Self {
+    pub fn new(now: Now, tick: Tick, sites: &SiteTracker) -> Self {
         let start_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
-        let awaited = roll.presence();
+        let awaited = sites.presence();
         Self {
             tick,
             late_ms: start_ms + PATIENCE_MS,
@@ -68,10 +68,10 @@ impl Gathering {
         self.waiting == 0
     }
 
-    pub fn finish(self, condition: &Condition, roll: &Roll) -> Outcome {
+    pub fn finish(self, condition: &Condition, sites: &SiteTracker) -> Outcome {
         let sound =
             |site: SiteId| self.parts[site.index()].as_ref().is_some_and(|part| part.sample.caveat.is_none());
-        let whole = roll.members().all(|(site, _)| sound(site));
+        let whole = sites.members().all(|(site, _)| sound(site));
         Outcome::new(self.tick, self.parts.into(), whole, condition)
     }
 }
@@ -110,10 +110,10 @@ impl Outcome {
     }
 
     /// Leaves out the sites that have gone missing. If that changes the side, the cut is too old to go by.
-    pub fn narrow(&mut self, condition: &Condition, roll: &Roll) {
-        if SiteId::number(&self.parts).any(|(site, part)| part.is_some() && !roll.is_present(site)) {
+    pub fn narrow(&mut self, condition: &Condition, sites: &SiteTracker) {
+        if SiteId::number(&self.parts).any(|(site, part)| part.is_some() && !sites.is_present(site)) {
             let parts = SiteId::number(&self.parts)
-                .map(|(site, part)| part.clone().filter(|_| roll.is_present(site)));
+                .map(|(site, part)| part.clone().filter(|_| sites.is_present(site)));
             let narrowed = Self::new(self.tick, parts.collect(), false, condition);
             let void = self.void || !same_side(self.finding, narrowed.finding);
             *self = Self { void, ..narrowed };

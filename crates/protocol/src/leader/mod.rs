@@ -5,36 +5,32 @@
 
 mod gathering;
 mod orders;
-mod outbox;
 mod plan;
 mod proof;
 mod purse;
 mod reports;
-mod roll;
-mod seat;
 mod verdict;
+mod view;
 mod watch;
-mod word;
 
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
 use self::orders::Orders;
-use self::outbox::Outbox;
 use self::purse::{Expense, Purse};
-use self::roll::{Doubts, Roll};
-use self::seat::Presence;
 use self::verdict::Said;
 use self::watch::Watch;
-use self::word::Word;
-use crate::budget::{CUT_DEADLINE_MS, IDLE_MS, SIGN_MS, Schedule};
-use crate::coordinator::Post;
-use crate::store::{Fleet, Request, Rules, Stored};
+use crate::outbox::Outbox;
+use crate::publish::Publisher;
+use crate::sites::Presence;
+use crate::sites::{Doubts, SiteTracker};
+use crate::store::{Fleet, Rules, Stored};
+use crate::timing::{CUT_DEADLINE_MS, IDLE_MS, SIGN_MS, Schedule};
 use crate::{Caveat, CoordinatorId, Now, Reason, SiteId, Status, Term, Tick, View};
 
-/// How often the roll is gone through for leases and late sites.
-const ROLL_CALL_MS: u64 = 30;
+/// How often the site tracker is gone through for leases and late sites.
+const LIVENESS_CHECK_MS: u64 = 30;
 
 /// A candidate waits this long before it asks the sites, since a healthy store answers sooner.
 const QUICK_CLAIM_MS: u64 = 20;
@@ -56,10 +52,10 @@ pub(crate) struct Leader {
     rules: Rules,
     fleet: Arc<Fleet>,
     schedule: Schedule,
-    roll: Roll,
+    sites: SiteTracker,
     /// Set when a site's presence, caveats or log change.
-    roll_changed: bool,
-    roll_call_ms: u64,
+    sites_changed: bool,
+    liveness_check_ms: u64,
     doubts: Doubts,
     /// One for each rule, in the rule set's order.
     watches: Vec<Watch>,
@@ -67,13 +63,7 @@ pub(crate) struct Leader {
     beat: Tick,
     purse: Purse,
     orders: Orders,
-    outbox: Outbox,
-    word: Option<Word>,
-    /// The word that will hold once the commit in flight is durable.
-    next_word: Option<Word>,
-    /// Whether the word is withheld until someone confirms that this term is still the latest.
-    lacks_witness: bool,
-    pulse_due_ms: u64,
+    publisher: Publisher,
     stepped_ms: u64,
     /// The last tick that passed in a pause. No word is given until it has been cut.
     slept_through: Tick,
@@ -94,19 +84,15 @@ impl Leader {
             rules: stored.rules.clone(),
             fleet: stored.fleet.clone(),
             schedule: Schedule::for_lease(stored.rules.set.lease_ms()),
-            roll: Roll::new(now, &stored.fleet, &stored.marks, missing),
-            roll_changed: true,
-            roll_call_ms: 0,
+            sites: SiteTracker::new(now, &stored.fleet, &stored.marks, missing),
+            sites_changed: true,
+            liveness_check_ms: 0,
             doubts: Doubts::default(),
             watches: stored.rules.set.rules().iter().map(|rule| Watch::new(rule.clone(), None)).collect(),
             beat: Tick(0),
             purse: Purse::full(now),
             orders: Orders::after(0, stored.rules.set.source()),
-            outbox: Outbox::new(now, term, stored),
-            word: None,
-            next_word: None,
-            lacks_witness: false,
-            pulse_due_ms: 0,
+            publisher: Publisher::new(now, me, term, stored),
             stepped_ms: now.steady_ms,
             slept_through: Tick(0),
         };
@@ -124,8 +110,8 @@ impl Leader {
 
     /// How many sites a candidate has heard from, and how many it has asked.
     pub fn sites_heard(&self) -> (usize, usize) {
-        let heard = self.roll.present().filter(|site| self.roll[*site].heard_ms.is_some());
-        (heard.count(), self.roll.present().count())
+        let heard = self.sites.present().filter(|site| self.sites[*site].heard_ms.is_some());
+        (heard.count(), self.sites.present().count())
     }
 
     pub fn has_stood_too_long(&self, now: Now) -> bool {
@@ -133,7 +119,7 @@ impl Leader {
     }
 
     pub fn is_out_of_epochs(&self) -> bool {
-        self.outbox.is_exhausted()
+        self.publisher.is_exhausted()
     }
 
     /// The claim is durable. The candidate's cut stands if it is fresh and the last leader did nothing meanwhile.
@@ -155,30 +141,27 @@ impl Leader {
     }
 
     /// The commit in flight is durable.
-    pub fn handle_committed(&mut self, now: Now, post: &mut Post) {
-        let Some(commit) = self.outbox.landed() else { return };
-        if !commit.changes.is_empty() {
-            (self.word, self.pulse_due_ms) = (self.next_word.take(), 0);
-        }
+    pub fn handle_committed(&mut self, now: Now, outbox: &mut Outbox) {
+        let Some(commit) = self.publisher.committed() else { return };
         if commit.rules.is_some() || commit.fleet.is_some() {
             self.reconfigure(now, commit.rules, commit.fleet);
         }
-        self.step(now, post);
+        self.step(now, outbox);
     }
 
     pub fn handle_link_up(&mut self, now: Now, site: SiteId) {
-        if let Some(seat) = self.roll.get_mut(site) {
-            seat.route.heard(now, None);
-            seat.probed_ms = None;
+        if let Some(progress) = self.sites.get_mut(site) {
+            progress.route.heard(now, None);
+            progress.probed_ms = None;
         }
     }
 
     /// There is a new way to reach sites, so the absent need not wait their turn to be probed.
     pub fn probe_absent(&mut self) {
-        self.roll
-            .seats_mut()
-            .filter(|seat| seat.presence == Presence::Absent)
-            .for_each(|seat| seat.probed_ms = None);
+        self.sites
+            .progress_mut()
+            .filter(|progress| progress.presence == Presence::Absent)
+            .for_each(|progress| progress.probed_ms = None);
     }
 
     /// Some standby does not hear the pulse, and has only the store to go by.
@@ -186,15 +169,15 @@ impl Leader {
         // With sites missing or late it leaves the store idle at times, so that a standby that reaches all can try.
         let mut gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
         let reaches_all = self.doubts.missing.is_empty() && gatherings.all(|cut| now.steady_ms < cut.late_ms);
-        self.outbox.show_life(now, if reaches_all { SIGN_MS } else { IDLE_MS + SIGN_MS });
+        self.publisher.show_life(now, if reaches_all { SIGN_MS } else { IDLE_MS + SIGN_MS });
     }
 
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {
-        self.outbox.set_rules(set)
+        self.publisher.set_rules(set)
     }
 
     pub fn apply_fleet(&mut self, fleet: Arc<Fleet>) {
-        self.outbox.set_fleet(fleet);
+        self.publisher.set_fleet(fleet);
     }
 
     pub fn request_cut(&mut self, now: Now, rule: &str) -> bool {
@@ -210,7 +193,7 @@ impl Leader {
         affordable
     }
 
-    pub fn step(&mut self, now: Now, post: &mut Post) {
+    pub fn step(&mut self, now: Now, outbox: &mut Outbox) {
         let standing_ms = now.steady_ms - self.assumed.1;
         if !self.claimed && !(QUICK_CLAIM_MS..STALE_CLAIM_MS).contains(&standing_ms) {
             return;
@@ -219,83 +202,75 @@ impl Leader {
             // The cuts that were under way are stale, and it is not the sites that let their deadlines pass.
             self.slept_through = now.tick() - 1;
             self.watches.iter_mut().for_each(|watch| watch.gatherings.clear());
-            self.roll.pardon(now);
+            self.sites.pardon(now);
             self.cut_everything(now);
         }
-        let roll_call = now.steady_ms >= self.roll_call_ms;
-        if roll_call {
-            self.roll_call_ms = now.steady_ms + ROLL_CALL_MS;
+        let liveness_check = now.steady_ms >= self.liveness_check_ms;
+        if liveness_check {
+            self.liveness_check_ms = now.steady_ms + LIVENESS_CHECK_MS;
         }
         // Nothing is decided for a fleet that the store may have replaced. Every rule is cut anew once that is known.
-        if self.claimed && !self.outbox.is_changing_fleet() {
+        if self.claimed && !self.publisher.is_changing_fleet() {
             self.purse.refill(now, self.schedule);
-            self.decide(now, roll_call);
+            self.decide(now, liveness_check);
             self.plan(now);
         }
-        self.broadcast(now, post);
-        if roll_call {
-            self.chase(now, post);
+        self.broadcast(now, outbox);
+        if liveness_check {
+            self.chase(now, outbox);
         }
         if self.claimed {
-            self.commit(now, post);
-            self.pulse(now, post);
+            self.publish(now, outbox);
         }
     }
 
-    /// Brings every rule's status up to date with the roll and the cuts.
-    fn decide(&mut self, now: Now, roll_call: bool) {
-        if roll_call {
+    /// Brings every rule's status up to date with the site tracker and the cuts.
+    fn decide(&mut self, now: Now, liveness_check: bool) {
+        if liveness_check {
             self.lose_stragglers(now);
         }
-        let roll_changed = std::mem::take(&mut self.roll_changed);
-        if roll_call || roll_changed {
-            self.doubts = self.roll.doubts(now);
+        let sites_changed = std::mem::take(&mut self.sites_changed);
+        if liveness_check || sites_changed {
+            self.doubts = self.sites.doubts(now);
         }
         for (index, watch) in self.watches.iter_mut().enumerate() {
-            let cut = watch.collect(&self.roll);
-            watch.stale |= roll_changed;
-            if let Some(outcome) = watch.outcome.as_mut().filter(|_| cut || roll_changed) {
-                outcome.narrow(&watch.rule.condition, &self.roll);
+            let cut = watch.collect(&self.sites);
+            watch.stale |= sites_changed;
+            if let Some(outcome) = watch.outcome.as_mut().filter(|_| cut || sites_changed) {
+                outcome.narrow(&watch.rule.condition, &self.sites);
             }
-            if (cut || roll_call || roll_changed)
+            if (cut || liveness_check || sites_changed)
                 && let Some(status) = watch.judge(index, &self.doubts, now.tick() - 1, self.fleet.version)
             {
-                self.outbox.push(now, &watch.rule.name, self.rules.version, status);
+                self.publisher.push(now, &watch.rule.name, self.rules.version, status);
             }
         }
     }
 
     /// A site is missing once its lease has ended, or a cut has waited for it until the deadline.
     fn lose_stragglers(&mut self, now: Now) {
-        let mut lost = self.roll.lapsed(now, self.rules.set.lease_ms());
+        let mut lost = self.sites.lapsed(now, self.rules.set.lease_ms());
         let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
         lost.extend(gatherings.filter(|cut| now.steady_ms >= cut.deadline_ms).flat_map(|cut| cut.awaited()));
         for site in lost {
-            self.roll.lose(now, site);
-            self.roll_changed = true;
+            self.sites.lose(now, site);
+            self.sites_changed = true;
             let gatherings = self.watches.iter_mut().flat_map(|watch| &mut watch.gatherings);
             gatherings.for_each(|gathering| gathering.settle(site, None));
         }
     }
 
-    fn commit(&mut self, now: Now, post: &mut Post) {
-        let Some(commit) = self.outbox.take(now, |commit| commit.marks = Some(Arc::new(self.roll.marks())))
-        else {
-            return;
-        };
-        self.next_word = self.give_word(now);
-        post.store(Request::Commit(commit));
-    }
-
     /// Starts every rule afresh under new rules or a new fleet. A rule that is unchanged keeps its status.
     fn reconfigure(&mut self, now: Now, rules: Option<Rules>, fleet: Option<Arc<Fleet>>) {
         if let Some(fleet) = fleet {
-            self.roll.set_fleet(now, &fleet);
+            self.sites.set_fleet(now, &fleet);
             self.fleet = fleet;
         }
         if let Some(rules) = rules {
             if rules.set.digest() != self.rules.set.digest() {
-                self.roll.seats_mut().for_each(|seat| (seat.version, seat.caveats) = (0, Vec::new()));
+                self.sites
+                    .progress_mut()
+                    .for_each(|progress| (progress.version, progress.caveats) = (0, Vec::new()));
             }
             self.schedule = Schedule::for_lease(rules.set.lease_ms());
             self.rules = rules;
@@ -304,16 +279,16 @@ impl Leader {
         for rule in self.rules.set.rules() {
             let unchanged = old.iter_mut().find(|watch| watch.rule.fingerprint == rule.fingerprint);
             let said = unchanged.map(|watch| watch.said.take()).unwrap_or_else(|| {
-                let (site, _) = self.roll.members().next()?;
+                let (site, _) = self.sites.members().next()?;
                 let reason = Reason::Incomplete(site, Caveat::Filling);
                 let status = Status::Uncertain { reason: reason.clone(), missing: Vec::new(), partial: None };
-                self.outbox.push(now, &rule.name, self.rules.version, status);
+                self.publisher.push(now, &rule.name, self.rules.version, status);
                 Some(Said::uncertain(reason))
             });
             self.watches.push(Watch::new(rule.clone(), said));
         }
         self.orders = Orders::after(self.orders.version, self.rules.set.source());
-        self.roll_changed = true;
+        self.sites_changed = true;
         self.cut_everything(now);
     }
 

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Leader;
-use crate::budget::PATIENCE_MS;
-use crate::coordinator::Post;
 use crate::message::{Order, RuleIndex, ToSite};
+use crate::outbox::Outbox;
 use crate::planted::Bug;
+use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId, TICK_MS, Tick};
 
 /// The version of the plan, and what its next order will ask for.
@@ -43,44 +43,46 @@ impl Orders {
 
 impl Leader {
     /// Sends the order that has been drawn up, if there is one.
-    pub(super) fn broadcast(&mut self, now: Now, post: &mut Post) {
+    pub(super) fn broadcast(&mut self, now: Now, outbox: &mut Outbox) {
         let Some(asks) = self.orders.asks.take() else { return };
         self.orders.version += 1;
         self.purse.spend(1.0);
         // A site confirms the order when it answers, which may not be until the tick that is asked for ends.
         let wait_ms = asks.iter().map(|(tick, _)| tick.end_ms().saturating_sub(now.unix_ms)).min();
-        for site in self.roll.attending() {
+        for site in self.sites.attending() {
             let order = Order { probe: asks.is_empty(), ..self.order_for(site, asks.clone()) };
-            let seat = &mut self.roll[site];
-            seat.confirm_by_ms = now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS;
+            let progress = &mut self.sites[site];
+            progress.confirm_by_ms = now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS;
             if Bug::OldReferenceTrusted.is_planted() {
-                seat.version = order.version;
+                progress.version = order.version;
             }
-            post.send(site, seat.route.via, ToSite::Order(order));
+            outbox.send(site, progress.route.via, ToSite::Order(order));
         }
     }
 
     /// Probes, on every route, the sites that owe a heartbeat, a confirmation or a part of a cut.
-    pub(super) fn chase(&mut self, now: Now, post: &mut Post) {
+    pub(super) fn chase(&mut self, now: Now, outbox: &mut Outbox) {
         let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
         let late_cuts = gatherings.filter(|gathering| now.steady_ms >= gathering.late_ms);
         let mut late: BTreeSet<SiteId> = late_cuts.flat_map(|gathering| gathering.awaited()).collect();
         let version = if self.claimed { self.orders.version } else { 0 };
         let patience_for_absent_ms = self.schedule.heartbeat_ticks * TICK_MS;
-        let owing =
-            self.roll.members().filter(|(_, seat)| seat.owes_word(now, version, patience_for_absent_ms));
+        let owing = self
+            .sites
+            .members()
+            .filter(|(_, progress)| progress.is_overdue(now, version, patience_for_absent_ms));
         late.extend(owing.map(|(site, _)| site));
         for site in late {
-            if self.roll[site].may_be_probed(now) {
-                post.send_everywhere(site, self.probe(now, site));
+            if self.sites[site].may_be_probed(now) {
+                outbox.send_everywhere(site, self.probe(now, site));
             }
         }
     }
 
     /// An order that brings one site up to date, whatever it has missed, and has it say where it stands.
     pub(super) fn probe(&mut self, now: Now, site: SiteId) -> ToSite {
-        let seat = &mut self.roll[site];
-        (seat.probed_ms, seat.was_late) = (Some(now.steady_ms), false);
+        let progress = &mut self.sites[site];
+        (progress.probed_ms, progress.was_late) = (Some(now.steady_ms), false);
         let owed = self.watches.iter().enumerate().flat_map(|(index, watch)| {
             let awaiting = watch.gatherings.iter().filter(move |gathering| gathering.awaits(site));
             awaiting.map(move |gathering| (gathering.tick, index))
@@ -89,25 +91,25 @@ impl Leader {
     }
 
     fn order_for(&self, site: SiteId, asks: Vec<(Tick, RuleIndex)>) -> Order {
-        let seat = &self.roll[site];
+        let progress = &self.sites[site];
         let rules_digest = self.rules.set.digest();
-        let changed = self.watches.iter().enumerate().filter(|(_, watch)| watch.version > seat.version);
+        let changed = self.watches.iter().enumerate().filter(|(_, watch)| watch.version > progress.version);
         Order {
             leader: self.me,
             term: self.term,
             claimed: self.claimed,
             rules_digest,
-            rules: (self.claimed && seat.rules_digest.is_some_and(|digest| digest != rules_digest))
+            rules: (self.claimed && progress.rules_digest.is_some_and(|digest| digest != rules_digest))
                 .then(|| self.orders.source.clone()),
             version: self.orders.version,
-            since: seat.version,
+            since: progress.version,
             directives: changed
                 .filter_map(|(index, watch)| Some((index, watch.directive_for(site)?)))
                 .collect(),
             asks,
             probe: false,
-            renew_log: seat.rolled_back,
-            lost_through: seat.untold_loss(self.rules.set.longest_window_ticks()),
+            renew_log: progress.rolled_back,
+            lost_through: progress.untold_loss(self.rules.set.longest_window_ticks()),
         }
     }
 }

@@ -63,7 +63,7 @@ impl Leader {
         let beat = self.schedule.beat_at(horizon);
         let new_beat = std::mem::replace(&mut self.beat, beat) != beat;
         let idle = self.watches.iter_mut().filter(|watch| watch.gatherings.is_empty());
-        idle.for_each(|watch| watch.refresh(&self.roll));
+        idle.for_each(|watch| watch.refresh(&self.sites));
         if new_beat {
             // A release saves messages only if it leaves no rule paced. Otherwise it saves bytes, and can wait.
             let mut paced = self.watches.iter().filter(|watch| watch.is_paced());
@@ -163,10 +163,10 @@ impl Leader {
     fn resync(&mut self, now: Now, index: RuleIndex) -> bool {
         let watch = &mut self.watches[index];
         watch.habits.strain += 1.0;
-        let sums = watch.newest_sums(&self.roll);
+        let sums = watch.newest_sums(&self.sites);
         let slack = watch.slack_at(self.beat, watch.rule.condition.judge(&sums));
         watch.note_motion();
-        let records: Vec<f64> = (0..self.roll.len()).map(|site| watch.records_of(SiteId(site))).collect();
+        let records: Vec<f64> = (0..self.sites.len()).map(|site| watch.records_of(SiteId(site))).collect();
         let shares = share_out(&records, &watch.habits.motion);
         let name = (self.orders.next_version(), self.beat);
         let Some(proof) = Proof::new(&watch.rule.condition, sums, shares, name, slack) else { return false };
@@ -207,7 +207,7 @@ impl Leader {
     fn gather(&mut self, now: Now, index: RuleIndex, tick: Tick) {
         let watch = &mut self.watches[index];
         if watch.gatherings.iter().all(|gathering| gathering.tick != tick) {
-            watch.gatherings.push(Gathering::new(now, tick, &self.roll));
+            watch.gatherings.push(Gathering::new(now, tick, &self.sites));
             watch.last_cut = watch.last_cut.max(tick);
         }
     }

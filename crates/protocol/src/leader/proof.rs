@@ -15,9 +15,9 @@ use std::sync::{Arc, OnceLock};
 use safezone_zones::{Condition, Finding};
 
 use super::gathering::{add_up, subtract};
-use super::roll::Roll;
 use crate::message::{Floor, Reference, Share};
 use crate::planted::Bug;
+use crate::sites::SiteTracker;
 use crate::{SiteId, Tick};
 
 /// The part of a reference that is shared out among the sites. The leader needs the rest to hold their bases.
@@ -111,9 +111,9 @@ impl Proof {
     }
 
     /// The sum over the sites that are present. None if one of them has no floor.
-    pub fn total(&self, condition: &Condition, roll: &Roll) -> Option<Total> {
-        let floors: Vec<&Floor> = roll.present().map(|site| self.floor_of(site)).collect::<Option<_>>()?;
-        let shared: u64 = roll.present().map(|site| u64::from(self.share_of(site).0)).sum();
+    pub fn total(&self, condition: &Condition, sites: &SiteTracker) -> Option<Total> {
+        let floors: Vec<&Floor> = sites.present().map(|site| self.floor_of(site)).collect::<Option<_>>()?;
+        let shared: u64 = sites.present().map(|site| u64::from(self.share_of(site).0)).sum();
         let mut drift = add_up(condition.dims(), floors.iter().map(|floor| &floor.base[..]));
         subtract(&mut drift, &self.reference.sums);
         let own_margin = self.reference.zone(condition)?.margin(1.0 - shared as f64 / Share::WHOLE, &drift);

@@ -2,7 +2,7 @@
 //!
 //! Amounts are messages for each site.
 
-use crate::budget::Schedule;
+use crate::timing::Schedule;
 use crate::{Now, TICK_MS};
 
 /// Bounds a burst. It refills quickly, so that a few costly beats do not keep a rule paced for minutes.

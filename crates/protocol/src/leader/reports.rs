@@ -2,10 +2,10 @@
 
 use super::Leader;
 use super::gathering::Part;
-use super::seat::{Presence, Speaker};
-use crate::coordinator::Post;
 use crate::message::{Floor, Report, Sample, Standing, ToSite};
+use crate::outbox::Outbox;
 use crate::planted::Bug;
+use crate::sites::{Presence, Speaker};
 use crate::{CoordinatorId, LogId, Now, SiteId};
 
 /// What one sum in a floor costs on the wire, as a part of what a whole message does, and discounted
@@ -19,11 +19,11 @@ impl Leader {
         site: SiteId,
         via: Option<CoordinatorId>,
         mut report: Report,
-        post: &mut Post,
+        outbox: &mut Outbox,
     ) {
         let Some(timely) = self.vet(now, site, &report) else { return };
-        let seat = &mut self.roll[site];
-        seat.route.heard(now, via);
+        let progress = &mut self.sites[site];
+        progress.route.heard(now, via);
         let same_rules = report.rules_digest == self.rules.set.digest();
         let standing = report.standing.take();
         let ack = standing.as_ref().filter(|standing| standing.wants_ack).map(|standing| standing.number);
@@ -34,11 +34,12 @@ impl Leader {
         let in_step = match standing {
             Some(standing) => self.take_standing(site, &report, standing, timely),
             None => {
-                if seat.rules_digest.replace(report.rules_digest) != Some(report.rules_digest) && !same_rules
+                if progress.rules_digest.replace(report.rules_digest) != Some(report.rules_digest)
+                    && !same_rules
                 {
-                    seat.probed_ms = None; // the last probe did not carry the rules
+                    progress.probed_ms = None; // the last probe did not carry the rules
                 }
-                seat.heard_ms.is_none()
+                progress.heard_ms.is_none()
             }
         };
         if timely {
@@ -50,61 +51,63 @@ impl Leader {
         }
         if self.claimed {
             // A site that does not follow this plan has no floors that could have been missed.
-            let seat = &self.roll[site];
-            if let Some(number) = ack.filter(|number| !follows || *number <= seat.number) {
-                post.send(
+            let progress = &self.sites[site];
+            if let Some(number) = ack.filter(|number| !follows || *number <= progress.number) {
+                outbox.send(
                     site,
-                    seat.route.via,
+                    progress.route.via,
                     ToSite::Ack { incarnation: report.process.incarnation, number },
                 );
             }
             if timely {
-                self.catch_up(now, site, post);
+                self.catch_up(now, site, outbox);
             }
         }
     }
 
     /// Checks who is speaking, and its log. None if the report is to be ignored; else whether it is timely.
     fn vet(&mut self, now: Now, site: SiteId, report: &Report) -> Option<bool> {
-        let seat = self.roll.get_mut(site)?;
-        let timely = seat.is_timely(now, report);
-        let speaker = seat.identify(report, timely);
+        let progress = self.sites.get_mut(site)?;
+        let timely = progress.is_timely(now, report);
+        let speaker = progress.identify(report, timely);
         if speaker == Speaker::Ignored {
             return None;
         }
-        if timely && seat.check_log(report) {
-            self.outbox.save_marks_now();
-            self.roll_changed = true;
+        if timely && progress.check_log(report) {
+            self.publisher.save_marks_now();
+            self.sites_changed = true;
         }
         if speaker == Speaker::Duplicate {
-            self.roll.duplicate = Some((site, now.steady_ms + 2 * self.rules.set.lease_ms()));
-            self.roll_changed = true;
+            self.sites.duplicate = Some((site, now.steady_ms + 2 * self.rules.set.lease_ms()));
+            self.sites_changed = true;
         }
         Some(timely)
     }
 
     /// Takes a site's floors, if none has been missed. True if the leader now holds all that the site promises.
     fn take_standing(&mut self, site: SiteId, report: &Report, standing: Standing, timely: bool) -> bool {
-        let per_site = 1.0 / f64::from(self.roll.len());
-        let seat = &mut self.roll[site];
-        if standing.number <= seat.number {
+        let per_site = 1.0 / f64::from(self.sites.len());
+        let progress = &mut self.sites[site];
+        if standing.number <= progress.number {
             return false;
         }
-        if !standing.complete && standing.number != seat.number + 1 && !Bug::LostFloor.is_planted() {
-            seat.next_due = Some(report.through - self.schedule.beat_ticks); // overdue, so it is probed
+        if !standing.complete && standing.number != progress.number + 1 && !Bug::LostFloor.is_planted() {
+            progress.next_due = Some(report.through - self.schedule.beat_ticks); // overdue, so it is probed
             return false;
         }
         let in_step =
-            standing.version >= seat.highest_version.max(1) || Bug::OldReferenceTrusted.is_planted();
-        seat.number = standing.number;
-        if !Bug::OldReferenceTrusted.is_planted() || standing.version == 0 || standing.version > seat.version
+            standing.version >= progress.highest_version.max(1) || Bug::OldReferenceTrusted.is_planted();
+        progress.number = standing.number;
+        if !Bug::OldReferenceTrusted.is_planted()
+            || standing.version == 0
+            || standing.version > progress.version
         {
-            seat.version = standing.version;
+            progress.version = standing.version;
         }
-        seat.highest_version = seat.highest_version.max(standing.version);
-        seat.rules_digest = Some(report.rules_digest);
+        progress.highest_version = progress.highest_version.max(standing.version);
+        progress.rules_digest = Some(report.rules_digest);
         if timely {
-            seat.next_due = Some(standing.next_due);
+            progress.next_due = Some(standing.next_due);
         }
         if standing.complete && in_step {
             self.watches
@@ -134,30 +137,31 @@ impl Leader {
 
     /// Renews the lease of a site that is in step, and moves an absent one towards presence.
     fn attend(&mut self, now: Now, site: SiteId, report: &Report, in_step: bool) {
-        let seat = &mut self.roll[site];
-        let before = seat.presence;
+        let progress = &mut self.sites[site];
+        let before = progress.presence;
         if before == Presence::Absent {
-            (seat.presence, seat.heard_ms, seat.probed_ms) = (Presence::Joining, Some(now.steady_ms), None);
+            (progress.presence, progress.heard_ms, progress.probed_ms) =
+                (Presence::Joining, Some(now.steady_ms), None);
         }
         if !in_step {
             return;
         }
-        seat.renew_lease(now);
-        seat.input = Some(report.input);
-        seat.through = seat.through.max(report.through);
-        if seat.version == self.orders.version && self.claimed {
-            seat.presence = Presence::Present;
+        progress.renew_lease(now);
+        progress.input = Some(report.input);
+        progress.through = progress.through.max(report.through);
+        if progress.version == self.orders.version && self.claimed {
+            progress.presence = Presence::Present;
         }
-        if seat.caveats != report.caveats
-            || (seat.presence == Presence::Present) != (before == Presence::Present)
+        if progress.caveats != report.caveats
+            || (progress.presence == Presence::Present) != (before == Presence::Present)
         {
-            seat.caveats.clone_from(&report.caveats);
-            self.roll_changed = true;
+            progress.caveats.clone_from(&report.caveats);
+            self.sites_changed = true;
         }
     }
 
     fn take_samples(&mut self, site: SiteId, log: LogId, samples: Vec<Sample>) {
-        if self.roll[site].heard_ms.is_none() {
+        if self.sites[site].heard_ms.is_none() {
             return;
         }
         for sample in samples {
@@ -169,16 +173,16 @@ impl Leader {
         }
     }
 
-    /// Brings a site that has just appeared up to date, without waiting for the roll call.
-    fn catch_up(&mut self, now: Now, site: SiteId, post: &mut Post) {
-        let seat = &self.roll[site];
-        let behind = seat.version < self.orders.version && now.steady_ms >= seat.confirm_by_ms;
-        let other_rules = seat.rules_digest != Some(self.rules.set.digest());
-        let log_is_unsettled =
-            seat.rolled_back.is_some() || seat.untold_loss(self.rules.set.longest_window_ticks()).is_some();
-        let unsettled = behind || other_rules || seat.presence == Presence::Joining || log_is_unsettled;
-        if unsettled && seat.may_be_probed(now) {
-            post.send(site, seat.route.via, self.probe(now, site));
+    /// Brings a site that has just appeared up to date, without waiting for the liveness check.
+    fn catch_up(&mut self, now: Now, site: SiteId, outbox: &mut Outbox) {
+        let progress = &self.sites[site];
+        let behind = progress.version < self.orders.version && now.steady_ms >= progress.confirm_by_ms;
+        let other_rules = progress.rules_digest != Some(self.rules.set.digest());
+        let log_is_unsettled = progress.rolled_back.is_some()
+            || progress.untold_loss(self.rules.set.longest_window_ticks()).is_some();
+        let unsettled = behind || other_rules || progress.presence == Presence::Joining || log_is_unsettled;
+        if unsettled && progress.may_be_probed(now) {
+            outbox.send(site, progress.route.via, self.probe(now, site));
         }
     }
 }

@@ -3,9 +3,9 @@
 use safezone_zones::Finding;
 
 use super::gathering::{Outcome, same_side, value_of};
-use super::roll::Doubts;
 use super::watch::Watch;
 use crate::message::RuleIndex;
+use crate::sites::Doubts;
 use crate::{Caveat, Reason, Status, Tick};
 
 /// A status, less the details that may move without a new epoch.

@@ -8,10 +8,10 @@ use safezone_zones::{Finding, Limit};
 use super::gathering::{Gathering, Outcome, add_up, same_side, value_of};
 use super::plan::Habits;
 use super::proof::{Proof, Total};
-use super::roll::Roll;
 use super::verdict::Said;
-use crate::budget::BEAT_TICKS;
 use crate::message::Directive;
+use crate::sites::SiteTracker;
+use crate::timing::BEAT_TICKS;
 use crate::{Point, SiteId, Tick};
 
 /// Two cuts give a slope if they are this far apart: near enough to be current, far enough to be steady.
@@ -61,7 +61,7 @@ pub(super) struct Watch {
     pub outcome: Option<Outcome>,
     pub said: Option<Said>,
     pub habits: Habits,
-    /// Set when floors, cuts or the roll change, until `total` and `forecast` are made afresh.
+    /// Set when floors, cuts or the site tracker change, until `total` and `forecast` are made afresh.
     pub stale: bool,
     pub total: Option<Total>,
     pub forecast: Option<Forecast>,
@@ -147,13 +147,13 @@ impl Watch {
     }
 
     /// Takes in the cuts that have finished. True if there is a new outcome.
-    pub fn collect(&mut self, roll: &Roll) -> bool {
+    pub fn collect(&mut self, sites: &SiteTracker) -> bool {
         let mut news = false;
         for gathering in self.gatherings.extract_if(.., |gathering| gathering.is_finished()) {
             if self.outcome.as_ref().is_some_and(|outcome| outcome.tick >= gathering.tick) {
                 continue;
             }
-            let outcome = gathering.finish(&self.rule.condition, roll);
+            let outcome = gathering.finish(&self.rule.condition, sites);
             let value = value_of(outcome.finding).filter(|_| !outcome.void);
             self.points.extend(value.map(|value| Point { tick: outcome.tick, value }));
             self.points.retain(|point| outcome.tick.since(point.tick) <= *SLOPE_TICKS.end());
@@ -171,10 +171,10 @@ impl Watch {
     }
 
     /// Adds up the floors again, and renews the forecast.
-    pub fn refresh(&mut self, roll: &Roll) {
+    pub fn refresh(&mut self, sites: &SiteTracker) {
         if std::mem::take(&mut self.stale) {
-            self.total = self.proof().and_then(|proof| proof.total(&self.rule.condition, roll));
-            self.forecast = self.forecast_from_floors(roll).or_else(|| self.forecast_from_cuts());
+            self.total = self.proof().and_then(|proof| proof.total(&self.rule.condition, sites));
+            self.forecast = self.forecast_from_floors(sites).or_else(|| self.forecast_from_cuts());
         }
     }
 
@@ -187,8 +187,8 @@ impl Watch {
     }
 
     /// The newest known sums of the sites that are present, added up.
-    pub fn newest_sums(&self, roll: &Roll) -> Vec<i128> {
-        add_up(self.rule.condition.dims(), roll.present().filter_map(|site| Some(self.newest_of(site)?.1)))
+    pub fn newest_sums(&self, sites: &SiteTracker) -> Vec<i128> {
+        add_up(self.rule.condition.dims(), sites.present().filter_map(|site| Some(self.newest_of(site)?.1)))
     }
 
     pub fn records_of(&self, site: SiteId) -> f64 {
@@ -196,15 +196,15 @@ impl Watch {
     }
 
     /// The value at the newest sums, moved on by each site's trend.
-    fn forecast_from_floors(&self, roll: &Roll) -> Option<Forecast> {
+    fn forecast_from_floors(&self, sites: &SiteTracker) -> Option<Forecast> {
         let proof = self.proof()?;
         let sign = self.sign(proof.finding)?;
-        let (condition, sums) = (&self.rule.condition, self.newest_sums(roll));
+        let (condition, sums) = (&self.rule.condition, self.newest_sums(sites));
         let value = value_of(condition.judge(&sums))?;
         // A margin is in the value's units only while the window holds as many records as the reference.
         let scale = sign * condition.count(&proof.reference.sums) as f64 / condition.count(&sums) as f64;
         let mut forecast = Forecast { from: proof.reference.anchor, value, slope: 0.0, seen: value };
-        for site in roll.present() {
+        for site in sites.present() {
             let Some(course) = proof.floor_of(site).and_then(|floor| floor.course) else { continue };
             let slope = scale * f64::from(course.trend);
             forecast.value -= slope * self.newest_of(site)?.0.since(forecast.from) as f64;

@@ -7,9 +7,9 @@ use safezone_rules::RuleSet;
 
 use super::floor::{Keeper, Surroundings};
 use super::history::History;
-use crate::budget::Schedule;
 use crate::message::{Directive, Floor, Order, RuleIndex};
 use crate::planted::Bug;
+use crate::timing::Schedule;
 use crate::{SealedTick, Tick};
 
 #[derive(Debug)]

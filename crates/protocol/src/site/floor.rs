@@ -10,8 +10,8 @@ use safezone_rules::Rule;
 
 use super::history::{History, sample};
 use super::outlook::Outlook;
-use crate::budget::Schedule;
 use crate::message::{Course, Floor, Reference, RuleIndex, Share};
+use crate::timing::Schedule;
 use crate::{SealedTick, Tick};
 
 /// The part of the slack that goes into allowances.

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use safezone_rules::Rule;
 
-use crate::budget::Schedule;
 use crate::message::{RuleIndex, Sample};
+use crate::timing::Schedule;
 use crate::{Caveat, SealedTick, Tick};
 
 /// Covers a cut that is asked for a beat late and then waits out its deadline.

@@ -145,7 +145,7 @@ impl Site {
                 self.uplink.acked(number);
             }
             ToSite::Ack { .. } => {}
-            ToSite::Knock(coordinator) => self.aside(coordinator, Vec::new()),
+            ToSite::ProbeLink(coordinator) => self.aside(coordinator, Vec::new()),
             ToSite::Order(order) if order.term < self.term => self.aside(from, Vec::new()),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),
             // A candidate needs to hear that it is not cut off, even from a site that cannot give it sums.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::budget::PATIENCE_MS;
 use crate::planted::Bug;
 use crate::route::Route;
+use crate::timing::PATIENCE_MS;
 use crate::{CoordinatorId, Now};
 
 /// Retries slow down to this. A leader that appears later speaks first.

@@ -195,6 +195,7 @@ impl Stage {
                     coordinator::Output::Peer(to, message) => {
                         self.in_flight.push_back((self.now_ms, Packet::Peer(id, to.0, message)));
                     }
+                    coordinator::Output::Event(_) => {}
                     coordinator::Output::Store(request) => {
                         let reply = self.transact(id, request);
                         self.in_flight.extend(reply.map(|reply| (now.steady_ms, Packet::Store(id, reply))));

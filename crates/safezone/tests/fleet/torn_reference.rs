@@ -12,7 +12,7 @@ use safezone_lab::cluster::{Cluster, Node, Party, wait_until};
 use safezone_lab::load::Format;
 use safezone_lab::promises::{DEADLINE_MS, FaultKind};
 use safezone_protocol::Tick;
-use safezone_protocol::budget::BEAT_TICKS;
+use safezone_protocol::timing::BEAT_TICKS;
 
 use crate::harness::{RULE, audit, crossing_ms, judge, replicated, state, traffic};
 

@@ -110,7 +110,7 @@ mod tests {
     use std::cell::Cell;
     use std::future::pending;
 
-    use safezone_protocol::budget::MAX_ELECTION_TIMEOUT_MS;
+    use safezone_protocol::timing::MAX_ELECTION_TIMEOUT_MS;
     use tokio::time::{sleep, timeout};
 
     use super::*;

@@ -13,7 +13,7 @@ use anyhow::ensure;
 use safezone_coordinator::client::{Client, Event};
 use safezone_coordinator::json::{RuleStatus, State};
 use safezone_net::ClientArgs;
-use safezone_protocol::budget::PROMISE_MS;
+use safezone_protocol::timing::PROMISE_MS;
 use safezone_protocol::{TICK_MS, Tick};
 use serde::Serialize;
 

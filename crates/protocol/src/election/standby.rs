@@ -4,17 +4,17 @@
 
 use std::sync::Arc;
 
-use crate::budget::{PROMISE_MS, PULSE_MS, TAKEOVER_MS};
+use crate::timing::{LEADER_HEARTBEAT_MS, PROMISE_MS, TAKEOVER_MS};
 use crate::{CoordinatorId, Now, Term, View};
 
 /// The wait for a leader that has never been heard, such as at start-up while links are still coming up.
 const STRANGER_MS: u64 = 1_000;
 
 /// A leader has just been heard if its pulse came within this long.
-const JUST_MS: u64 = 3 * PULSE_MS / 2;
+const JUST_MS: u64 = 3 * LEADER_HEARTBEAT_MS / 2;
 
 #[derive(Debug)]
-pub(super) struct Standby {
+pub(crate) struct Standby {
     /// The highest term whose leader is known, and that leader.
     pub term: Term,
     pub leader: Option<CoordinatorId>,
@@ -44,7 +44,7 @@ impl Standby {
     /// A term has begun whose leader has not been heard. `rank` is this standby's place in the line to follow it.
     pub fn expect(&mut self, now: Now, term: Term, leader: Option<CoordinatorId>, rank: u64) {
         (self.term, self.leader, self.word, self.pulse_ms) = (term, leader, None, None);
-        self.takeover_ms = now.steady_ms + STRANGER_MS + rank * PULSE_MS;
+        self.takeover_ms = now.steady_ms + STRANGER_MS + rank * LEADER_HEARTBEAT_MS;
     }
 
     /// The leader is alive.
@@ -53,7 +53,7 @@ impl Standby {
             self.word = None;
         }
         (self.term, self.leader, self.pulse_ms) = (term, Some(leader), Some(now.steady_ms));
-        self.takeover_ms = now.steady_ms + TAKEOVER_MS + rank * PULSE_MS;
+        self.takeover_ms = now.steady_ms + TAKEOVER_MS + rank * LEADER_HEARTBEAT_MS;
         self.led_last = false;
     }
 

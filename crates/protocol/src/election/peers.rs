@@ -6,19 +6,19 @@
 
 use std::collections::BTreeMap;
 
-use super::Post;
-use crate::budget::{IDLE_MS, MAX_ELECTION_TIMEOUT_MS, PULSE_MS, TAKEOVER_MS};
 use crate::message::PeerMessage;
+use crate::outbox::Outbox;
+use crate::timing::{IDLE_MS, LEADER_HEARTBEAT_MS, MAX_ELECTION_TIMEOUT_MS, TAKEOVER_MS};
 use crate::{CoordinatorId, Now, Term};
 
 /// A peer is silent after this long, which is less than a standby waits for the leader.
-const SILENCE_MS: u64 = TAKEOVER_MS - PULSE_MS;
+const SILENCE_MS: u64 = TAKEOVER_MS - LEADER_HEARTBEAT_MS;
 
 /// A leader that is alive has written after this long, even if the store had to elect meanwhile.
-const ABANDONED_MS: u64 = IDLE_MS + 2 * MAX_ELECTION_TIMEOUT_MS + PULSE_MS;
+const ABANDONED_MS: u64 = IDLE_MS + 2 * MAX_ELECTION_TIMEOUT_MS + LEADER_HEARTBEAT_MS;
 
 #[derive(Debug)]
-pub(super) struct Company {
+pub(crate) struct PeerLiveness {
     peers_heard_ms: BTreeMap<CoordinatorId, u64>,
     /// When each standby last said that it hears this coordinator lead.
     followers_ms: BTreeMap<CoordinatorId, u64>,
@@ -27,7 +27,7 @@ pub(super) struct Company {
     greeting_due_ms: u64,
 }
 
-impl Company {
+impl PeerLiveness {
     pub fn new(now: Now) -> Self {
         let (peers_heard_ms, followers_ms) = Default::default();
         Self { peers_heard_ms, followers_ms, sign_of_life_ms: now.steady_ms, greeting_due_ms: 0 }
@@ -75,10 +75,10 @@ impl Company {
     }
 
     /// Lets the others hear a coordinator that sends no pulses.
-    pub fn greet(&mut self, now: Now, hears: Option<Term>, post: &mut Post) {
+    pub fn greet(&mut self, now: Now, hears: Option<Term>, outbox: &mut Outbox) {
         if now.steady_ms >= self.greeting_due_ms {
-            self.greeting_due_ms = now.steady_ms + PULSE_MS;
-            post.tell_peers(&PeerMessage::Here { hears });
+            self.greeting_due_ms = now.steady_ms + LEADER_HEARTBEAT_MS;
+            outbox.tell_peers(&PeerMessage::Here { hears });
         }
     }
 }

@@ -1,10 +1,11 @@
 //! What the leader has decided and not yet stored. One commit is in flight at a time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::planted::Bug;
-use crate::store::{Commit, Fleet, Rules, Stored};
-use crate::{Change, Epoch, Group, Now, Status, Term};
+use crate::store::{Commit, Fleet, Mark, Rules, Stored};
+use crate::{Change, Epoch, Group, Now, SiteId, Status, Term};
 
 /// How often marks are stored. Input that a site took within this time of a failover can be lost unnoticed.
 const MARKS_MS: u64 = 10_000;
@@ -16,7 +17,7 @@ const STALL_MS: u64 = 300;
 const SPARE_EPOCHS: u64 = 50_000;
 
 #[derive(Debug)]
-pub(super) struct Outbox {
+pub(super) struct Commits {
     /// The last epoch given out.
     pub epoch: Epoch,
     next: Commit,
@@ -29,7 +30,7 @@ pub(super) struct Outbox {
     marks_due_ms: u64,
 }
 
-impl Outbox {
+impl Commits {
     pub fn new(now: Now, term: Term, stored: &Stored) -> Self {
         let reused = Epoch(stored.epoch.0.saturating_sub(1));
         Self {
@@ -81,11 +82,11 @@ impl Outbox {
         self.owes_sign = now.steady_ms >= self.sent_ms + every_ms;
     }
 
-    /// The next commit, if there is one to make and the last is done. `fill_marks` is called when they are due.
-    pub fn take(&mut self, now: Now, fill_marks: impl FnOnce(&mut Commit)) -> Option<Commit> {
+    /// The next commit, if there is one to make and the last is done. `marks` is called when they are due.
+    pub fn take(&mut self, now: Now, marks: impl FnOnce() -> BTreeMap<SiteId, Mark>) -> Option<Commit> {
         if now.steady_ms >= self.marks_due_ms {
             self.marks_due_ms = now.steady_ms + MARKS_MS;
-            fill_marks(&mut self.next);
+            self.next.marks = Some(Arc::new(marks()));
         }
         if self.in_flight.is_some() {
             return None;

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
-use super::seat::{Presence, Seat};
-use crate::budget::CUT_DEADLINE_MS;
+use super::progress::{Presence, SiteProgress};
 use crate::message::RuleIndex;
 use crate::planted::Bug;
 use crate::store::{Fleet, Mark};
+use crate::timing::CUT_DEADLINE_MS;
 use crate::{Caveat, Now, Reason, SiteId, Tick};
 
 /// A lease is ended this much early, so that UNCERTAIN is stored by the time it would have ended.
@@ -23,9 +23,9 @@ const FLAP_SPAN_MS: u64 = 180_000;
 const HOLD_MS: u64 = 45_000;
 
 #[derive(Debug)]
-pub(super) struct Roll {
+pub(crate) struct SiteTracker {
     /// By site id. A retired site has none.
-    seats: Vec<Option<Seat>>,
+    progress: Vec<Option<SiteProgress>>,
     /// Sites that have never been heard are waited for until then.
     expected_until_ms: u64,
     /// When sites were lately lost, oldest first.
@@ -38,7 +38,7 @@ pub(super) struct Roll {
 
 /// What stands in the way of SAFE or FIRING, gathered once for all rules.
 #[derive(Debug, Default, PartialEq)]
-pub(super) struct Doubts {
+pub(crate) struct Doubts {
     pub missing: Vec<SiteId>,
     pub flapping: Option<SiteId>,
     duplicate: Option<SiteId>,
@@ -47,52 +47,52 @@ pub(super) struct Doubts {
     caveats: BTreeMap<RuleIndex, (SiteId, Caveat)>,
 }
 
-impl Roll {
+impl SiteTracker {
     /// Every site starts out present, but for those that the last leader found missing.
     pub fn new(now: Now, fleet: &Fleet, marks: &BTreeMap<SiteId, Mark>, missing: &[SiteId]) -> Self {
-        let mut roll = Self {
-            seats: Vec::new(),
+        let mut sites = Self {
+            progress: Vec::new(),
             expected_until_ms: 0,
             losses: BTreeMap::new(),
             pardoned_until_ms: 0,
             duplicate: None,
         };
-        roll.set_fleet(now, fleet);
+        sites.set_fleet(now, fleet);
         for (site, _) in fleet.members() {
             let presence =
                 if missing.binary_search(&site).is_ok() { Presence::Absent } else { Presence::Present };
-            roll[site] = Seat::new(presence, marks.get(&site).copied());
+            sites[site] = SiteProgress::new(presence, marks.get(&site).copied());
         }
-        roll
+        sites
     }
 
     pub fn set_fleet(&mut self, now: Now, fleet: &Fleet) {
-        self.seats.resize_with(fleet.sites.len(), || Some(Seat::new(Presence::Present, None)));
-        for (seat, member) in self.seats.iter_mut().zip(&fleet.sites) {
-            seat.take_if(|_| member.retired);
+        self.progress.resize_with(fleet.sites.len(), || Some(SiteProgress::new(Presence::Present, None)));
+        for (progress, member) in self.progress.iter_mut().zip(&fleet.sites) {
+            progress.take_if(|_| member.retired);
         }
         self.expected_until_ms = now.steady_ms + CUT_DEADLINE_MS;
     }
 
     /// One more than the highest site id.
     pub fn len(&self) -> u32 {
-        self.seats.len() as u32
+        self.progress.len() as u32
     }
 
-    pub fn get_mut(&mut self, site: SiteId) -> Option<&mut Seat> {
-        self.seats.get_mut(site.index())?.as_mut()
+    pub fn get_mut(&mut self, site: SiteId) -> Option<&mut SiteProgress> {
+        self.progress.get_mut(site.index())?.as_mut()
     }
 
-    pub fn members(&self) -> impl Iterator<Item = (SiteId, &Seat)> {
-        SiteId::number(&self.seats).filter_map(|(site, seat)| Some((site, seat.as_ref()?)))
+    pub fn members(&self) -> impl Iterator<Item = (SiteId, &SiteProgress)> {
+        SiteId::number(&self.progress).filter_map(|(site, progress)| Some((site, progress.as_ref()?)))
     }
 
-    pub fn seats_mut(&mut self) -> impl Iterator<Item = &mut Seat> {
-        self.seats.iter_mut().flatten()
+    pub fn progress_mut(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
+        self.progress.iter_mut().flatten()
     }
 
     pub fn is_present(&self, site: SiteId) -> bool {
-        matches!(self.seats.get(site.index()), Some(Some(seat)) if seat.presence == Presence::Present)
+        matches!(self.progress.get(site.index()), Some(Some(progress)) if progress.presence == Presence::Present)
     }
 
     pub fn present(&self) -> impl Iterator<Item = SiteId> {
@@ -106,15 +106,22 @@ impl Roll {
 
     /// The sites that orders go to.
     pub fn attending(&self) -> Vec<SiteId> {
-        self.members().filter(|(_, seat)| seat.presence != Presence::Absent).map(|(site, _)| site).collect()
+        self.members()
+            .filter(|(_, progress)| progress.presence != Presence::Absent)
+            .map(|(site, _)| site)
+            .collect()
     }
 
     /// The sites whose lease is about to end.
     pub fn lapsed(&self, now: Now, lease_ms: u64) -> Vec<SiteId> {
-        let ends_ms =
-            |seat: &Seat| seat.heard_ms.map_or(self.expected_until_ms, |ms| ms + lease_ms - COMMIT_MS);
-        let lapsed = |seat: &Seat| seat.presence != Presence::Absent && now.steady_ms >= ends_ms(seat);
-        let lapsed = self.members().filter(|(_, seat)| lapsed(seat) && !Bug::SafePastLease.is_planted());
+        let ends_ms = |progress: &SiteProgress| {
+            progress.heard_ms.map_or(self.expected_until_ms, |ms| ms + lease_ms - COMMIT_MS)
+        };
+        let lapsed = |progress: &SiteProgress| {
+            progress.presence != Presence::Absent && now.steady_ms >= ends_ms(progress)
+        };
+        let lapsed =
+            self.members().filter(|(_, progress)| lapsed(progress) && !Bug::SafePastLease.is_planted());
         lapsed.map(|(site, _)| site).collect()
     }
 
@@ -131,9 +138,9 @@ impl Roll {
 
     pub fn lose(&mut self, now: Now, site: SiteId) {
         let is_pardoned = now.steady_ms < self.pardoned_until_ms;
-        let seat = &mut self[site];
-        let flapped = seat.presence == Presence::Present && seat.heard_ms.is_some() && !is_pardoned;
-        (seat.presence, seat.probed_ms) = (Presence::Absent, None);
+        let progress = &mut self[site];
+        let flapped = progress.presence == Presence::Present && progress.heard_ms.is_some() && !is_pardoned;
+        (progress.presence, progress.probed_ms) = (Presence::Absent, None);
         if flapped {
             let losses = self.losses.entry(site).or_default();
             losses.push(now.steady_ms);
@@ -142,11 +149,11 @@ impl Roll {
     }
 
     pub fn marks(&self) -> BTreeMap<SiteId, Mark> {
-        self.members().filter_map(|(site, seat)| Some((site, seat.mark?))).collect()
+        self.members().filter_map(|(site, progress)| Some((site, progress.mark?))).collect()
     }
 
     pub fn doubts(&self, now: Now) -> Doubts {
-        let is_member = |site: &SiteId| matches!(self.seats.get(site.index()), Some(Some(_)));
+        let is_member = |site: &SiteId| matches!(self.progress.get(site.index()), Some(Some(_)));
         let flaps = |losses: &[u64]| {
             let (first, last) = (losses[0], losses[losses.len() - 1]);
             losses.len() == FLAPS && last - first <= FLAP_SPAN_MS && now.steady_ms < last + HOLD_MS
@@ -162,13 +169,13 @@ impl Roll {
                 .find(is_member),
             ..Doubts::default()
         };
-        for (site, seat) in self.members() {
-            doubts.loss = doubts.loss.max(seat.mark.and_then(|mark| Some((mark.lost_through?, site))));
-            if seat.presence != Presence::Present {
+        for (site, progress) in self.members() {
+            doubts.loss = doubts.loss.max(progress.mark.and_then(|mark| Some((mark.lost_through?, site))));
+            if progress.presence != Presence::Present {
                 doubts.missing.push(site);
                 continue;
             }
-            for (rule, caveat) in &seat.caveats {
+            for (rule, caveat) in &progress.caveats {
                 if *caveat == Caveat::Filling || !doubts.caveats.contains_key(rule) {
                     doubts.caveats.insert(*rule, (site, caveat.clone()));
                 }
@@ -199,16 +206,16 @@ impl Doubts {
     }
 }
 
-impl Index<SiteId> for Roll {
-    type Output = Seat;
+impl Index<SiteId> for SiteTracker {
+    type Output = SiteProgress;
 
-    fn index(&self, site: SiteId) -> &Seat {
-        self.seats[site.index()].as_ref().expect("only members are looked up")
+    fn index(&self, site: SiteId) -> &SiteProgress {
+        self.progress[site.index()].as_ref().expect("only members are looked up")
     }
 }
 
-impl IndexMut<SiteId> for Roll {
-    fn index_mut(&mut self, site: SiteId) -> &mut Seat {
+impl IndexMut<SiteId> for SiteTracker {
+    fn index_mut(&mut self, site: SiteId) -> &mut SiteProgress {
         self.get_mut(site).expect("only members are looked up")
     }
 }

@@ -4,8 +4,8 @@
 //! on a link, the site would take that link for up until the day when it is needed. The standby therefore asks
 //! it, through the others, to send something. That fails, and the site dials again.
 
-use super::Post;
 use crate::message::{PeerMessage, ToSite};
+use crate::outbox::Outbox;
 use crate::store::Fleet;
 use crate::{Now, Term};
 
@@ -16,13 +16,13 @@ const FIRST_WAIT_MS: u64 = 1_500;
 const MAX_WAIT_MS: u64 = 24_000;
 
 #[derive(Debug)]
-pub(super) struct Knocks {
+pub(crate) struct LinkProbes {
     due_ms: u64,
     wait_ms: u64,
     handed_over_to: Term,
 }
 
-impl Knocks {
+impl LinkProbes {
     pub fn new(now: Now) -> Self {
         Self { due_ms: now.steady_ms + FIRST_WAIT_MS, wait_ms: FIRST_WAIT_MS, handed_over_to: Term(0) }
     }
@@ -34,23 +34,23 @@ impl Knocks {
 
     /// This coordinator was deposed by one that it cannot hear, and so cannot be asked to knock. It knocks unasked,
     /// or its sites might go on sending their heartbeats here.
-    pub fn hand_over(&mut self, term: Term, post: &mut Post) {
+    pub fn hand_over(&mut self, term: Term, outbox: &mut Outbox) {
         if std::mem::replace(&mut self.handed_over_to, term) != term {
-            for site in post.links.clone() {
-                post.peers().for_each(|peer| post.send(site, None, ToSite::Knock(peer)));
+            for site in outbox.links.clone() {
+                outbox.peers().for_each(|peer| outbox.send(site, None, ToSite::ProbeLink(peer)));
             }
         }
     }
 
-    pub fn step(&mut self, now: Now, fleet: &Fleet, post: &mut Post) {
+    pub fn step(&mut self, now: Now, fleet: &Fleet, outbox: &mut Outbox) {
         if now.steady_ms < self.due_ms {
             return;
         }
         self.wait_ms = (2 * self.wait_ms).min(MAX_WAIT_MS);
         self.due_ms = now.steady_ms + self.wait_ms;
         for (site, _) in fleet.members() {
-            if !post.links.contains(&site) {
-                post.tell_peers(&PeerMessage::Down(site, ToSite::Knock(post.me)));
+            if !outbox.links.contains(&site) {
+                outbox.tell_peers(&PeerMessage::Down(site, ToSite::ProbeLink(outbox.me)));
             }
         }
     }

@@ -1,9 +1,9 @@
 //! What the leader knows of one site: its lease, its process, and whether its log has lost anything.
 
-use crate::budget::{MAX_ROUND_TRIP_MS, PATIENCE_MS};
 use crate::message::{Process, Report, RuleIndex};
 use crate::route::Route;
 use crate::store::Mark;
+use crate::timing::{MAX_ROUND_TRIP_MS, PATIENCE_MS};
 use crate::{Caveat, LogId, Now, Tick};
 
 /// A report renews the lease only if its tick ended at most this long ago. A slow clock or disk fails this.
@@ -23,7 +23,7 @@ const OVERLAP_TICKS: u64 = 5;
 
 /// Whether cuts and proofs cover a site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Presence {
+pub(crate) enum Presence {
     /// They do not.
     #[default]
     Absent,
@@ -35,7 +35,7 @@ pub(super) enum Presence {
 
 /// Whose report it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Speaker {
+pub(crate) enum Speaker {
     /// The process that was speaking before, or one that has replaced it.
     Rightful,
     /// A process that has been replaced, or a new one whose clock is wrong.
@@ -45,7 +45,7 @@ pub(super) enum Speaker {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Seat {
+pub(crate) struct SiteProgress {
     pub presence: Presence,
     pub route: Route,
     /// When its last valid report came, or would have come over a sound network.
@@ -75,7 +75,7 @@ pub(super) struct Seat {
     process: Option<Process>,
 }
 
-impl Seat {
+impl SiteProgress {
     pub fn new(presence: Presence, mark: Option<Mark>) -> Self {
         Self { presence, mark, ..Self::default() }
     }
@@ -146,7 +146,7 @@ impl Seat {
     }
 
     /// Whether something is overdue: a heartbeat, or the confirmation of the plan's `version`.
-    pub fn owes_word(&self, now: Now, version: u64, patience_for_absent_ms: u64) -> bool {
+    pub fn is_overdue(&self, now: Now, version: u64, patience_for_absent_ms: u64) -> bool {
         if self.presence == Presence::Absent {
             let patience_ms = if self.was_late { RECHECK_MS } else { patience_for_absent_ms };
             return version > 0 && self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + patience_ms);

@@ -2,12 +2,24 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::Output;
 use crate::message::{PeerMessage, ToSite};
-use crate::{CoordinatorId, SiteId, store};
+use crate::{CoordinatorId, Event, SiteId, store};
+
+/// What the caller must do.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Send this on the link to a site. It is dropped if the link is down.
+    Site(SiteId, ToSite),
+    /// Send this to another coordinator. It is dropped if the link is down.
+    Peer(CoordinatorId, PeerMessage),
+    /// Carry this out in place of any earlier request. Clients may see a change only once it is stored.
+    Store(store::Request),
+    /// Log this. It explains a decision, and nothing depends on it.
+    Event(Event),
+}
 
 #[derive(Debug)]
-pub(crate) struct Post {
+pub(crate) struct Outbox {
     pub me: CoordinatorId,
     pub coordinators: u8,
     /// The sites whose link to this coordinator is up.
@@ -15,7 +27,7 @@ pub(crate) struct Post {
     pub outputs: VecDeque<Output>,
 }
 
-impl Post {
+impl Outbox {
     /// Sends through a standby, or else directly. With no link to the site, tries every standby.
     pub fn send(&mut self, site: SiteId, via: Option<CoordinatorId>, message: ToSite) {
         match via {
@@ -40,6 +52,10 @@ impl Post {
     pub fn peers(&self) -> impl Iterator<Item = CoordinatorId> + use<> {
         let me = self.me;
         (0..self.coordinators).map(CoordinatorId).filter(move |peer| *peer != me)
+    }
+
+    pub fn event(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
     }
 
     pub fn store(&mut self, request: store::Request) {

@@ -1,41 +1,25 @@
 //! A coordinator's roles: watching the leader, relaying for it, taking over, and leading.
 
-mod company;
-mod knocks;
-mod post;
-mod standby;
-
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
-use self::company::Company;
-use self::knocks::Knocks;
-pub(crate) use self::post::Post;
-use self::standby::Standby;
-use crate::budget::PULSE_MS;
+use crate::election::{PeerLiveness, Standby};
 use crate::leader::Leader;
-use crate::message::{FromSite, PeerMessage, ToSite};
+use crate::link_probes::LinkProbes;
+use crate::message::{FromSite, PeerMessage};
+use crate::outbox::Outbox;
+pub use crate::outbox::Output;
 use crate::store::{self, Fleet, Reply, Request, Stored};
-use crate::{CoordinatorId, Epoch, Now, SiteId, SiteView, Term, View};
+use crate::timing::LEADER_HEARTBEAT_MS;
+use crate::{CoordinatorId, Epoch, Event, Now, SiteId, SiteView, Term, View};
 
 /// Above this, a term's epochs would pass 2^53. No honest site holds such a term before the year 2255.
 const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
 
 /// How often to call [`Coordinator::handle_step`].
 pub const STEP_MS: u64 = 10;
-
-/// What the caller must do.
-#[derive(Clone, Debug)]
-pub enum Output {
-    /// Send this on the link to a site. It is dropped if the link is down.
-    Site(SiteId, ToSite),
-    /// Send this to another coordinator. It is dropped if the link is down.
-    Peer(CoordinatorId, PeerMessage),
-    /// Carry this out in place of any earlier request. Clients may see a change only once it is stored.
-    Store(store::Request),
-}
 
 /// Why a request that only a leader can serve was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,7 +29,7 @@ pub struct NotLeader;
 /// One coordinator: a standby, a candidate or the leader.
 #[derive(Debug)]
 pub struct Coordinator {
-    post: Post,
+    outbox: Outbox,
     stored: Stored,
     /// The highest term seen anywhere. Epochs rest on this and the clock when the store has gone backward.
     highest_term: Term,
@@ -54,8 +38,8 @@ pub struct Coordinator {
     leader: Option<Box<Leader>>,
     /// The term that a candidate is to end, until it has heard enough to send its claim.
     unsent_claim: Option<Term>,
-    company: Company,
-    knocks: Knocks,
+    peers: PeerLiveness,
+    link_probes: LinkProbes,
     last_step_ms: u64,
 }
 
@@ -63,14 +47,14 @@ impl Coordinator {
     /// Coordinator `id` of `coordinators`, with no links, that has read the store.
     pub fn new(now: Now, id: CoordinatorId, coordinators: u8, stored: Stored) -> Self {
         let mut coordinator = Self {
-            post: Post { me: id, coordinators, links: BTreeSet::new(), outputs: VecDeque::new() },
+            outbox: Outbox { me: id, coordinators, links: BTreeSet::new(), outputs: VecDeque::new() },
             highest_term: stored.term,
             stored,
             standby: Standby::new(),
             leader: None,
             unsent_claim: None,
-            company: Company::new(now),
-            knocks: Knocks::new(now),
+            peers: PeerLiveness::new(now),
+            link_probes: LinkProbes::new(now),
             last_step_ms: now.steady_ms,
         };
         coordinator.follow_store(now);
@@ -84,10 +68,10 @@ impl Coordinator {
     /// The link to a site has come up, or gone down. A new link replaces the old one.
     pub fn handle_link(&mut self, now: Now, site: SiteId, up: bool) {
         if up {
-            self.post.links.insert(site);
+            self.outbox.links.insert(site);
         } else {
-            self.post.links.remove(&site);
-            self.knocks.hasten(now);
+            self.outbox.links.remove(&site);
+            self.link_probes.hasten(now);
         }
         if let Some(leader) = self.leader.as_mut().filter(|_| up) {
             leader.handle_link_up(now, site);
@@ -97,22 +81,22 @@ impl Coordinator {
     /// A site's message has arrived.
     pub fn handle_message(&mut self, now: Now, from: SiteId, message: FromSite) {
         let relay_to =
-            self.standby.leader.filter(|leader| *leader != self.post.me && self.leading().is_none());
+            self.standby.leader.filter(|leader| *leader != self.outbox.me && self.leading().is_none());
         if let Some(leader) = relay_to {
-            self.post.outputs.push_back(Output::Peer(leader, PeerMessage::Up(from, message.clone())));
+            self.outbox.outputs.push_back(Output::Peer(leader, PeerMessage::Up(from, message.clone())));
         }
         self.handle_report(now, from, None, message);
     }
 
     /// Another coordinator's message has arrived.
     pub fn handle_peer(&mut self, now: Now, from: CoordinatorId, message: PeerMessage) {
-        if self.company.heard_peer(now, from) {
-            self.knocks.hasten(now);
+        if self.peers.heard_peer(now, from) {
+            self.link_probes.hasten(now);
         }
         match message {
             PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), report),
-            PeerMessage::Down(site, message) if self.post.links.contains(&site) => {
-                self.post.send(site, None, message);
+            PeerMessage::Down(site, message) if self.outbox.links.contains(&site) => {
+                self.outbox.send(site, None, message);
             }
             PeerMessage::Here { hears } if hears >= Some(self.standby.term) && self.leading().is_none() => {
                 self.step_down();
@@ -122,14 +106,14 @@ impl Coordinator {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term() == term) {
                     leader.witness(term);
                     // It may be the only way to some sites, and it relays now that it knows whom to.
-                    if self.company.heard_follower(now, from) {
+                    if self.peers.heard_follower(now, from) {
                         leader.probe_absent();
                     }
                 }
             }
             PeerMessage::Down(..) | PeerMessage::Here { .. } => {}
-            PeerMessage::Pulse { term, .. } if term < self.standby.term => {}
-            PeerMessage::Pulse { term, sent_unix_ms, view } => {
+            PeerMessage::LeaderHeartbeat { term, .. } if term < self.standby.term => {}
+            PeerMessage::LeaderHeartbeat { term, sent_unix_ms, view } => {
                 self.step_down();
                 self.highest_term = self.highest_term.max(term);
                 self.standby.pulse(now, term, from, self.rank_after(Some(from)));
@@ -144,17 +128,18 @@ impl Coordinator {
     pub fn handle_reply(&mut self, now: Now, reply: store::Reply) {
         let Some(leader) = &mut self.leader else { return };
         match reply {
-            Reply::Committed => leader.handle_committed(now, &mut self.post),
+            Reply::Committed => leader.handle_committed(now, &mut self.outbox),
             Reply::Claimed(stored) => {
                 leader.handle_claimed(now, &stored, self.standby.last_view(now));
-                leader.step(now, &mut self.post);
-                self.standby.lead(stored.term, self.post.me);
+                leader.step(now, &mut self.outbox);
+                self.outbox.event(Event::Leading { term: stored.term });
+                self.standby.lead(stored.term, self.outbox.me);
                 self.stored = stored;
             }
             Reply::Refused(stored) => {
                 self.leader = None;
                 self.stored = stored;
-                self.company.sign_of_life(now);
+                self.peers.sign_of_life(now);
                 self.follow_store(now);
             }
         }
@@ -164,10 +149,10 @@ impl Coordinator {
     pub fn handle_stored(&mut self, now: Now, stored: Stored) {
         // A candidate learns of its own claim from the reply.
         let own_term = self.leader.as_ref().map(|leader| leader.term());
-        let own_claim = own_term == Some(stored.term) && stored.leader == Some(self.post.me);
+        let own_claim = own_term == Some(stored.term) && stored.leader == Some(self.outbox.me);
         let new_leader = stored.term > self.standby.term && !own_claim;
         self.stored = stored;
-        self.company.sign_of_life(now);
+        self.peers.sign_of_life(now);
         if new_leader {
             self.step_down();
             self.follow_store(now);
@@ -177,39 +162,39 @@ impl Coordinator {
     /// Time has passed. Call it every [`STEP_MS`], after the messages that are waiting.
     pub fn handle_step(&mut self, now: Now) {
         let gap_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.last_step_ms, now.steady_ms));
-        if gap_ms > 2 * PULSE_MS {
+        if gap_ms > 2 * LEADER_HEARTBEAT_MS {
             self.standby.excuse(now, gap_ms);
-            self.company.sign_of_life(now);
+            self.peers.sign_of_life(now);
         }
         if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs()) {
             self.step_down();
             self.standby.take_over_now();
         }
         // One that was deposed by a leader that lives would only start a duel, in which nobody finishes a cut.
-        let would_duel = self.standby.led_last && !self.is_in_touch(now) && !self.company.is_store_idle(now);
+        let would_duel = self.standby.led_last && !self.is_in_touch(now) && !self.peers.is_store_idle(now);
         if self.leader.is_none() && self.standby.is_due(now) {
             if would_duel {
-                self.knocks.hand_over(self.standby.term, &mut self.post);
+                self.link_probes.hand_over(self.standby.term, &mut self.outbox);
             } else {
                 self.stand_for_leader(now);
             }
         }
         self.campaign(now);
-        if self.company.is_newly_alone(now)
+        if self.peers.is_newly_alone(now)
             && let Ok(leader) = self.leading_mut()
         {
             leader.seek_witness();
         }
         if let Some(leader) = &mut self.leader {
-            if self.company.followers(now) + 1 < self.post.coordinators.into() {
+            if self.peers.followers(now) + 1 < self.outbox.coordinators.into() {
                 leader.show_life(now);
             }
-            leader.step(now, &mut self.post);
+            leader.step(now, &mut self.outbox);
         }
         if self.leading().is_none() {
-            self.company.greet(now, self.standby.hears(now), &mut self.post);
+            self.peers.greet(now, self.standby.hears(now), &mut self.outbox);
         }
-        self.knocks.step(now, &self.stored.fleet, &mut self.post);
+        self.link_probes.step(now, &self.stored.fleet, &mut self.outbox);
     }
 
     /// Starts to make these the running rules. They are, once the store holds them at the returned version.
@@ -229,12 +214,12 @@ impl Coordinator {
 
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.post.outputs.pop_front()
+        self.outbox.outputs.pop_front()
     }
 
     /// The leader, as far as this coordinator knows.
     pub fn leader(&self) -> Option<CoordinatorId> {
-        self.standby.leader.filter(|leader| *leader != self.post.me || self.leading().is_some())
+        self.standby.leader.filter(|leader| *leader != self.outbox.me || self.leading().is_some())
     }
 
     /// The leader's latest word. Without one that still holds, this coordinator cannot vouch for a status.
@@ -264,7 +249,7 @@ impl Coordinator {
                 self.step_down();
                 self.standby.take_over_now();
             }
-            Some(leader) => leader.handle_report(now, site, via, report, &mut self.post),
+            Some(leader) => leader.handle_report(now, site, via, report, &mut self.outbox),
             None => {}
         }
     }
@@ -274,37 +259,37 @@ impl Coordinator {
         self.highest_term = term;
         self.unsent_claim = Some(self.stored.term);
         let last_view = self.standby.last_view(now);
-        self.leader = Some(Box::new(Leader::new(now, self.post.me, term, &self.stored, last_view)));
+        self.leader = Some(Box::new(Leader::new(now, self.outbox.me, term, &self.stored, last_view)));
     }
 
     /// Sends a candidate's claim once it is known not to be cut off, and withdraws one that is getting nowhere.
     fn campaign(&mut self, now: Now) {
         let Some(candidate) = self.leader.as_ref().filter(|leader| !leader.is_claimed()) else { return };
         // A leader that was heard a moment ago and writes nothing is gone, and some sites may have gone with it.
-        let is_gone = self.standby.last_view(now).is_some() && self.company.is_store_idle(now);
+        let is_gone = self.standby.last_view(now).is_some() && self.peers.is_store_idle(now);
         let (heard, asked) = candidate.sites_heard();
         let enough = if is_gone { asked / 2 + 1 } else { asked.max(1) };
-        let (is_in_touch, is_abandoned) = (self.is_in_touch(now), self.company.is_store_abandoned(now));
+        let (is_in_touch, is_abandoned) = (self.is_in_touch(now), self.peers.is_store_abandoned(now));
         let is_heard = is_in_touch || heard >= enough;
         if !is_in_touch && !is_abandoned && candidate.has_stood_too_long(now) {
             self.step_down();
             self.standby.try_again(now);
         } else if let Some(expected) = self.unsent_claim.take_if(|_| is_heard || is_abandoned) {
             // The store also looks abandoned to one that is cut off from it.
-            self.post.store(Request::Claim { expected, term: candidate.term(), only_if_idle: !is_heard });
+            self.outbox.store(Request::Claim { expected, term: candidate.term(), only_if_idle: !is_heard });
         }
     }
 
     /// Whether a claim would depose no leader that the others can still hear.
     fn is_in_touch(&self, now: Now) -> bool {
-        self.post.coordinators == 1
-            || self.stored.leader.is_none_or(|leader| leader == self.post.me)
-            || self.company.hears_peer(now)
+        self.outbox.coordinators == 1
+            || self.stored.leader.is_none_or(|leader| leader == self.outbox.me)
+            || self.peers.hears_peer(now)
     }
 
     fn step_down(&mut self) {
         if self.leader.take().is_some() {
-            self.post.store(Request::Abandon);
+            self.outbox.store(Request::Abandon);
         }
     }
 
@@ -316,16 +301,16 @@ impl Coordinator {
             self.standby.expect(now, term, leader, self.rank_after(leader));
         }
         // An empty store names nobody to wait for, and meanwhile every site would repeat itself on every link.
-        let is_next = leader.unwrap_or(CoordinatorId(0)) == self.post.me;
-        if waited_for || is_next || self.post.coordinators == 1 {
+        let is_next = leader.unwrap_or(CoordinatorId(0)) == self.outbox.me;
+        if waited_for || is_next || self.outbox.coordinators == 1 {
             self.standby.take_over_now();
         }
     }
 
     /// This coordinator's place in the line to follow `leader`, from 0.
     fn rank_after(&self, leader: Option<CoordinatorId>) -> u64 {
-        let count = u64::from(self.post.coordinators.max(1));
+        let count = u64::from(self.outbox.coordinators.max(1));
         let first = leader.map_or(0, |leader| u64::from(leader.0) + 1) % count;
-        (u64::from(self.post.me.0) + count - first) % count
+        (u64::from(self.outbox.me.0) + count - first) % count
     }
 }

@@ -1,0 +1,157 @@
+//! Making the leader's decisions visible: commits, epochs, the read lease and the leader's heartbeat.
+//!
+//! A replica serves the stored statuses only while it holds a read lease: a [`View`] that names the last epoch and
+//! an expiry. The leader says what it knows and until when that is valid. This module sees to it that a lease
+//! never covers a change that is not yet durable, and never outlasts what the leader said.
+
+mod commits;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_rules::RuleSet;
+
+use self::commits::Commits;
+use crate::message::PeerMessage;
+use crate::outbox::Outbox;
+use crate::store::{Commit, Fleet, Mark, Request, Stored};
+use crate::timing::{LEADER_HEARTBEAT_MS, READ_LEASE_MS};
+use crate::{CoordinatorId, Now, RuleView, SiteId, Status, Term, View};
+
+/// What the leader knows beside the changes that it has pushed.
+#[derive(Debug)]
+pub(crate) struct Snapshot {
+    pub missing: Vec<SiteId>,
+    pub rules: Vec<RuleView>,
+    /// The instant, on the steady clock, from which the statuses may no longer be served.
+    pub valid_until_ms: u64,
+}
+
+#[derive(Debug)]
+struct ReadLease {
+    view: Arc<View>,
+    /// When it ends on the steady clock.
+    until_ms: u64,
+}
+
+/// One term's writes to the store, and the read lease on them.
+#[derive(Debug)]
+pub(crate) struct Publisher {
+    me: CoordinatorId,
+    term: Term,
+    commits: Commits,
+    lease: Option<ReadLease>,
+    /// The lease that will hold once the commit in flight is durable.
+    next_lease: Option<ReadLease>,
+    /// Whether the lease is withheld until someone confirms that this term is still the latest.
+    lacks_witness: bool,
+    heartbeat_due_ms: u64,
+}
+
+impl Publisher {
+    pub fn new(now: Now, me: CoordinatorId, term: Term, stored: &Stored) -> Self {
+        let commits = Commits::new(now, term, stored);
+        Self { me, term, commits, lease: None, next_lease: None, lacks_witness: false, heartbeat_due_ms: 0 }
+    }
+
+    /// Gives a change of status the next epoch, and queues it for the store.
+    pub fn push(&mut self, now: Now, rule: &str, rules_version: u64, status: Status) {
+        self.commits.push(now, rule, rules_version, status);
+    }
+
+    /// Queues new rules for the store, and returns the version that they will have.
+    pub fn set_rules(&mut self, set: Arc<RuleSet>) -> u64 {
+        self.commits.set_rules(set)
+    }
+
+    /// Queues a new fleet for the store.
+    pub fn set_fleet(&mut self, fleet: Arc<Fleet>) {
+        self.commits.set_fleet(fleet);
+    }
+
+    /// Puts the sites' high-water marks into the next commit.
+    pub fn save_marks_now(&mut self) {
+        self.commits.save_marks_now();
+    }
+
+    /// Writes to the store, even if there is nothing to write, unless it did so within `every_ms`.
+    pub fn show_life(&mut self, now: Now, every_ms: u64) {
+        self.commits.show_life(now, every_ms);
+    }
+
+    /// Sends the next commit and the leader's heartbeat, if they are due, and renews the read lease.
+    ///
+    /// `snapshot` must describe the moment after the last [`Self::push`]. When it gives none, there is no lease.
+    ///
+    /// While a change is being stored, the old lease is left to run out, so a stalled store cannot keep SAFE on
+    /// show. The heartbeat stops too, so that a standby can try the store.
+    pub fn step(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        marks: impl FnOnce() -> BTreeMap<SiteId, Mark>,
+        snapshot: impl Fn() -> Option<Snapshot>,
+    ) {
+        if let Some(commit) = self.commits.take(now, marks) {
+            self.next_lease = snapshot().map(|snapshot| self.grant(now, snapshot));
+            outbox.store(Request::Commit(commit));
+        }
+        if now.steady_ms < self.heartbeat_due_ms || self.commits.is_stalled(now) {
+            return;
+        }
+        self.heartbeat_due_ms = now.steady_ms + LEADER_HEARTBEAT_MS;
+        if self.commits.is_settled() {
+            self.lease = snapshot().map(|snapshot| self.grant(now, snapshot));
+        }
+        let (term, view) = (self.term, self.view(now));
+        outbox.tell_peers(&PeerMessage::LeaderHeartbeat { term, sent_unix_ms: now.unix_ms, view });
+    }
+
+    /// The commit in flight is durable. Returns it.
+    pub fn committed(&mut self) -> Option<Commit> {
+        let commit = self.commits.landed()?;
+        if !commit.changes.is_empty() {
+            (self.lease, self.heartbeat_due_ms) = (self.next_lease.take(), 0);
+        }
+        Some(commit)
+    }
+
+    /// The read lease, while it holds.
+    pub fn view(&self, now: Now) -> Option<Arc<View>> {
+        let holds = |lease: &&ReadLease| now.steady_ms < lease.until_ms && !self.lacks_witness;
+        self.lease.as_ref().filter(holds).map(|lease| lease.view.clone())
+    }
+
+    /// Withholds the read lease until a site or a standby says that it follows this term.
+    pub fn seek_witness(&mut self) {
+        self.lacks_witness = true;
+    }
+
+    /// A site or a standby has just said which term it follows.
+    pub fn witness(&mut self, term: Term) {
+        self.lacks_witness &= term != self.term;
+    }
+
+    /// Whether the store may already hold a fleet other than the leader's.
+    pub fn is_changing_fleet(&self) -> bool {
+        self.commits.is_changing_fleet()
+    }
+
+    /// Whether the term is close to its last epoch, and must be given up.
+    pub fn is_exhausted(&self) -> bool {
+        self.commits.is_exhausted()
+    }
+
+    fn grant(&self, now: Now, snapshot: Snapshot) -> ReadLease {
+        let until_ms = snapshot.valid_until_ms.min(now.steady_ms + READ_LEASE_MS);
+        let view = View {
+            leader: self.me,
+            term: self.term,
+            epoch: self.commits.epoch,
+            until_unix_ms: now.unix_ms + until_ms.saturating_sub(now.steady_ms),
+            missing: snapshot.missing,
+            rules: snapshot.rules,
+        };
+        ReadLease { view: Arc::new(view), until_ms }
+    }
+}
