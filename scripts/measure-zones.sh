@@ -4,10 +4,10 @@
 #   scripts/measure-zones.sh expression   correlation as a built-in and as a plain expression
 #   scripts/measure-zones.sh built-ins    every built-in on the calm scenario, above and below
 #
-# SAFEZONE, SITES and SEED change the defaults. Further arguments go to `safezone backtest`.
+# LAB, SITES and SEED change the defaults. Further arguments go to `safezone-lab backtest`.
 set -euo pipefail
 
-safezone=${SAFEZONE:-target/release/safezone}
+lab=${LAB:-target/release/safezone-lab}
 fleet=(--sites "${SITES:-800}" --seed "${SEED:-1}")
 what=${1:?say what to measure: expression or built-ins}
 shift
@@ -18,7 +18,7 @@ trap 'rm -rf "$work"' EXIT
 backtest() {
     local label=$1
     shift
-    "$safezone" backtest "${fleet[@]}" "${extra[@]}" --json "$@" | python3 -c '
+    "$lab" backtest "${fleet[@]}" "${extra[@]}" --json "$@" | python3 -c '
 import json, sys
 run = json.load(sys.stdin)
 cost = run["messages"] / run["sites"] / run["seconds"]
@@ -31,7 +31,7 @@ expression() {
     local formula="(mean($x * $y) - mean($x) * mean($y))"
     formula+=" / sqrt((mean($x^2) - mean($x)^2) * (mean($y^2) - mean($y)^2))"
     for scenario in {calm,drain,slow,surge}-correlation; do
-        "$safezone" scenario "$scenario" "${fleet[@]}" --config >"$work/built-in.toml"
+        "$lab" scenario "$scenario" "${fleet[@]}" --config >"$work/built-in.toml"
         sed "s|correlation($x, $y)|$formula|" "$work/built-in.toml" >"$work/expression.toml"
         for form in built-in expression; do
             backtest "$scenario, $form" --scenario "$scenario" --config "$work/$form.toml"

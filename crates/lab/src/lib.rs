@@ -1,19 +1,16 @@
-//! Scenarios, the oracle, the promise checker, the simulator and rival protocols.
+//! The simulator, benchmarks, test bed, scenarios and load.
 
-mod background;
-pub mod backtest;
 pub mod bench;
-pub mod cases;
 pub mod clock;
-pub mod cluster;
-pub mod demo;
 pub mod load;
-pub mod oracle;
-pub mod promises;
-mod rivals;
 pub mod scenario;
 pub mod sim;
+pub mod suite;
 pub mod testbed;
+
+pub use safezone_checker::{oracle, promises};
+use safezone_local::background;
+pub use safezone_local::cluster;
 
 /// A panic ends the run, so no lock is ever found poisoned.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -1,14 +1,11 @@
 //! The command line. Each subcommand parses its arguments and calls into a library crate.
 
 mod commands;
-mod exit;
-mod files;
-mod print;
-mod runtime;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use safezone_cli::{exit, files, print, runtime};
 
 /// Threshold alerts on non-linear statistics over many near-silent sites.
 #[derive(Parser)]

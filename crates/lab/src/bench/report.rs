@@ -59,7 +59,7 @@ pub struct Evidence {
     pub prometheus: Option<Observed>,
 }
 
-/// The outcome of a run. Its JSON is the last line of `safezone bench --json`.
+/// The outcome of a run. Its JSON is the last line of `safezone-lab bench --json`.
 #[derive(Debug, Serialize)]
 pub struct Report {
     /// How many sites there were.

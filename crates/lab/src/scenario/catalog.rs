@@ -16,7 +16,7 @@ macro_rules! embed {
 pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
     "kestrel", "calm", "drain", "slow", "surge", "step", "waves", "hover", "sites-down", "sites-down-crossing",
     "flapping", "blinking", "square-wave", "opposing", "pinned",
-    "many-rules", "many-calm", "failover", "failover-hover", "testbed", "demo"
+    "many-rules", "many-calm", "failover", "failover-hover", "testbed"
 );
 const STATISTICS: &[(&str, &str)] =
     embed!("scenarios/rules": "entropy", "correlation", "expression", "builtins");

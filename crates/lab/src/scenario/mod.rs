@@ -11,6 +11,7 @@ mod fleet;
 mod noise;
 mod npy;
 mod site;
+mod story;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ use self::demand::Stage;
 use self::file::Script;
 pub use self::npy::write_npy;
 pub use self::site::SiteTraffic;
+pub use self::story::Story;
 use self::survey::Survey;
 
 /// Rates and mixes change once in this many ticks. Counts vary with every tick.

@@ -8,8 +8,5 @@ pub struct Args {}
 
 pub fn run(_: Args) -> anyhow::Result<()> {
     let binary = std::env::current_exe()?;
-    match runtime::block_on_until_signal(safezone_lab::demo::run(&binary))? {
-        Some(report) => report.ensure_kept(),
-        None => Ok(()),
-    }
+    runtime::block_on_until_signal(safezone_local::demo::run(&binary)).map(drop)
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use safezone_lab::cluster::{Cluster, Node, Spec};
+use safezone_local::cluster::{Cluster, Node, Spec};
 
 use crate::{files, runtime};
 

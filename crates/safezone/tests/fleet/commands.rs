@@ -7,7 +7,7 @@ use std::time::Duration;
 use safezone_lab::cluster::{Group, Manifest, Role, http_client, wait_until};
 use serde_json::Value;
 
-use crate::harness::{BINARY, RULE, safezone};
+use crate::harness::{BINARY, RULE, lab};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const CONFIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/kestrel.toml");
@@ -41,7 +41,7 @@ async fn a_local_cluster_takes_load_survives_a_restart_by_argv_and_stops_on_sigt
     until_answering(&site.url, false).await;
     let mut restarted =
         group.spawn(Command::new(&site.argv[0]).args(&site.argv[1..]).current_dir("/")).unwrap();
-    safezone(&["load", "calm", "--duration", "2s", "--dir", dir.path().join("fleet").to_str().unwrap()]);
+    lab(&["load", "calm", "--duration", "2s", "--dir", dir.path().join("fleet").to_str().unwrap()]);
     let status = http_client().unwrap().get(format!("{}/v1/rules/{RULE}", coordinator.url));
     let is_safe = async || {
         let status: Value = status.try_clone()?.send().await.ok()?.json().await.ok()?;
@@ -69,8 +69,7 @@ async fn no_node_outlives_a_local_that_is_killed() {
 
 #[test]
 fn a_short_bench_of_kestrel_sees_its_alert_and_ends_with_its_figures() {
-    let output =
-        safezone(&["bench", "kestrel", "--sites", "8", "--rate", "500", "--duration", "20s", "--json"]);
+    let output = lab(&["bench", "kestrel", "--sites", "8", "--rate", "500", "--duration", "20s", "--json"]);
     let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
     assert_eq!(report["broken_promises"], 0);
     assert_eq!(report["alert_delays_ms"].as_array().unwrap().len(), 1, "{output}");

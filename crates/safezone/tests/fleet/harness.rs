@@ -87,9 +87,25 @@ pub async fn judge(trial: Trial) -> (Report, Cluster) {
 
 /// Runs the command line to its end, and gives what it printed. It must succeed.
 pub fn safezone(arguments: &[&str]) -> String {
-    let Output { status, stdout, stderr } = Command::new(BINARY).args(arguments).output().unwrap();
+    printed(Command::new(BINARY), arguments)
+}
+
+/// The same for `safezone-lab`.
+pub fn lab(arguments: &[&str]) -> String {
+    printed(lab_command(), arguments)
+}
+
+/// `safezone-lab`, which Cargo builds beside `safezone` when it tests the whole workspace.
+pub fn lab_command() -> Command {
+    let path = std::path::Path::new(BINARY).with_file_name("safezone-lab");
+    assert!(path.is_file(), "build it first, with `cargo build --package safezone-lab`");
+    Command::new(path)
+}
+
+fn printed(mut command: Command, arguments: &[&str]) -> String {
+    let Output { status, stdout, stderr } = command.args(arguments).output().unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
-    assert!(status.success(), "safezone {arguments:?} ended with {status}:\n{stdout}\n{stderr}");
+    assert!(status.success(), "{command:?} ended with {status}:\n{stdout}\n{stderr}");
     stdout.into_owned()
 }
 

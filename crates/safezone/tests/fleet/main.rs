@@ -2,7 +2,6 @@
 //! promise checker judge all that its clients sent and saw.
 
 mod api;
-mod backtest;
 mod basics;
 mod changes;
 mod commands;

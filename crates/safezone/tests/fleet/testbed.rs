@@ -1,12 +1,10 @@
 //! The test bed for many machines, rehearsed on loopback addresses.
 
-use std::process::Command;
-
 use safezone_lab::clock;
 use safezone_lab::cluster::{Group, Ports};
 use serde_json::Value;
 
-use crate::harness::{BINARY, safezone};
+use crate::harness::{lab, lab_command};
 
 const COORDINATORS: [&str; 3] = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
 const SITE_HOSTS: [&str; 2] = ["127.0.0.4", "127.0.0.5"];
@@ -24,11 +22,11 @@ async fn the_hosts_records_merge_into_one_verdict_though_one_host_is_killed() {
         COORDINATORS.join(",")
     );
     let flags = format!("{story} {hosts} --first-port {first_port}");
-    safezone(&[&["testbed", "plan", &path("plan")], &*flags.split(' ').collect::<Vec<_>>()].concat());
+    lab(&[&["testbed", "plan", &path("plan")], &*flags.split(' ').collect::<Vec<_>>()].concat());
 
     let start_s = clock::unix_ms() / 1000 + 2;
     let run = |host: &str| {
-        let mut command = Command::new(BINARY);
+        let mut command = lab_command();
         command.args(["testbed", "host", &path("plan"), "--name", host, "--start", &start_s.to_string()]);
         group.spawn(command.args(["--data", &path("data"), "--out", &path("out")])).unwrap()
     };
@@ -46,7 +44,7 @@ async fn the_hosts_records_merge_into_one_verdict_though_one_host_is_killed() {
     std::fs::write(path("faults.toml"), format!("[[fault]]\n{fault}\ngive_or_take = 1.0")).unwrap();
     assert!(hosts.iter_mut().all(|host| host.wait().unwrap().success()));
 
-    let output = safezone(&["testbed", "report", &path("out"), "--faults", &path("faults.toml"), "--json"]);
+    let output = lab(&["testbed", "report", &path("out"), "--faults", &path("faults.toml"), "--json"]);
     let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
     assert_eq!(report["alert_delays_ms"].as_array().unwrap().len(), 2, "{output}");
     assert!(report["acked_records_per_s"].as_f64() > Some(15_000.0), "{output}");

@@ -116,7 +116,7 @@ mod tests {
     use super::*;
 
     fn members() -> Members {
-        let http = safezone_lab::cluster::http_client().unwrap();
+        let http = safezone_local::cluster::http_client().unwrap();
         Members::new(["dead", "b", "c"].map(|url| Member::new(url, http.clone())).into())
     }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use safezone_lab::cluster::wait_until;
+use safezone_local::cluster::wait_until;
 
 use super::*;
 use crate::store::record::{Packed, Record, Stamp};

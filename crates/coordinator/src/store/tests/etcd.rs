@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use safezone_lab::cluster::{Cluster, Node, Role, Spec};
+use safezone_local::cluster::{Cluster, Node, Role, Spec};
 use tokio::time::timeout;
 
 use super::*;

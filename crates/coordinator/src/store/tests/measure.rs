@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use safezone_lab::cluster::{Cluster, Node};
+use safezone_local::cluster::{Cluster, Node};
 
 use super::etcd::{lay_out, learns, replica, start};
 use super::*;

@@ -26,7 +26,7 @@ use crate::scenario::{Options, Scenario};
 const SITE: Node = Node::Site(0);
 const MIB: f64 = (1 << 20) as f64;
 
-/// The flags of `safezone bench-site`.
+/// The flags of `safezone-lab bench-site`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct SitePlan {
     /// Gives the rules and the records: kestrel has 2 rules, and many-rules 64

@@ -44,7 +44,7 @@ fn episode(at_ms: u64, for_ms: u64, mishap: Mishap) -> Episode {
 fn assert_seeds_keep_the_promises(seeds: impl IntoParallelIterator<Item = u64>) {
     seeds.into_par_iter().for_each(|seed| {
         let verdict = run(&Plan::draw(seed)).verdict;
-        assert_eq!(verdict.broken, [], "replay it with `safezone sim --seed {seed}`");
+        assert_eq!(verdict.broken, [], "replay it with `safezone-lab sim --seed {seed}`");
     });
 }
 

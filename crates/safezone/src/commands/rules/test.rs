@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use safezone_lab::cases::{Cases, Outcome};
+use safezone_backtest::cases::{Cases, Outcome};
 
 use crate::{files, print};
 

@@ -8,14 +8,14 @@ use safezone_protocol::{Change, Cut, Decision, Epoch, Status, Tick};
 use safezone_rules::RuleSet;
 use serde_json::Value;
 
-use crate::harness::safezone;
+use crate::harness::lab;
 
 #[test]
 fn twenty_minutes_of_hover_send_at_most_ten_pages_when_damped() {
     for scenario in ["hover", "hover-correlation"] {
         let fleet = ["--sites", "40", "--duration", "20m", "--seed", "1"];
-        let config = safezone(&[&["scenario", scenario, "--config"], &fleet[..]].concat());
-        let report = safezone(&[&["backtest", "--scenario", scenario, "--json"], &fleet[..]].concat());
+        let config = lab(&[&["scenario", scenario, "--config"], &fleet[..]].concat());
+        let report = lab(&[&["backtest", "--scenario", scenario, "--json"], &fleet[..]].concat());
         let report: Value = serde_json::from_str(&report).unwrap();
         let changes: Vec<_> = report["changes"].as_array().unwrap().iter().map(change).collect();
 

@@ -1,0 +1,154 @@
+//! The flags of `backtest` that both programs have, and what they do.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ArgGroup;
+use indicatif::ProgressBar;
+use safezone_rules::RuleSet;
+use safezone_zones::Limit;
+
+use crate::trace::{Logs, Npy, Statistic, Trace};
+use crate::{Options, Protocol, plot, replay, text};
+
+const DEFAULT_LEASE: Duration = Duration::from_secs(10);
+/// Sites wait for the coordinator at every tick, so more threads than this mostly idle.
+const DEFAULT_THREADS: usize = 8;
+
+/// Replay traffic in simulated time: when would the rules have fired, and at what cost?
+///
+/// It runs the product's own site and coordinator logic, and checks every answer against the true value.
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("input").required(true)), group(ArgGroup::new("limit")))]
+pub struct Replay {
+    /// A .npy array of int64 shaped (ticks, sites, dims), or - for standard input
+    #[arg(long, value_name = "FILE", group = "input", requires = "statistic", requires = "limit")]
+    panes: Option<PathBuf>,
+    /// What the array's sums are for
+    #[arg(long, conflicts_with_all = ["records"])]
+    statistic: Option<Statistic>,
+    /// Fire above this value
+    #[arg(long, value_name = "X", group = "limit", requires = "statistic", allow_hyphen_values = true)]
+    above: Option<f64>,
+    /// Fire below this value
+    #[arg(long, value_name = "X", group = "limit", requires = "statistic", allow_hyphen_values = true)]
+    below: Option<f64>,
+
+    /// Recorded request logs: one file of NDJSON for each site
+    #[arg(long, value_name = "LOG", num_args = 1.., group = "input", requires = "config")]
+    records: Vec<PathBuf>,
+    /// The field of a record that holds its time, as RFC 3339 or Unix seconds
+    #[arg(long, value_name = "NAME", default_value = "time")]
+    time_field: String,
+    /// The fields and rules to try on the records
+    #[arg(long, value_name = "FILE", conflicts_with = "panes")]
+    pub config: Option<PathBuf>,
+
+    /// The protocol to run
+    #[arg(long, value_name = "NAME", default_value_t)]
+    protocol: Protocol,
+    /// Run every protocol on the same traffic
+    #[arg(long, conflicts_with = "protocol")]
+    pub compare: bool,
+    /// How long a site may be silent [default: the configuration's, or 10s]
+    #[arg(long, value_parser = humantime::parse_duration, conflicts_with = "records")]
+    pub lease: Option<Duration>,
+    /// The range that each site's round trip is drawn from
+    #[arg(long, default_value = "20ms..200ms", value_parser = parse_round_trips)]
+    rtt: RangeInclusive<u64>,
+    /// How many coordinators there are
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    coordinators: u8,
+    /// Seeds the round trips, and the traffic if it is generated
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u64,
+    /// How many threads to use [default: one for each core; up to 8 for one replay]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Draw the value, the limit, the status and the traffic over time
+    #[arg(long, value_name = "FILE.svg")]
+    plot: Option<PathBuf>,
+    /// Print one line of JSON for each protocol
+    #[arg(long)]
+    json: bool,
+}
+
+impl Replay {
+    /// Replays the array or the logs that the flags name, and prints what happened.
+    pub fn run(&self) -> Result<()> {
+        self.run_on(self.trace()?.as_mut())
+    }
+
+    /// The same for any other traffic.
+    pub fn run_on(&self, trace: &mut dyn Trace) -> Result<()> {
+        let options = Options {
+            protocols: if self.compare { Protocol::ALL.into() } else { vec![self.protocol] },
+            round_trip_ms: self.rtt.clone(),
+            seed: self.seed,
+            coordinators: self.coordinators,
+            threads: self.threads.map_or_else(|| cores().min(DEFAULT_THREADS), usize::from),
+        };
+        let progress = ProgressBar::new(trace.shape().ticks);
+        let outcome = replay(trace, &options, |ticks| progress.inc(ticks));
+        progress.finish_and_clear();
+        let outcome = outcome?;
+        trace.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+        if let Some(path) = &self.plot {
+            std::fs::write(path, plot::svg(&outcome))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        if self.json {
+            return outcome
+                .reports
+                .iter()
+                .try_for_each(|report| Ok(writeln!(io::stdout(), "{}", serde_json::to_string(report)?)?));
+        }
+        Ok(writeln!(io::stdout(), "{}", text::describe(&outcome))?)
+    }
+
+    fn trace(&self) -> Result<Box<dyn Trace>> {
+        let read = |path: &PathBuf| std::fs::read_to_string(path).with_context(|| cannot_read(path));
+        let config = self.config.as_ref().map(read).transpose()?;
+        let limit = self.above.map(Limit::Above).or(self.below.map(Limit::Below));
+        if let (Some(path), Some(statistic), Some(limit)) = (&self.panes, self.statistic, limit) {
+            let input: Box<dyn Read + Send> = if path == Path::new("-") {
+                Box::new(io::stdin())
+            } else {
+                Box::new(File::open(path).with_context(|| cannot_read(path))?)
+            };
+            Ok(Box::new(Npy::open(input, statistic, limit, self.lease.unwrap_or(DEFAULT_LEASE))?))
+        } else {
+            let rules = RuleSet::parse(&config.context("--records needs --config")?)?;
+            Ok(Box::new(Logs::open(Arc::new(rules), &self.records, &self.time_field)?))
+        }
+    }
+}
+
+/// How many threads the machine can run at once.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn cannot_read(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+fn parse_round_trips(text: &str) -> Result<RangeInclusive<u64>> {
+    let range = parse_range(text, |end| Ok(humantime::parse_duration(end)?.as_millis().try_into()?))?;
+    ensure!(*range.end() <= 60_000, "a round trip is at most a minute");
+    Ok(range)
+}
+
+/// `A..B`, both included, or just `A`.
+pub fn parse_range(text: &str, parse: impl Fn(&str) -> Result<u64>) -> Result<RangeInclusive<u64>> {
+    let (low, high) = text.split_once("..").unwrap_or((text, text));
+    let range = parse(low)?..=parse(high)?;
+    ensure!(!range.is_empty(), "the lower end comes first");
+    Ok(range)
+}

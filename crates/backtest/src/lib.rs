@@ -1,0 +1,227 @@
+//! Replays a trace through a protocol in simulated time, counts its traffic, and checks every answer.
+//!
+//! The network here has delays and sites that drop out, and no other fault. That is what makes it fast.
+
+mod audit;
+pub mod cases;
+pub mod command;
+mod fleet;
+mod machine;
+mod meter;
+mod network;
+pub mod plot;
+mod product;
+mod report;
+mod rivals;
+#[cfg(test)]
+mod tests;
+pub mod text;
+pub mod trace;
+mod truth;
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use safezone_protocol::{SiteId, TICK_MS, Tick};
+use safezone_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+
+use self::audit::{Audit, Findings};
+use self::fleet::{Block, Fleet};
+use self::machine::{Edge, Hub};
+use self::network::Network;
+use self::product::{ProductEdge, ProductHub};
+pub use self::report::{Change, Report, State, percentile};
+use self::rivals::{Classic, Fgm, Push};
+use self::trace::{Shape, Trace};
+use self::truth::Truth;
+
+/// Sites see this many ticks before they have links, as a running site would have.
+const WARM_UP_TICKS: u64 = 400;
+/// The time from a tick's end until its batches are durable.
+const SEAL_MS: u64 = 3;
+/// Ticks are made in blocks of about this many sums, so that threads seldom wait for each other.
+const BLOCK_SUMS: usize = 1 << 22;
+const MAX_BLOCK_TICKS: usize = 20;
+
+/// A way to monitor a fleet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    /// The one that ships: each site promises a floor under its margin.
+    #[default]
+    Floors,
+    /// Fixed zones, a rebalance when a check fails, and a resync when that is not enough.
+    Classic,
+    /// Sites count how far their margins fall, and only the sum is kept positive.
+    Fgm,
+    /// Every site sends its sums every 1.5 s.
+    Push,
+}
+
+impl Protocol {
+    /// The one that ships, then its rivals.
+    pub const ALL: [Self; 4] = [Self::Floors, Self::Classic, Self::Fgm, Self::Push];
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// How to replay.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Each of these gets the same panes and the same round trips.
+    pub protocols: Vec<Protocol>,
+    /// Each site's round trip is drawn from this, once.
+    pub round_trip_ms: RangeInclusive<u64>,
+    /// Seeds that draw.
+    pub seed: u64,
+    /// How many coordinators the product runs. A rival always has one.
+    pub coordinators: u8,
+    /// How many threads to use. The result does not depend on it.
+    pub threads: usize,
+}
+
+/// What a replay found.
+#[derive(Debug)]
+pub struct Outcome {
+    /// One for each protocol, in the order asked for.
+    pub reports: Vec<Report>,
+    rules: Arc<RuleSet>,
+    shape: Shape,
+    origin: Option<Tick>,
+    truth: Truth,
+}
+
+/// Replays a whole trace. `progress` is told of each run of ticks that is done.
+pub fn replay(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64) + Send) -> Result<Outcome> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build()?;
+    pool.install(move || replay_in_pool(trace, options, progress))
+}
+
+fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64)) -> Result<Outcome> {
+    let (rules, shape) = (trace.rules().clone(), trace.shape());
+    let mut fleet = Fleet::new(&rules, shape.sites);
+    let mut truth = Truth::new(trace);
+    let mut networks = networks(&rules, shape, &fleet, options);
+    // The last tick ends with the replay, so no protocol sees it.
+    let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
+    let tick_sums = shape.sites * rules.pane_keys().len().max(1);
+    let block_ticks = (BLOCK_SUMS / tick_sums).clamp(1, MAX_BLOCK_TICKS);
+    let (mut panes, mut ready, mut next) = (Vec::new(), Block::new(), Block::new());
+    let down = truth.down.clone();
+    let play = |networks: &mut [Network], block: &Block| {
+        networks.par_iter_mut().for_each(|network| play(network, block, shape, &down));
+    };
+    // One block is made while the one before it is played.
+    for first in (0..shape.ticks).step_by(block_ticks) {
+        let ticks = first..shape.ticks.min(first + block_ticks as u64);
+        let count = ticks.end - first;
+        let make = || -> Result<()> {
+            panes.resize(tick_sums * count as usize, 0);
+            trace.read(ticks.clone(), &mut panes)?;
+            rayon::join(|| truth.push(&panes), || fleet.push(ticks, &panes, &seen, &mut next));
+            Ok(())
+        };
+        rayon::join(make, || play(&mut networks, &ready)).0?;
+        std::mem::swap(&mut ready, &mut next);
+        progress(count);
+    }
+    play(&mut networks, &ready);
+    let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
+    outcome.reports = outcome.judge(&options.protocols, networks);
+    Ok(outcome)
+}
+
+fn networks(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<Network> {
+    let mut rng = StdRng::seed_from_u64(options.seed);
+    let round_trips_ms: Vec<_> =
+        (0..shape.sites).map(|_| rng.random_range(options.round_trip_ms.clone())).collect();
+    let start = machine::at(shape.fill_ticks * TICK_MS);
+    let network = |protocol: &Protocol| {
+        let (hub, edges) = match protocol {
+            Protocol::Floors => {
+                let hub = ProductHub::new(start, rules.clone(), shape.sites, options.coordinators);
+                let edge = |(id, rules): (u32, &Arc<RuleSet>)| -> Box<dyn Edge> {
+                    Box::new(ProductEdge::new(SiteId(id), rules.clone(), options.coordinators))
+                };
+                (Box::new(hub) as Box<dyn Hub>, (0..).zip(fleet.rules()).map(edge).collect())
+            }
+            Protocol::Classic => rivals::fleet::<Classic>(start, rules, shape.sites),
+            Protocol::Fgm => rivals::fleet::<Fgm>(start, rules, shape.sites),
+            Protocol::Push => rivals::fleet::<Push>(start, rules, shape.sites),
+        };
+        Network::new(hub, edges, &round_trips_ms, start.unix_ms)
+    };
+    options.protocols.iter().map(network).collect()
+}
+
+/// Seals each tick of a block, and runs the 100 ms after its end. Links come up once the window is full.
+fn play(network: &mut Network, block: &Block, shape: Shape, down: &[Vec<u32>]) {
+    for (index, sealed) in block.first().into_iter().flatten().enumerate() {
+        let (tick, end_ms) = (sealed.tick.0, sealed.tick.end_ms());
+        network.run_until(end_ms + SEAL_MS);
+        network.seal(end_ms + SEAL_MS, block, index);
+        let now = &down[tick as usize];
+        if tick + 1 == shape.fill_ticks {
+            let sites = (0..shape.sites as u32).filter(|site| !now.contains(site));
+            sites.for_each(|site| network.set_up(SiteId(site), true));
+        } else if tick >= shape.fill_ticks {
+            let before = &down[tick as usize - 1];
+            now.iter()
+                .filter(|site| !before.contains(site))
+                .for_each(|&site| network.set_up(SiteId(site), false));
+            before
+                .iter()
+                .filter(|site| !now.contains(site))
+                .for_each(|&site| network.reconnect(SiteId(site)));
+        }
+        network.run_until(end_ms + TICK_MS);
+    }
+}
+
+impl Outcome {
+    /// What these changes would have got wrong, had a protocol made them in this replay.
+    pub fn broken_promises(&self, changes: &[Change]) -> Vec<String> {
+        let Shape { fill_ticks, ticks, .. } = self.shape;
+        let mut findings = Findings::default();
+        findings.broken_promises.extend(audit::check_epochs(changes));
+        for rule in self.rules.rules() {
+            Audit::new(rule, &self.truth, fill_ticks - 1..ticks - 1, self.rules.lease_ms())
+                .check(changes, &mut findings);
+        }
+        findings.broken_promises
+    }
+
+    fn judge(&self, protocols: &[Protocol], networks: Vec<Network>) -> Vec<Report> {
+        let Shape { sites, fill_ticks, ticks } = self.shape;
+        let audit = |rule| Audit::new(rule, &self.truth, fill_ticks - 1..ticks - 1, self.rules.lease_ms());
+        let audits: Vec<_> = self.rules.rules().par_iter().map(audit).collect();
+        let report = |(&protocol, Network { meter, changes, .. }): (&Protocol, Network)| {
+            let mut findings = Findings::default();
+            findings.broken_promises.extend(audit::check_epochs(&changes));
+            audits.iter().for_each(|audit| audit.check(&changes, &mut findings));
+            Report {
+                protocol,
+                sites,
+                seconds: ((ticks - fill_ticks) * TICK_MS) as f64 / 1e3,
+                messages: meter.messages_per_tick.iter().sum(),
+                worst_10s_messages: meter.worst_10s_messages(),
+                wire_bytes: meter.wire_bytes,
+                alert_delays_ms: findings.alert_delays_ms,
+                broken_promises: findings.broken_promises,
+                changes,
+                messages_per_tick: meter.messages_per_tick,
+            }
+        };
+        protocols.iter().zip(networks).map(report).collect()
+    }
+}

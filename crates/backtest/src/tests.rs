@@ -1,0 +1,97 @@
+use std::io::Cursor;
+use std::time::Duration;
+
+use safezone_zones::Limit;
+
+use super::trace::{Logs, Npy, Statistic};
+use super::*;
+
+fn options(protocols: &[Protocol]) -> Options {
+    Options { protocols: protocols.into(), round_trip_ms: 20..=200, seed: 1, coordinators: 1, threads: 2 }
+}
+
+fn statuses(report: &Report) -> Vec<State> {
+    report.changes.iter().map(|change| change.status).collect()
+}
+
+/// Two sites whose two categories are even, until all records turn to the first at tick 6,100.
+fn array(descr: &str, shape: &str, ticks: i64) -> Vec<u8> {
+    let header =
+        format!("{:<117}\n", format!("{{'descr': '{descr}', 'fortran_order': False, 'shape': {shape}, }}"));
+    let sums = (0..ticks).flat_map(|tick| if tick < 6_100 { [1, 1, 1, 1] } else { [100, 0, 100, 0] });
+    b"\x93NUMPY\x01\x00\x76\x00"
+        .iter()
+        .copied()
+        .chain(header.bytes())
+        .chain(sums.flat_map(i64::to_le_bytes))
+        .collect()
+}
+
+fn replay_array(bytes: Vec<u8>) -> Result<Outcome> {
+    let mut array =
+        Npy::open(Cursor::new(bytes), Statistic::Entropy, Limit::Below(0.9), Duration::from_secs(10))?;
+    replay(&mut array, &options(&Protocol::ALL), |_| {})
+}
+
+#[test]
+fn an_array_is_counted_from_the_end_of_its_first_window() {
+    for report in replay_array(array("<i8", "(6400, 2, 2)", 6_400)).unwrap().reports {
+        assert_eq!((report.sites, report.seconds), (2, 40.0));
+        assert_eq!(statuses(&report), [State::Safe, State::Firing], "{}", report.protocol);
+        assert!(report.changes[0].cut_tick >= Some(5_999) && report.changes[0].at_ms < 603_000);
+    }
+}
+
+#[test]
+fn a_bad_array_is_refused_with_the_reason() {
+    let mut negative = array("<i8", "(6400, 2, 2)", 6_400);
+    *negative.last_mut().unwrap() = 0xff;
+    for (bytes, reason) in [
+        (b"time,value".to_vec(), "not a .npy array"),
+        (array("<f8", "(6400, 2, 2)", 0), "astype('<i8')"),
+        (array("<i8", "(6400, 4)", 0), "must be (ticks, sites, dims)"),
+        (array("<i8", "(6400, 4, 1)", 0), "at least 2 categories"),
+        (array("<i8", "(6000, 2, 2)", 0), "only fill the window"),
+        (array("<i8", "(6400, 2, 2)", 6_200), "stops in tick 6200 of 6400"),
+        (negative, "[6399, 1, 1] is negative"),
+    ] {
+        let error = replay_array(bytes).unwrap_err().to_string();
+        assert!(error.contains(reason), "{error}");
+    }
+}
+
+#[test]
+fn recorded_logs_show_when_a_rule_would_have_fired() {
+    let config = "window = '5s'\n[fields]\nms = { type = 'number' }\n[[rule]]\nname = 'slow'\nvalue = 'mean(ms)'\nabove = 100";
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name: &str, time: fn(u32) -> String| {
+        let line = |second| {
+            format!("{{\"time\": {}, \"ms\": {}}}\n", time(second), if second < 20 { 10 } else { 900 })
+        };
+        std::fs::write(folder.path().join(name), (0..40).map(line).collect::<String>() + "torn\n").unwrap();
+        folder.path().join(name)
+    };
+    let paths = [
+        write("nginx", |second| format!("\"{}.000\"", 1_800_000_000 + second)),
+        write("envoy", |second| format!("\"2027-01-15T09:00:{second:02}+01:00\"")),
+    ];
+    let mut logs = Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &paths, "time").unwrap();
+    let outcome = replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap();
+    assert_eq!(statuses(&outcome.reports[0]), [State::Safe, State::Firing]);
+    assert!(text::describe(&outcome).contains("2027-01-15T08:00:2"));
+    assert_eq!(logs.warnings().len(), 2);
+}
+
+#[test]
+fn an_unreadable_log_does_not_pass_for_a_quiet_site() {
+    let config = "window = '5s'\n[fields]\nms = { type = 'number' }\n[[rule]]\nname = 'slow'\nvalue = 'mean(ms)'\nabove = 100";
+    let folder = tempfile::tempdir().unwrap();
+    let open_with = |second: &[u8]| {
+        let paths = ["first", "second"].map(|name| folder.path().join(name));
+        std::fs::write(&paths[0], "{\"time\": 1800000000}\n{\"time\": 1800000010}\n").unwrap();
+        std::fs::write(&paths[1], second).unwrap();
+        Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &paths, "time").map(drop)
+    };
+    open_with(b"").unwrap();
+    assert!(open_with(b"\x1f\x8b\x08").unwrap_err().to_string().contains("second is JSON with a time"));
+}

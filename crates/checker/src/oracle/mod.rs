@@ -1,0 +1,45 @@
+//! The true value, worked out from acknowledged inputs alone.
+//!
+//! Nothing here calls the product's window, sums or statistics. All it takes from the product is the
+//! compiled description of a rule, so a mistake in the arithmetic would have to be made twice to pass.
+
+mod ledger;
+mod statistic;
+mod summarizer;
+mod window;
+
+use safezone_zones::{Condition, Limit};
+
+pub use self::ledger::{Ack, Ledger};
+pub use self::summarizer::{Summarizer, pane_of};
+pub use self::window::{Gap, Oracle};
+
+/// A reported value may differ from the exact one by this much, relatively.
+const TOLERANCE: f64 = 1e-9;
+
+/// The truth about a rule at one tick.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Truth {
+    /// The value, if it is defined.
+    pub value: Option<f64>,
+    /// Whether it is strictly beyond the limit. Unknown if undefined, or within rounding of the limit.
+    pub across: Option<bool>,
+}
+
+impl Truth {
+    /// The truth at a rule's sums over its window.
+    pub fn at(condition: &Condition, sums: &[i128]) -> Self {
+        let value = statistic::value(&condition.statistic, sums, condition.min_records);
+        let across = value.and_then(|value| match condition.limit {
+            Limit::Above(limit) | Limit::Below(limit) if agree(value, limit) => None,
+            Limit::Above(limit) => Some(value > limit),
+            Limit::Below(limit) => Some(value < limit),
+        });
+        Self { value, across }
+    }
+}
+
+/// Whether two values are the same but for rounding, the oracle's own near 0 included.
+pub fn agree(exact: f64, reported: f64) -> bool {
+    (exact - reported).abs() <= TOLERANCE * exact.abs() + 1e-14
+}

@@ -1,0 +1,113 @@
+//! `safezone-lab sim`
+
+use std::cell::Cell;
+use std::io;
+use std::ops::Range;
+
+use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
+use safezone_lab::promises::{Broken, Verdict};
+use safezone_lab::sim::{self, Detail, Plan};
+
+/// Run the protocol through seeded faults in simulated time, and check every promise
+#[derive(clap::Args)]
+pub struct Args {
+    /// The seeds to run, on all cores. The end is not included
+    #[arg(long, default_value = "0..200", value_name = "A..B", value_parser = parse_range)]
+    seeds: Range<u64>,
+    /// Replay one seed, and tell its story
+    #[arg(long, conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// With --seed, show every link and message too
+    #[arg(long, requires = "seed")]
+    messages: bool,
+}
+
+thread_local!(static RUNNING_SEED: Cell<Option<u64>> = const { Cell::new(None) });
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let verdicts = match args.seed {
+        Some(seed) => vec![replay(seed, if args.messages { Detail::Messages } else { Detail::Story })],
+        None => sweep(args.seeds)?,
+    };
+    summarize(&verdicts);
+    let failed = verdicts.iter().filter(|verdict| !verdict.broken.is_empty()).count();
+    anyhow::ensure!(
+        failed == 0,
+        "{failed} of {} seeds broke a promise. Replay one with --seed",
+        verdicts.len()
+    );
+    Ok(())
+}
+
+fn parse_range(text: &str) -> anyhow::Result<Range<u64>> {
+    let (first, end) = text.split_once("..").context("write it like 0..1000")?;
+    Ok(first.parse()?..end.parse()?)
+}
+
+fn replay(seed: u64, detail: Detail) -> Verdict {
+    let plan = Plan::draw(seed);
+    println!(
+        "seed {seed}: {} sites, {} coordinators, round trips of {:?} ms, a lease of {} ms",
+        plan.traffic.sites(),
+        plan.coordinators,
+        plan.round_trip_ms,
+        plan.traffic.rules().lease_ms()
+    );
+    let outcome = sim::replay(&plan, detail, Box::new(io::stdout()));
+    println!("0.000 is Unix millisecond {}", outcome.start_ms);
+    outcome.verdict.broken.iter().for_each(|broken| println!("{}", describe(broken, outcome.start_ms)));
+    outcome.verdict
+}
+
+fn sweep(seeds: Range<u64>) -> anyhow::Result<Vec<Verdict>> {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        RUNNING_SEED.get().inspect(|seed| eprintln!("seed {seed} panicked"));
+        report_panic(panic);
+    }));
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seeds, {eta} left")?;
+    let progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start)).with_style(style);
+    let judge = |seed| {
+        let plan = Plan::draw(seed);
+        RUNNING_SEED.set(Some(seed));
+        let outcome = sim::run(&plan);
+        if let Some(broken) = outcome.verdict.broken.first() {
+            progress.suspend(|| println!("seed {seed}: {}", describe(broken, outcome.start_ms)));
+        }
+        progress.inc(1);
+        outcome.verdict
+    };
+    let verdicts = seeds.par_bridge().map(judge).collect();
+    progress.finish_and_clear();
+    Ok(verdicts)
+}
+
+fn describe(broken: &Broken, start_ms: u64) -> String {
+    let seconds = (broken.at_ms - start_ms) as f64 / 1000.0;
+    format!("broke {:?} at {seconds:.3}: {}", broken.promise, broken.evidence)
+}
+
+fn summarize(verdicts: &[Verdict]) {
+    let total = |count: fn(&Verdict) -> u64| verdicts.iter().map(count).sum::<u64>();
+    println!(
+        "{} seeds, {} broken promises, {} cuts recomputed, {} ticks at which only one status was right",
+        verdicts.len(),
+        total(|verdict| verdict.broken.len() as u64),
+        total(|verdict| verdict.cuts_checked),
+        total(|verdict| verdict.ticks_checked)
+    );
+    let print_delays = |what: &str, of: fn(&Verdict) -> &Vec<u64>| {
+        let mut delays_ms: Vec<u64> = verdicts.iter().flat_map(of).copied().collect();
+        delays_ms.sort_unstable();
+        if let Some(worst) = delays_ms.last() {
+            let (count, [median, p99]) =
+                (delays_ms.len(), [50, 99].map(|part| delays_ms[delays_ms.len() * part / 100]));
+            println!("{count} {what}: median {median} ms, p99 {p99} ms, worst {worst} ms");
+        }
+    };
+    print_delays("alerts", |verdict| &verdict.alert_delays_ms);
+    print_delays("recoveries", |verdict| &verdict.recovery_delays_ms);
+    print_delays("partial findings", |verdict| &verdict.partial_delays_ms);
+}

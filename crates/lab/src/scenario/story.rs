@@ -1,0 +1,46 @@
+//! Panes from a scenario's generator.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use safezone_backtest::trace::{Shape, Trace};
+use safezone_rules::RuleSet;
+
+use super::{SiteTraffic, Traffic};
+
+/// A scenario being played.
+pub struct Story {
+    traffic: Arc<Traffic>,
+    sites: Vec<SiteTraffic>,
+}
+
+impl Story {
+    /// Plays planned traffic from its first tick.
+    pub fn new(traffic: Arc<Traffic>) -> Self {
+        Self { sites: (0..traffic.sites()).map(|site| traffic.site(site)).collect(), traffic }
+    }
+}
+
+impl Trace for Story {
+    fn rules(&self) -> &Arc<RuleSet> {
+        self.traffic.rules()
+    }
+
+    fn shape(&self) -> Shape {
+        Shape { sites: self.sites.len(), fill_ticks: self.traffic.fill_ticks(), ticks: self.traffic.ticks() }
+    }
+
+    fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> anyhow::Result<()> {
+        let pane_len = self.rules().pane_keys().len();
+        let panes = panes.par_chunks_mut(panes.len() / self.sites.len());
+        self.sites.par_iter_mut().zip(panes).for_each(|(site, panes)| {
+            ticks.clone().zip(panes.chunks_mut(pane_len)).for_each(|(tick, pane)| site.pane(tick, pane));
+        });
+        Ok(())
+    }
+
+    fn down(&self, tick: u64) -> Vec<u32> {
+        (0..self.sites.len() as u32).filter(|&site| self.traffic.is_down(site as usize, tick)).collect()
+    }
+}

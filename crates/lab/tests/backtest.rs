@@ -1,0 +1,55 @@
+//! `safezone-lab backtest`, as a script runs it.
+
+use std::process::{Command, Output, Stdio};
+
+use serde_json::Value;
+
+fn lab(arguments: &str) -> Command {
+    // A compiler wrapper that is a shell script drops `CARGO_BIN_EXE_safezone-lab`, because of the hyphen.
+    let deps = std::env::current_exe().unwrap().parent().unwrap().to_owned();
+    let mut command = Command::new(deps.with_file_name("safezone-lab"));
+    command.args(arguments.split_whitespace());
+    command
+}
+
+fn printed(output: Output) -> String {
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success(), "{said}");
+    said
+}
+
+#[test]
+fn an_array_is_replayed_from_a_pipe_against_a_negative_limit() {
+    let mut source =
+        lab("scenario calm-correlation --sites 10 --duration 1m").stdout(Stdio::piped()).spawn().unwrap();
+    let mut backtest =
+        lab("backtest --panes - --statistic correlation --above -0.5 --rtt 20ms..200ms --json");
+    let report: Value =
+        serde_json::from_str(&printed(backtest.stdin(source.stdout.take().unwrap()).output().unwrap()))
+            .unwrap();
+    assert!(source.wait().unwrap().success());
+    assert_eq!((report["sites"].as_u64(), report["seconds"].as_f64()), (Some(10), Some(60.0)));
+    assert!(report["worst_10s_messages"].as_u64() < report["messages"].as_u64());
+    assert!(report["wire_bytes"].as_u64().unwrap() > 126 * report["messages"].as_u64().unwrap());
+    assert_eq!(report["changes"][0]["status"], "FIRING");
+    assert!(report["changes"][0]["cut_tick"].as_u64() >= Some(5_999));
+}
+
+#[test]
+fn a_comparison_draws_every_protocol() {
+    let picture = tempfile::NamedTempFile::new().unwrap();
+    let mut backtest = lab("backtest --scenario surge --sites 20 --duration 2m --compare --plot");
+    let table = printed(backtest.arg(picture.path()).output().unwrap());
+    let picture = std::fs::read_to_string(picture).unwrap();
+    for protocol in ["floors", "classic", "fgm", "push"] {
+        assert!(table.contains(protocol) && picture.contains(protocol), "{table}");
+    }
+    assert!(!picture.contains("NaN"));
+}
+
+/// The targets of the rows that are cheap to play, unchanged. It guards against a dearer protocol.
+#[test]
+fn a_small_fleet_meets_the_traffic_targets() {
+    let rows = "calm long-lease crossing any-trace sites-down partial-finding flapping built-ins expression";
+    printed(lab(&format!("backtest --suite {rows} --sites 100 --seeds 1 --threads 4")).output().unwrap());
+}

@@ -1,0 +1,67 @@
+//! Scenarios replayed by the backtest.
+
+use std::time::Duration;
+
+use safezone_backtest::{Change, Options, Outcome, Protocol, State, replay};
+use safezone_lab::scenario::{self, Scenario, Story};
+
+fn options(protocols: &[Protocol]) -> Options {
+    Options { protocols: protocols.into(), round_trip_ms: 20..=200, seed: 1, coordinators: 1, threads: 2 }
+}
+
+fn play(scenario: &str, options: &Options) -> Outcome {
+    let minutes = |minutes: u64| Some(Duration::from_secs(60 * minutes));
+    let size = scenario::Options {
+        seed: 1,
+        sites: Some(40),
+        window: minutes(1),
+        duration: minutes(3),
+        ..Default::default()
+    };
+    replay(&mut Story::new(Scenario::load(scenario).unwrap().plan(&size).unwrap()), options, |_| {}).unwrap()
+}
+
+#[test]
+fn every_protocol_keeps_the_promises_on_hard_traffic() {
+    for scenario in ["surge", "hover-correlation", "square-wave", "drain", "sites-down-crossing", "flapping"]
+    {
+        for report in play(scenario, &options(&Protocol::ALL)).reports {
+            assert_eq!(report.broken_promises, [""; 0], "{} on {scenario}", report.protocol);
+        }
+    }
+}
+
+#[test]
+fn push_costs_one_message_in_each_second_and_a_half() {
+    let report = &play("hover", &options(&[Protocol::Push])).reports[0];
+    assert_eq!(report.messages, 40 * 120);
+}
+
+#[test]
+fn the_number_of_threads_changes_nothing() {
+    let on = |threads| {
+        serde_json::to_string(&play("hover", &Options { threads, ..options(&Protocol::ALL) }).reports)
+    };
+    assert_eq!(on(1).unwrap(), on(4).unwrap());
+}
+
+#[test]
+fn the_audit_catches_each_kind_of_wrong_answer() {
+    let outcome = play("sites-down-crossing", &options(&[Protocol::Push]));
+    let caught = |spoil: fn(&mut Vec<Change>), reason: &str| {
+        let mut changes = outcome.reports[0].changes.clone();
+        spoil(&mut changes);
+        let broken = outcome.broken_promises(&changes);
+        assert!(broken.iter().any(|why| why.contains(reason)), "{reason}: {broken:?}");
+    };
+    caught(
+        |changes| changes[0].value = changes[0].value.map(|value| value * 1.000_001),
+        "where the truth is",
+    );
+    caught(|changes| changes[0].status = State::Firing, "where the truth is");
+    caught(|changes| changes[0].status = State::Uncertain, "with no cause");
+    caught(|changes| changes[0].left_out = vec![39], "leaves out site 39");
+    caught(|changes| changes[2].at_ms += 3_000, "was not told in that time");
+    caught(|changes| changes[1].epoch = changes[0].epoch, "follows epoch");
+    caught(|changes| changes.truncate(1), "past its lease");
+}
