@@ -10,6 +10,7 @@ mod ids;
 mod leader;
 mod link_probes;
 pub mod message;
+mod monitor;
 mod outbox;
 pub mod planted;
 mod publish;
