@@ -40,7 +40,7 @@ pub fn configure(source: &str) {
     for edge in [2, 3_000_000_000, i64::MAX] {
         let column = |&max: &i64| vec![0, 1, edge.min(max), -edge, Batch::ABSENT];
         let pane =
-            sum(&rules, &Batch { records: 5, columns: rules.max_magnitudes().iter().map(column).collect() });
+            sum(&rules, &Batch { records: 5, columns: rules.max_magnitudes().iter().map(column).collect(), ..Batch::default() });
         for rule in rules.rules() {
             let sums: Vec<i128> = rule.pane_indexes.iter().map(|&index| pane[index]).collect();
             assert_eq!(sums.len(), rule.condition.dims());

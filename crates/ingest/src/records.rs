@@ -38,7 +38,7 @@ pub(crate) struct Records<'a> {
 
 impl<'a> Records<'a> {
     pub fn new(decoder: &'a Decoder) -> Self {
-        let batch = Batch { records: 0, columns: vec![Vec::new(); decoder.slots.len()] };
+        let batch = Batch { records: 0, columns: vec![Vec::new(); decoder.slots.len()], ..Batch::default() };
         Self { decoder, decoded: Decoded { batch, ..Decoded::default() } }
     }
 

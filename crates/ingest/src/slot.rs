@@ -39,6 +39,7 @@ impl Slot {
             FieldKind::Number { decimals } => {
                 Kind::Number { decimals, units_in_one: 10i64.pow(decimals.into()), max_units }
             }
+            FieldKind::String => Kind::Category { indexes: HashMap::default(), longest_bytes: 0 },
             FieldKind::Category { ref values } => Kind::Category {
                 indexes: values.iter().map(|value| value.as_bytes().into()).zip(0..).collect(),
                 longest_bytes: values.iter().map(String::len).max().unwrap_or(0),

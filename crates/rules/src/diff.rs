@@ -92,6 +92,7 @@ impl RuleSet {
                 ("largest accepted", Decimal { units: self.max_magnitudes[index], decimals }.to_string()),
             ],
             FieldKind::Category { ref values } => vec![("values", values.join(", "))],
+            FieldKind::String => vec![("type", "string".to_owned())],
         };
         settings.extend((field.path != field.name).then(|| ("path", field.path.clone())));
         settings.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()

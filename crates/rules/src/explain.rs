@@ -52,7 +52,7 @@ impl RuleSet {
             sums: rule.sum_names.clone(),
             shared_sums: rule.pane_indexes.iter().filter(shared).count(),
             zone: rule.condition.zone_kind(),
-            passes: self.plan.passes(&rule.pane_indexes),
+            passes: rule.recipe.passes(),
             window_ticks: rule.window_ticks,
             accepts: rule.fields.iter().filter_map(|&field| self.accepted_range(field)).collect(),
         }

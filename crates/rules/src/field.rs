@@ -24,6 +24,8 @@ pub enum FieldKind {
         /// The declared values.
         values: Vec<String>,
     },
+    /// A text whose values are not declared, kept as its index in the batch's [`Dictionary`].
+    String,
 }
 
 impl FieldKind {
@@ -38,9 +40,72 @@ pub struct Batch {
     pub records: usize,
     /// One column for each field. A record that lacks the field has [`Batch::ABSENT`].
     pub columns: Vec<Vec<i64>>,
+    /// For each field, the texts that its column holds indexes of. Only a string field has any, and the list
+    /// may end after the last such field. Every index in a column must be in its dictionary.
+    pub dictionaries: Vec<Dictionary>,
 }
 
 impl Batch {
     /// Stands for a missing, null or empty field.
     pub const ABSENT: i64 = i64::MIN;
+
+    /// The texts of a field in this batch.
+    pub fn dictionary(&self, field: usize) -> &Dictionary {
+        static EMPTY: Dictionary = Dictionary { text: String::new(), ends: Vec::new() };
+        self.dictionaries.get(field).unwrap_or(&EMPTY)
+    }
+}
+
+/// The texts of one string field in one batch. A text may be listed twice, which only costs time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Dictionary {
+    /// All of them, end to end.
+    text: String,
+    ends: Vec<usize>,
+}
+
+impl Dictionary {
+    /// Adds a text, and returns what a column holds for it.
+    pub fn push(&mut self, text: &str) -> i64 {
+        self.text.push_str(text);
+        self.ends.push(self.text.len());
+        self.ends.len() as i64 - 1
+    }
+
+    /// The text that a column's value stands for. [`Batch::ABSENT`] has none.
+    pub fn get(&self, index: i64) -> Option<&str> {
+        let index = usize::try_from(index).ok()?;
+        let end = *self.ends.get(index)?;
+        Some(&self.text[index.checked_sub(1).map_or(0, |before| self.ends[before])..end])
+    }
+
+    /// The texts, by index.
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        let starts = std::iter::once(&0).chain(&self.ends);
+        starts.zip(&self.ends).map(|(&start, &end)| &self.text[start..end])
+    }
+
+    /// How many texts it has.
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// Removes every text, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.text.clear();
+        self.ends.clear();
+    }
+}
+
+impl<T: AsRef<str>> FromIterator<T> for Dictionary {
+    fn from_iter<I: IntoIterator<Item = T>>(texts: I) -> Self {
+        let mut dictionary = Self::default();
+        texts.into_iter().for_each(|text| _ = dictionary.push(text.as_ref()));
+        dictionary
+    }
 }

@@ -10,11 +10,16 @@ mod error;
 mod explain;
 mod field;
 mod file;
+mod group;
+mod pattern;
 mod rule;
+mod selector;
 pub mod sums;
 mod syntax;
+mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,14 +27,18 @@ pub use crate::decimal::{Decimal, NumberError};
 pub use crate::diff::{Difference, Edit, Subject};
 pub use crate::error::ConfigError;
 pub use crate::explain::Explanation;
-pub use crate::field::{Batch, Field, FieldKind};
+pub use crate::field::{Batch, Dictionary, Field, FieldKind};
+pub use crate::group::{GroupBy, GroupKey, KeyLimits, KeyRef};
 pub use crate::rule::Rule;
+pub use crate::selector::SiteSelector;
 use crate::sums::{Node, Plan, Tally};
+pub use crate::window::Window;
 
 /// A configuration file, checked and compiled.
 #[derive(Debug)]
 pub struct RuleSet {
-    source: String,
+    source: Arc<str>,
+    digest: u64,
     lease_ms: u64,
     fields: Vec<Field>,
     max_magnitudes: Vec<i64>,
@@ -40,14 +49,33 @@ pub struct RuleSet {
 impl RuleSet {
     /// Checks and compiles a configuration file's text.
     pub fn parse(source: &str) -> Result<Self, ConfigError> {
-        file::parse(source, |_| true).map_err(|mistakes| ConfigError::new(source, mistakes))
+        file::parse(source).map_err(|mistakes| ConfigError::new(source, mistakes))
     }
 
     /// The rules at these indexes alone, over the same fields, for summing no more than they need.
     /// Its source and digest are still those of the whole file.
     pub fn only(&self, rules: &[usize]) -> Self {
-        let wanted = |name: &str| rules.iter().any(|&index| self.rules[index].name == name);
-        file::parse(&self.source, wanted).expect("a part of a valid file is valid")
+        let wanted: BTreeSet<usize> = rules.iter().copied().collect();
+        let rules = self.rules.iter().enumerate().filter(|(index, _)| wanted.contains(index));
+        let rules = rules.map(|(_, rule)| rule.clone()).collect();
+        Self::new(self.source.clone(), self.lease_ms, self.fields.clone(), rules)
+    }
+
+    /// Gives each rule its place in the pane.
+    fn new(source: Arc<str>, lease_ms: u64, fields: Vec<Field>, mut rules: Vec<Rule>) -> Self {
+        let (mut plan, mut max_magnitudes, mut end) = (Plan::default(), vec![i64::MAX; fields.len()], 0);
+        for rule in &mut rules {
+            if !rule.is_keyed() {
+                rule.pane_indexes = plan.place(&rule.recipe);
+            }
+            rule.range = end..end + rule.pane_indexes.len();
+            end = rule.range.end;
+            for (&field, &max) in rule.fields.iter().zip(&rule.max_magnitudes) {
+                max_magnitudes[field] = max_magnitudes[field].min(max);
+            }
+        }
+        plan.finish();
+        Self { digest: xxh3_64(source.as_bytes()), source, lease_ms, fields, max_magnitudes, rules, plan }
     }
 
     /// The text that it was compiled from.
@@ -57,7 +85,7 @@ impl RuleSet {
 
     /// A hash of the source, the same on every machine.
     pub fn digest(&self) -> u64 {
-        xxh3_64(self.source.as_bytes())
+        self.digest
     }
 
     /// How long a site may be silent.
@@ -65,9 +93,9 @@ impl RuleSet {
         self.lease_ms
     }
 
-    /// The length of the longest window; 0 if there are no rules.
+    /// How many ticks the windows of any rule can reach back over; 0 if there are no rules.
     pub fn longest_window_ticks(&self) -> u64 {
-        self.rules().iter().map(|rule| rule.window_ticks).max().unwrap_or(0)
+        self.rules().iter().map(Rule::span_ticks).max().unwrap_or(0)
     }
 
     /// The declared fields, by name.
@@ -75,7 +103,8 @@ impl RuleSet {
         &self.fields
     }
 
-    /// For each field, the largest magnitude in a [`Batch`] that cannot overflow a fleet's sums.
+    /// For each field, the largest magnitude that every rule can add up. A larger number is absent for some
+    /// rules, and still counts for the others.
     pub fn max_magnitudes(&self) -> &[i64] {
         &self.max_magnitudes
     }
@@ -108,10 +137,7 @@ impl RuleSet {
         (&self.plan.graph.nodes, &self.plan.tallies)
     }
 
-    /// Adds a batch's records to a pane.
-    ///
-    /// The sums are exact for records within [`Self::max_magnitudes`]. Beyond those nothing overflows, but
-    /// a term that is too large counts as ±2⁸¹: check records that were logged under laxer rules first.
+    /// Adds a batch's records to a pane. Keyed rules are not in it: see [`Rule::accumulate_groups`].
     pub fn accumulate(&self, batch: &Batch, pane: &mut [i128]) {
         self.plan.accumulate(batch, pane);
     }

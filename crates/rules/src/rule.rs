@@ -2,8 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use safezone_zones::Condition;
+use safezone_zones::{Condition, Limit};
+
+use crate::sums::{Node, Recipe, Tally};
+use crate::{Batch, GroupBy, KeyLimits, KeyRef, SiteSelector, Window};
 
 /// One compiled rule.
 #[derive(Clone, Debug)]
@@ -16,26 +20,98 @@ pub struct Rule {
     pub filter: Option<String>,
     /// The statistic and its limit.
     pub condition: Condition,
-    /// The length of its window.
+    /// Once it fires, it stays firing while the value is strictly beyond this. It is on the limit's safe side.
+    pub recover_at: Option<f64>,
+    /// What it has one alert for each value of.
+    pub by: Vec<GroupBy>,
+    /// The entries of `by`, as written.
+    pub by_names: Vec<String>,
+    /// The bounds on its keys, which matter only if it is keyed.
+    pub key_limits: KeyLimits,
+    /// Which sites count. With `None`, all do.
+    pub sites: Option<SiteSelector>,
+    /// Its `window`. A statistic may have another: see [`Self::windows`] and [`Self::span_ticks`].
     pub window_ticks: u64,
-    /// Equal for two rules exactly when their names, sums, windows and conditions are.
+    /// For each of the condition's sums, the ticks that it covers.
+    pub windows: Vec<Window>,
+    /// Equal for two rules exactly when their names are, and everything that their statuses depend on.
     pub fingerprint: u64,
     /// For each of the condition's sums, what it adds up, in words.
     pub sum_names: Vec<String>,
-    /// For each of the condition's sums, its index in a pane.
+    /// For each of the condition's sums, its index in a pane. Sums that differ only in their windows have
+    /// the same index. It is empty for a keyed rule.
     pub pane_indexes: Vec<usize>,
-    /// Where its sums lie when all rules' sums are laid end to end.
+    /// Where its sums lie when all rules' sums are laid end to end. It is empty for a keyed rule.
     pub range: Range<usize>,
     /// The indexes of the fields that it reads.
     pub fields: Vec<usize>,
+    /// For each of those fields, the largest magnitude that it can add up. It takes a larger number as absent.
+    pub max_magnitudes: Vec<i64>,
     /// Passed on to pages.
     pub labels: BTreeMap<String, String>,
     /// Passed on to pages.
     pub annotations: BTreeMap<String, String>,
-    /// `for`: how long it must fire before it pages.
+    /// `for`: how long the value must be across before it fires.
     pub for_ms: u64,
-    /// `keep_firing_for`: how long it must be safe before its page resolves.
+    /// `keep_firing_for`: how long the value must be back before it recovers.
     pub keep_firing_for_ms: u64,
     /// `uncertain_for`: how long it must be uncertain before that pages.
     pub uncertain_for_ms: u64,
+    pub(crate) recipe: Arc<Recipe>,
+}
+
+impl Rule {
+    /// Whether it has a `by`.
+    pub fn is_grouped(&self) -> bool {
+        !self.by.is_empty()
+    }
+
+    /// Whether its `by` names a record field, so that a site keeps its sums for each key and not in the pane.
+    ///
+    /// A rule that is grouped by site labels alone is not keyed: the leader sorts whole sites into its groups.
+    pub fn is_keyed(&self) -> bool {
+        self.by.iter().any(|entry| entry.field().is_some())
+    }
+
+    /// The condition that holds while it fires: the one with its limit at `recover_at`, if it has that.
+    pub fn recovery(&self) -> Condition {
+        let limit = match (self.condition.limit, self.recover_at) {
+            (Limit::Above(_), Some(threshold)) => Limit::Above(threshold),
+            (Limit::Below(_), Some(threshold)) => Limit::Below(threshold),
+            (limit, None) => limit,
+        };
+        Condition { limit, ..self.condition.clone() }
+    }
+
+    /// How many ticks, up to and including the present one, its windows can reach back over.
+    pub fn span_ticks(&self) -> u64 {
+        self.windows.iter().map(|window| window.span_ticks()).max().unwrap_or(0)
+    }
+
+    /// The smallest range that holds all its windows once `tick` has ended.
+    pub fn span_at(&self, tick: u64) -> Range<u64> {
+        let ranges = self.windows.iter().map(|window| window.ticks_at(tick));
+        ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
+    }
+
+    /// For each of the condition's sums, a hash of what it adds up and of the fields that it is kept by.
+    /// It leaves out the window, and is the same in every rule set.
+    pub fn sum_keys(&self) -> &[u64] {
+        &self.recipe.keys
+    }
+
+    /// What its sums are, for a checker that adds records up by its own code: the nodes, each after its
+    /// inputs, and the tallies over them, whose sums end to end are the condition's.
+    pub fn definition(&self) -> (&[Node], &[Tally]) {
+        (&self.recipe.graph.nodes, &self.recipe.tallies)
+    }
+
+    /// Gives `visit` each key among the batch's records that count, with what those add to each of the
+    /// condition's sums. A key may come more than once, and then its sums add up. [`Self::key_limits`] are
+    /// left to the caller. It does nothing unless the rule is keyed.
+    pub fn accumulate_groups(&self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) {
+        if self.is_keyed() {
+            self.recipe.accumulate_groups(batch, visit);
+        }
+    }
 }

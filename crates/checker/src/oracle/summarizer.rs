@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use safezone_rules::sums::{Arithmetic, Node, Tally};
+use safezone_rules::sums::{Arithmetic, Node, Pattern, Tally};
 use safezone_rules::{Batch, RuleSet};
 
 /// Turns a batch into the sums that a [`Ledger`](super::Ledger) keeps: a pane for each configuration.
@@ -41,7 +41,7 @@ pub fn pane_of(rules: &RuleSet, batch: &Batch) -> Vec<i128> {
     let mut values = vec![0; nodes.len()];
     for record in 0..batch.records {
         for (id, node) in nodes.iter().enumerate() {
-            values[id] = evaluate(node, &values, |field| batch.columns[field][record]);
+            values[id] = evaluate(node, &values, batch, record);
         }
         for (tally, start) in tallies {
             match *tally {
@@ -57,14 +57,16 @@ pub fn pane_of(rules: &RuleSet, batch: &Batch) -> Vec<i128> {
 }
 
 /// One node's value for one record, given those of the nodes before it. A test is 1 or 0.
-fn evaluate(node: &Node, values: &[i128], field: impl Fn(usize) -> i64) -> i128 {
+/// Arithmetic saturates only for a record that is too large to count.
+fn evaluate(node: &Node, values: &[i128], batch: &Batch, record: usize) -> i128 {
+    let field = |index: usize| batch.columns[index][record];
     match *node {
         Node::Field(index) if field(index) == Batch::ABSENT => 0,
         Node::Field(index) => field(index).into(),
         Node::Constant(constant) => constant,
-        Node::Arithmetic(Arithmetic::Add, a, b) => values[a] + values[b],
-        Node::Arithmetic(Arithmetic::Subtract, a, b) => values[a] - values[b],
-        Node::Arithmetic(Arithmetic::Multiply, a, b) => values[a] * values[b],
+        Node::Arithmetic(Arithmetic::Add, a, b) => values[a].saturating_add(values[b]),
+        Node::Arithmetic(Arithmetic::Subtract, a, b) => values[a].saturating_sub(values[b]),
+        Node::Arithmetic(Arithmetic::Multiply, a, b) => values[a].saturating_mul(values[b]),
         Node::Arithmetic(Arithmetic::Min, a, b) | Node::And(a, b) => values[a].min(values[b]),
         Node::Arithmetic(Arithmetic::Max, a, b) | Node::Or(a, b) => values[a].max(values[b]),
         Node::Indicator(test) => values[test],
@@ -74,6 +76,18 @@ fn evaluate(node: &Node, values: &[i128], field: impl Fn(usize) -> i64) -> i128 
         Node::Always => 1,
         Node::Present(index) => (field(index) != Batch::ABSENT).into(),
         Node::Within(term, least, most) => (least..=most).contains(&values[term]).into(),
+        Node::Matches(index, ref pattern) => {
+            batch.dictionary(index).get(field(index)).is_some_and(|text| passes(pattern, text)).into()
+        }
         Node::Not(test) => 1 - values[test],
+    }
+}
+
+/// Regular expressions are left to the `regex` crate, as they are in the product.
+fn passes(pattern: &Pattern, text: &str) -> bool {
+    match pattern {
+        Pattern::OneOf(values) => values.iter().any(|value| value == text),
+        Pattern::Prefix(prefix) => text.get(..prefix.len()) == Some(prefix),
+        Pattern::Regex(_) => pattern.matches(text),
     }
 }

@@ -85,7 +85,7 @@ impl<'a> Table<'a> {
         for source in columns.iter().filter_map(|column| column.source.as_ref()) {
             source.slots.iter().for_each(|&slot| sources[slot] = Some(source));
         }
-        let batch = Batch { records: 0, columns: vec![Vec::new(); slots] };
+        let batch = Batch { records: 0, columns: vec![Vec::new(); slots], ..Batch::default() };
         Self {
             decoder,
             columns,

@@ -16,7 +16,7 @@ fn decoder(limits: Limits) -> Decoder {
 
 /// Each record's latency, origin and size.
 fn records(decoded: &Decoded) -> Vec<[i64; 3]> {
-    let Batch { records, columns } = &decoded.batch;
+    let Batch { records, columns, .. } = &decoded.batch;
     assert!(columns.iter().all(|column| column.len() == *records));
     (0..*records).map(|record| [0, 1, 2].map(|field| columns[field][record])).collect()
 }

@@ -25,7 +25,7 @@ fn array(field: &Field, values: &[i64]) -> ArrayRef {
         numbers = values.iter().map(|&value| (value != Batch::ABSENT).then_some(value)).collect();
     }
     match &field.kind {
-        FieldKind::Number { decimals: 0 } => Arc::new(numbers),
+        FieldKind::Number { decimals: 0 } | FieldKind::String => Arc::new(numbers),
         FieldKind::Number { decimals } => {
             let unit = 10_f64.powi((*decimals).into());
             let fractions: Float64Array = numbers.unary(|value| value as f64 / unit);

@@ -48,6 +48,7 @@ impl Writer {
             let key = format!(",{}:", quoted(&field.path));
             match &field.kind {
                 &FieldKind::Number { decimals } => Column::Number { key, decimals },
+                FieldKind::String => Column::Number { key, decimals: 0 },
                 FieldKind::Category { values } => Column::Category {
                     members: super::with_other(values)
                         .map(|value| format!("{key}{}", quoted(value)))

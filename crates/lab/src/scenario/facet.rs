@@ -70,7 +70,7 @@ fn fields_read_together(rules: &RuleSet) -> Vec<Vec<usize>> {
 fn kinds_of(rules: &RuleSet, fields: &[usize], bad: bool) -> anyhow::Result<Vec<Kind>> {
     let width_of = |field: &usize| match &rules.fields()[*field].kind {
         FieldKind::Category { values } => values.len() + 1,
-        FieldKind::Number { .. } => 1,
+        FieldKind::Number { .. } | FieldKind::String => 1,
     };
     let mut widths: Vec<usize> = fields.iter().map(width_of).collect();
     let has_numbers = widths.contains(&1);
@@ -88,6 +88,7 @@ fn kinds_of(rules: &RuleSet, fields: &[usize], bad: bool) -> anyhow::Result<Vec<
                 numbers += 1;
                 (number(index % samples, samples, numbers, bad) * 10f64.powi(decimals.into())) as i64
             }
+            FieldKind::String => Batch::ABSENT,
             FieldKind::Category { .. } => {
                 let category = cell % width;
                 cell /= width;
@@ -120,7 +121,8 @@ fn stride(index: usize) -> f64 {
 }
 
 fn sums_of(rules: &RuleSet, fields: &[usize], values: &[i64]) -> Vec<(usize, i128)> {
-    let mut record = Batch { records: 1, columns: vec![vec![Batch::ABSENT]; rules.fields().len()] };
+    let mut record =
+        Batch { records: 1, columns: vec![vec![Batch::ABSENT]; rules.fields().len()], ..Batch::default() };
     for (field, value) in fields.iter().zip(values) {
         record.columns[*field][0] = *value;
     }

@@ -82,7 +82,7 @@ impl SiteTraffic {
                 columns[*field] = kinds.iter().map(|kind| stage.kinds[*kind].values[nth]).collect();
             }
         }
-        Batch { records, columns }
+        Batch { records, columns, ..Batch::default() }
     }
 
     fn draw_through(&mut self, tick: u64) {

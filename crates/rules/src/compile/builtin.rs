@@ -3,7 +3,7 @@
 use safezone_zones::Statistic;
 
 use super::filter::Category;
-use super::function::{Function, list};
+use super::function::Function;
 use super::{Compiler, Moment, Reading};
 use crate::error::{Mistake, Span};
 use crate::syntax::{Ast, Call, Form};
@@ -134,7 +134,7 @@ impl Compiler<'_> {
     }
 
     fn quantile(&mut self, arguments: &[Ast]) -> Result<(Statistic, Reading), Mistake> {
-        let (subject, items) = (&arguments[0], list(&arguments[2])?);
+        let (subject, items) = (&arguments[0], arguments[2].list()?);
         let value = self.term(subject)?;
         let fraction = self
             .constant(&arguments[1])

@@ -1,10 +1,10 @@
 //! Per-record tests: a rule's `where`, and comparisons inside a statistic.
 
-use super::function::list;
 use super::term::Scaled;
 use super::{Compiler, too_large};
 use crate::FieldKind;
 use crate::error::{Mistake, Span};
+use crate::pattern::TextTest;
 use crate::sums::{Arithmetic, Term, Test};
 use crate::syntax::{Ast, Comparison, Form, Operator};
 
@@ -31,6 +31,9 @@ impl<'a> Compiler<'a> {
                 let (a, b) = (self.test(left)?, self.test(right)?);
                 Ok(if *operator == Operator::And { self.graph.and(a, b) } else { self.graph.or(a, b) })
             }
+            Form::Binary(Operator::Matches | Operator::NotMatches, ..) => self.text_test(ast),
+            Form::Call(_) if ast.is_test() => self.text_test(ast),
+            Form::Binary(_, left, _) if self.is_string(left) => self.text_test(ast),
             Form::Binary(Operator::In, left, right) => self.membership(left, right),
             Form::Binary(Operator::NotIn, left, right) => {
                 self.membership(left, right).map(|test| self.graph.not(test))
@@ -40,6 +43,25 @@ impl<'a> Compiler<'a> {
             }
             _ => Err(Mistake::new(&ast.span, "expected a comparison", "write one such as status >= 500")),
         }
+    }
+
+    fn is_string(&self, ast: &Ast) -> bool {
+        let Form::Name(name) = ast.form else { return false };
+        self.fields.iter().any(|field| field.name == name && field.kind == FieldKind::String)
+    }
+
+    fn text_test(&mut self, ast: &Ast) -> Result<Test, Mistake> {
+        let TextTest { subject, pattern, negated } = TextTest::of(ast)?;
+        let index = match subject.form {
+            Form::Name(name) if self.is_string(subject) => self.field(name, &subject.span)?,
+            _ => {
+                self.category(subject)?;
+                let help = r#"name a field that is declared with type = "string""#;
+                return Err(Mistake::new(&subject.span, "this test needs a string field", help));
+            }
+        };
+        let test = self.graph.matches(index, &self.fields[index], pattern);
+        Ok(if negated { self.graph.not(test) } else { test })
     }
 
     /// The category field that `ast` names, if it names one.
@@ -63,7 +85,7 @@ impl<'a> Compiler<'a> {
     }
 
     fn membership(&mut self, left: &Ast, right: &Ast) -> Result<Test, Mistake> {
-        let items = list(right)?;
+        let items = right.list()?;
         let first = self.comparison(Comparison::Equal, left, &items[0])?;
         items[1..].iter().try_fold(first, |any, item| {
             let equal = self.comparison(Comparison::Equal, left, item)?;

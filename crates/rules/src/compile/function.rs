@@ -1,7 +1,7 @@
 //! The functions that an expression may call.
 
 use crate::error::Mistake;
-use crate::syntax::{Ast, Call, Form};
+use crate::syntax::Call;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Function {
@@ -81,15 +81,5 @@ impl Function {
             return Err(Mistake::new(&call.name_span, message, format!("write it like `{example}`")));
         }
         Ok(function)
-    }
-}
-
-/// The items of a list that has some.
-pub(super) fn list<'a>(ast: &'a Ast<'a>) -> Result<&'a [Ast<'a>], Mistake> {
-    match &ast.form {
-        Form::List(items) if !items.is_empty() => Ok(items),
-        _ => {
-            Err(Mistake::new(&ast.span, "expected a list of values", "write one or more in brackets: [a, b]"))
-        }
     }
 }

@@ -6,23 +6,23 @@ mod formula;
 mod function;
 mod term;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_zones::Statistic;
 
 use self::term::Scaled;
 use crate::error::{Mistake, Span};
-use crate::sums::{Graph, Tally, Term, Test};
+use crate::sums::{Graph, Headroom, Recipe, Tally, Term, Test};
 use crate::syntax::Ast;
 use crate::{Field, FieldKind};
 
 /// A statistic, and what to add up for it.
 pub(crate) struct Compiled {
     pub statistic: Statistic,
-    /// Their sums, end to end, are the statistic's.
-    pub tallies: Vec<Tally>,
+    pub recipe: Recipe,
     pub sum_names: Vec<String>,
-    pub fields: Vec<usize>,
+    /// The fields that it reads, each with the largest magnitude that it can add up exactly.
+    pub max_magnitudes: BTreeMap<usize, i64>,
 }
 
 /// What a statistic reads, before it is known which records count.
@@ -42,29 +42,35 @@ struct Moment {
 
 /// Compiles one rule.
 pub(crate) struct Compiler<'a> {
-    graph: &'a mut Graph,
+    graph: Graph,
     fields: &'a [Field],
+    /// The record fields in the rule's `by`.
+    by: Vec<usize>,
     /// The fields that the rule has named so far.
     used: BTreeSet<usize>,
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(graph: &'a mut Graph, fields: &'a [Field]) -> Self {
-        Self { graph, fields, used: BTreeSet::new() }
+    pub fn new(fields: &'a [Field], by: Vec<usize>) -> Self {
+        Self { graph: Graph::default(), fields, used: by.iter().copied().collect(), by }
     }
 
-    /// Compiles `value` over the records that pass `filter` and have every field that either names.
+    /// Compiles `value` over the records that pass `filter` and have every field that the rule names.
     pub fn value(mut self, value: &Ast, filter: Option<Test>) -> Result<Compiled, Mistake> {
         let (statistic, reading) = match self.builtin(value)? {
             Some(builtin) => builtin,
             None => self.formula(value)?,
         };
-        let counted = self.counted(filter);
+        let max_magnitudes = self.max_magnitudes(&reading, filter, &value.span)?;
+        let counted = self.counted(&max_magnitudes, filter);
         let (tallies, sum_names) = match reading {
             Reading::Counts(term, names) => (vec![Tally::Histogram(counted, term, names.len())], names),
             Reading::Moments(moments) => {
                 let total = |moment: Moment| {
-                    (Tally::total(self.graph, counted, moment.value.term), format!("sum({})", moment.name))
+                    (
+                        Tally::total(&mut self.graph, counted, moment.value.term),
+                        format!("sum({})", moment.name),
+                    )
                 };
                 [(Tally::Count(counted), "count".to_owned())]
                     .into_iter()
@@ -72,26 +78,46 @@ impl<'a> Compiler<'a> {
                     .unzip()
             }
         };
-        self.check_headroom(&tallies, &value.span)?;
-        Ok(Compiled { statistic, tallies, sum_names, fields: self.used.into_iter().collect() })
+        let by: Vec<_> = self.by.iter().map(|&index| (index, &self.fields[index])).collect();
+        let recipe = Recipe::new(self.graph, counted, tallies, &by);
+        Ok(Compiled { statistic, recipe, sum_names, max_magnitudes })
     }
 
-    fn counted(&mut self, filter: Option<Test>) -> Test {
+    /// A number that is too large for this rule's sums is absent for this rule, and for no other.
+    fn counted(&mut self, max_magnitudes: &BTreeMap<usize, i64>, filter: Option<Test>) -> Test {
         let mut counted = self.graph.always();
-        for &index in &self.used {
+        for (&index, &max) in max_magnitudes {
             let present = self.graph.present(index, &self.fields[index]);
             counted = self.graph.and(counted, present);
+            if max < i64::MAX {
+                let value = self.graph.field(index, &self.fields[index]);
+                let fits = self.graph.within(value, -i128::from(max)..=max.into());
+                counted = self.graph.and(counted, fits);
+            }
         }
         filter.map_or(counted, |filter| self.graph.and(counted, filter))
     }
 
-    /// Refuses a rule that would have the sites turn away even a field of 1.
-    fn check_headroom(&self, tallies: &[Tally], span: &Span) -> Result<(), Mistake> {
+    /// Refuses a rule for which even a field of 1 would be too large.
+    fn max_magnitudes(
+        &self,
+        reading: &Reading,
+        filter: Option<Test>,
+        span: &Span,
+    ) -> Result<BTreeMap<usize, i64>, Mistake> {
+        let (summed, binned) = match reading {
+            Reading::Moments(moments) => (moments.iter().map(|moment| moment.value.term).collect(), None),
+            Reading::Counts(term, _) => (Vec::new(), Some(term.id())),
+        };
+        let headroom = Headroom::new(&self.graph, &summed, binned.into_iter().chain(filter.map(Test::id)));
         let one = |index: usize| match self.fields[index].kind {
             FieldKind::Number { decimals } => 10u64.pow(decimals.into()),
-            FieldKind::Category { .. } => 1,
+            FieldKind::Category { .. } | FieldKind::String => 1,
         };
-        if self.graph.is_exact(tallies, one) { Ok(()) } else { Err(too_large(span)) }
+        if !headroom.is_exact(one) {
+            return Err(too_large(span));
+        }
+        Ok(self.used.iter().map(|&index| (index, headroom.max_magnitude(index))).collect())
     }
 
     /// The index of the field that a rule names.

@@ -109,6 +109,10 @@ impl Compiler<'_> {
                 let help = format!("compare it with a value, as in {name} == '{}'", values[0]);
                 Err(Mistake::new(span, format!("`{name}` is a category, not a number"), help))
             }
+            FieldKind::String => {
+                let help = format!("test it, as in starts_with({name}, 'a'), or put it in `by`");
+                Err(Mistake::new(span, format!("`{name}` is a string, not a number"), help))
+            }
         }
     }
 

@@ -26,6 +26,7 @@ pub(super) struct FieldEntry {
 enum Type {
     Number,
     Category,
+    String,
 }
 
 impl FieldEntry {
@@ -39,6 +40,7 @@ impl FieldEntry {
         let kind = match self.r#type {
             Type::Number => self.number()?,
             Type::Category => self.category(name)?,
+            Type::String => self.string()?,
         };
         Ok(Field { name: name.get_ref().clone(), path: path.get_ref().clone(), kind })
     }
@@ -54,6 +56,18 @@ impl FieldEntry {
                 let message = format!("`decimals` goes from 0 to {}", Decimal::MAX_DECIMALS);
                 Err(Mistake::new(&written.span(), message, "3 keeps the milliseconds of a time in seconds"))
             }
+        }
+    }
+
+    fn string(&self) -> Result<FieldKind, Mistake> {
+        match (&self.values, &self.decimals) {
+            (Some(values), _) => {
+                Err(Mistake::new(&values.span(), "a string has no `values`", r#"use type = "category""#))
+            }
+            (_, Some(decimals)) => {
+                Err(Mistake::new(&decimals.span(), "a string has no `decimals`", r#"use type = "number""#))
+            }
+            (None, None) => Ok(FieldKind::String),
         }
     }
 

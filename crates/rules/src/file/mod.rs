@@ -1,6 +1,7 @@
 //! The configuration file: its TOML, and the checks on each setting.
 
 mod fields;
+mod groups;
 mod rules;
 
 use std::collections::BTreeMap;
@@ -36,8 +37,8 @@ struct File {
     rule: Vec<RuleEntry>,
 }
 
-/// The set of the rules whose names are `wanted`, or the first mistake of each part that has one.
-pub(crate) fn parse(source: &str, wanted: impl Fn(&str) -> bool) -> Result<RuleSet, Vec<Mistake>> {
+/// The set of the rules in a file, or the first mistake of each part that has one.
+pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
     if source.len() > MAX_FILE_BYTES {
         let message = format!("the file is larger than {} KiB", MAX_FILE_BYTES >> 10);
         return Err(vec![Mistake::new(&(0..0), message, "every site gets a copy: remove rules or comments")]);
@@ -49,11 +50,8 @@ pub(crate) fn parse(source: &str, wanted: impl Fn(&str) -> bool) -> Result<RuleS
     let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
 
     let mut compiled = Rules::new(source, &fields, window_ticks);
-    let rules =
-        all(file.rule.iter().filter(|entry| wanted(entry.name.get_ref())).map(|entry| compiled.add(entry)))?;
-    let plan = compiled.into_plan();
-    let max_magnitudes = (0..fields.len()).map(|field| plan.max_magnitude(field)).collect();
-    Ok(RuleSet { source: source.to_owned(), lease_ms, fields, max_magnitudes, rules, plan })
+    let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
+    Ok(RuleSet::new(source.into(), lease_ms, fields, rules))
 }
 
 /// Every result's value, or else every mistake.

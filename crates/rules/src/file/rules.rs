@@ -1,30 +1,39 @@
 //! The `[[rule]]` tables.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use safezone_zones::{Condition, Limit};
+use safezone_zones::{Condition, Finding, Limit};
 use serde::Deserialize;
 use toml::Spanned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Text, duration_ms, window_ticks};
+use super::groups::{MAX_GROUPS, MAX_KEY_BYTES, group_by};
+use super::{TICK_MS, Text, duration_ms, window_ticks};
 use crate::compile::{Compiled, Compiler};
 use crate::error::Mistake;
-use crate::sums::Plan;
 use crate::syntax::{self, Ast};
-use crate::{Field, Rule};
+use crate::{Field, GroupBy, KeyLimits, Rule, SiteSelector, Window};
 
 const MAX_NAME_BYTES: usize = 128;
 /// Over all rules, end to end. A cut carries every one of them from every site.
 const MAX_SUMS: usize = 1 << 15;
+const DEFAULT_FORGET_AFTER_MS: u64 = 3_600_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[rule]] table")]
 pub(super) struct RuleEntry {
-    pub name: Text,
+    name: Text,
     value: Text,
     above: Option<Spanned<f64>>,
     below: Option<Spanned<f64>>,
+    recover_at: Option<Spanned<f64>>,
+    #[serde(default)]
+    by: Vec<Text>,
+    sites: Option<Text>,
+    max_groups: Option<Spanned<i64>>,
+    max_key_bytes: Option<Spanned<i64>>,
+    forget_after: Option<Text>,
     r#where: Option<Text>,
     window: Option<Text>,
     min_records: Option<Spanned<i64>>,
@@ -37,57 +46,61 @@ pub(super) struct RuleEntry {
     uncertain_for: Option<Text>,
 }
 
-/// Compiles a file's rules one after another, into one plan.
+/// Compiles a file's rules one after another.
 pub(super) struct Rules<'a> {
     source: &'a str,
     fields: &'a [Field],
     default_window_ticks: u64,
-    plan: Plan,
     names: BTreeSet<String>,
     sums: usize,
 }
 
 impl<'a> Rules<'a> {
     pub fn new(source: &'a str, fields: &'a [Field], default_window_ticks: u64) -> Self {
-        Self { source, fields, default_window_ticks, plan: Plan::default(), names: BTreeSet::new(), sums: 0 }
+        Self { source, fields, default_window_ticks, names: BTreeSet::new(), sums: 0 }
     }
 
-    pub fn into_plan(mut self) -> Plan {
-        self.plan.finish();
-        self.plan
-    }
-
+    /// The rule, which has no place in a pane yet.
     pub fn add(&mut self, entry: &RuleEntry) -> Result<Rule, Mistake> {
         let name = self.claim(&entry.name)?;
-        let Compiled { statistic, tallies, sum_names, fields } = self.compile(entry)?;
+        let by = group_by(&entry.by, self.fields)?;
+        let Compiled { statistic, recipe, sum_names, max_magnitudes } = self.compile(entry, &by)?;
         let condition = Condition { statistic, limit: entry.limit()?, min_records: entry.min_records()? };
         let window_ticks = entry.window.as_ref().map_or(Ok(self.default_window_ticks), window_ticks)?;
-        let range = self.sums..self.sums + sum_names.len();
-        if range.end > MAX_SUMS {
+        self.sums += sum_names.len();
+        if self.sums > MAX_SUMS {
             let message = format!("the rules need more than {MAX_SUMS} sums");
             return Err(Mistake::new(&entry.value.span(), message, "use fewer rules, values or buckets"));
         }
-        self.sums = range.end;
-        let pane_indexes: Vec<usize> = tallies.into_iter().flat_map(|tally| self.plan.place(tally)).collect();
-        let keys: Vec<u64> = pane_indexes.iter().map(|&index| self.plan.keys()[index]).collect();
         let delay_ms = |delay: &Option<Text>| delay.as_ref().map_or(Ok(0), duration_ms);
-        Ok(Rule {
-            fingerprint: xxh3_64(format!("{name} {keys:?} {window_ticks} {condition:?}").as_bytes()),
+        let sites = entry.sites.as_ref().map(|text| within(self.source, text, SiteSelector::compile));
+        let mut rule = Rule {
+            fingerprint: 0,
             name,
             value: entry.value.get_ref().clone(),
             filter: entry.r#where.as_ref().map(|filter| filter.get_ref().clone()),
+            recover_at: entry.recover_at(condition.limit)?,
+            key_limits: entry.key_limits(&by, &condition)?,
             condition,
+            by,
+            by_names: entry.by.iter().map(|name| name.get_ref().clone()).collect(),
+            sites: sites.transpose()?,
             window_ticks,
+            windows: vec![Window::new(window_ticks, 0); sum_names.len()],
             sum_names,
-            pane_indexes,
-            range,
-            fields,
+            pane_indexes: Vec::new(),
+            range: 0..0,
+            fields: max_magnitudes.keys().copied().collect(),
+            max_magnitudes: max_magnitudes.into_values().collect(),
             labels: label_set(&entry.labels)?,
             annotations: label_set(&entry.annotations)?,
             for_ms: delay_ms(&entry.r#for)?,
             keep_firing_for_ms: delay_ms(&entry.keep_firing_for)?,
             uncertain_for_ms: delay_ms(&entry.uncertain_for)?,
-        })
+            recipe: Arc::new(recipe),
+        };
+        rule.fingerprint = fingerprint(&rule);
+        Ok(rule)
     }
 
     fn claim(&mut self, name: &Text) -> Result<String, Mistake> {
@@ -107,8 +120,8 @@ impl<'a> Rules<'a> {
         Ok(text.clone())
     }
 
-    fn compile(&mut self, entry: &RuleEntry) -> Result<Compiled, Mistake> {
-        let mut compiler = Compiler::new(&mut self.plan.graph, self.fields);
+    fn compile(&self, entry: &RuleEntry, by: &[GroupBy]) -> Result<Compiled, Mistake> {
+        let mut compiler = Compiler::new(self.fields, by.iter().filter_map(GroupBy::field).collect());
         let filter = entry
             .r#where
             .as_ref()
@@ -118,7 +131,67 @@ impl<'a> Rules<'a> {
     }
 }
 
+/// Hashes everything that a rule's status depends on. A setting at its default adds nothing, so that a
+/// release with a new setting keeps the fingerprints of the rules that do not use it.
+fn fingerprint(rule: &Rule) -> u64 {
+    let Rule { name, window_ticks, condition, windows, by_names, .. } = rule;
+    let plain = Window { ticks: *window_ticks, offset_ticks: 0, step_ticks: 1 };
+    let options = [
+        windows.iter().any(|window| *window != plain).then(|| format!(" {windows:?}")),
+        rule.recover_at.map(|limit| format!(" recover_at {limit:?}")),
+        (rule.for_ms > 0).then(|| format!(" for {}", rule.for_ms)),
+        (rule.keep_firing_for_ms > 0).then(|| format!(" keep_firing_for {}", rule.keep_firing_for_ms)),
+        rule.is_grouped().then(|| format!(" by {by_names:?}")),
+        rule.is_keyed().then(|| format!(" {:?}", rule.key_limits)),
+        rule.sites.as_ref().map(|sites| format!(" sites {:?}", sites.test)),
+    ];
+    let options: String = options.into_iter().flatten().collect();
+    xxh3_64(format!("{name} {:?} {window_ticks} {condition:?}{options}", rule.sum_keys()).as_bytes())
+}
+
 impl RuleEntry {
+    fn recover_at(&self, limit: Limit) -> Result<Option<f64>, Mistake> {
+        let Some(written) = &self.recover_at else { return Ok(None) };
+        let value = *written.get_ref();
+        if value.is_finite() && !limit.is_across(value) {
+            return Ok(Some(value));
+        }
+        let (side, at_most) =
+            if matches!(limit, Limit::Above(_)) { ("above", "less") } else { ("below", "more") };
+        let threshold = limit.threshold();
+        Err(Mistake::new(
+            &written.span(),
+            "`recover_at` must be on the safe side of the limit",
+            format!("the rule fires {side} {threshold}, so write a number that is {threshold} or {at_most}"),
+        ))
+    }
+
+    fn key_limits(&self, by: &[GroupBy], condition: &Condition) -> Result<KeyLimits, Mistake> {
+        let is_keyed = by.iter().any(|entry| entry.field().is_some());
+        let bound = self.max_groups.as_ref().or(self.max_key_bytes.as_ref());
+        if let Some(bound) = bound.filter(|_| !is_keyed) {
+            let message = "only a rule with a field in `by` has keys to bound";
+            return Err(Mistake::new(&bound.span(), message, "remove this, or add `by`"));
+        }
+        let silence_fires =
+            is_keyed && matches!(condition.judge(&vec![0; condition.dims()]), Finding::Across(_));
+        let forget_after_ms = match &self.forget_after {
+            Some(text) if silence_fires => duration_ms(text)?,
+            Some(text) => {
+                let message =
+                    "`forget_after` is for a rule with a field in `by` that fires on an empty window";
+                return Err(Mistake::new(&text.span(), message, "remove it: a silent key cannot fire here"));
+            }
+            None if silence_fires => DEFAULT_FORGET_AFTER_MS,
+            None => 0,
+        };
+        Ok(KeyLimits {
+            max_groups: MAX_GROUPS.read(self.max_groups.as_ref())?,
+            max_key_bytes: MAX_KEY_BYTES.read(self.max_key_bytes.as_ref())?,
+            forget_after_ticks: forget_after_ms.div_ceil(TICK_MS),
+        })
+    }
+
     fn limit(&self) -> Result<Limit, Mistake> {
         let finite = |limit: &Spanned<f64>| match *limit.get_ref() {
             value if value.is_finite() => Ok(value),

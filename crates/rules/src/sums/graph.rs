@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::pattern::Pattern;
 use crate::{Field, FieldKind};
 
 /// A node's place in its graph. It is above the places of the node's inputs.
@@ -12,11 +13,11 @@ pub type NodeId = usize;
 
 /// A node that gives each record an integer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Term(NodeId);
+pub struct Term(pub(super) NodeId);
 
 /// A node that each record passes or fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Test(NodeId);
+pub struct Test(pub(super) NodeId);
 
 impl Term {
     /// Its place in the graph.
@@ -84,6 +85,8 @@ pub enum Node {
     Present(usize),
     /// Whether the term lies between the two ends, inclusive.
     Within(NodeId, i128, i128),
+    /// Whether the record has this string field, with a text that passes.
+    Matches(usize, Pattern),
     /// Whether the test fails.
     Not(NodeId),
     /// Whether both tests pass.
@@ -95,11 +98,26 @@ pub enum Node {
 impl Node {
     pub(super) fn inputs(&self) -> impl Iterator<Item = NodeId> {
         let inputs = match *self {
-            Self::Field(_) | Self::Constant(_) | Self::Always | Self::Present(_) => [None, None],
+            Self::Field(_) | Self::Constant(_) | Self::Always | Self::Present(_) | Self::Matches(..) => {
+                [None, None]
+            }
             Self::Indicator(a) | Self::Bucket(a, _) | Self::Within(a, ..) | Self::Not(a) => [Some(a), None],
             Self::Arithmetic(_, a, b) | Self::And(a, b) | Self::Or(a, b) => [Some(a), Some(b)],
         };
         inputs.into_iter().flatten()
+    }
+
+    /// The same node in another graph, given the place there of each of its inputs.
+    fn moved(&self, places: &[NodeId]) -> Self {
+        let mut node = self.clone();
+        match &mut node {
+            Self::Field(_) | Self::Constant(_) | Self::Always | Self::Present(_) | Self::Matches(..) => {}
+            Self::Indicator(a) | Self::Bucket(a, _) | Self::Within(a, ..) | Self::Not(a) => *a = places[*a],
+            Self::Arithmetic(_, a, b) | Self::And(a, b) | Self::Or(a, b) => {
+                (*a, *b) = (places[*a], places[*b])
+            }
+        }
+        node
     }
 }
 
@@ -155,6 +173,12 @@ impl Graph {
         Test(self.intern(Node::Within(term.0, low, high), "within", [low, high]))
     }
 
+    pub fn matches(&mut self, index: usize, field: &Field, pattern: Pattern) -> Test {
+        let (kind, texts) = pattern.parts();
+        let details: Vec<i128> = texts.into_iter().map(text_key).chain([field_key(field)]).collect();
+        Test(self.intern(Node::Matches(index, pattern), kind, details))
+    }
+
     pub fn not(&mut self, test: Test) -> Test {
         Test(self.intern(Node::Not(test.0), "not", []))
     }
@@ -199,14 +223,27 @@ impl Graph {
         (0..self.nodes.len()).filter(|&id| needed[id]).collect()
     }
 
+    /// Adds the nodes `steps` of another graph, and returns the place here of each, by its place there.
+    pub(super) fn import(&mut self, other: &Self, steps: &[NodeId]) -> Vec<NodeId> {
+        let mut places = vec![0; other.nodes.len()];
+        for &id in steps {
+            places[id] = self.insert(other.nodes[id].moved(&places), other.keys[id]);
+        }
+        places
+    }
+
     /// Orders the operands of an operation that commutes, so that `x * y` and `y * x` are one node.
     fn in_order(&self, a: NodeId, b: NodeId) -> (NodeId, NodeId) {
         if self.keys[a] <= self.keys[b] { (a, b) } else { (b, a) }
     }
 
     fn intern(&mut self, node: Node, kind: &str, details: impl IntoIterator<Item = i128>) -> NodeId {
+        let key = key_of(kind, node.inputs().map(|input| i128::from(self.keys[input])).chain(details));
+        self.insert(node, key)
+    }
+
+    fn insert(&mut self, node: Node, key: u64) -> NodeId {
         *self.places.entry(node).or_insert_with_key(|node| {
-            let key = key_of(kind, node.inputs().map(|input| i128::from(self.keys[input])).chain(details));
             self.keys.push(key);
             self.nodes.push(node.clone());
             self.nodes.len() - 1
@@ -220,12 +257,17 @@ pub(super) fn key_of(kind: &str, parts: impl Iterator<Item = i128>) -> u64 {
     xxh3_64(&bytes)
 }
 
+fn text_key(text: &str) -> i128 {
+    xxh3_64(text.as_bytes()).into()
+}
+
 /// Covers all that gives a column's integers their meaning.
-fn field_key(field: &Field) -> i128 {
-    let hash = |text: &String| i128::from(xxh3_64(text.as_bytes()));
+pub(super) fn field_key(field: &Field) -> i128 {
+    let hash = |text: &String| text_key(text);
     let name = std::iter::once(hash(&field.name));
     i128::from(match &field.kind {
         FieldKind::Number { decimals } => key_of("number", name.chain([i128::from(*decimals)])),
         FieldKind::Category { values } => key_of("category", name.chain(values.iter().map(hash))),
+        FieldKind::String => key_of("string", name),
     })
 }

@@ -3,8 +3,8 @@
 //! A window over the whole fleet is taken to hold at most 2⁴⁵ records: 3.5 billion at each of 10,000 sites.
 //! With every term within 2⁸¹, a sum stays within 2¹²⁶, and even the difference of two fits in an `i128`.
 
+use super::Term;
 use super::graph::{Arithmetic, Graph, Node, NodeId};
-use super::{Plan, Tally};
 
 /// The most that one record may add to one sum.
 pub(super) const MAX_TERM: i128 = 1 << 81;
@@ -31,38 +31,42 @@ impl Graph {
         }
         bounds
     }
-
-    /// Whether these tallies are exact for records whose fields are within the given magnitudes.
-    pub fn is_exact(&self, tallies: &[Tally], field: impl Fn(usize) -> u64) -> bool {
-        let steps = self.needed_by(tallies.iter().flat_map(|tally| tally.inputs()));
-        let magnitudes = self.magnitudes(&steps, field);
-        let ceilings = self.ceilings(tallies.iter());
-        steps.iter().all(|&id| magnitudes[id] <= ceilings[id])
-    }
-
-    /// The most that each node may reach.
-    fn ceilings<'a>(&self, tallies: impl Iterator<Item = &'a Tally>) -> Vec<u128> {
-        let mut ceilings = vec![MAX_STEP; self.nodes.len()];
-        for tally in tallies {
-            if let Tally::Total(_, term) = tally {
-                ceilings[term.id()] = MAX_TERM.unsigned_abs();
-            }
-        }
-        ceilings
-    }
 }
 
-impl Plan {
+/// The limits on the nodes of one rule.
+pub(crate) struct Headroom<'a> {
+    graph: &'a Graph,
+    steps: Vec<NodeId>,
+    /// The most that each node may reach.
+    ceilings: Vec<u128>,
+}
+
+impl<'a> Headroom<'a> {
+    /// For a rule that adds up the terms `summed`, and also computes the nodes `others`.
+    pub fn new(graph: &'a Graph, summed: &[Term], others: impl Iterator<Item = NodeId>) -> Self {
+        let mut ceilings = vec![MAX_STEP; graph.nodes.len()];
+        summed.iter().for_each(|term| ceilings[term.id()] = MAX_TERM.unsigned_abs());
+        Self { graph, steps: graph.needed_by(summed.iter().map(|term| term.id()).chain(others)), ceilings }
+    }
+
+    /// Whether every node is exact for records whose fields are within the given magnitudes.
+    pub fn is_exact(&self, field: impl Fn(usize) -> u64) -> bool {
+        self.fit(&self.steps, field)
+    }
+
     /// The largest magnitude at which every term that reads `field` is exact, were all its fields that large.
     pub fn max_magnitude(&self, field: usize) -> i64 {
         let readers = self.readers_of(field);
-        let steps = self.graph.needed_by(readers.iter().copied());
-        let ceilings = self.graph.ceilings(self.tallies.keys());
-        let fits = |magnitude: i64| {
-            let magnitudes = self.graph.magnitudes(&steps, |_| magnitude.unsigned_abs());
-            readers.iter().all(|&id| magnitudes[id] <= ceilings[id])
-        };
+        let fits = |magnitude: i64| self.fit(&readers, |_| magnitude.unsigned_abs());
+        if fits(i64::MAX) {
+            return i64::MAX;
+        }
         (0..63).rev().fold(0, |found, bit| if fits(found | 1 << bit) { found | 1 << bit } else { found })
+    }
+
+    fn fit(&self, nodes: &[NodeId], field: impl Fn(usize) -> u64) -> bool {
+        let magnitudes = self.graph.magnitudes(&self.steps, field);
+        nodes.iter().all(|&id| magnitudes[id] <= self.ceilings[id])
     }
 
     /// The terms whose magnitude grows with a field's.

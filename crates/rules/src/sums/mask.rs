@@ -27,9 +27,15 @@ impl Mask {
         if self.0 == u64::MAX {
             return values.iter().for_each(|&value| visit(value));
         }
+        self.for_each_index(|at| visit(values[at]));
+    }
+
+    /// Visits the places in the chunk of the records that pass.
+    #[inline]
+    pub fn for_each_index(self, mut visit: impl FnMut(usize)) {
         let mut rest = self.0;
         while rest != 0 {
-            visit(values[rest.trailing_zeros() as usize]);
+            visit(rest.trailing_zeros() as usize);
             rest &= rest - 1;
         }
     }

@@ -1,16 +1,23 @@
-//! The sums of a pane: which they are, and how they are computed from a batch.
+//! What rules add up, and how that is computed from a batch.
+//!
+//! Each rule has a `Recipe` of its own. Those of the rules that are not keyed are merged into one `Plan`,
+//! which computes every distinct sum once.
 
-mod accumulate;
+mod columns;
 mod graph;
 mod headroom;
+mod keyed;
 mod mask;
-
-use std::collections::BTreeMap;
-use std::ops::Range;
+mod plan;
+mod recipe;
 
 pub(crate) use self::graph::Graph;
 use self::graph::key_of;
 pub use self::graph::{Arithmetic, Node, NodeId, Term, Test};
+pub(crate) use self::headroom::Headroom;
+pub(crate) use self::plan::Plan;
+pub(crate) use self::recipe::Recipe;
+pub use crate::pattern::{Pattern, WholeRegex};
 
 /// One walk over a batch, which yields one sum, or one for each bin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,7 +39,8 @@ impl Tally {
         }
     }
 
-    fn sums(self) -> usize {
+    /// How many sums it yields.
+    pub fn sums(self) -> usize {
         match self {
             Self::Count(_) | Self::Total(..) => 1,
             Self::Histogram(.., bins) => bins,
@@ -47,49 +55,23 @@ impl Tally {
         std::iter::once(test.id()).chain(term)
     }
 
-    fn key(self, graph: &Graph, bin: usize) -> u64 {
+    fn keys(self, graph: &Graph) -> impl Iterator<Item = u64> {
         let kind = match self {
             Self::Count(_) => "count",
             Self::Total(..) => "total",
             Self::Histogram(..) => "histogram",
         };
-        key_of(kind, self.inputs().map(|id| i128::from(graph.key(id))).chain([bin as i128]))
+        let inputs = move || self.inputs().map(|id| i128::from(graph.key(id)));
+        (0..self.sums()).map(move |bin| key_of(kind, inputs().chain([bin as i128])))
     }
-}
 
-/// Every distinct sum that a rule set needs.
-#[derive(Debug, Default)]
-pub(crate) struct Plan {
-    pub graph: Graph,
-    /// Each tally, and where its sums start in a pane.
-    pub tallies: BTreeMap<Tally, usize>,
-    keys: Vec<u64>,
-    /// The nodes that some tally needs, each after its inputs.
-    steps: Vec<NodeId>,
-}
-
-impl Plan {
-    /// Where a tally's sums lie in a pane. Rules that ask for the same tally get the same place.
-    pub fn place(&mut self, tally: Tally) -> Range<usize> {
-        let start = *self.tallies.entry(tally).or_insert(self.keys.len());
-        if start == self.keys.len() {
-            self.keys.extend((0..tally.sums()).map(|bin| tally.key(&self.graph, bin)));
+    /// The same tally in another graph, given the place there of each node.
+    fn moved(self, places: &[NodeId]) -> Self {
+        let (test, term) = (|test: Test| Test(places[test.id()]), |term: Term| Term(places[term.id()]));
+        match self {
+            Self::Count(a) => Self::Count(test(a)),
+            Self::Total(a, b) => Self::Total(test(a), term(b)),
+            Self::Histogram(a, b, bins) => Self::Histogram(test(a), term(b), bins),
         }
-        start..start + tally.sums()
-    }
-
-    /// Settles the work for a batch, once every tally has its place.
-    pub fn finish(&mut self) {
-        self.steps = self.graph.needed_by(self.tallies.keys().flat_map(|tally| tally.inputs()));
-    }
-
-    pub fn keys(&self) -> &[u64] {
-        &self.keys
-    }
-
-    /// How many passes over a batch's columns the sums at these places take.
-    pub fn passes(&self, pane_indexes: &[usize]) -> usize {
-        let tallies: Vec<_> = self.tallies.iter().filter(|(_, start)| pane_indexes.contains(start)).collect();
-        tallies.len() + self.graph.needed_by(tallies.iter().flat_map(|(tally, _)| tally.inputs())).len()
     }
 }

@@ -15,7 +15,9 @@ pub(super) enum Token<'a> {
 }
 
 /// Longer symbols come first, so that `<=` is not read as `<`.
-const SYMBOLS: [(&str, Operator); 11] = [
+const SYMBOLS: [(&str, Operator); 13] = [
+    ("=~", Operator::Matches),
+    ("!~", Operator::NotMatches),
     ("==", Operator::Compare(Comparison::Equal)),
     ("!=", Operator::Compare(Comparison::NotEqual)),
     ("<=", Operator::Compare(Comparison::LessOrEqual)),

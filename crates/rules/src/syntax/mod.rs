@@ -4,7 +4,7 @@ mod lexer;
 mod parser;
 
 pub(crate) use self::parser::parse;
-use crate::error::Span;
+use crate::error::{Mistake, Span};
 
 /// An expression, with its place in the string that it came from.
 #[derive(Debug)]
@@ -43,6 +43,8 @@ pub(crate) enum Operator {
     Compare(Comparison),
     In,
     NotIn,
+    Matches,
+    NotMatches,
     Add,
     Subtract,
     Multiply,
@@ -60,11 +62,27 @@ pub(crate) enum Comparison {
     GreaterOrEqual,
 }
 
-impl Ast<'_> {
+impl<'a> Ast<'a> {
     /// Whether it is true or false of a record, rather than a number.
     pub fn is_test(&self) -> bool {
-        use Operator::{And, Compare, In, NotIn, Or};
-        matches!(self.form, Form::Not(_) | Form::Binary(Or | And | Compare(_) | In | NotIn, ..))
+        use Operator::{And, Compare, In, Matches, NotIn, NotMatches, Or};
+        matches!(
+            self.form,
+            Form::Not(_)
+                | Form::Binary(Or | And | Compare(_) | In | NotIn | Matches | NotMatches, ..)
+                | Form::Call(Call { name: "starts_with", .. })
+        )
+    }
+
+    /// The items of a list that has some.
+    pub fn list(&self) -> Result<&[Ast<'a>], Mistake> {
+        match &self.form {
+            Form::List(items) if !items.is_empty() => Ok(items),
+            _ => {
+                let help = "write one or more in brackets: [a, b]";
+                Err(Mistake::new(&self.span, "expected a list of values", help))
+            }
+        }
     }
 }
 

@@ -25,7 +25,11 @@ impl Precedence {
         match operator {
             Operator::Or => Self::Or,
             Operator::And => Self::And,
-            Operator::Compare(_) | Operator::In | Operator::NotIn => Self::Comparison,
+            Operator::Compare(_)
+            | Operator::In
+            | Operator::NotIn
+            | Operator::Matches
+            | Operator::NotMatches => Self::Comparison,
             Operator::Add | Operator::Subtract => Self::Sum,
             Operator::Multiply | Operator::Divide => Self::Product,
             Operator::Power => Self::Power,

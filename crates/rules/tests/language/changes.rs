@@ -27,7 +27,7 @@ fn a_fingerprint_changes_with_the_meaning_and_not_with_the_paging() {
     };
     assert!(changes("above = 1", "above = 2") && changes("decimals = 1", "decimals = 2"));
     assert!(changes("above", "window = '1m'\nabove") && changes("above", "where = 'y > 0'\nabove"));
-    assert!(!changes("above", "for = '1m'\nabove") && !changes("mean(y)", "mean( y )"));
+    assert!(!changes("above", "uncertain_for = '1m'\nabove") && !changes("mean(y)", "mean( y )"));
 }
 
 /// Sites and coordinators of different releases compare these during a rolling upgrade.

@@ -36,6 +36,6 @@ fn value(expression: &str) -> String {
 fn sums(rules: &RuleSet, records: &[Record]) -> Vec<Vec<i128>> {
     let columns = (0..3).map(|field| records.iter().map(|record| record[field]).collect()).collect();
     let mut pane = vec![0; rules.pane_keys().len()];
-    rules.accumulate(&Batch { records: records.len(), columns }, &mut pane);
+    rules.accumulate(&Batch { records: records.len(), columns, ..Batch::default() }, &mut pane);
     rules.rules().iter().map(|rule| rule.pane_indexes.iter().map(|&index| pane[index]).collect()).collect()
 }

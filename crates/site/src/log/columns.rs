@@ -98,7 +98,8 @@ mod tests {
     }
 
     fn round_trip(column: Vec<i64>) {
-        let batch = Batch { records: column.len(), columns: vec![column.clone(), column] };
+        let batch =
+            Batch { records: column.len(), columns: vec![column.clone(), column], ..Batch::default() };
         let mut read = Batch::default();
         assert_eq!(unpack(&pack(&batch), batch.records, 2, &mut read), Some(()));
         assert_eq!(read, batch);

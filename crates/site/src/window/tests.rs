@@ -27,7 +27,10 @@ impl Site {
 
     fn pane(rules: &RuleSet, value: i64) -> Vec<i128> {
         let mut pane = vec![0; rules.pane_keys().len()];
-        rules.accumulate(&Batch { records: 1, columns: vec![vec![value], vec![value / 3]] }, &mut pane);
+        rules.accumulate(
+            &Batch { records: 1, columns: vec![vec![value], vec![value / 3]], ..Batch::default() },
+            &mut pane,
+        );
         pane
     }
 

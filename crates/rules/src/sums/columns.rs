@@ -1,34 +1,53 @@
-//! Runs a plan over a batch, a chunk at a time and column by column.
+//! Computes a graph's nodes over a batch, a chunk at a time and column by column.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::graph::{Arithmetic, Node, NodeId};
+use super::graph::{Arithmetic, Graph, Node, NodeId, Term, Test};
 use super::headroom::MAX_TERM;
 use super::mask::{CHUNK_RECORDS, Mask};
-use super::{Plan, Tally};
 use crate::Batch;
 
-impl Plan {
-    pub fn accumulate(&self, batch: &Batch, pane: &mut [i128]) {
-        assert_eq!(pane.len(), self.keys.len(), "the pane belongs to another rule set");
+/// Adds up the nodes' results.
+pub(super) trait Sink {
+    /// Takes the results for these records of the batch.
+    fn take<L: Lane>(&mut self, columns: &Columns<L>, records: Range<usize>);
+}
+
+impl Graph {
+    /// Computes the nodes `steps` for every record, and hands each chunk's results to `sink`.
+    pub(super) fn evaluate(&self, steps: &[NodeId], batch: &Batch, sink: &mut impl Sink) {
+        let passing_texts = self.passing_texts(steps, batch);
         let (mut narrow, mut wide) = (Columns::<i64>::default(), Columns::<i128>::default());
-        let mut bins = vec![0; pane.len()];
         for start in (0..batch.records).step_by(CHUNK_RECORDS) {
-            let chunk = Chunk { batch, records: start..batch.records.min(start + CHUNK_RECORDS) };
-            let magnitudes = self.graph.magnitudes(&self.steps, |field| chunk.magnitude(field));
+            let records = start..batch.records.min(start + CHUNK_RECORDS);
+            let chunk = Chunk { batch, records: records.clone(), passing_texts: &passing_texts };
+            let magnitudes = self.magnitudes(steps, |field| chunk.magnitude(field));
             if magnitudes.iter().all(|&magnitude| magnitude < i64::MAX as u128) {
-                narrow.compute(self, &chunk).tally(self, pane, &mut bins);
+                sink.take(narrow.compute(self, steps, &chunk), records);
             } else {
-                wide.compute(self, &chunk).tally(self, pane, &mut bins);
+                sink.take(wide.compute(self, steps, &chunk), records);
             }
         }
-        pane.iter_mut().zip(bins).for_each(|(sum, count)| *sum += i128::from(count));
+    }
+
+    /// For each test of a string, whether each text in its field's dictionary passes. So a regular
+    /// expression runs once for each distinct text of a batch, rather than once for each record.
+    fn passing_texts(&self, steps: &[NodeId], batch: &Batch) -> BTreeMap<NodeId, Vec<bool>> {
+        let of_node = |&id: &NodeId| match &self.nodes[id] {
+            Node::Matches(field, pattern) => {
+                Some((id, batch.dictionary(*field).iter().map(|text| pattern.matches(text)).collect()))
+            }
+            _ => None,
+        };
+        steps.iter().filter_map(of_node).collect()
     }
 }
 
 struct Chunk<'a> {
     batch: &'a Batch,
     records: Range<usize>,
+    passing_texts: &'a BTreeMap<NodeId, Vec<bool>>,
 }
 
 impl Chunk<'_> {
@@ -43,7 +62,7 @@ impl Chunk<'_> {
 }
 
 /// The integers that a chunk is computed in: `i64` where it provably suffices, which is nearly always.
-trait Lane: Copy + Default + Ord + From<i64> {
+pub(super) trait Lane: Copy + Default + Ord + From<i64> {
     fn nearest(value: i128) -> Self;
     fn plus(self, other: Self) -> Self;
     fn minus(self, other: Self) -> Self;
@@ -78,7 +97,7 @@ impl Lane for i64 {
     }
 }
 
-/// It saturates only for a record beyond the rule set's limits, which must not bring a site down.
+/// It saturates only for a record that is too large to count for the rule, and whose result is never used.
 impl Lane for i128 {
     fn nearest(value: i128) -> Self {
         value
@@ -107,17 +126,25 @@ impl Lane for i128 {
 
 /// Every node's result for one chunk: a term has `values`, and a test has a mask.
 #[derive(Default)]
-struct Columns<L> {
+pub(super) struct Columns<L> {
     values: Vec<Vec<L>>,
     masks: Vec<Mask>,
 }
 
 impl<L: Lane> Columns<L> {
-    fn compute(&mut self, plan: &Plan, chunk: &Chunk) -> &Self {
-        self.values.resize(plan.graph.nodes.len(), Vec::new());
-        self.masks.resize(plan.graph.nodes.len(), Mask::default());
-        for &id in &plan.steps {
-            self.step(id, &plan.graph.nodes[id], chunk);
+    pub fn values(&self, term: Term) -> &[L] {
+        &self.values[term.id()]
+    }
+
+    pub fn mask(&self, test: Test) -> Mask {
+        self.masks[test.id()]
+    }
+
+    fn compute(&mut self, graph: &Graph, steps: &[NodeId], chunk: &Chunk) -> &Self {
+        self.values.resize(graph.nodes.len(), Vec::new());
+        self.masks.resize(graph.nodes.len(), Mask::default());
+        for &id in steps {
+            self.step(id, &graph.nodes[id], chunk);
         }
         self
     }
@@ -146,28 +173,15 @@ impl<L: Lane> Columns<L> {
                 let (low, high) = (L::nearest(low), L::nearest(high));
                 masks[id] = Mask::of(&values[a], |value| (low <= value) & (value <= high));
             }
+            Node::Matches(field, _) => {
+                let passing = &chunk.passing_texts[&id];
+                let passes =
+                    |index| usize::try_from(index).is_ok_and(|index| passing.get(index) == Some(&true));
+                masks[id] = Mask::of(chunk.column(field), passes);
+            }
             Node::Not(a) => masks[id] = Mask(Mask::all(records).0 & !masks[a].0),
             Node::And(a, b) => masks[id] = Mask(masks[a].0 & masks[b].0),
             Node::Or(a, b) => masks[id] = Mask(masks[a].0 | masks[b].0),
-        }
-    }
-
-    /// Histograms count into `bins`, which is laid out like the pane but cheaper to increment.
-    fn tally(&self, plan: &Plan, pane: &mut [i128], bins: &mut [u64]) {
-        for (&tally, &start) in &plan.tallies {
-            match tally {
-                Tally::Count(test) => pane[start] += i128::from(self.masks[test.id()].0.count_ones()),
-                Tally::Total(test, term) => {
-                    let mut total = 0;
-                    self.masks[test.id()].for_each(&self.values[term.id()], |value| total += value.as_term());
-                    pane[start] += total;
-                }
-                Tally::Histogram(test, term, count) => {
-                    let bins = &mut bins[start..start + count];
-                    let add = |value: L| bins[value.as_bin().min(count - 1)] += 1;
-                    self.masks[test.id()].for_each(&self.values[term.id()], add);
-                }
-            }
         }
     }
 }

@@ -1,0 +1,156 @@
+//! The sums of a batch for each key of a keyed rule.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::ops::Range;
+
+use super::columns::{Columns, Lane, Sink};
+use super::mask::CHUNK_RECORDS;
+use super::{Recipe, Tally};
+use crate::group::SEPARATOR;
+use crate::{Batch, Decimal, FieldKind, KeyRef};
+
+/// How many sums are held before they are handed on. A batch of nothing but distinct keys needs no more.
+const MAX_HELD_SUMS: usize = 1 << 16;
+
+impl Recipe {
+    pub fn accumulate_groups(&self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) {
+        let dims = self.tallies.iter().map(|tally| tally.sums()).sum();
+        let mut table = Table {
+            recipe: self,
+            batch,
+            dims,
+            rows: Rows::new(&self.by, batch),
+            first_records: Vec::new(),
+            sums: Vec::new(),
+            visit,
+        };
+        self.graph.evaluate(&self.steps, batch, &mut table);
+        table.flush();
+    }
+}
+
+/// One row of sums for each key that has been met since the last flush.
+struct Table<'a, F> {
+    recipe: &'a Recipe,
+    batch: &'a Batch,
+    dims: usize,
+    rows: Rows,
+    /// For each row, a record that has its key.
+    first_records: Vec<usize>,
+    sums: Vec<i128>,
+    visit: F,
+}
+
+impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
+    fn take<L: Lane>(&mut self, columns: &Columns<L>, records: Range<usize>) {
+        // Every tally passes only records that count for the rule, and those have all the key's fields.
+        let mut row_starts = [0; CHUNK_RECORDS];
+        columns.mask(self.recipe.counted).for_each_index(|at| {
+            row_starts[at] = self.row_of(records.start + at) * self.dims;
+        });
+        let mut first_sum = 0;
+        for &tally in &self.recipe.tallies {
+            let sums = &mut self.sums;
+            let mut add = |at: usize, bin: usize, amount| sums[row_starts[at] + first_sum + bin] += amount;
+            match tally {
+                Tally::Count(test) => columns.mask(test).for_each_index(|at| add(at, 0, 1)),
+                Tally::Total(test, term) => {
+                    let values = columns.values(term);
+                    columns.mask(test).for_each_index(|at| add(at, 0, values[at].as_term()));
+                }
+                Tally::Histogram(test, term, bins) => {
+                    let values = columns.values(term);
+                    columns.mask(test).for_each_index(|at| add(at, values[at].as_bin().min(bins - 1), 1));
+                }
+            }
+            first_sum += tally.sums();
+        }
+        if self.sums.len() >= MAX_HELD_SUMS {
+            self.flush();
+        }
+    }
+}
+
+impl<F: FnMut(KeyRef, &[i128])> Table<'_, F> {
+    fn row_of(&mut self, record: usize) -> usize {
+        let next = self.first_records.len();
+        let row = *self.rows.entry(&self.recipe.by, self.batch, record).get_or_insert(next);
+        if row == next {
+            self.first_records.push(record);
+            self.sums.resize(self.sums.len() + self.dims, 0);
+        }
+        row
+    }
+
+    fn flush(&mut self) {
+        let mut key = Vec::new();
+        for (&record, sums) in self.first_records.iter().zip(self.sums.chunks(self.dims)) {
+            write_key(&self.recipe.by, self.batch, record, &mut key);
+            (self.visit)(KeyRef(&key), sums);
+        }
+        self.rows.forget(self.batch, &self.first_records);
+        self.first_records.clear();
+        self.sums.clear();
+    }
+}
+
+/// Finds the row of a record's key.
+enum Rows {
+    /// The key is one field, whose column holds small indexes. This is the usual case, and needs no search.
+    Direct { field: usize, rows: Vec<Option<usize>> },
+    /// A tree with one level for each field. It maps a node and a value to a child, which may have a row.
+    Tree(BTreeMap<(usize, i64), (usize, Option<usize>)>),
+}
+
+impl Rows {
+    fn new(by: &[(usize, FieldKind)], batch: &Batch) -> Self {
+        let direct = |field: usize, values: usize| Self::Direct { field, rows: vec![None; values] };
+        match *by {
+            [(field, FieldKind::String)] => direct(field, batch.dictionary(field).len()),
+            [(field, FieldKind::Category { ref values })] => direct(field, values.len() + 1),
+            _ => Self::Tree(BTreeMap::new()),
+        }
+    }
+
+    fn entry(&mut self, by: &[(usize, FieldKind)], batch: &Batch, record: usize) -> &mut Option<usize> {
+        match self {
+            Self::Direct { field, rows } => &mut rows[batch.columns[*field][record] as usize],
+            Self::Tree(tree) => {
+                let value = |level: usize| batch.columns[by[level].0][record];
+                let mut node = 0;
+                for level in 0..by.len() - 1 {
+                    let unused = tree.len() + 1;
+                    node = tree.entry((node, value(level))).or_insert((unused, None)).0;
+                }
+                &mut tree.entry((node, value(by.len() - 1))).or_default().1
+            }
+        }
+    }
+
+    fn forget(&mut self, batch: &Batch, records: &[usize]) {
+        match self {
+            Self::Direct { field, rows } => {
+                records.iter().for_each(|&record| rows[batch.columns[*field][record] as usize] = None);
+            }
+            Self::Tree(tree) => tree.clear(),
+        }
+    }
+}
+
+fn write_key(by: &[(usize, FieldKind)], batch: &Batch, record: usize, key: &mut Vec<u8>) {
+    key.clear();
+    for (field, kind) in by {
+        let value = batch.columns[*field][record];
+        match *kind {
+            FieldKind::String => key.extend(batch.dictionary(*field).get(value).unwrap_or_default().bytes()),
+            FieldKind::Category { ref values } => {
+                key.extend(values.get(value as usize).map_or(FieldKind::OTHER, String::as_str).bytes());
+            }
+            // Writing to a vector cannot fail.
+            FieldKind::Number { decimals } => _ = write!(key, "{}", Decimal { units: value, decimals }),
+        }
+        key.push(SEPARATOR);
+    }
+    key.pop();
+}

@@ -1,0 +1,40 @@
+//! What one rule adds up, apart from every other rule.
+
+use super::graph::{field_key, key_of};
+use super::{Graph, NodeId, Tally, Test};
+use crate::{Field, FieldKind};
+
+/// A rule's tallies, over a graph of its own. Nothing about it depends on the other rules in the file.
+#[derive(Debug)]
+pub(crate) struct Recipe {
+    pub graph: Graph,
+    /// Their sums, end to end, are the rule's.
+    pub tallies: Vec<Tally>,
+    /// Passes the records that count for the rule.
+    pub(super) counted: Test,
+    /// The nodes that are needed, each after its inputs.
+    pub(super) steps: Vec<NodeId>,
+    /// The record fields of a key, by index. It is empty unless the rule is keyed.
+    pub(super) by: Vec<(usize, FieldKind)>,
+    /// For each sum, a hash of what it adds up and of the fields that it is kept by.
+    pub keys: Vec<u64>,
+}
+
+impl Recipe {
+    pub fn new(graph: Graph, counted: Test, tallies: Vec<Tally>, by: &[(usize, &Field)]) -> Self {
+        let steps = graph.needed_by(tallies.iter().flat_map(|tally| tally.inputs()).chain([counted.id()]));
+        let by_keys: Vec<i128> = by.iter().map(|(_, field)| field_key(field)).collect();
+        let keyed = |key: u64| match by {
+            [] => key,
+            _ => key_of("by", by_keys.iter().copied().chain([key.into()])),
+        };
+        let keys = tallies.iter().flat_map(|tally| tally.keys(&graph)).map(keyed).collect();
+        let by = by.iter().map(|&(index, field)| (index, field.kind.clone())).collect();
+        Self { graph, tallies, counted, steps, by, keys }
+    }
+
+    /// How many passes over a batch's columns it takes.
+    pub fn passes(&self) -> usize {
+        self.tallies.len() + self.steps.len()
+    }
+}
