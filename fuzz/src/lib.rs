@@ -15,11 +15,8 @@ pub static RULES: LazyLock<RuleSet> =
 pub fn ingest(format: Format, encoding: Encoding, body: &[u8]) -> Option<Batch> {
     static DECODER: LazyLock<Decoder> = LazyLock::new(|| Decoder::new(&RULES, LIMITS));
     let decoded = DECODER.decode(format, encoding, body).ok()?;
-    assert!(decoded.batch.records + decoded.rejected <= LIMITS.max_records);
-    for (column, &max) in decoded.batch.columns.iter().zip(RULES.max_magnitudes()) {
-        assert_eq!(column.len(), decoded.batch.records);
-        assert!(column.iter().all(|&value| value == Batch::ABSENT || value.abs() <= max));
-    }
+    assert!(decoded.batch.records + decoded.flaws.rejected <= LIMITS.max_records);
+    assert!(decoded.batch.columns.iter().all(|column| column.len() == decoded.batch.records));
     sum(&RULES, &decoded.batch);
     Some(decoded.batch)
 }

@@ -110,7 +110,7 @@ impl Input {
     fn pane(&self, rules: &RuleSet, decoder: &Decoder) -> anyhow::Result<(u64, Vec<i128>)> {
         let json = serde_json::to_string(&self.record)?;
         let decoded = decoder.decode(Format::Json, Encoding::Identity, json.as_bytes())?;
-        if let Some(rejection) = decoded.rejections.first() {
+        if let Some(rejection) = decoded.flaws.problems.first() {
             bail!("a site would reject {json}: {}", rejection.reason);
         }
         let mut pane = vec![0; rules.pane_keys().len()];

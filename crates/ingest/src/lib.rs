@@ -11,18 +11,20 @@ mod outcome;
 mod paths;
 mod records;
 mod slot;
+mod time;
 
 use std::borrow::Cow;
 use std::io::Read;
 
 use flate2::bufread::MultiGzDecoder;
-use safezone_rules::RuleSet;
+use safezone_rules::{Batch, RuleSet};
 
 pub use crate::format::{Encoding, Format};
 pub use crate::otlp::otlp_response;
-pub use crate::outcome::{DecodeError, Decoded, Rejection};
+pub use crate::outcome::{DecodeError, Decoded, Flaws, Problem};
 use crate::paths::Paths;
-use crate::slot::Slot;
+use crate::slot::{Cell, Flaw, Slot};
+pub use crate::time::parse_unix_ms;
 
 /// Bounds on the memory that one body may cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,33 +50,76 @@ impl Limits {
     }
 }
 
+/// Whether a record's time is expected to be where the decoder looks for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Timing {
+    /// The rule file names the field, so a value that is no time is counted as unreadable.
+    Declared,
+    /// The field's name is a guess, and it may well hold something else.
+    Guessed,
+}
+
 /// Picks a rule set's fields out of request bodies. Build one for each rule set, and share it between threads.
 #[derive(Debug)]
 pub struct Decoder {
-    /// One for each column of a batch.
+    /// One for each column of a batch, and then one for the time if records are timed.
     slots: Vec<Slot>,
+    timing: Option<Timing>,
     paths: Paths,
     limits: Limits,
 }
 
 impl Decoder {
-    /// A decoder whose batches have the columns of `rules`.
+    /// A decoder whose batches have the columns of `rules`, and which reads times from their `time_field`.
     pub fn new(rules: &RuleSet, limits: Limits) -> Self {
-        let slots =
-            rules.fields().iter().zip(rules.max_magnitudes()).map(|(field, &max)| Slot::new(field, max));
-        Self { slots: slots.collect(), paths: Paths::new(rules.fields()), limits }
+        Self::build(rules, limits, rules.freshness().map(|it| (&*it.time_field, Timing::Declared)))
     }
 
-    /// Reads a body. A bad record is reported and the rest are taken.
+    /// The same, but if the rules have no `time_field` it reads whatever times it finds in this one.
+    pub fn guessing_time(rules: &RuleSet, limits: Limits, time_field: &str) -> Self {
+        match rules.freshness() {
+            Some(_) => Self::new(rules, limits),
+            None => Self::build(rules, limits, Some((time_field, Timing::Guessed))),
+        }
+    }
+
+    fn build(rules: &RuleSet, limits: Limits, time: Option<(&str, Timing)>) -> Self {
+        let slots =
+            rules.fields().iter().zip(rules.max_magnitudes()).map(|(field, &max)| Slot::new(field, max));
+        let slots: Vec<_> = slots.chain(time.map(|(path, _)| Slot::time(path))).collect();
+        Self { paths: Paths::new(&slots), slots, timing: time.map(|(_, timing)| timing), limits }
+    }
+
+    /// Reads a body. A malformed record is reported and the rest are taken. An unreadable field is reported too,
+    /// and its record is taken without it.
     pub fn decode(&self, format: Format, encoding: Encoding, body: &[u8]) -> Result<Decoded, DecodeError> {
         let body = self.decompress(encoding, body)?;
-        match format {
+        let mut decoded = match format {
             Format::Ndjson => json::decode_lines(self, &body),
             Format::Json => json::decode_document(self, &body),
             Format::Arrow => arrow::decode(self, &body),
             Format::OtlpProtobuf => otlp::decode::<otlp::Protobuf>(self, &body),
             Format::OtlpJson => otlp::decode::<otlp::Json>(self, &body),
+        }?;
+        if self.timing.is_some() {
+            decoded.times_unix_ms = decoded.batch.columns.pop().unwrap_or_default();
         }
+        Ok(decoded)
+    }
+
+    fn time_slot(&self) -> Option<usize> {
+        self.timing.map(|_| self.slots.len() - 1)
+    }
+
+    /// The value for a column. One that could not be read is absent, and is noted in `flaws`.
+    #[inline]
+    fn settle(&self, slot: usize, cell: Cell, line: usize, flaws: &mut Flaws) -> i64 {
+        cell.unwrap_or_else(|flaw| {
+            if self.timing != Some(Timing::Guessed) || self.time_slot() != Some(slot) {
+                flaws.note_unreadable(line, || self.slots[slot].reason(flaw));
+            }
+            if let Flaw::BeyondSomeRules(units) = flaw { units } else { Batch::ABSENT }
+        })
     }
 
     fn decompress<'a>(&self, encoding: Encoding, body: &'a [u8]) -> Result<Cow<'a, [u8]>, DecodeError> {

@@ -8,27 +8,69 @@ use serde::{Deserialize, Serialize};
 pub struct Decoded {
     /// The records that were taken.
     pub batch: Batch,
-    /// How many were not.
-    pub rejected: usize,
-    /// Why, for the first [`Decoded::MAX_REJECTIONS`] of those.
-    pub rejections: Vec<Rejection>,
+    /// What was wrong with the others, or with fields of these.
+    pub flaws: Flaws,
+    /// Each record's time, or [`Batch::ABSENT`]. Empty unless the decoder reads times.
+    pub(crate) times_unix_ms: Vec<i64>,
 }
 
 impl Decoded {
+    /// Takes the records that are older than `unix_ms` out of the batch, and counts them as late.
+    /// A record with no time stays.
+    pub fn drop_older_than(&mut self, unix_ms: i64) {
+        let is_late = |time: &i64| *time != Batch::ABSENT && *time < unix_ms;
+        let times = std::mem::take(&mut self.times_unix_ms);
+        let late = times.iter().filter(|time| is_late(time)).count();
+        if late == 0 {
+            return;
+        }
+        for column in &mut self.batch.columns {
+            let mut times = times.iter();
+            column.retain(|_| !times.next().is_some_and(is_late));
+        }
+        self.batch.records -= late;
+        self.flaws.late += late;
+    }
+}
+
+/// What was wrong in a body whose other records were taken.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Flaws {
+    /// How many records were malformed, and so not taken.
+    pub rejected: usize,
+    /// How many were too old to be taken.
+    pub late: usize,
+    /// How many fields could not be read, and so are absent.
+    pub unreadable: usize,
+    /// The first [`Flaws::MAX_PROBLEMS`] rejected records and unreadable fields.
+    pub problems: Vec<Problem>,
+}
+
+impl Flaws {
     /// Keeps the answer to a body full of rubbish small.
-    pub const MAX_REJECTIONS: usize = 20;
+    pub const MAX_PROBLEMS: usize = 20;
 
     pub(crate) fn reject(&mut self, line: usize, reason: impl FnOnce() -> String) {
         self.rejected += 1;
-        if self.rejections.len() < Self::MAX_REJECTIONS {
-            self.rejections.push(Rejection { line, reason: reason() });
+        self.describe(line, reason);
+    }
+
+    #[cold]
+    pub(crate) fn note_unreadable(&mut self, line: usize, reason: impl FnOnce() -> String) {
+        self.unreadable += 1;
+        self.describe(line, reason);
+    }
+
+    fn describe(&mut self, line: usize, reason: impl FnOnce() -> String) {
+        if self.problems.len() < Self::MAX_PROBLEMS {
+            self.problems.push(Problem { line, reason: reason() });
         }
     }
 }
 
-/// A record that was turned away.
+/// A record that was rejected, or that has a field that could not be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rejection {
+pub struct Problem {
     /// Its line in NDJSON, and otherwise its place among the body's records. The first is 1.
     pub line: usize,
     /// What was wrong with it.

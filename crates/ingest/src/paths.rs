@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_rules::Field;
+use crate::slot::Slot;
 
 /// A place in a record that is some field's path, or on the way to one.
 #[derive(Debug, Default)]
@@ -26,9 +26,9 @@ pub(crate) struct Paths {
 }
 
 impl Paths {
-    pub fn new(fields: &[Field]) -> Self {
+    pub fn new(slots: &[Slot]) -> Self {
         let all: BTreeSet<&str> =
-            fields.iter().flat_map(|field| ancestors(&field.path).chain([&*field.path])).collect();
+            slots.iter().flat_map(|slot| ancestors(slot.path()).chain([slot.path()])).collect();
         let numbers: BTreeMap<&str, usize> = all.into_iter().zip(1..).collect();
         let mut places: Vec<Place> = (0..=numbers.len()).map(|_| Place::default()).collect();
         for (&path, &number) in &numbers {
@@ -37,8 +37,8 @@ impl Paths {
                 places[numbers[ancestor]].keys.push((path.as_bytes()[ancestor.len() + 1..].into(), number));
             }
         }
-        for (slot, field) in fields.iter().enumerate() {
-            places[numbers[&*field.path]].slots.push(slot);
+        for (index, slot) in slots.iter().enumerate() {
+            places[numbers[slot.path()]].slots.push(index);
         }
         Self { places }
     }

@@ -22,6 +22,13 @@ impl<'a> Row<'a> {
         self.cells.fill(ABSENT);
     }
 
+    /// Sets the time of a record whose format has a place of its own for it.
+    pub fn set_time(&mut self, cell: impl FnOnce(&Slot) -> Cell) {
+        if let Some(slot) = self.decoder.time_slot() {
+            self.cells[slot] = cell(&self.decoder.slots[slot]);
+        }
+    }
+
     /// Gives a value to each field whose path is `place`.
     #[inline]
     pub fn set(&mut self, place: &Place, cell: impl Fn(&Slot) -> Cell) {
@@ -44,30 +51,23 @@ impl<'a> Records<'a> {
 
     /// The number of the record that comes next, counting from 1.
     pub fn next_number(&self) -> usize {
-        self.decoded.batch.records + self.decoded.rejected + 1
+        self.decoded.batch.records + self.decoded.flaws.rejected + 1
     }
 
-    /// Takes the record, or rejects it for its first flaw.
+    /// Takes the record, without the fields that could not be read.
     pub fn push(&mut self, line: usize, row: &Row) -> Result<(), DecodeError> {
-        let flaw =
-            row.cells.iter().zip(&self.decoder.slots).find_map(|(cell, slot)| Some((cell.err()?, slot)));
-        if let Some((flaw, slot)) = flaw {
-            return self.reject(line, || slot.reason(flaw));
-        }
         self.decoder.limits.check_records(self.next_number())?;
-        let batch = &mut self.decoded.batch;
-        batch
-            .columns
-            .iter_mut()
-            .zip(row.cells.iter().flatten())
-            .for_each(|(column, &value)| column.push(value));
+        let Decoded { batch, flaws, .. } = &mut self.decoded;
+        for (slot, (column, &cell)) in batch.columns.iter_mut().zip(&row.cells).enumerate() {
+            column.push(self.decoder.settle(slot, cell, line, flaws));
+        }
         batch.records += 1;
         Ok(())
     }
 
     pub fn reject(&mut self, line: usize, reason: impl FnOnce() -> String) -> Result<(), DecodeError> {
         self.decoder.limits.check_records(self.next_number())?;
-        self.decoded.reject(line, reason);
+        self.decoded.flaws.reject(line, reason);
         Ok(())
     }
 

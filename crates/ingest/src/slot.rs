@@ -3,14 +3,18 @@
 use foldhash::HashMap;
 use safezone_rules::{Batch, Decimal, Field, FieldKind, NumberError};
 
-/// No honest number is longer. Arrow can repeat one long text a million times in a few bytes.
-const MAX_NUMBER_BYTES: usize = 1024;
+use crate::time;
 
-/// Why a field's value spoils its record.
+/// No honest number or time is longer. Arrow can repeat one long text a million times in a few bytes.
+const MAX_NUMBER_BYTES: usize = 256;
+
+/// Why a field's value cannot be read. The field is then absent, and the rest of its record counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Flaw {
-    NotANumber,
+    Malformed,
     TooLarge,
+    /// A number that is too large for some rules. It stays in the batch for the others, and those rules skip it.
+    BeyondSomeRules(i64),
     /// An object, a list or raw bytes.
     Compound,
 }
@@ -31,6 +35,7 @@ pub(crate) struct Slot {
 enum Kind {
     Number { decimals: u8, units_in_one: i64, max_units: i64 },
     Category { indexes: HashMap<Box<[u8]>, i64>, longest_bytes: usize },
+    Time,
 }
 
 impl Slot {
@@ -48,6 +53,15 @@ impl Slot {
         Self { path: field.path.clone(), kind }
     }
 
+    /// The field that holds a record's time. Its cells are Unix milliseconds.
+    pub fn time(path: &str) -> Self {
+        Self { path: path.to_owned(), kind: Kind::Time }
+    }
+
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
     /// A string, or the text of a number or a boolean.
     #[inline]
     pub fn text(&self, text: &[u8]) -> Cell {
@@ -55,12 +69,14 @@ impl Slot {
             _ if text.is_empty() => ABSENT,
             // Web servers write a dash for a number that they do not have.
             Kind::Number { .. } if text == b"-" => ABSENT,
-            Kind::Number { .. } if text.len() > MAX_NUMBER_BYTES => Err(Flaw::NotANumber),
+            Kind::Number { .. } if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
             Kind::Number { decimals, max_units, .. } => match Decimal::round(text, decimals) {
                 Ok(number) => bounded(Some(number.units), max_units),
                 Err(NumberError::TooLarge) => Err(Flaw::TooLarge),
-                Err(NumberError::Malformed) => Err(Flaw::NotANumber),
+                Err(NumberError::Malformed) => upstream_list(text, decimals, max_units),
             },
+            Kind::Time if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
+            Kind::Time => time::parse_unix_ms(text).ok_or(Flaw::Malformed),
             Kind::Category { ref indexes, longest_bytes } => {
                 let declared = (text.len() <= longest_bytes).then(|| indexes.get(text)).flatten();
                 Ok(declared.copied().unwrap_or(indexes.len() as i64))
@@ -78,6 +94,7 @@ impl Slot {
             Kind::Number { units_in_one, max_units, .. } => {
                 bounded(value.try_into().ok().and_then(|value| value.checked_mul(units_in_one)), max_units)
             }
+            Kind::Time => value.try_into().ok().and_then(time::from_number).ok_or(Flaw::Malformed),
             Kind::Category { .. } => self.text(itoa::Buffer::new().format(value).as_bytes()),
         }
     }
@@ -100,14 +117,15 @@ impl Slot {
 
     pub fn reason(&self, flaw: Flaw) -> String {
         match (flaw, &self.kind) {
-            (Flaw::TooLarge, &Kind::Number { decimals, max_units, .. }) => {
+            (Flaw::TooLarge | Flaw::BeyondSomeRules(_), &Kind::Number { decimals, max_units, .. }) => {
                 let limit = Decimal { units: max_units, decimals };
                 format!(
-                    "`{}` is beyond ±{limit}, where the rules' sums could overflow; use a larger unit",
+                    "`{}` is beyond ±{limit}, where a rule's sums could overflow; use a larger unit",
                     self.path
                 )
             }
             (_, Kind::Number { .. }) => format!("`{}` is not a number", self.path),
+            (_, Kind::Time) => format!("`{}` is not a Unix time, or a date and time with a zone", self.path),
             (_, Kind::Category { .. }) => {
                 format!("`{}` is not a single value, as a category must be", self.path)
             }
@@ -115,9 +133,37 @@ impl Slot {
     }
 }
 
+/// When nginx tries several upstreams it logs a value for each: `0.003, 0.120`, or `502 : 200` across a redirect.
+///
+/// Times, which it always writes with a point, are added up. Of statuses and lengths, the last is the one that
+/// the client got.
+#[cold]
+fn upstream_list(text: &[u8], decimals: u8, max_units: i64) -> Cell {
+    const EXACT_DECIMALS: u8 = 9;
+    let list = str::from_utf8(text).map_err(|_| Flaw::Malformed)?;
+    let (mut total, mut last) = (0i64, None);
+    for item in list.split(", ").flat_map(|group| group.split(" : ")) {
+        last = (item != "-").then_some(item);
+        if let Some(item) = last {
+            Decimal::round(item.as_bytes(), 0).map_err(|_| Flaw::Malformed)?;
+        }
+        if item.contains('.') {
+            let time = Decimal::round(item.as_bytes(), EXACT_DECIMALS).map_err(|_| Flaw::TooLarge)?;
+            total = total.checked_add(time.units).ok_or(Flaw::TooLarge)?;
+        }
+    }
+    let total = Decimal { units: total, decimals: EXACT_DECIMALS }.to_string();
+    let Some(value) = (if list.contains('.') { Some(&*total) } else { last }) else { return ABSENT };
+    bounded(Decimal::round(value.as_bytes(), decimals).ok().map(|number| number.units), max_units)
+}
+
 #[inline]
 fn bounded(units: Option<i64>, max_units: i64) -> Cell {
-    units.filter(|units| (-max_units..=max_units).contains(units)).ok_or(Flaw::TooLarge)
+    match units {
+        Some(units) if (-max_units..=max_units).contains(&units) => Ok(units),
+        Some(Batch::ABSENT) | None => Err(Flaw::TooLarge),
+        Some(units) => Err(Flaw::BeyondSomeRules(units)),
+    }
 }
 
 pub(crate) trait Float: Copy + Into<f64> + ToString {

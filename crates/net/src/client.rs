@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
@@ -53,6 +53,7 @@ impl ClientArgs {
             http: http.build()?,
             base: base.trim_end_matches('/').to_owned(),
             token: self.read_token()?,
+            has_own_authority: self.ca.is_some(),
         })
     }
 
@@ -91,6 +92,8 @@ pub struct Client {
     http: reqwest::Client,
     base: String,
     token: Option<String>,
+    /// Whether it trusts the fleet's authority alone, and not the public ones.
+    has_own_authority: bool,
 }
 
 impl Client {
@@ -102,6 +105,17 @@ impl Client {
     /// A client for another node, with the same credentials.
     pub fn at(&self, url: &str) -> Self {
         Self { base: url.trim_end_matches('/').to_owned(), ..self.clone() }
+    }
+
+    /// The same for an address that a node has given for itself, and that could therefore be anyone's.
+    /// The token goes there only if a certificate from the fleet's authority must be shown first.
+    pub fn at_advertised(&self, url: &str) -> anyhow::Result<Self> {
+        if self.token.is_some() {
+            let is_https = Url::parse(url).is_ok_and(|url| url.scheme() == "https");
+            ensure!(is_https, "it advertises {url:?}, and the token is never shown over plain HTTP");
+            ensure!(self.has_own_authority, "the token is shown only to the fleet's own nodes: pass --ca");
+        }
+        Ok(self.at(url))
     }
 
     /// Begins a request that carries the token. It has no deadline, so that it can stream.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::routing::{get, post};
-use safezone_net::Security;
 use safezone_net::http::Server;
+use safezone_net::{ClientArgs, Security};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -43,4 +43,27 @@ async fn shutdown_does_not_wait_for_an_endless_stream() {
     tokio::time::pause();
     shutdown.cancel();
     tokio::time::timeout(Duration::from_secs(2), server).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_drips_its_body_is_dropped() {
+    let head = "POST /echo HTTP/1.1\r\nHost: x\r\nContent-Length: 1000\r\n\r\n";
+    let (mut client, _server) = begin(head, CancellationToken::new()).await;
+    for _ in 0..60 {
+        client.write_all(b" ").await.unwrap();
+        if tokio::time::timeout(Duration::from_secs(2), client.read_u8()).await.is_ok() {
+            return;
+        }
+    }
+    panic!("it held its connection for two minutes");
+}
+
+#[test]
+fn a_token_goes_to_an_advertised_address_only_under_the_fleets_own_authority() {
+    let without_token = ClientArgs::plain("127.0.0.1:9000");
+    assert!(without_token.client().unwrap().at_advertised("http://site.example").is_ok());
+    let client = ClientArgs { token: Some("secret".into()), ..without_token }.client().unwrap();
+    for (url, advice) in [("http://site.example", "plain HTTP"), ("https://site.example", "--ca")] {
+        assert!(client.at_advertised(url).is_err_and(|error| error.to_string().contains(advice)), "{url}");
+    }
 }

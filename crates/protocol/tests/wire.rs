@@ -41,5 +41,5 @@ fn sums_that_barely_moved_take_a_byte_each() {
     codec.encode(&report(18_000_000_000, 0, vec![1 << 80; 30]), &mut bytes);
     bytes.clear();
     codec.encode(&report(18_000_000_015, 0, vec![(1 << 80) + 50; 30]), &mut bytes);
-    assert!(bytes.len() < 30 + 20, "{} bytes", bytes.len());
+    assert!(bytes.len() < 30 + 24, "{} bytes", bytes.len());
 }

@@ -76,7 +76,11 @@ impl RuleSet {
     }
 
     fn settings(&self) -> BTreeMap<Subject, Settings> {
-        let fleet = (Subject::Fleet, Settings::from([("lease".to_owned(), duration(self.lease_ms))]));
+        let mut fleet = (Subject::Fleet, Settings::from([("lease".to_owned(), duration(self.lease_ms))]));
+        if let Some(freshness) = &self.freshness {
+            fleet.1.insert("time_field".to_owned(), freshness.time_field.clone());
+            fleet.1.insert("max_age".to_owned(), duration(freshness.max_age_ms));
+        }
         let fields = (0..self.fields.len())
             .map(|i| (Subject::Field(self.fields[i].name.clone()), self.field_settings(i)));
         let rules = self.rules.iter().map(|rule| (Subject::Rule(rule.name.clone()), rule_settings(rule)));

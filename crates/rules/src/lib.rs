@@ -28,6 +28,7 @@ pub use crate::diff::{Difference, Edit, Subject};
 pub use crate::error::ConfigError;
 pub use crate::explain::Explanation;
 pub use crate::field::{Batch, Dictionary, Field, FieldKind};
+pub use crate::file::Freshness;
 pub use crate::group::{GroupBy, GroupKey, KeyLimits, KeyRef};
 pub use crate::rule::Rule;
 pub use crate::selector::SiteSelector;
@@ -40,6 +41,7 @@ pub struct RuleSet {
     source: Arc<str>,
     digest: u64,
     lease_ms: u64,
+    freshness: Option<Freshness>,
     fields: Vec<Field>,
     max_magnitudes: Vec<i64>,
     rules: Vec<Rule>,
@@ -58,7 +60,10 @@ impl RuleSet {
         let wanted: BTreeSet<usize> = rules.iter().copied().collect();
         let rules = self.rules.iter().enumerate().filter(|(index, _)| wanted.contains(index));
         let rules = rules.map(|(_, rule)| rule.clone()).collect();
-        Self::new(self.source.clone(), self.lease_ms, self.fields.clone(), rules)
+        Self {
+            freshness: self.freshness.clone(),
+            ..Self::new(self.source.clone(), self.lease_ms, self.fields.clone(), rules)
+        }
     }
 
     /// Gives each rule its place in the pane.
@@ -75,7 +80,16 @@ impl RuleSet {
             }
         }
         plan.finish();
-        Self { digest: xxh3_64(source.as_bytes()), source, lease_ms, fields, max_magnitudes, rules, plan }
+        Self {
+            digest: xxh3_64(source.as_bytes()),
+            source,
+            lease_ms,
+            freshness: None,
+            fields,
+            max_magnitudes,
+            rules,
+            plan,
+        }
     }
 
     /// The text that it was compiled from.
@@ -91,6 +105,11 @@ impl RuleSet {
     /// How long a site may be silent.
     pub fn lease_ms(&self) -> u64 {
         self.lease_ms
+    }
+
+    /// How old a record may be, if the file says.
+    pub fn freshness(&self) -> Option<&Freshness> {
+        self.freshness.as_ref()
     }
 
     /// How many ticks the windows of any rule can reach back over; 0 if there are no rules.

@@ -117,7 +117,8 @@ pub async fn audit(claim: &Claim, client: &Client, heard: impl Fn()) -> anyhow::
 }
 
 async fn ask(client: &Client, witness: &Witness, question: &Question) -> anyhow::Result<Testimony> {
-    let site = client.at(witness.url.as_deref().context("the leader does not know its address")?);
+    let site =
+        client.at_advertised(witness.url.as_deref().context("the leader does not know its address")?)?;
     Ok(site.send(site.post("/v1/audit").json(question).timeout(ANSWER_TIMEOUT)).await?.json().await?)
 }
 

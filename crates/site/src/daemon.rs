@@ -53,7 +53,7 @@ pub struct SiteArgs {
     /// The largest request body, before and after decompression
     #[arg(long, value_name = "SIZE", default_value = "32MiB")]
     pub max_body_size: ByteSize,
-    /// The most idempotency keys to hold, at about 50 bytes each; beyond that, new keys get 429
+    /// The most idempotency keys to hold, at about 60 bytes each; beyond that, new keys get 429
     #[arg(long, value_name = "N", default_value_t = 4_000_000)]
     pub max_keys: u32,
     /// How many threads parse records
@@ -88,7 +88,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
     tracing::info!(site = args.name, url, recovery_ms = started.elapsed().as_millis() as u64, "serving");
     let limits = Limits { max_bytes: args.max_body_size.as_u64() as usize, ..Limits::default() };
-    let router = http::router(Arc::clone(&shared), &security, registry, limits);
+    let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
     let dialers = || {
         let dialer = |address| Dialer::new(&security, address, Hello::site(&args.name, &url), &traffic);
         args.coordinators.iter().map(dialer).collect()

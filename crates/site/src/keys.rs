@@ -1,36 +1,80 @@
 //! Idempotency keys, and the first answer to each.
+//!
+//! A key names a stream and a batch's number in it, and only the newest batch of each stream is remembered.
+//! A plain `Idempotency-Key` is a stream of one batch. A shipper that numbers its batches takes one entry in all,
+//! however long the window is.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
 use hashbrown::HashTable;
 use safezone_protocol::Tick;
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
-/// A 128-bit hash of what a client named its batch with.
+/// Entries that newer batches of their streams have replaced are cleared away once they outnumber the rest by this.
+const REPLACED_SLACK: usize = 1024;
+
+/// A 96-bit hash of a stream's name, and then a batch's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Key(pub [u8; 16]);
 
 impl Key {
+    /// The key of a batch that has a name of its own.
     pub fn of(name: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_128(name).to_le_bytes())
+        Self(xxh3_128(name).to_le_bytes())
     }
+
+    /// The key of one of a shipper's numbered batches.
+    pub fn numbered(stream: &[u8], number: u32) -> Self {
+        Self((xxh3_128_with_seed(stream, 1) >> 32 | u128::from(number) << 96).to_le_bytes())
+    }
+
+    pub fn stream(self) -> u128 {
+        u128::from_le_bytes(self.0) << 32
+    }
+
+    fn number(self) -> u128 {
+        u128::from_le_bytes(self.0) >> 96
+    }
+}
+
+/// How much of a batch could not be used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FlawCounts {
+    pub rejected: u32,
+    pub late: u32,
+    pub unreadable: u32,
 }
 
 /// What became of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {
     pub accepted: u32,
-    pub rejected: u32,
+    pub flaws: FlawCounts,
     pub tick: Tick,
     pub position: u64,
 }
 
-/// The keys of durable batches, at 40 bytes each and 5 for the index.
+/// What is known of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seen {
+    /// Nothing: it is new, or it has been forgotten.
+    Unknown,
+    /// Its stream is known, and has not come this far.
+    Next,
+    /// Its batch is in the log.
+    Repeat(Receipt),
+    /// A later batch of its stream is in the log.
+    Overtaken,
+}
+
+/// The keys of durable batches, at 48 bytes each and 5 for the index.
 #[derive(Debug, Default)]
 pub struct Keys {
     /// In the order of the log.
     entries: VecDeque<(Key, Receipt)>,
-    /// Each entry's number, which is its place in the queue plus `forgotten`, and wraps.
+    /// For each stream, its newest entry's number, which is its place in the queue plus `forgotten`, and wraps.
     index: HashTable<u32>,
     forgotten: u32,
     hasher: RandomState,
@@ -38,17 +82,29 @@ pub struct Keys {
 
 impl Keys {
     pub fn count(&self) -> usize {
-        self.entries.len()
+        self.index.len()
     }
 
-    pub fn get(&self, key: Key) -> Option<Receipt> {
-        let entry = |number: u32| &self.entries[number.wrapping_sub(self.forgotten) as usize];
-        self.index
-            .find(self.hasher.hash_one(key), |&number| entry(number).0 == key)
-            .map(|&number| entry(number).1)
+    pub fn look_up(&self, key: Key) -> Seen {
+        let Some((newest, receipt)) = self.newest(key) else { return Seen::Unknown };
+        match key.number().cmp(&newest.number()) {
+            Ordering::Less => Seen::Overtaken,
+            Ordering::Equal => Seen::Repeat(receipt),
+            Ordering::Greater => Seen::Next,
+        }
+    }
+
+    fn newest(&self, key: Key) -> Option<(Key, Receipt)> {
+        let entry = |number: &u32| self.entries[number.wrapping_sub(self.forgotten) as usize];
+        let found =
+            self.index.find(self.hasher.hash_one(key.stream()), |n| entry(n).0.stream() == key.stream());
+        found.map(entry)
     }
 
     pub fn insert(&mut self, key: Key, receipt: Receipt) {
+        if self.entries.len() > 2 * self.index.len() + REPLACED_SLACK {
+            self.drop_replaced();
+        }
         let Self { entries, index, forgotten, hasher } = self;
         let number = forgotten.wrapping_add(entries.len() as u32);
         if entries.len() == entries.capacity() {
@@ -56,16 +112,23 @@ impl Keys {
             entries.reserve_exact(entries.len() / 8 + 1);
         }
         entries.push_back((key, receipt));
-        let hash = |number: &u32| hasher.hash_one(entries[number.wrapping_sub(*forgotten) as usize].0);
-        // The log can hold a key twice, if it was used again after it had been forgotten.
-        let same = |other: &u32| entries[other.wrapping_sub(*forgotten) as usize].0 == key;
-        index.entry(hash(&number), same, hash).insert(number);
+        let stream = |number: &u32| entries[number.wrapping_sub(*forgotten) as usize].0.stream();
+        let hash = |number: &u32| hasher.hash_one(stream(number));
+        index.entry(hash(&number), |other| stream(other) == key.stream(), hash).insert(number);
+    }
+
+    fn drop_replaced(&mut self) {
+        let old = std::mem::take(self);
+        for &(key, receipt) in old.entries.iter().filter(|entry| old.newest(entry.0) == Some(**entry)) {
+            self.insert(key, receipt);
+        }
     }
 
     /// Forgets the batches of ticks before `tick`.
     pub fn forget_before(&mut self, tick: Tick) {
         while let Some((key, _)) = self.entries.pop_front_if(|(_, receipt)| receipt.tick < tick) {
-            if let Ok(entry) = self.index.find_entry(self.hasher.hash_one(key), |&n| n == self.forgotten) {
+            let hash = self.hasher.hash_one(key.stream());
+            if let Ok(entry) = self.index.find_entry(hash, |&n| n == self.forgotten) {
                 entry.remove();
             }
             self.forgotten = self.forgotten.wrapping_add(1);
@@ -77,16 +140,34 @@ impl Keys {
 mod tests {
     use super::*;
 
+    fn receipt(n: u64) -> Receipt {
+        Receipt { accepted: 1, flaws: FlawCounts::default(), tick: Tick(n), position: n }
+    }
+
     #[test]
     fn a_key_is_known_until_its_tick_is_forgotten_even_as_numbers_wrap() {
         let mut keys = Keys { forgotten: u32::MAX - 50, ..Keys::default() };
         let key = |n: u64| Key::of(&n.to_le_bytes());
         for n in 0..1000 {
-            keys.insert(key(n), Receipt { accepted: 1, rejected: 0, tick: Tick(n), position: n });
+            keys.insert(key(n), receipt(n));
             keys.forget_before(Tick(n) - 100);
         }
         let known: Vec<u64> =
-            (0..1000).filter_map(|n| keys.get(key(n))).map(|found| found.position).collect();
+            (0..1000).filter(|&n| keys.look_up(key(n)) == Seen::Repeat(receipt(n))).collect();
         assert_eq!(known, (899..1000).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_stream_of_numbered_batches_takes_one_key_and_bounded_memory() {
+        let mut keys = Keys::default();
+        keys.insert(Key::of(b"tail"), receipt(0));
+        for n in 1..=10_000 {
+            keys.insert(Key::numbered(b"tail", n), receipt(n.into()));
+        }
+        assert_eq!(keys.count(), 2);
+        assert!(keys.entries.len() < 2 * REPLACED_SLACK);
+        assert_eq!(keys.look_up(Key::of(b"tail")), Seen::Repeat(receipt(0)));
+        let seen = [9_999, 10_000, 10_001].map(|n| keys.look_up(Key::numbered(b"tail", n)));
+        assert_eq!(seen, [Seen::Overtaken, Seen::Repeat(receipt(10_000)), Seen::Next]);
     }
 }

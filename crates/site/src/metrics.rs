@@ -9,6 +9,9 @@ use prometheus_client::registry::{Metric, Registry};
 pub struct Metrics {
     pub records_accepted: Counter,
     pub records_rejected: Counter,
+    pub records_late: Counter,
+    pub fields_unreadable: Counter,
+    pub input_blocked: Gauge,
     pub batches: Counter,
     pub repeats: Counter,
     pub refusals: Family<[(&'static str, u16); 1], Counter>,
@@ -37,6 +40,17 @@ impl Metrics {
         Self {
             records_accepted: counter(registry, "records_accepted", "Records made durable"),
             records_rejected: counter(registry, "records_rejected", "Malformed records in durable batches"),
+            records_late: counter(registry, "records_late", "Records turned away as older than max_age"),
+            fields_unreadable: counter(
+                registry,
+                "fields_unreadable",
+                "Fields taken as absent because they could not be read",
+            ),
+            input_blocked: gauge(
+                registry,
+                "input_blocked",
+                "1 while the site has refused every batch for a lease",
+            ),
             batches: counter(registry, "batches", "Batches made durable"),
             repeats: counter(registry, "repeated_batches", "Batches answered from their idempotency key"),
             refusals: add(

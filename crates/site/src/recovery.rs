@@ -159,9 +159,9 @@ impl Replay {
                 self.gap = Some(Place { tick: group.tick, position: group.first - 1 });
             }
             for (batch, position) in group.batches.iter().zip(group.first..) {
-                let (accepted, rejected, tick) = (batch.accepted, batch.rejected, group.tick);
+                let (accepted, flaws, tick) = (batch.accepted, batch.flaws, group.tick);
                 if let Some(key) = batch.key {
-                    self.keys.insert(key, Receipt { accepted, rejected, tick, position });
+                    self.keys.insert(key, Receipt { accepted, flaws, tick, position });
                 }
                 self.last = Place { tick, position };
             }

@@ -8,6 +8,7 @@ use safezone_rules::RuleSet;
 use tokio::sync::Notify;
 
 use crate::clock::Clock;
+use crate::intake::Intake;
 use crate::ledger::Ledger;
 use crate::lock;
 use crate::log::Catalog;
@@ -25,6 +26,7 @@ pub struct Shared {
     pub sealed: Mutex<Option<Arc<SealedTick>>>,
     /// Why the disk takes no batches, while that is so.
     pub fault: Mutex<Option<String>>,
+    pub intake: Mutex<Intake>,
     pub metrics: Metrics,
 }
 
@@ -48,7 +50,16 @@ impl Core {
 impl Shared {
     pub fn new(core: Core, catalog: Arc<Mutex<Catalog>>, metrics: Metrics) -> Self {
         let (inbox, sealable, sealed, fault) = Default::default();
-        Self { core: Mutex::new(core), catalog, inbox, sealable, sealed, fault, metrics }
+        Self {
+            core: Mutex::new(core),
+            catalog,
+            inbox,
+            sealable,
+            sealed,
+            fault,
+            intake: Mutex::default(),
+            metrics,
+        }
     }
 
     /// The rules that a batch must be summed for, as of now.

@@ -103,8 +103,15 @@ impl Uplink {
         Some(Duration::from_millis(horizon.next_seal_in_ms(now).min(timeout_in_ms).max(1)))
     }
 
-    fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
+    fn handle_sealed(&mut self, now: Now, mut sealed: SealedTick) {
         let metrics = &self.shared.metrics;
+        let mut intake = lock(&self.shared.intake);
+        // A disk that stays full refuses batches whether or not a shipper has tried lately.
+        if let Some(fault) = &*lock(&self.shared.fault) {
+            intake.note_refusal(now.steady_ms, metrics, fault);
+        }
+        intake.mark(now.steady_ms, metrics, &mut sealed);
+        drop(intake);
         metrics.sealed_tick.set(sealed.tick.0 as i64);
         metrics.seal_delay_seconds.observe(now.unix_ms.saturating_sub(sealed.tick.end_ms()) as f64 / 1000.0);
         metrics.incomplete_rules.set(sealed.caveats.len() as i64);

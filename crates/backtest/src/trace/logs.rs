@@ -78,7 +78,7 @@ impl Trace for Logs {
                 while let Some(lines) = log.lines_through(self.first + tick)? {
                     let decoded = self.decoder.decode(format, Encoding::of(None)?, &lines);
                     let decoded = decoded.with_context(|| format!("in {}", log.path.display()))?;
-                    log.skipped += decoded.rejected;
+                    log.skipped += decoded.flaws.rejected;
                     self.rules.accumulate(&decoded.batch, pane);
                 }
             }

@@ -6,17 +6,18 @@
 mod array;
 mod schema;
 
-use std::collections::BTreeMap;
-
 use arrow_ipc::{DictionaryBatch, Message, MessageHeader, RecordBatch};
+use flatbuffers::VerifierOptions;
 use safezone_rules::Batch;
 
 use self::array::{Array, arrays};
 use self::schema::{Column, Source};
-use crate::slot::{Cell, Flaw};
-use crate::{DecodeError, Decoded, Decoder};
+use crate::slot::Cell;
+use crate::{DecodeError, Decoded, Decoder, Flaws};
 
 const CONTINUATION: [u8; 4] = [0xff; 4];
+/// How much larger than its bytes a message may look, with each part counted as often as it is referred to.
+const MAX_SHARING: usize = 16;
 const FILE_MAGIC: &[u8] = b"ARROW1";
 
 pub(crate) fn decode(decoder: &Decoder, mut body: &[u8]) -> Result<Decoded, DecodeError> {
@@ -59,13 +60,16 @@ fn take_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8]
         0 => return Ok(None),
         length => rest.split_off(..length as usize).ok_or_else(cut_short)?,
     };
-    let message =
-        arrow_ipc::root_as_message(metadata).map_err(|_| malformed("a message's metadata is damaged"))?;
+    // By default each message may cost two gigabytes of checking, and a body can hold hundreds of them.
+    let bounds =
+        VerifierOptions { max_apparent_size: MAX_SHARING * metadata.len(), ..VerifierOptions::default() };
+    let message = arrow_ipc::root_as_message_with_opts(&bounds, metadata)
+        .map_err(|_| malformed("a message's metadata is damaged"))?;
     let data = usize::try_from(message.bodyLength()).ok().and_then(|length| rest.split_off(..length));
     Ok(Some((message, data.ok_or_else(cut_short)?)))
 }
 
-/// The records so far, flawed ones included.
+/// The records so far.
 struct Table<'a> {
     decoder: &'a Decoder,
     columns: &'a [Column],
@@ -74,8 +78,10 @@ struct Table<'a> {
     /// For each slot whose column has a dictionary, the cell for each of its entries.
     dictionaries: Vec<Vec<Cell>>,
     batch: Batch,
-    /// Each flawed record, with a slot that is at fault.
-    flaws: BTreeMap<usize, (usize, Flaw)>,
+    flaws: Flaws,
+    /// For each slot, the entries of all its dictionaries so far, replaced ones included. A few bytes can define
+    /// a million nulls, so it is this total that must be bounded.
+    entries_defined: Vec<usize>,
 }
 
 impl<'a> Table<'a> {
@@ -92,7 +98,8 @@ impl<'a> Table<'a> {
             sources,
             dictionaries: vec![Vec::new(); slots],
             batch,
-            flaws: BTreeMap::new(),
+            flaws: Flaws::default(),
+            entries_defined: vec![0; slots],
         }
     }
 
@@ -107,7 +114,11 @@ impl<'a> Table<'a> {
             if !dictionary.isDelta() {
                 cells.clear();
             }
-            self.decoder.limits.check_records(cells.len().saturating_add(entries.length))?;
+            let (defined, limit) = (&mut self.entries_defined[slot], self.decoder.limits.max_records);
+            *defined = defined.saturating_add(entries.length);
+            if *defined > limit {
+                return Err(DecodeError::TooLarge { limit, unit: "dictionary entries for one column" });
+            }
             entries.read(source.values, &self.decoder.slots[slot], |cell| cells.push(cell))?;
         }
         Ok(())
@@ -134,13 +145,7 @@ impl<'a> Table<'a> {
     fn append_column(&mut self, slot: usize, source: &Source, array: &Array) -> Result<(), DecodeError> {
         let (column, flaws) = (&mut self.batch.columns[slot], &mut self.flaws);
         column.reserve(array.length);
-        let push = |cell: Cell| {
-            let value = cell.unwrap_or_else(|flaw| {
-                flaws.entry(column.len()).or_insert((slot, flaw));
-                Batch::ABSENT
-            });
-            column.push(value);
-        };
+        let push = |cell| column.push(self.decoder.settle(slot, cell, column.len() + 1, flaws));
         match source.dictionary {
             Some((_, indexes)) => array.look_up(indexes, &self.dictionaries[slot], push),
             None => array.read(source.values, &self.decoder.slots[slot], push),
@@ -148,16 +153,7 @@ impl<'a> Table<'a> {
     }
 
     fn finish(self) -> Decoded {
-        let mut decoded = Decoded { batch: self.batch, ..Decoded::default() };
-        for (&record, &(slot, flaw)) in &self.flaws {
-            decoded.reject(record + 1, || self.decoder.slots[slot].reason(flaw));
-        }
-        for column in decoded.batch.columns.iter_mut().filter(|_| !self.flaws.is_empty()) {
-            let (mut records, mut flawed) = (0.., self.flaws.keys().copied().peekable());
-            column.retain(|_| records.next().is_some_and(|record| flawed.next_if_eq(&record).is_none()));
-        }
-        decoded.batch.records -= decoded.rejected;
-        decoded
+        Decoded { batch: self.batch, flaws: self.flaws, ..Decoded::default() }
     }
 }
 

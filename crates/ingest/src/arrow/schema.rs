@@ -64,6 +64,7 @@ impl Values {
             Type::Null => Self::Null,
             Type::Bool => Self::Bool,
             Type::Int => Self::Integer(field.type_as_int()?.into()),
+            Type::Timestamp => Self::Integer(Integer { bits: 64, signed: true }),
             Type::FloatingPoint => match field.type_as_floating_point()?.precision() {
                 Precision::SINGLE => Self::Float32,
                 Precision::DOUBLE => Self::Float64,
@@ -133,7 +134,10 @@ impl Flattener<'_> {
         let values = Values::of(field).ok_or_else(|| {
             let what =
                 format!("the type {:?} of column `{}`", field.type_type(), field.name().unwrap_or_default());
-            unsupported(what, "integers, 32- or 64-bit floats, 128-bit decimals, booleans or strings")
+            unsupported(
+                what,
+                "integers, 32- or 64-bit floats, 128-bit decimals, timestamps, booleans or strings",
+            )
         })?;
         Ok(Source {
             column: self.columns.len(),

@@ -47,7 +47,7 @@ fn visit_values<'a>(json: &mut Jiter<'a>, mut visit: impl FnMut(Item<'a>) -> Wal
 /// An `ExportLogsServiceResponse`, which is empty unless it has a `partialSuccess`.
 pub(super) fn response(rejected: usize, message: &str) -> Vec<u8> {
     let response = match rejected {
-        0 => json!({}),
+        0 if message.is_empty() => json!({}),
         _ => json!({"partialSuccess": {"rejectedLogRecords": rejected.to_string(), "errorMessage": message}}),
     };
     response.to_string().into_bytes()

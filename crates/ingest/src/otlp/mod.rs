@@ -13,7 +13,7 @@ pub(crate) use self::protobuf::Protobuf;
 use crate::paths::Place;
 use crate::records::{Records, Row};
 use crate::slot::Flaw;
-use crate::{DecodeError, Decoded, Decoder, Format, Rejection};
+use crate::{DecodeError, Decoded, Decoder, Flaws, Format, Problem};
 
 /// A member of a message: its number in protobuf, and its name in JSON.
 type Member = (u64, &'static str);
@@ -25,6 +25,7 @@ const SCOPE_LOGS: Member = (2, "scopeLogs");
 const SCOPE: Member = (1, "scope");
 const SCOPE_ATTRIBUTES: Member = (3, "attributes");
 const LOG_RECORDS: Member = (2, "logRecords");
+const TIME: Member = (1, "timeUnixNano");
 const SEVERITY_TEXT: Member = (3, "severityText");
 const BODY: Member = (5, "body");
 const LOG_ATTRIBUTES: Member = (6, "attributes");
@@ -83,6 +84,17 @@ pub(crate) fn decode<S: Syntax>(decoder: &Decoder, request: &[u8]) -> Result<Dec
 
 fn log_record<'a, S: Syntax>(log: &[u8], inherited: &Row<'a>) -> Result<Row<'a>, DecodeError> {
     let (mut row, paths) = (inherited.clone(), &inherited.decoder.paths);
+    if inherited.decoder.time_slot().is_some() {
+        S::visit(log, &[TIME], |_, item| {
+            // Zero is how OTLP says that the time is unknown.
+            match item {
+                Item::Fixed64(nanos @ 1..) => row.set_time(|slot| slot.integer(nanos)),
+                Item::Bytes(text) if *text != *b"0" => row.set_time(|slot| slot.text(&text)),
+                _ => {}
+            }
+            Ok(())
+        })?;
+    }
     if let Some(place) = paths.follow(paths.root(), b"severity_text") {
         S::each(log, SEVERITY_TEXT, |text| {
             row.set(place, |slot| slot.text(text));
@@ -146,10 +158,12 @@ fn malformed(reason: impl ToString) -> DecodeError {
     DecodeError::Malformed { format: "OTLP", reason: reason.to_string() }
 }
 
-/// The `Content-Type` and body that answer an OTLP request of which `rejected` records were turned away.
-pub fn otlp_response(format: Format, rejected: usize, rejections: &[Rejection]) -> (&'static str, Vec<u8>) {
-    let first = rejections.first().map(|Rejection { line, reason }| format!("record {line}: {reason}"));
-    let message = first.unwrap_or_default();
+/// The `Content-Type` and body that answer an OTLP request. OTLP has one count for all that was turned away,
+/// and takes a message with a count of zero as a warning.
+pub fn otlp_response(format: Format, flaws: &Flaws) -> (&'static str, Vec<u8>) {
+    let late = (flaws.late > 0).then(|| format!("{} records were older than max_age", flaws.late));
+    let first = flaws.problems.first().map(|Problem { line, reason }| format!("record {line}: {reason}"));
+    let (rejected, message) = (flaws.rejected + flaws.late, first.or(late).unwrap_or_default());
     match format {
         Format::OtlpProtobuf => ("application/x-protobuf", protobuf::response(rejected, &message)),
         _ => ("application/json", json::response(rejected, &message)),

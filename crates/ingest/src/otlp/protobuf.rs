@@ -57,7 +57,7 @@ fn take_varint(rest: &mut &[u8]) -> Option<u64> {
 
 /// An `ExportLogsServiceResponse`, which is empty unless it has a `partial_success`.
 pub(super) fn response(rejected: usize, message: &str) -> Vec<u8> {
-    if rejected == 0 {
+    if rejected == 0 && message.is_empty() {
         return Vec::new();
     }
     let count = [varint(1 << 3 | VARINT), varint(rejected as u64)].concat();

@@ -1,10 +1,14 @@
 //! What one body may cost.
 
 use std::io::Write;
+use std::sync::Arc;
 
+use arrow_array::types::Int32Type;
+use arrow_array::{ArrayRef, DictionaryArray, RecordBatch, StringArray};
+use arrow_ipc::writer::StreamWriter;
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use safezone_ingest::{Decoded, Encoding, Format, Limits};
+use safezone_ingest::{Encoding, Flaws, Format, Limits};
 
 use crate::clients::{SAMPLES, sample};
 use crate::decoder;
@@ -50,5 +54,22 @@ fn too_many_records_are_refused_in_every_format() {
 fn a_body_of_rubbish_gets_a_short_answer() {
     let decoded =
         decoder(Limits::default()).decode(Format::Ndjson, Encoding::Identity, &b"x\n".repeat(1000)).unwrap();
-    assert_eq!((decoded.rejected, decoded.rejections.len()), (1000, Decoded::MAX_REJECTIONS));
+    assert_eq!((decoded.flaws.rejected, decoded.flaws.problems.len()), (1000, Flaws::MAX_PROBLEMS));
+}
+
+#[test]
+fn a_dictionary_that_is_replaced_again_and_again_counts_every_time() {
+    let batch = |round: usize| {
+        let entries = StringArray::from_iter_values((0..100).map(|entry| format!("{round}-{entry}")));
+        let column = DictionaryArray::<Int32Type>::new(vec![0].into(), Arc::new(entries));
+        RecordBatch::try_from_iter([("origin", Arc::new(column) as ArrayRef)]).unwrap()
+    };
+    let decode = |rounds| {
+        let mut stream = StreamWriter::try_new(Vec::new(), &batch(0).schema()).unwrap();
+        (0..rounds).for_each(|round| stream.write(&batch(round)).unwrap());
+        let decoder = decoder(Limits { max_records: 1000, ..Limits::default() });
+        decoder.decode(Format::Arrow, Encoding::Identity, &stream.into_inner().unwrap())
+    };
+    assert_eq!(decode(10).unwrap().batch.records, 10);
+    assert_eq!(decode(11).unwrap_err().http_status(), 413);
 }

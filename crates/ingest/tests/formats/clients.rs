@@ -1,6 +1,6 @@
 //! Bodies that pyarrow and OpenTelemetry's own encoders wrote: see `samples/make.py`.
 
-use safezone_ingest::{Encoding, Format, Limits, Rejection, otlp_response};
+use safezone_ingest::{Encoding, Flaws, Format, Limits, Problem, otlp_response};
 
 use crate::{ABSENT, OTHER, decoder, records};
 
@@ -22,13 +22,19 @@ pub fn sample(name: &str) -> Vec<u8> {
 
 #[test]
 fn the_same_records_give_the_same_batch_in_every_format() {
-    let expected = [[12, 0, 1_000_000_000_000], [2500, 2, ABSENT], [ABSENT, OTHER, 7], [-14, ABSENT, -3]];
-    let reason = "`size` is beyond ±1554944255987, where the rules' sums could overflow; use a larger unit";
+    let expected = [
+        [12, 0, 1_000_000_000_000],
+        [2500, 2, ABSENT],
+        [ABSENT, OTHER, 7],
+        [1000, 1, 10_000_000_000_000],
+        [-14, ABSENT, -3],
+    ];
+    let reason = "`size` is beyond ±1554944255987, where a rule's sums could overflow; use a larger unit";
     for (name, format) in SAMPLES {
         let decoded =
             decoder(Limits::default()).decode(format, Encoding::Identity, &sample(name)).expect(name);
         assert_eq!(records(&decoded), expected, "{name}");
-        assert_eq!(decoded.rejections, [Rejection { line: 4, reason: reason.into() }], "{name}");
+        assert_eq!(decoded.flaws.problems, [Problem { line: 4, reason: reason.into() }], "{name}");
     }
 }
 
@@ -59,13 +65,10 @@ fn a_stream_with_compressed_buffers_is_refused_with_advice() {
 
 #[test]
 fn an_otlp_client_is_told_of_a_partial_success() {
-    let rejections = [Rejection { line: 2, reason: "bad".into() }];
-    assert_eq!(otlp_response(Format::OtlpProtobuf, 0, &[]).1, b"");
-    assert_eq!(
-        otlp_response(Format::OtlpProtobuf, 300, &rejections).1,
-        b"\x0a\x12\x08\xac\x02\x12\x0drecord 2: bad"
-    );
-    let json: serde_json::Value =
-        serde_json::from_slice(&otlp_response(Format::OtlpJson, 300, &rejections).1).unwrap();
+    let problems = vec![Problem { line: 2, reason: "bad".into() }];
+    let flaws = Flaws { rejected: 100, late: 200, unreadable: 7, problems };
+    assert_eq!(otlp_response(Format::OtlpProtobuf, &Flaws::default()).1, b"");
+    assert_eq!(otlp_response(Format::OtlpProtobuf, &flaws).1, b"\x0a\x12\x08\xac\x02\x12\x0drecord 2: bad");
+    let json: serde_json::Value = serde_json::from_slice(&otlp_response(Format::OtlpJson, &flaws).1).unwrap();
     assert_eq!(json["partialSuccess"]["rejectedLogRecords"], "300");
 }

@@ -9,8 +9,8 @@ fn decode(format: Format, body: impl AsRef<[u8]>) -> Result<Decoded, DecodeError
     decoder(Limits::default()).decode(format, Encoding::Identity, body.as_ref())
 }
 
-fn rejected_lines(decoded: &Decoded) -> Vec<usize> {
-    decoded.rejections.iter().map(|rejection| rejection.line).collect()
+fn flawed_lines(decoded: &Decoded) -> Vec<usize> {
+    decoded.flaws.problems.iter().map(|problem| problem.line).collect()
 }
 
 #[test]
@@ -21,16 +21,36 @@ fn a_malformed_line_is_reported_and_the_rest_are_taken() {
         r#"{"origin": "west", "size": 2"#,
         "\r",
         "{\"size\": 3}\r",
-        r#"{"size": "many"}"#,
         r#"{"size": 4} {"size": 5}"#,
-        r#"{"origin": ["east"]}"#,
-        r#"{"size": true}"#,
         r#"{"size": 6}"#,
     ];
     let decoded = decode(Format::Ndjson, lines.join("\n")).unwrap();
     assert_eq!(records(&decoded), [1, 3, 6].map(|size| [ABSENT, ABSENT, size]));
-    assert_eq!(rejected_lines(&decoded), [1, 3, 6, 7, 8, 9]);
-    assert_eq!(decoded.rejections[2].reason, "`size` is not a number");
+    assert_eq!(flawed_lines(&decoded), [1, 3, 6]);
+}
+
+#[test]
+fn an_unreadable_field_is_absent_and_counted_and_the_rest_of_its_record_is_taken() {
+    let body = r#"[{"size": "many", "origin": "west"}, {"origin": ["east"], "size": 2}, {"size": true, "origin": {}}]"#;
+    let decoded = decode(Format::Json, body).unwrap();
+    assert_eq!(records(&decoded), [[ABSENT, 1, ABSENT], [ABSENT, ABSENT, 2], [ABSENT; 3]]);
+    assert_eq!((decoded.flaws.rejected, decoded.flaws.unreadable), (0, 4));
+    assert_eq!(decoded.flaws.problems[0].reason, "`size` is not a number");
+}
+
+#[test]
+fn nginxs_upstream_times_are_added_up_and_its_last_upstream_status_is_taken() {
+    let read = |text: &str| {
+        let decoded = decode(Format::Ndjson, format!(r#"{{"http.latency_s": "{text}"}}"#)).unwrap();
+        (records(&decoded)[0][0], decoded.flaws.unreadable)
+    };
+    assert_eq!(read("0.000, 0.000"), (0, 0));
+    assert_eq!(read("1.001, - : 0.250, 0.004"), (1255, 0));
+    assert_eq!(read("502, 504 : 200"), (200_000, 0));
+    assert_eq!(read("502, -"), (ABSENT, 0));
+    for text in ["1,500", "0.1, ", "0.1, soon", "soon, 200"] {
+        assert_eq!(read(text), (ABSENT, 1), "{text}");
+    }
 }
 
 #[test]
@@ -69,9 +89,9 @@ fn a_mislabelled_body_is_read_for_what_it_is() {
 }
 
 #[test]
-fn a_bad_value_spoils_one_record_of_an_array_and_bad_syntax_spoils_them_all() {
-    let decoded = decode(Format::Json, r#"[{"size": {}}, 7, {"size": 1}]"#).unwrap();
-    assert_eq!((decoded.batch.records, rejected_lines(&decoded)), (1, vec![1, 2]));
+fn a_bad_element_spoils_one_record_of_an_array_and_bad_syntax_spoils_them_all() {
+    let decoded = decode(Format::Json, r#"[[], 7, {"size": 1}]"#).unwrap();
+    assert_eq!((decoded.batch.records, flawed_lines(&decoded)), (1, vec![1, 2]));
     assert_eq!(decode(Format::Json, r#"[{"size": 1}, {"size": }]"#).unwrap_err().http_status(), 400);
 }
 
@@ -94,6 +114,6 @@ proptest! {
     fn the_short_cut_for_familiar_keys_changes_nothing(lines in prop::collection::vec(line(), 1..20)) {
         let quick = decode(Format::Ndjson, lines.join("\n"))?;
         let general = decode(Format::Ndjson, format!(" {}", lines.join("\n ")))?;
-        prop_assert_eq!((records(&quick), rejected_lines(&quick)), (records(&general), rejected_lines(&general)));
+        prop_assert_eq!((records(&quick), flawed_lines(&quick)), (records(&general), flawed_lines(&general)));
     }
 }

@@ -3,6 +3,7 @@
 mod bounds;
 mod clients;
 mod json;
+mod late;
 
 use safezone_ingest::{Decoded, Decoder, Limits};
 use safezone_rules::{Batch, RuleSet};

@@ -3,6 +3,7 @@
 mod body;
 mod error;
 mod operations;
+mod origin;
 mod server;
 
 pub use error::ApiError;

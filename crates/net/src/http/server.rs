@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use axum::Router;
+use axum::middleware::map_request;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -13,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::body::bound_stalls;
+use super::origin;
 use crate::Security;
 use crate::socket::{self, Accepted, Port};
 
@@ -54,7 +56,9 @@ impl Server {
 
     /// Serves until `shutdown`, and then lets running requests finish.
     pub async fn serve(self, router: Router, shutdown: CancellationToken) {
-        let router = router.layer(axum::middleware::map_request(bound_stalls));
+        let has_certificate = self.security.scheme() == "https";
+        let check_origin = move |request| std::future::ready(origin::check(request, has_certificate));
+        let router = router.layer(map_request(bound_stalls)).layer(map_request(check_origin));
         let connections = TaskTracker::new();
         while let Some(accepted) = shutdown.run_until_cancelled(self.port.accept()).await {
             let remote = accepted.remote;

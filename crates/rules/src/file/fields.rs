@@ -29,14 +29,19 @@ enum Type {
     String,
 }
 
+pub(super) fn check_path(path: &Text) -> Result<(), Mistake> {
+    let keys = || path.get_ref().split('.');
+    if keys().any(str::is_empty) || keys().count() > MAX_PATH_KEYS {
+        let message = format!("a path is 1 to {MAX_PATH_KEYS} keys with a dot between them");
+        return Err(Mistake::new(&path.span(), message, r#"write one such as "upstream.status""#));
+    }
+    Ok(())
+}
+
 impl FieldEntry {
     pub fn check(&self, name: &Text) -> Result<Field, Mistake> {
         let path = self.path.as_ref().unwrap_or(name);
-        let keys = || path.get_ref().split('.');
-        if keys().any(str::is_empty) || keys().count() > MAX_PATH_KEYS {
-            let message = format!("a path is 1 to {MAX_PATH_KEYS} keys with a dot between them");
-            return Err(Mistake::new(&path.span(), message, r#"write one such as "upstream.status""#));
-        }
+        check_path(path)?;
         let kind = match self.r#type {
             Type::Number => self.number()?,
             Type::Category => self.category(name)?,

@@ -1,6 +1,7 @@
 //! The configuration file: its TOML, and the checks on each setting.
 
 mod fields;
+mod freshness;
 mod groups;
 mod rules;
 
@@ -10,6 +11,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use self::fields::FieldEntry;
+pub use self::freshness::Freshness;
 use self::rules::{RuleEntry, Rules};
 use crate::RuleSet;
 use crate::error::Mistake;
@@ -31,6 +33,8 @@ type Text = Spanned<String>;
 struct File {
     window: Option<Text>,
     lease: Option<Text>,
+    time_field: Option<Text>,
+    max_age: Option<Text>,
     #[serde(default)]
     fields: BTreeMap<Text, FieldEntry>,
     #[serde(default)]
@@ -48,10 +52,11 @@ pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
     let window_ticks =
         file.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks).map_err(|m| vec![m])?;
     let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
+    let freshness = freshness::check(file.time_field.as_ref(), file.max_age.as_ref()).map_err(|m| vec![m])?;
 
     let mut compiled = Rules::new(source, &fields, window_ticks);
     let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
-    Ok(RuleSet::new(source.into(), lease_ms, fields, rules))
+    Ok(RuleSet { freshness, ..RuleSet::new(source.into(), lease_ms, fields, rules) })
 }
 
 /// Every result's value, or else every mistake.

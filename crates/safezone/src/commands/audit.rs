@@ -16,7 +16,7 @@ use crate::{exit, runtime};
 /// Work an alert out again from the records in the sites' logs, and say whether it matches
 ///
 /// Exits with 0 if it does, with 1 if the logs contradict it, and with 3 if it cannot be checked.
-/// The token is shown to every site, so use one that can only read.
+/// The token is shown to every site that has a certificate from --ca, so use one that can only read.
 #[derive(clap::Args)]
 pub struct Args {
     /// The epoch of a change that has a cut

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
 use safezone_protocol::{Span, Tick};
@@ -11,8 +11,8 @@ use safezone_rules::RuleSet;
 
 use super::Api;
 use crate::audit::{Question, Testimony};
-use crate::lock;
 use crate::log::reread::reread;
+use crate::{known_rules, lock};
 
 /// Works one rule's window at a past tick out again, from the records in the log.
 #[utoipa::path(
@@ -21,14 +21,17 @@ use crate::log::reread::reread;
     request_body = Question,
     responses(
         (status = 200, description = "What the log holds", body = Testimony),
-        (status = 400, description = "The rule is not in the configuration, or the tick is not sealed")
+        (status = 400, description = "The site has not run that configuration or rule, or the tick is not sealed")
     )
 )]
 pub(super) async fn audit(
     State(api): State<Arc<Api>>,
-    Json(question): Json<Question>,
+    request: Request,
 ) -> Result<Json<Testimony>, ApiError> {
     let turn = Arc::clone(&api.auditing).acquire_owned().await;
+    // Read only now, so that audits that are waiting for their turn hold no memory.
+    let question = Json::<Question>::from_request(request, &()).await;
+    let Json(question) = question.map_err(|error| ApiError::new(error.status(), error.body_text()))?;
     let work = tokio::task::spawn_blocking(move || {
         let _turn = turn;
         testify(&api, &question)
@@ -40,6 +43,13 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
     let tick = Tick(question.tick);
     let log = lock(&api.shared.sealed).as_ref().filter(|sealed| sealed.tick >= tick).map(|sealed| sealed.log);
     let log = log.ok_or_else(|| ApiError::bad_request(format!("tick {tick} is not sealed here")))?;
+    let has_run = api.shared.rules().source() == question.config
+        || known_rules::contains(&api.data, &question.config).map_err(|error| internal(error.into()))?;
+    if !has_run {
+        return Err(ApiError::bad_request(
+            "this site has never run that configuration, so it will not audit by it",
+        ));
+    }
     let all = RuleSet::parse(&question.config).map_err(|error| ApiError::bad_request(error.to_string()))?;
     let index = all.rules().iter().position(|rule| rule.name == question.rule);
     let index =
@@ -53,8 +63,7 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
         window.get_or_insert(span).last = span.last;
         sums.iter_mut().zip(&rule.pane_indexes).for_each(|(sum, &index)| *sum += pane[index]);
     });
-    let gaps =
-        gaps.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
+    let gaps = gaps.map_err(internal)?;
     Ok(Testimony {
         log: log.to_string(),
         first: window.map(|span| span.first),
@@ -62,4 +71,8 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
         sums: sums.iter().map(i128::to_string).collect(),
         caveat: gaps.of(&rules, rule).within(rule, tick).cloned(),
     })
+}
+
+fn internal(error: anyhow::Error) -> ApiError {
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}"))
 }

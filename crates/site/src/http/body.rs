@@ -1,12 +1,17 @@
 //! Reading request bodies within a bound on the memory that all of them hold.
+//!
+//! When that memory runs short, the upload that has been under way longest is cut off, so that slow senders
+//! cannot keep the others out.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use axum::http::StatusCode;
 use futures::StreamExt;
-use safezone_net::http::ApiError;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::Instant;
 
 use crate::lock;
 
@@ -17,13 +22,39 @@ const REQUEST_BYTES: usize = 32 << 10;
 const DRAIN_BODIES: usize = 8;
 /// Buffers are used again up to this much in all. Left to itself, the allocator keeps a few for each thread.
 const SPARE_BYTES: usize = 8 << 20;
+/// An upload that has taken longer than this must give its room to a newer one that needs it.
+const SLOW_UPLOAD: Duration = Duration::from_secs(1);
+
+/// Why a body was not read.
+#[derive(Debug, thiserror::Error)]
+pub enum Unread {
+    #[error("the body holds more than {0} bytes; send smaller batches")]
+    TooLarge(usize),
+    #[error("the site is overloaded; send the batch again shortly")]
+    NoRoom,
+    #[error(
+        "the body came too slowly, and other shippers needed its memory; send it again, or smaller batches"
+    )]
+    TooSlow,
+    #[error("the body broke off: {0}")]
+    BrokeOff(axum::Error),
+}
 
 /// The memory that requests may hold between them: enough for two of the largest.
 pub struct Room {
     max_body_bytes: usize,
     free: Arc<Semaphore>,
     spare: Mutex<Vec<Vec<u8>>>,
+    /// The bodies that are being read, oldest first.
+    uploads: Mutex<BTreeMap<UploadId, CutOff>>,
+    next_number: AtomicU64,
 }
+
+/// When an upload began, and a number that tells it from others that began then.
+type UploadId = (Instant, u64);
+
+/// Asks an upload to stop. It drops the sender that it is given once its room is free.
+type CutOff = oneshot::Sender<oneshot::Sender<()>>;
 
 /// A body that has been read.
 pub struct Held<'a> {
@@ -31,50 +62,89 @@ pub struct Held<'a> {
     room: &'a Room,
 }
 
+/// Keeps an upload on the list for as long as it is being read.
+struct Listed<'a>(&'a Room, UploadId);
+
 impl Room {
     pub fn new(max_body_bytes: usize) -> Self {
         let free = Arc::new(Semaphore::new(2 * (max_body_bytes + REQUEST_BYTES)));
-        Self { max_body_bytes, free, spare: Mutex::default() }
+        let (spare, uploads, next_number) = Default::default();
+        Self { max_body_bytes, free, spare, uploads, next_number }
     }
 
-    /// Some of the room, or 429.
-    pub fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, ApiError> {
-        Arc::clone(&self.free).try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX)).map_err(|_| {
-            ApiError::new(
-                StatusCode::TOO_MANY_REQUESTS,
-                "the site is overloaded; send the batch again shortly",
-            )
-        })
+    /// More room for a body that has been read.
+    pub async fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Unread> {
+        self.take_for(Instant::now(), bytes).await
     }
 
     /// Reads a body. It is charged as it arrives, so that a client cannot hold room by promising bytes.
-    pub async fn read(&self, body: Body) -> Result<(Held<'_>, OwnedSemaphorePermit), ApiError> {
+    pub async fn read(&self, body: Body) -> Result<(Held<'_>, OwnedSemaphorePermit), Unread> {
+        let (began, (cut_off, must_stop)) = (Instant::now(), oneshot::channel());
+        let listed = Listed(self, (began, self.next_number.fetch_add(1, Ordering::Relaxed)));
+        lock(&self.uploads).insert(listed.1, cut_off);
+        tokio::select! {
+            read = self.read_chunks(began, body) => read,
+            Ok(_room_is_free) = must_stop => Err(Unread::TooSlow),
+        }
+    }
+
+    async fn read_chunks(
+        &self,
+        began: Instant,
+        body: Body,
+    ) -> Result<(Held<'_>, OwnedSemaphorePermit), Unread> {
         let promised = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        let mut held = self.charge(promised, REQUEST_BYTES).map(|permit| (self.buffer(promised), permit));
+        let permit = self.charge(began, promised, REQUEST_BYTES).await;
+        let mut held = permit.map(|permit| (self.buffer(promised), permit));
         let (mut chunks, mut total) = (body.into_data_stream(), 0);
         while total <= DRAIN_BODIES * self.max_body_bytes
             && let Some(chunk) = chunks.next().await
         {
-            // Not a 4xx, which would make a shipper drop the batch.
-            let chunk =
-                chunk.map_err(|error| ApiError::unavailable(format!("the body broke off: {error}")))?;
+            let chunk = chunk.map_err(Unread::BrokeOff)?;
             total += chunk.len();
-            held = held.and_then(|(mut body, mut permit)| {
-                permit.merge(self.charge(total, chunk.len())?);
-                body.bytes.extend_from_slice(&chunk);
-                Ok((body, permit))
-            });
+            let Ok((body, permit)) = &mut held else { continue };
+            match self.charge(began, total, chunk.len()).await {
+                Ok(more) => {
+                    permit.merge(more);
+                    body.bytes.extend_from_slice(&chunk);
+                }
+                Err(unread) => held = Err(unread),
+            }
         }
         held
     }
 
-    fn charge(&self, body_bytes: usize, more_bytes: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+    async fn charge(
+        &self,
+        began: Instant,
+        body_bytes: usize,
+        more_bytes: usize,
+    ) -> Result<OwnedSemaphorePermit, Unread> {
         if body_bytes > self.max_body_bytes {
-            let message =
-                format!("the body holds more than {} bytes; send smaller batches", self.max_body_bytes);
-            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+            return Err(Unread::TooLarge(self.max_body_bytes));
         }
-        self.take(more_bytes)
+        self.take_for(began, more_bytes).await
+    }
+
+    /// Some of the room for a request that `began` then, at the cost of slow uploads if need be.
+    /// One that is slow itself takes from nobody, so of several large uploads some always finish.
+    async fn take_for(&self, began: Instant, bytes: usize) -> Result<OwnedSemaphorePermit, Unread> {
+        let is_slow = |began: Instant| began.elapsed() > SLOW_UPLOAD;
+        loop {
+            if let Ok(permit) =
+                Arc::clone(&self.free).try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX))
+            {
+                return Ok(permit);
+            }
+            let cut_off = lock(&self.uploads)
+                .first_entry()
+                .filter(|oldest| is_slow(oldest.key().0) && !is_slow(began))
+                .map(|oldest| oldest.remove());
+            let (room_is_free, freed) = oneshot::channel();
+            // Neither end has anything to say: each is waited for until it is dropped.
+            drop(cut_off.ok_or(Unread::NoRoom)?.send(room_is_free));
+            let _ = freed.await;
+        }
     }
 
     fn buffer(&self, capacity: usize) -> Held<'_> {
@@ -85,6 +155,12 @@ impl Room {
             bytes = Vec::with_capacity(capacity + capacity / 8);
         }
         Held { bytes, room: self }
+    }
+}
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.uploads).remove(&self.1);
     }
 }
 

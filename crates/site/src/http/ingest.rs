@@ -5,17 +5,19 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, Request, State};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
-use axum::http::{HeaderMap, HeaderName, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::IntoResponse;
-use safezone_ingest::{DecodeError, Decoded, Encoding, Format, Rejection};
+use safezone_ingest::{DecodeError, Decoded, Encoding, Flaws, Format, Problem};
 use safezone_net::http::ApiError;
-use safezone_protocol::LogId;
+use safezone_protocol::{LogId, Now, Tick};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Api, body};
-use crate::keys::{Key, Receipt};
+use super::body::{self, Unread};
+use super::{Api, retries};
+use crate::keys::{FlawCounts, Key, Receipt};
+use crate::lock;
 use crate::log::columns;
 use crate::writer::{Outcome, Refusal, Submission};
 
@@ -29,24 +31,30 @@ pub struct Answer {
     pub accepted: u32,
     /// How many were malformed.
     pub rejected: u32,
+    /// How many were older than the rule file's `max_age`, and were not taken.
+    #[serde(default)]
+    pub late: u32,
+    /// How many fields could not be read. Their records count without them.
+    #[serde(default)]
+    pub unreadable: u32,
     /// The tick that they count in.
     pub tick: u64,
     /// The site's log, in hex.
     pub log: String,
     /// The batch's place in that log.
     pub position: u64,
-    /// The `line` and `reason` of the first few malformed records.
+    /// The `line` and `reason` of the first few malformed records and unreadable fields.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>)]
-    pub errors: Vec<Rejection>,
+    pub errors: Vec<Problem>,
 }
 
 impl Answer {
     /// The reasons are not logged, so those of a repeated batch come from reading the repeat.
-    fn new(log: LogId, receipt: Receipt, mut errors: Vec<Rejection>) -> Self {
-        let Receipt { accepted, rejected, tick, position } = receipt;
-        errors.truncate(rejected as usize);
-        Self { accepted, rejected, tick: tick.0, log: log.to_string(), position, errors }
+    fn new(log: LogId, receipt: Receipt, mut errors: Vec<Problem>) -> Self {
+        let Receipt { accepted, flaws: FlawCounts { rejected, late, unreadable }, tick, position } = receipt;
+        errors.truncate(rejected as usize + unreadable as usize);
+        Self { accepted, rejected, late, unreadable, tick: tick.0, log: log.to_string(), position, errors }
     }
 }
 
@@ -55,6 +63,8 @@ struct Upload<'a> {
     format: Format,
     encoding: Encoding,
     key: Option<Key>,
+    first_attempt_age_ms: Option<u64>,
+    check_age: bool,
     body: body::Held<'a>,
     room: Arc<OwnedSemaphorePermit>,
 }
@@ -65,6 +75,9 @@ struct Options {
     /// With `body`, a request that has no `Idempotency-Key` takes the hash of its body as its key.
     #[param(inline)]
     key: Option<KeySource>,
+    /// If the rule file has no `max_age`, answer records whose `time` is older than the shortest window as late.
+    #[serde(default)]
+    check_age: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -77,7 +90,9 @@ enum KeySource {
 #[utoipa::path(
     post,
     path = "/v1/records",
-    params(Options, ("Idempotency-Key" = Option<String>, Header, description = "A repeat adds nothing")),
+    params(Options, ("Idempotency-Key" = Option<String>, Header, description = "A repeat adds nothing"),
+        ("Batch-Number" = Option<u32>, Header, description = "Rises with each batch under one key"),
+        ("First-Attempt-Age-Ms" = Option<u64>, Header, description = "How long ago this batch was first sent")),
     request_body(content(
         (String = "application/x-ndjson"),
         (Vec<Object> = "application/json"),
@@ -86,6 +101,8 @@ enum KeySource {
     responses(
         (status = 200, description = "The batch is durable", body = Answer),
         (status = 400, description = "The records cannot be told apart"),
+        (status = 409, description = "A higher Batch-Number has been taken"),
+        (status = 410, description = "The first attempt was too long ago to tell whether it was taken"),
         (status = 413, description = "The body is too large"),
         (status = 415, description = "The format or encoding is not supported"),
         (status = 429, description = "The site is overloaded; try again"),
@@ -118,8 +135,9 @@ pub(super) async fn logs(
         StatusCode::INSUFFICIENT_STORAGE => api.count(ApiError::unavailable(error.message)),
         _ => api.count(error),
     })?;
-    let (content_type, body) =
-        safezone_ingest::otlp_response(format, answer.rejected as usize, &answer.errors);
+    let (rejected, late) = (answer.rejected as usize, answer.late as usize);
+    let flaws = Flaws { rejected, late, unreadable: answer.unreadable as usize, problems: answer.errors };
+    let (content_type, body) = safezone_ingest::otlp_response(format, &flaws);
     Ok(([(CONTENT_TYPE, content_type)], body))
 }
 
@@ -130,40 +148,98 @@ impl Api {
         format_of: fn(Option<&str>) -> Result<Format, DecodeError>,
     ) -> Result<(Format, Answer), ApiError> {
         let (head, body) = request.into_parts();
-        let (body, room) = self.room.read(body).await?;
+        let (body, room) = self.room.read(body).await.map_err(|unread| self.unread(unread))?;
         let format = format_of(text(&head.headers, CONTENT_TYPE)).map_err(undecodable)?;
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
-        let key = key(&head.headers, &head.uri, &body.bytes)?;
-        let upload = Upload { format, encoding, key, body, room: Arc::new(room) };
+        let options = Query::<Options>::try_from_uri(&head.uri);
+        let Options { key, check_age } = options.map_err(|error| ApiError::bad_request(error.body_text()))?.0;
+        let key = retries::key(&head.headers, key.map(|KeySource::Body| &*body.bytes))?;
+        let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
+        let upload =
+            Upload { format, encoding, key, first_attempt_age_ms, check_age, body, room: Arc::new(room) };
 
         for _ in 0..ATTEMPTS {
-            let (outcome, rejections) = self.submit(&upload)?;
+            let (outcome, problems) = self.submit(&upload).await?;
             match outcome.await.map_err(|_| ApiError::unavailable("the site is stopping"))? {
-                Ok((log, receipt)) => return Ok((format, Answer::new(log, receipt, rejections))),
+                Ok((log, receipt)) => return Ok((format, Answer::new(log, receipt, problems))),
                 Err(Refusal::RulesChanged) => {}
-                Err(refusal) => return Err(refused(&refusal)),
+                Err(refusal) => return Err(self.refused(&refusal)),
             }
         }
-        Err(refused(&Refusal::RulesChanged))
+        Err(self.refused(&Refusal::RulesChanged))
     }
 
     /// Does all the work on a batch that needs no lock, and hands it to the writer.
-    fn submit(&self, upload: &Upload<'_>) -> Result<(oneshot::Receiver<Outcome>, Vec<Rejection>), ApiError> {
-        let (rules, decoder) = self.decoder();
-        let Decoded { batch, rejected, rejections } =
-            decoder.decode(upload.format, upload.encoding, &upload.body.bytes).map_err(undecodable)?;
+    async fn submit(
+        &self,
+        upload: &Upload<'_>,
+    ) -> Result<(oneshot::Receiver<Outcome>, Vec<Problem>), ApiError> {
+        let (decoders, now) = (self.decoders(), self.now());
+        let rules = Arc::clone(&decoders.rules);
+        let decoded =
+            decoders.get(upload.check_age).decode(upload.format, upload.encoding, &upload.body.bytes);
+        let mut decoded = decoded.map_err(undecodable)?;
+        // A shipper shares either this machine's clock or the fleet's time. When those two differ, one clock is
+        // wrong, and a record is late only if it is late by both.
+        let now_unix_ms = now.unix_ms.min(safezone_net::now().unix_ms);
+        decoded.drop_older_than(now_unix_ms.saturating_sub(decoders.max_age_ms).cast_signed());
+        let Decoded { batch, flaws, .. } = decoded;
         let mut pane = vec![0; rules.pane_keys().len()];
         rules.accumulate(&batch, &mut pane);
-        let columns = columns::pack(&batch);
+        let (accepted, columns) = (count(batch.records), columns::pack(&batch));
+        drop(batch);
         // A compressed body can be smaller than its columns.
-        let more_room = self.room.take(columns.len().saturating_sub(upload.body.bytes.len()))?;
+        let more_room = self.room.take(columns.len().saturating_sub(upload.body.bytes.len())).await;
+        let more_room = more_room.map_err(|unread| self.unread(unread))?;
 
         let (reply, outcome) = oneshot::channel();
-        let (key, accepted, rejected) = (upload.key, batch.records as u32, rejected as u32);
-        let _room = Box::new((Arc::clone(&upload.room), more_room));
-        let submission = Submission { key, rules, accepted, rejected, columns, pane, reply, _room };
+        let Flaws { rejected, late, unreadable, problems } = flaws;
+        let submission = Submission {
+            key: upload.key,
+            first_sent: upload
+                .first_attempt_age_ms
+                .map(|age_ms| Tick::at(now.unix_ms.saturating_sub(age_ms))),
+            rules,
+            accepted,
+            flaws: FlawCounts { rejected: count(rejected), late: count(late), unreadable: count(unreadable) },
+            columns,
+            pane,
+            reply,
+            _room: Box::new((Arc::clone(&upload.room), more_room)),
+        };
         self.shared.inbox.ask(|wishes| wishes.batches.push(submission));
-        Ok((outcome, rejections))
+        Ok((outcome, problems))
+    }
+
+    fn now(&self) -> Now {
+        lock(&self.shared.core).now()
+    }
+
+    fn unread(&self, unread: Unread) -> ApiError {
+        match unread {
+            Unread::TooLarge(_) => ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, unread.to_string()),
+            Unread::NoRoom => self.unable(StatusCode::TOO_MANY_REQUESTS, unread.to_string()),
+            // Not a 4xx, which would make a shipper drop the batch.
+            Unread::TooSlow | Unread::BrokeOff(_) => ApiError::unavailable(unread.to_string()),
+        }
+    }
+
+    fn refused(&self, refusal: &Refusal) -> ApiError {
+        let reason = refusal.to_string();
+        match refusal {
+            Refusal::Overtaken => ApiError::new(StatusCode::CONFLICT, reason),
+            Refusal::Forgotten => ApiError::new(StatusCode::GONE, reason),
+            Refusal::TooManyKeys => self.unable(StatusCode::TOO_MANY_REQUESTS, reason),
+            Refusal::DiskFull => self.unable(StatusCode::INSUFFICIENT_STORAGE, reason),
+            Refusal::RulesChanged | Refusal::Disk(_) => self.unable(StatusCode::SERVICE_UNAVAILABLE, reason),
+        }
+    }
+
+    /// A refusal for which the site is at fault, and not the shipper. A lease of these makes its rules UNCERTAIN.
+    fn unable(&self, status: StatusCode, reason: String) -> ApiError {
+        let now = self.now();
+        lock(&self.shared.intake).note_refusal(now.steady_ms, &self.shared.metrics, &reason);
+        ApiError::new(status, reason)
     }
 
     fn count(&self, error: ApiError) -> ApiError {
@@ -172,11 +248,8 @@ impl Api {
     }
 }
 
-fn key(headers: &HeaderMap, uri: &Uri, body: &[u8]) -> Result<Option<Key>, ApiError> {
-    let options =
-        Query::<Options>::try_from_uri(uri).map_err(|error| ApiError::bad_request(error.body_text()))?;
-    let named = headers.get("idempotency-key").map(|name| name.as_bytes()).filter(|name| !name.is_empty());
-    Ok(named.or(options.0.key.map(|KeySource::Body| body)).map(Key::of))
+fn count(items: usize) -> u32 {
+    items.try_into().unwrap_or(u32::MAX)
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
@@ -188,13 +261,4 @@ fn undecodable(error: DecodeError) -> ApiError {
         StatusCode::from_u16(error.http_status()).unwrap_or(StatusCode::BAD_REQUEST),
         error.to_string(),
     )
-}
-
-fn refused(refusal: &Refusal) -> ApiError {
-    let status = match refusal {
-        Refusal::TooManyKeys => StatusCode::TOO_MANY_REQUESTS,
-        Refusal::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
-        Refusal::RulesChanged | Refusal::Disk(_) => StatusCode::SERVICE_UNAVAILABLE,
-    };
-    ApiError::new(status, refusal.to_string())
 }

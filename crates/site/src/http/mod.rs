@@ -2,21 +2,24 @@
 
 mod audit;
 mod body;
+mod decoders;
 pub mod ingest;
+pub mod retries;
 mod sums;
 
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
-use safezone_ingest::{Decoder, Limits};
+use safezone_ingest::Limits;
 use safezone_net::{Scope, Security};
-use safezone_rules::RuleSet;
 use tokio::sync::Semaphore;
 use tower_http::compression::CompressionLayer;
 use utoipa::OpenApi;
 
+use self::decoders::Decoders;
 use crate::lock;
 use crate::shared::Shared;
 
@@ -29,21 +32,28 @@ struct Document;
 
 struct Api {
     shared: Arc<Shared>,
+    data: PathBuf,
     limits: Limits,
     room: body::Room,
-    /// The decoder for the rules that were last running.
-    decoder: Mutex<(Arc<RuleSet>, Arc<Decoder>)>,
+    /// The decoders for the rules that were last running.
+    decoders: Mutex<Arc<Decoders>>,
     /// An audit reads a whole window, so one runs at a time.
     auditing: Arc<Semaphore>,
 }
 
-pub fn router(shared: Arc<Shared>, security: &Security, registry: Registry, limits: Limits) -> Router {
-    let rules = shared.rules();
+pub fn router(
+    shared: Arc<Shared>,
+    data: &Path,
+    security: &Security,
+    registry: Registry,
+    limits: Limits,
+) -> Router {
     let api = Arc::new(Api {
         shared: Arc::clone(&shared),
+        data: data.to_owned(),
         limits,
         room: body::Room::new(limits.max_bytes),
-        decoder: Mutex::new((Arc::clone(&rules), Arc::new(Decoder::new(&rules, limits)))),
+        decoders: Mutex::new(Arc::new(Decoders::new(shared.rules(), limits))),
         auditing: Arc::new(Semaphore::new(1)),
     });
     let ingest =
@@ -51,7 +61,10 @@ pub fn router(shared: Arc<Shared>, security: &Security, registry: Registry, limi
     let read = Router::new()
         .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new()))
         .route("/v1/audit", post(audit::audit));
-    let ready = move || lock(&shared.fault).clone().map_or(Ok(()), Err);
+    let ready = move || {
+        let fault = lock(&shared.fault).clone();
+        fault.or_else(|| lock(&shared.intake).blockage().map(str::to_owned)).map_or(Ok(()), Err)
+    };
     security
         .require(Scope::Ingest, ingest)
         .merge(security.require(Scope::Read, read))
@@ -61,13 +74,13 @@ pub fn router(shared: Arc<Shared>, security: &Security, registry: Registry, limi
 }
 
 impl Api {
-    /// The running rules, and their decoder.
-    fn decoder(&self) -> (Arc<RuleSet>, Arc<Decoder>) {
+    /// The running rules, and their decoders.
+    fn decoders(&self) -> Arc<Decoders> {
         let rules = self.shared.rules();
-        let mut known = lock(&self.decoder);
-        if !Arc::ptr_eq(&known.0, &rules) {
-            *known = (Arc::clone(&rules), Arc::new(Decoder::new(&rules, self.limits)));
+        let mut known = lock(&self.decoders);
+        if !Arc::ptr_eq(&known.rules, &rules) {
+            *known = Arc::new(Decoders::new(rules, self.limits));
         }
-        known.clone()
+        Arc::clone(&known)
     }
 }

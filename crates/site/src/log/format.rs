@@ -6,7 +6,7 @@ use safezone_protocol::{Span, Tick};
 use safezone_rules::RuleSet;
 
 use super::frame;
-use crate::keys::Key;
+use crate::keys::{FlawCounts, Key};
 use crate::varint;
 
 const HEADER: u8 = b'H';
@@ -37,7 +37,7 @@ pub struct Group<'a> {
 pub struct Logged<'a> {
     pub key: Option<Key>,
     pub accepted: u32,
-    pub rejected: u32,
+    pub flaws: FlawCounts,
     pub columns: &'a [u8],
 }
 
@@ -99,7 +99,7 @@ impl<'a> Group<'a> {
             for batch in &self.batches {
                 put_bytes(out, batch.key.as_ref().map_or(&[], |key| &key.0));
                 varint::put(out, batch.accepted.into());
-                varint::put(out, batch.rejected.into());
+                put_flaws(out, batch.flaws);
                 put_bytes(out, batch.columns);
             }
         });
@@ -113,7 +113,7 @@ impl<'a> Group<'a> {
             group.batches.push(Logged {
                 key: take_bytes(bytes)?.try_into().ok().map(Key),
                 accepted: varint::take(bytes)?.try_into().ok()?,
-                rejected: varint::take(bytes)?.try_into().ok()?,
+                flaws: take_flaws(bytes)?,
                 columns: take_bytes(bytes)?,
             });
         }
@@ -163,6 +163,24 @@ pub fn parse_pane(mut bytes: &[u8], sums: usize) -> Option<Vec<i128>> {
         pane.push(varint::take_signed(&mut bytes)?);
     }
     bytes.is_empty().then_some(pane)
+}
+
+/// Set in the count of rejected records when the other two counts follow, as for most batches they do not.
+const MORE_FLAWS: u64 = 1 << 32;
+
+fn put_flaws(out: &mut Vec<u8>, FlawCounts { rejected, late, unreadable }: FlawCounts) {
+    if (late, unreadable) == (0, 0) {
+        return varint::put(out, rejected.into());
+    }
+    for count in [u64::from(rejected) | MORE_FLAWS, late.into(), unreadable.into()] {
+        varint::put(out, count);
+    }
+}
+
+fn take_flaws(bytes: &mut &[u8]) -> Option<FlawCounts> {
+    let first = varint::take(bytes)?;
+    let mut next = || if first & MORE_FLAWS == 0 { Some(0) } else { varint::take(bytes)?.try_into().ok() };
+    Some(FlawCounts { rejected: (first & !MORE_FLAWS).try_into().ok()?, late: next()?, unreadable: next()? })
 }
 
 fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {

@@ -18,7 +18,7 @@ use crate::metrics::Metrics;
 use crate::recovery::{self, Recovered};
 use crate::shared::{Machine, Shared};
 use crate::state::{self, State, StateFile};
-use crate::{files, lock};
+use crate::{files, known_rules, lock};
 
 const LOG_DIR: &str = "log";
 const SET_ASIDE_DIR: &str = "log.set-aside";
@@ -59,6 +59,7 @@ impl Writer {
         let data = data.to_owned();
         let mut writer = Self { shared, data, retention, state, log, keys, rules, rules_are_saved: true };
         writer.renew_horizon(Horizon::default())?;
+        writer.complain("note the rules for audits", known_rules::note(&writer.data, &writer.rules));
         Ok(writer)
     }
 
@@ -121,7 +122,7 @@ impl Writer {
     }
 
     /// The first tick of any window that may yet be sealed, here or after a restart.
-    fn oldest_needed(&self) -> Tick {
+    pub(super) fn oldest_needed(&self) -> Tick {
         let longest = self.rules.longest_window_ticks().max(self.shared.rules().longest_window_ticks());
         lock(&self.shared.core).now().tick() - longest - 2 * CATCH_UP_TICKS
     }
@@ -146,7 +147,8 @@ impl Writer {
 
     fn save_rules(&mut self) {
         if !self.rules_are_saved {
-            let saved = files::replace(&self.data.join(RULES_FILE), self.rules.source().as_bytes());
+            let saved = files::replace(&self.data.join(RULES_FILE), self.rules.source().as_bytes())
+                .and_then(|()| known_rules::note(&self.data, &self.rules));
             self.rules_are_saved = saved.is_ok();
             self.complain("save the rules", saved);
         }

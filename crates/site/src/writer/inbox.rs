@@ -7,16 +7,18 @@ use safezone_protocol::{LogId, Term, Tick};
 use safezone_rules::RuleSet;
 use tokio::sync::oneshot;
 
-use crate::keys::{Key, Receipt};
+use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
 
 /// A batch that is ready for the log.
 pub struct Submission {
     pub key: Option<Key>,
+    /// When an earlier attempt may have reached the site, if the shipper says.
+    pub first_sent: Option<Tick>,
     /// The rules that `columns` and `pane` were made for.
     pub rules: Arc<RuleSet>,
     pub accepted: u32,
-    pub rejected: u32,
+    pub flaws: FlawCounts,
     pub columns: Vec<u8>,
     pub pane: Vec<i128>,
     pub reply: oneshot::Sender<Outcome>,
@@ -31,8 +33,14 @@ pub type Outcome = Result<(LogId, Receipt), Refusal>;
 pub enum Refusal {
     #[error("the rules changed while the batch was being read; send it again")]
     RulesChanged,
-    #[error("the site holds --max-keys idempotency keys; send fewer and larger batches")]
+    #[error("the site holds --max-keys idempotency keys; raise that, or number each shipper's batches")]
     TooManyKeys,
+    #[error("a batch with a higher Batch-Number has been taken under this key; go on under a new key")]
+    Overtaken,
+    #[error(
+        "this batch was first sent more than a window ago, and may have been counted then; do not send it again"
+    )]
+    Forgotten,
     #[error("the site's disk is full; free some space and send the batch again")]
     DiskFull,
     #[error("the site cannot write its log ({0}); send the batch again with the same key")]

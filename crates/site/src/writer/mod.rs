@@ -15,7 +15,7 @@ pub use chores::Retention;
 pub use inbox::{Inbox, Outcome, Refusal, Submission};
 use safezone_rules::RuleSet;
 
-use crate::keys::{Keys, Receipt};
+use crate::keys::{Keys, Receipt, Seen};
 use crate::ledger::{Ack, Unsynced};
 use crate::log::Log;
 use crate::log::format::Logged;
@@ -76,18 +76,24 @@ impl Writer {
         for batch in batches {
             match batch.key {
                 None => fresh.push(batch),
-                Some(key) if seen.contains(&key) => twins.push(batch),
-                Some(key) => {
-                    if let Some(receipt) = self.keys.get(key) {
+                Some(key) if seen.contains(&key.stream()) => twins.push(batch),
+                Some(key) => match self.keys.look_up(key) {
+                    Seen::Repeat(receipt) => {
                         self.shared.metrics.repeats.inc();
                         batch.answer(Ok((self.state.get().log, receipt)));
-                    } else if self.keys.count() + seen.len() >= self.retention.max_keys {
+                    }
+                    Seen::Overtaken => batch.answer(Err(Refusal::Overtaken)),
+                    Seen::Unknown if batch.first_sent.is_some_and(|tick| tick < self.oldest_needed()) => {
+                        batch.answer(Err(Refusal::Forgotten));
+                    }
+                    Seen::Unknown if self.keys.count() + seen.len() >= self.retention.max_keys => {
                         batch.answer(Err(Refusal::TooManyKeys));
-                    } else {
-                        seen.insert(key);
+                    }
+                    Seen::Unknown | Seen::Next => {
+                        seen.insert(key.stream());
                         fresh.push(batch);
                     }
-                }
+                },
             }
         }
         if let Err(error) = self.repair() {
@@ -137,14 +143,15 @@ impl Writer {
     fn acknowledge(&mut self, ack: Ack, batches: Vec<Submission>) {
         let metrics = &self.shared.metrics;
         for (batch, position) in batches.into_iter().zip(ack.span.first..) {
-            let receipt =
-                Receipt { accepted: batch.accepted, rejected: batch.rejected, tick: ack.tick, position };
+            let receipt = Receipt { accepted: batch.accepted, flaws: batch.flaws, tick: ack.tick, position };
             if let Some(key) = batch.key {
                 self.keys.insert(key, receipt);
             }
             metrics.batches.inc();
             metrics.records_accepted.inc_by(batch.accepted.into());
-            metrics.records_rejected.inc_by(batch.rejected.into());
+            metrics.records_rejected.inc_by(batch.flaws.rejected.into());
+            metrics.records_late.inc_by(batch.flaws.late.into());
+            metrics.fields_unreadable.inc_by(batch.flaws.unreadable.into());
             batch.answer(Ok((ack.log, receipt)));
         }
     }
@@ -175,7 +182,7 @@ impl Writer {
 
 impl Submission {
     fn logged(&self) -> Logged<'_> {
-        Logged { key: self.key, accepted: self.accepted, rejected: self.rejected, columns: &self.columns }
+        Logged { key: self.key, accepted: self.accepted, flaws: self.flaws, columns: &self.columns }
     }
 
     fn answer(self, outcome: Outcome) {

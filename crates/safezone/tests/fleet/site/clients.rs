@@ -50,7 +50,7 @@ async fn bad_records_are_named_the_rest_are_taken_and_every_repeat_gets_the_same
         |cluster: &Cluster| answer(post(cluster, "/v1/records").header("idempotency-key", "k").body(body));
     let answers = join_all((0..20).map(|_| batch(&cluster))).await;
     let first = &answers[0];
-    assert_eq!((first.accepted, first.rejected), (3, 2));
+    assert_eq!((first.accepted, first.rejected, first.unreadable), (4, 1, 1));
     assert_eq!(first.errors.iter().map(|error| error.line).collect::<Vec<_>>(), [2, 3]);
     assert!(answers.iter().all(|answer| answer == first));
 

@@ -3,6 +3,7 @@
 mod audit;
 mod clients;
 mod disk;
+mod input;
 mod tail;
 
 use std::time::Duration;

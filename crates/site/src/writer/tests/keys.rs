@@ -1,5 +1,8 @@
+use safezone_protocol::Tick;
+
 use super::{MEAN_OF_X, MINUTE_MS, Site};
-use crate::writer::Refusal;
+use crate::keys::{FlawCounts, Key};
+use crate::writer::{Outcome, Refusal};
 
 const RECORD: &str = r#"{"x": 4}"#;
 
@@ -35,4 +38,34 @@ fn at_the_limit_new_keys_are_refused_and_old_ones_are_not_forgotten_early() {
     assert_eq!(site.offer(Some("0"), RECORD).unwrap().1.position, 1);
     site.pass(2 * MINUTE_MS);
     assert_eq!(site.offer(Some("new"), RECORD).unwrap().1.position, 101);
+}
+
+/// Offers one record as a numbered batch, which may have been sent before.
+fn offer_numbered(site: &mut Site, number: u32, first_sent: Option<Tick>) -> Outcome {
+    let (mut batch, mut outcome) = site.submission(None, RECORD);
+    (batch.key, batch.first_sent) = (Some(Key::numbered(b"shipper", number)), first_sent);
+    batch.flaws = FlawCounts { rejected: 1, late: 2, unreadable: number };
+    site.writer.commit_all(vec![batch]);
+    outcome.try_recv().unwrap()
+}
+
+#[test]
+fn numbered_batches_never_fill_the_keys_and_only_the_newest_may_be_repeated() {
+    let mut site = Site::new(MEAN_OF_X);
+    let last = (1..=150).map(|number| offer_numbered(&mut site, number, None).unwrap()).last();
+    site.restart();
+    site.pass(0);
+    assert_eq!(offer_numbered(&mut site, 150, None).ok(), last);
+    assert!(matches!(offer_numbered(&mut site, 149, None), Err(Refusal::Overtaken)));
+    assert_eq!(site.window(), (vec![150, 600], None));
+}
+
+#[test]
+fn a_retry_of_a_batch_whose_key_may_have_been_forgotten_is_not_taken() {
+    let mut site = Site::new(MEAN_OF_X);
+    let sent = offer_numbered(&mut site, 1, None).unwrap().1.tick;
+    site.pass(60 * MINUTE_MS);
+    assert!(matches!(offer_numbered(&mut site, 1, Some(sent)), Err(Refusal::Forgotten)));
+    let a_minute_ago = sent + 59 * 600;
+    assert!(offer_numbered(&mut site, 2, Some(a_minute_ago)).is_ok());
 }

@@ -67,7 +67,20 @@ impl Site {
         let _room = Box::new(());
         let (key, columns) = (key.map(|key| Key::of(key.as_bytes())), columns::pack(&batch));
         let accepted = batch.records as u32;
-        (Submission { key, rules, accepted, rejected: 0, columns, pane, reply, _room }, outcome)
+        (
+            Submission {
+                key,
+                first_sent: None,
+                rules,
+                accepted,
+                flaws: Default::default(),
+                columns,
+                pane,
+                reply,
+                _room,
+            },
+            outcome,
+        )
     }
 
     fn offer(&mut self, key: Option<&str>, ndjson: &str) -> Outcome {

@@ -1,0 +1,64 @@
+//! Records that are older than the greatest age.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
+use arrow_ipc::writer::StreamWriter;
+use safezone_ingest::{Decoder, Encoding, Format, Limits};
+use safezone_rules::RuleSet;
+
+const RULES: &str = "[fields]\nx = { type = 'number' }\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 1\n";
+const OLDEST_UNIX_MS: i64 = 1_799_088_608_000;
+
+fn timed() -> Decoder {
+    let rules = RuleSet::parse(&format!("time_field = 'at'\nmax_age = '30s'\n{RULES}")).unwrap();
+    Decoder::new(&rules, Limits::default())
+}
+
+/// The values of `x` that are taken, and how many records are late and how many fields unreadable.
+fn take(decoder: &Decoder, format: Format, body: impl AsRef<[u8]>) -> (Vec<i64>, usize, usize) {
+    let mut decoded = decoder.decode(format, Encoding::Identity, body.as_ref()).unwrap();
+    decoded.drop_older_than(OLDEST_UNIX_MS);
+    let [column] = &decoded.batch.columns[..] else { panic!("{decoded:?}") };
+    assert_eq!(column.len(), decoded.batch.records);
+    (column.clone(), decoded.flaws.late, decoded.flaws.unreadable)
+}
+
+const JSON: &str = r#"[
+    {"x": 1, "at": 1799088607.999}, {"x": 2, "at": "1799088608.000"}, {"x": 3, "at": "2027-01-04T18:00:00Z"},
+    {"x": 4}, {"x": 5, "at": 0.25}
+]"#;
+
+#[test]
+fn an_old_record_is_late_and_one_without_a_time_is_taken() {
+    assert_eq!(take(&timed(), Format::Json, JSON), (vec![2, 4, 5], 2, 1));
+}
+
+#[test]
+fn a_time_field_that_is_only_guessed_may_hold_something_else() {
+    let decoder = Decoder::guessing_time(&RuleSet::parse(RULES).unwrap(), Limits::default(), "at");
+    assert_eq!(take(&decoder, Format::Json, JSON), (vec![2, 4, 5], 2, 0));
+}
+
+#[test]
+fn an_arrow_timestamp_is_a_time() {
+    let times = TimestampMicrosecondArray::from(vec![OLDEST_UNIX_MS * 1000 - 1000, OLDEST_UNIX_MS * 1000]);
+    let columns: [(_, ArrayRef); 2] =
+        [("at", Arc::new(times)), ("x", Arc::new(Int64Array::from(vec![1, 2])))];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut stream = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+    stream.write(&batch).unwrap();
+    assert_eq!(take(&timed(), Format::Arrow, stream.into_inner().unwrap()), (vec![2], 1, 0));
+}
+
+#[test]
+fn an_otlp_record_has_a_time_of_its_own() {
+    let record = |x, nanos| {
+        format!(
+            r#"{{"timeUnixNano": "{nanos}", "attributes": [{{"key": "x", "value": {{"intValue": {x}}}}}]}}"#
+        )
+    };
+    let records = [record(1, 0), record(2, (OLDEST_UNIX_MS - 1) * 1_000_000)].join(",");
+    let body = format!(r#"{{"resourceLogs": [{{"scopeLogs": [{{"logRecords": [{records}]}}]}}]}}"#);
+    assert_eq!(take(&timed(), Format::OtlpJson, body), (vec![1], 1, 0));
+}

@@ -1,0 +1,100 @@
+//! Input that is flawed, late, slow or refused must never leave a rule SAFE over a crossing.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use serde_json::{Value, json};
+
+use super::*;
+
+const COORDINATOR: Node = Node::Coordinator(0);
+
+async fn fleet(config: &str, flags: &[&str]) -> Cluster {
+    let site_flags = flags.iter().map(|&flag| flag.into()).collect();
+    Cluster::start(Spec { site_flags, ..Spec::new(BINARY, config, 1) }).await.unwrap()
+}
+
+async fn status(cluster: &Cluster, wanted: &str) -> Value {
+    let probe = async || cluster.get(COORDINATOR, "/v1/rules/r").await.filter(|it| it["status"] == wanted);
+    wait_until(wanted, PATIENCE, probe).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_field_that_one_rule_cannot_use_does_not_hide_its_record_from_the_others() {
+    let config = CONFIG.replace("[fields]", "[fields]\ny = { type = 'number' }")
+        + "[[rule]]\nname = 'spread'\nvalue = 'variance(y) + variance(x)'\nabove = 1\n";
+    let cluster = fleet(&config, &[]).await;
+    let body = "{\"x\": 2, \"y\": \"soon\"}\n{\"x\": 4000000000000000, \"y\": \"1.0, 2.0\"}\n";
+    let taken = answer(post(&cluster, "/v1/records").body(body)).await;
+    assert_eq!((taken.accepted, taken.rejected, taken.unreadable), (2, 0, 2));
+    assert_eq!(status(&cluster, "FIRING").await["value"], 2_000_000_000_000_001.0);
+}
+
+#[tokio::test]
+async fn a_backlog_is_answered_as_late_and_does_not_dilute_a_crossing() {
+    let mut cluster = fleet(&format!("time_field = 'at'\nmax_age = '30s'\n{CONFIG}"), &[]).await;
+    let line = |age_ms: u64, x: i64| format!("{}\n", json!({"at": clock::unix_ms() - age_ms, "x": x}));
+    let body = line(31_000, 0).repeat(99) + &line(0, 50);
+    let batch = |cluster: &Cluster| answer(post(cluster, "/v1/records?key=body").body(body.clone()));
+    let first = batch(&cluster).await;
+    assert_eq!((first.accepted, first.late, first.rejected), (1, 99, 0));
+    assert_eq!(status(&cluster, "FIRING").await["value"], 50.0);
+
+    cluster.restart(SITE).await.unwrap();
+    assert_eq!(batch(&cluster).await, first);
+}
+
+#[tokio::test]
+async fn a_site_that_refuses_every_batch_for_a_lease_is_unready_and_its_rules_are_uncertain() {
+    let cluster = fleet(&format!("lease = '3s'\n{CONFIG}"), &["--max-keys", "1"]).await;
+    answer(record(&cluster, 1)).await;
+    status(&cluster, "SAFE").await;
+    let is_blocked = async || {
+        refusal(record(&cluster, 1000), StatusCode::TOO_MANY_REQUESTS, "--max-keys").await;
+        let status = cluster.get(COORDINATOR, "/v1/rules/r").await?;
+        (status["status"] == "UNCERTAIN" && status.to_string().contains("input_blocked")).then_some(())
+    };
+    wait_until("the rule is UNCERTAIN", PATIENCE, is_blocked).await.unwrap();
+    let ready = cluster.http().get(format!("{}/readyz", cluster.url(SITE)));
+    refusal(ready, StatusCode::SERVICE_UNAVAILABLE, "--max-keys").await;
+
+    answer(post(&cluster, "/v1/records").body("{\"x\": 1}")).await;
+    status(&cluster, "SAFE").await;
+}
+
+#[tokio::test]
+async fn uploads_that_stall_give_way_to_the_others() {
+    const LIMIT: usize = 1 << 20;
+    let cluster = start(&["--max-body-size", "1MiB"]).await;
+    let stall = |_| {
+        let mut upload = TcpStream::connect(cluster.url(SITE).trim_start_matches("http://")).unwrap();
+        write!(upload, "POST /v1/records HTTP/1.1\r\nHost: x\r\nContent-Length: {LIMIT}\r\n\r\n").unwrap();
+        upload.write_all(&vec![b' '; LIMIT - 1]).unwrap();
+        upload
+    };
+    let _stalled = [0, 1].map(stall);
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert_eq!(answer(record(&cluster, 1)).await.accepted, 1);
+}
+
+#[tokio::test]
+async fn a_web_page_can_write_neither_to_a_site_nor_to_a_coordinator() {
+    let cluster = fleet(CONFIG, &[]).await;
+    let rules = cluster.http().put(format!("{}/v1/config", cluster.url(COORDINATOR))).body(CONFIG);
+    for request in [record(&cluster, 1), rules] {
+        refusal(request.header("origin", "https://elsewhere.example"), StatusCode::FORBIDDEN, "origin").await;
+    }
+    assert_eq!(window(&cluster).await, [0, 0]);
+}
+
+#[tokio::test]
+async fn an_audit_cannot_bring_rules_that_the_site_has_never_run() {
+    let cluster = start(&[]).await;
+    let tick = answer(record(&cluster, 1)).await.tick;
+    window(&cluster).await;
+    let ask = |config: &str| {
+        post(&cluster, "/v1/audit").json(&json!({"config": config, "rule": "r", "tick": tick}))
+    };
+    assert_eq!(ask(CONFIG).send().await.unwrap().status(), StatusCode::OK);
+    refusal(ask(&CONFIG.replace("mean", "variance")), StatusCode::BAD_REQUEST, "never run").await;
+}

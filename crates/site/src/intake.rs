@@ -1,0 +1,127 @@
+//! Whether input is getting in. A site that is up and takes nothing must not look like a quiet one.
+
+use safezone_protocol::{Caveat, InputHealth, SealedTick, TICK_MS};
+
+use crate::metrics::Metrics;
+
+/// Follows the site's counters and its refusals, and marks each sealed tick with what they show.
+#[derive(Debug, Default)]
+pub struct Intake {
+    /// The count of accepted records when it last rose, and when that was on the steady clock.
+    last_input: Option<(u64, u64)>,
+    /// The refusals since a batch was last taken.
+    refusals: Option<Refusals>,
+    blocked: bool,
+}
+
+#[derive(Debug)]
+struct Refusals {
+    /// The count of batches taken before the first of them.
+    batches: u64,
+    first_ms: u64,
+    last_ms: u64,
+    reason: String,
+}
+
+impl Intake {
+    /// The site could not take a batch that it should have: the fault is not the shipper's.
+    pub fn note_refusal(&mut self, now_ms: u64, metrics: &Metrics, reason: &str) {
+        let batches = metrics.batches.get();
+        let earlier = self.refusals.take().filter(|earlier| earlier.batches == batches);
+        let first_ms = earlier.map_or(now_ms, |earlier| earlier.first_ms);
+        self.refusals = Some(Refusals { batches, first_ms, last_ms: now_ms, reason: reason.to_owned() });
+    }
+
+    /// Why the site takes no input, if it has taken none for a lease in spite of being offered some.
+    pub fn blockage(&self) -> Option<&str> {
+        self.refusals.as_ref().filter(|_| self.blocked).map(|refusals| &*refusals.reason)
+    }
+
+    /// Fills in a tick's input health. While input is blocked, every rule gets a caveat.
+    pub fn mark(&mut self, now_ms: u64, metrics: &Metrics, sealed: &mut SealedTick) {
+        sealed.input = self.update(now_ms, metrics, sealed.rules.lease_ms());
+        if self.blocked {
+            let mut caveats = vec![Caveat::InputBlocked; sealed.rules.rules().len()];
+            sealed.caveats.drain(..).for_each(|(rule, caveat)| caveats[rule] = caveat);
+            sealed.caveats.extend(caveats.into_iter().enumerate());
+        }
+    }
+
+    fn update(&mut self, now_ms: u64, metrics: &Metrics, lease_ms: u64) -> InputHealth {
+        self.refusals.take_if(|refusals| refusals.batches != metrics.batches.get());
+        // It ends a lease after the last refusal too. A load balancer sends nothing to a site that is not ready,
+        // so waiting for a batch to be taken could be waiting for ever.
+        let blocked = self.refusals.as_ref().filter(|refusals| {
+            refusals.last_ms >= refusals.first_ms + lease_ms && now_ms < refusals.last_ms + lease_ms
+        });
+        match (self.blocked, blocked) {
+            (false, Some(Refusals { reason, .. })) => {
+                tracing::error!(
+                    reason,
+                    "no batch has been taken for a lease, so this site's rules are UNCERTAIN"
+                );
+            }
+            (true, None) => tracing::info!("input is no longer blocked"),
+            _ => {}
+        }
+        self.blocked = blocked.is_some();
+        metrics.input_blocked.set(self.blocked.into());
+
+        let accepted = metrics.records_accepted.get();
+        self.last_input.take_if(|(count, _)| *count != accepted);
+        let (_, input_ms) = *self.last_input.get_or_insert((accepted, now_ms));
+        InputHealth {
+            rejected: metrics.records_rejected.get(),
+            late: metrics.records_late.get(),
+            unreadable: metrics.fields_unreadable.get(),
+            idle_ticks: now_ms.saturating_sub(input_ms) / TICK_MS,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEASE_MS: u64 = 10_000;
+
+    /// The seconds, of the first 40, in which input counts as blocked.
+    fn blocked_seconds(refused: impl Fn(u64) -> bool, taken: impl Fn(u64) -> bool) -> Vec<u64> {
+        let (mut intake, metrics) = (Intake::default(), Metrics::register(&mut Default::default()));
+        let is_blocked = |&second: &u64| {
+            if refused(second) {
+                intake.note_refusal(second * 1000, &metrics, "the disk is full");
+            }
+            metrics.batches.inc_by(taken(second).into());
+            intake.update(second * 1000, &metrics, LEASE_MS);
+            intake.blockage().is_some()
+        };
+        (0..40).filter(is_blocked).collect()
+    }
+
+    #[test]
+    fn input_is_blocked_after_a_lease_of_refusals_until_a_batch_is_taken() {
+        assert_eq!(blocked_seconds(|s| (2..20).contains(&s), |s| s == 15), [12, 13, 14]);
+    }
+
+    #[test]
+    fn input_is_no_longer_blocked_once_nothing_has_been_refused_for_a_lease() {
+        assert_eq!(blocked_seconds(|s| s <= 10, |_| false), Vec::from_iter(10..20));
+    }
+
+    #[test]
+    fn a_burst_of_refusals_or_an_overload_that_lets_batches_through_blocks_nothing() {
+        assert_eq!(blocked_seconds(|s| s < 5, |_| false), [0; 0]);
+        assert_eq!(blocked_seconds(|_| true, |s| s % 8 == 0), [0; 0]);
+    }
+
+    #[test]
+    fn idle_time_runs_from_the_last_accepted_record_and_not_from_a_rejected_one() {
+        let (mut intake, metrics) = (Intake::default(), Metrics::register(&mut Default::default()));
+        metrics.records_accepted.inc();
+        intake.update(1000, &metrics, LEASE_MS);
+        metrics.records_rejected.inc_by(7);
+        let health = intake.update(6000, &metrics, LEASE_MS);
+        assert_eq!(health, InputHealth { rejected: 7, idle_ticks: 50, ..InputHealth::default() });
+    }
+}
