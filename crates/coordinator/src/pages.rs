@@ -34,11 +34,11 @@ impl Source for Replica {
     }
 
     async fn load(&self) -> anyhow::Result<Option<Vec<u8>>> {
-        Ok(self.store.note().await)
+        Ok(self.store.note("pages").await)
     }
 
     async fn save(&self, term: Term, ledger: Vec<u8>) -> anyhow::Result<()> {
-        ensure!(self.store.set_note(term, ledger).await, "term {term} is over");
+        ensure!(self.store.set_note(term, "pages", ledger).await, "term {term} is over");
         Ok(())
     }
 }

@@ -99,6 +99,7 @@ fn code(reason: &Reason) -> ReasonCode {
         Reason::Incomplete(_, Caveat::ShortLog) => ReasonCode::ShortLog,
         Reason::Incomplete(_, Caveat::LostInput) => ReasonCode::LostInput,
         Reason::Incomplete(_, Caveat::InputBlocked) => ReasonCode::InputBlocked,
+        Reason::Unrecognized => ReasonCode::Unrecognized,
         Reason::Flapping(_) => ReasonCode::Flapping,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
         Reason::Undefined(Undefined::NoVariance) => ReasonCode::NoVariance,
@@ -126,6 +127,7 @@ fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
         Reason::Incomplete(site, Caveat::InputBlocked) => {
             format!("{} has been unable to take records for a lease", name(site))
         }
+        Reason::Unrecognized => "the leader runs a newer release; ask it why".into(),
         Reason::Flapping(site) => format!("{} keeps dropping out, so SAFE is held back", name(site)),
         Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),
         Reason::Undefined(Undefined::NoVariance) => "a field that must vary has no variance".into(),

@@ -27,5 +27,5 @@ pub mod wire;
 pub use event::Event;
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use sealed::{Caveat, InputHealth, SealedTick, Span};
-pub use status::{AlertId, Change, Cut, Decision, Group, Inputs, Mover, Reason, Status};
+pub use status::{AlertId, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status};
 pub use view::{Mode, Point, RuleView, SiteView, View};

@@ -87,6 +87,17 @@ pub struct Mover {
     pub own_value: Option<f64>,
 }
 
+/// How far the sites of one region moved a value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RegionMover {
+    /// The value of those sites' `region` label.
+    pub region: String,
+    /// The value, less what it would be had their sums stayed as they were at `Decision::moved_since`.
+    pub moved_by: f64,
+    /// The value over their sums alone, if they have one.
+    pub own_value: Option<f64>,
+}
+
 /// A value, and the cut that it was computed from.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Decision {
@@ -98,6 +109,8 @@ pub struct Decision {
     pub cut: Arc<Cut>,
     /// The sites that moved the value most, the strongest first.
     pub movers: Vec<Mover>,
+    /// The regions that moved it most, the strongest first.
+    pub regions: Vec<RegionMover>,
     /// The earlier cut that movers are measured from. With none, a site is compared with its absence.
     pub moved_since: Option<Tick>,
     /// The sums that the value was computed from, added up over the cut's sites.
@@ -120,6 +133,8 @@ pub enum Reason {
     Flapping(SiteId),
     /// The statistic has no value.
     Undefined(Undefined),
+    /// The store holds a reason that a newer release wrote, and that this one does not know.
+    Unrecognized,
 }
 
 /// A rule's status.

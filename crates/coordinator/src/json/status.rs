@@ -53,6 +53,9 @@ pub enum ReasonCode {
     NoVariance,
     /// A denominator is zero, or a root or logarithm is outside its domain.
     OutOfDomain,
+    /// A reason that a newer release has added.
+    #[serde(other)]
+    Unrecognized,
 }
 
 /// A rule's status: the answer to `GET /v1/rules/NAME`, and each event of `GET /v1/events`.

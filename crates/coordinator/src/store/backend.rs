@@ -24,9 +24,9 @@ pub trait Backend: Send + Sync {
     /// Deletes records, and frees the space of everything deleted or replaced so far.
     async fn remove(&self, stamps: &[Stamp]);
 
-    /// The one value that is kept beside the log.
-    async fn note(&self) -> Option<Vec<u8>>;
+    /// A named value that is kept beside the log.
+    async fn note(&self, name: &str) -> Option<Vec<u8>>;
 
-    /// Replaces that value, if the head is of `term`.
-    async fn set_note(&self, term: Term, note: Vec<u8>) -> bool;
+    /// Replaces such a value, if the head is of `term`.
+    async fn set_note(&self, term: Term, name: &str, note: Vec<u8>) -> bool;
 }

@@ -16,7 +16,7 @@ use super::copy::SharedCopy;
 use super::record::{Packed, Stamp};
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
-const NOTE: TableDefinition<(), &[u8]> = TableDefinition::new("note");
+const NOTES: TableDefinition<&str, &[u8]> = TableDefinition::new("notes");
 
 /// Each record is read once, so a cache earns nothing.
 const CACHE_BYTES: usize = 4 << 20;
@@ -131,18 +131,20 @@ impl Backend for Embedded {
         .await
     }
 
-    async fn note(&self) -> Option<Vec<u8>> {
-        self.transact(|transaction| {
-            Ok(transaction.open_table(NOTE)?.get(())?.map(|row| row.value().to_vec()))
+    async fn note(&self, name: &str) -> Option<Vec<u8>> {
+        let name = name.to_owned();
+        self.transact(move |transaction| {
+            Ok(transaction.open_table(NOTES)?.get(name.as_str())?.map(|row| row.value().to_vec()))
         })
         .await
     }
 
-    async fn set_note(&self, term: Term, note: Vec<u8>) -> bool {
+    async fn set_note(&self, term: Term, name: &str, note: Vec<u8>) -> bool {
+        let name = name.to_owned();
         self.transact(move |transaction| {
             let current = head_of(&transaction.open_table(RECORDS)?)?.term == term;
             if current {
-                transaction.open_table(NOTE)?.insert((), &note[..])?;
+                transaction.open_table(NOTES)?.insert(name.as_str(), &note[..])?;
             }
             Ok(current)
         })

@@ -7,6 +7,7 @@ mod copy;
 mod embedded;
 mod etcd;
 mod history;
+mod notes;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use safezone_protocol::Term;
 use safezone_protocol::store::Stored;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -110,16 +110,6 @@ impl Store {
         }
         self.backend.remove(&stamps).await;
         stamps.len()
-    }
-
-    /// What the last leader noted about its pages.
-    pub async fn note(&self) -> Option<Vec<u8>> {
-        self.backend.note().await
-    }
-
-    /// Replaces the note, if `term` is the stored term. A late write may put an earlier note of that term back.
-    pub async fn set_note(&self, term: Term, note: Vec<u8>) -> bool {
-        self.backend.set_note(term, note).await
     }
 
     async fn catch_up(&self, head: Stamp) -> bool {

@@ -181,3 +181,15 @@ impl Columns {
         columns.map(row).collect()
     }
 }
+
+/// Compresses with a checksum, because redb verifies its own only after a crash.
+pub fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.include_checksum(true)?;
+    compressor.compress(plain)
+}
+
+pub fn decompress(compressed: &[u8]) -> std::io::Result<Vec<u8>> {
+    let size = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten().unwrap_or(0);
+    zstd::bulk::decompress(compressed, usize::try_from(size).unwrap_or(usize::MAX).min(UNPACKED_BYTES_MAX))
+}

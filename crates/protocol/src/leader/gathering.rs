@@ -148,6 +148,7 @@ impl Outcome {
             across: matches!(self.finding, Finding::Across(_)),
             cut: Arc::new(Cut { tick: self.tick, fleet_version, inputs, excluded: Vec::new() }),
             movers,
+            regions: Vec::new(),
             moved_since: earlier.map(|earlier| earlier.tick),
             sums: self.total.clone(),
             earlier_sums: earlier.map(|earlier| earlier.total.clone()),

@@ -137,6 +137,6 @@ fn cause(reason: &Reason) -> Cause {
         Reason::MissingSites | Reason::Flapping(_) => Cause::Sites,
         Reason::DuplicateSite(_) => Cause::Duplicate,
         Reason::Incomplete(..) => Cause::Incomplete,
-        Reason::Undefined(_) => Cause::Undefined,
+        Reason::Undefined(_) | Reason::Unrecognized => Cause::Undefined,
     }
 }

@@ -52,8 +52,8 @@ impl Keys {
         format!("{}~", self.records())
     }
 
-    fn note(&self) -> String {
-        format!("{}note", self.0)
+    fn note(&self, name: &str) -> String {
+        format!("{}note/{name}", self.0)
     }
 }
 
@@ -136,20 +136,20 @@ impl Backend for Etcd {
         self.compact().await;
     }
 
-    async fn note(&self) -> Option<Vec<u8>> {
-        let request = &json!({"key": encode(self.keys.note())});
+    async fn note(&self, name: &str) -> Option<Vec<u8>> {
+        let request = &json!({"key": encode(self.keys.note(name))});
         let mut found: Range = self.members.race(GAP, |member| member.range(request)).await;
         found.kvs.pop().map(|pair| pair.value)
     }
 
-    async fn set_note(&self, term: Term, note: Vec<u8>) -> bool {
+    async fn set_note(&self, term: Term, name: &str, note: Vec<u8>) -> bool {
         let head_is = |result, term| {
             let start = Stamp { term, ..Stamp::default() }.to_string();
             json!({"key": encode(self.keys.head()), "target": "VALUE", "result": result, "value": encode(start)})
         };
         let request = &json!({
             "compare": [head_is("GREATER", term), head_is("LESS", Term(term.0 + 1))],
-            "success": [{"request_put": {"key": encode(self.keys.note()), "value": encode(note)}}],
+            "success": [{"request_put": {"key": encode(self.keys.note(name)), "value": encode(note)}}],
         });
         self.members.race(SLOW_GAP, |member| member.call::<Txn>("kv/txn", request)).await.succeeded
     }

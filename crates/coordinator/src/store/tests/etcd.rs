@@ -82,12 +82,12 @@ async fn of_two_processes_with_one_name_one_wins() {
 #[tokio::test]
 async fn a_new_term_fences_the_old_leader() {
     let (_cluster, mut old, mut new) = two_replicas().await;
-    assert!(old.claims(0, 5).await && old.store.set_note(Term(5), b"five".into()).await);
+    assert!(old.claims(0, 5).await && old.store.set_note(Term(5), "n", b"five".into()).await);
     assert!(new.claims(5, 6).await);
     assert!(!old.commits(commit(5, &[("a", 1)])).await);
-    assert!(!old.store.set_note(Term(5), b"late".into()).await);
+    assert!(!old.store.set_note(Term(5), "n", b"late".into()).await);
     new.store.confirm().await;
-    assert_eq!((new.status("a"), new.store.note().await), (None, Some(b"five".into())));
+    assert_eq!((new.status("a"), new.store.note("n").await), (None, Some(b"five".into())));
 }
 
 #[tokio::test]
@@ -170,4 +170,15 @@ async fn a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it() {
     let newcomer = replica(&cluster, 2, seed(4)).await;
     assert_eq!(newcomer.store.stored().rules.version, 2);
     assert_eq!(newcomer.changes_after(Epoch(0)), Err(Gone));
+}
+
+#[tokio::test]
+async fn a_note_that_is_too_large_for_one_request_is_stored() {
+    let (_cluster, mut leader, standby) = two_replicas().await;
+    assert!(leader.claims(0, 5).await);
+    for round in 0..3 {
+        let note: Vec<u8> = (0..300_000).flat_map(|word| noise((round, word)).to_le_bytes()).collect();
+        assert!(leader.store.set_note(Term(5), "large", note.clone()).await);
+        assert!(standby.store.note("large").await == Some(note));
+    }
 }
