@@ -259,7 +259,14 @@ impl Coordinator {
         self.highest_term = term;
         self.unsent_claim = Some(self.stored.term);
         let last_view = self.standby.last_view(now);
-        self.leader = Some(Box::new(Leader::new(now, self.outbox.me, term, &self.stored, last_view)));
+        self.leader = Some(Box::new(Leader::new(
+            now,
+            self.outbox.me,
+            term,
+            crate::timing::Distance::Local,
+            &self.stored,
+            last_view,
+        )));
     }
 
     /// Sends a candidate's claim once it is known not to be cut off, and withdraws one that is getting nowhere.

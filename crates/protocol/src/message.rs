@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use safezone_zones::{Condition, Zone};
 use serde::{Deserialize, Serialize};
 
+use crate::timing::Distance;
 use crate::{Caveat, CoordinatorId, InputHealth, LogId, SiteId, Span, Term, Tick, View};
 
 /// A rule's place in the rule set that a message names by its digest.
@@ -38,6 +39,8 @@ pub struct Order {
     pub term: Term,
     /// False from a candidate, whose asks are answered but who is not yet followed.
     pub claimed: bool,
+    /// How far apart the coordinators are, which sets the beat for the whole term.
+    pub distance: Distance,
     /// The digest of the running rules.
     pub rules_digest: u64,
     /// Their source, for a site that is not known to have them.

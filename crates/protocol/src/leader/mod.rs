@@ -26,7 +26,7 @@ use crate::publish::Publisher;
 use crate::sites::Presence;
 use crate::sites::{Doubts, SiteTracker};
 use crate::store::{Fleet, Rules, Stored};
-use crate::timing::{CUT_DEADLINE_MS, IDLE_MS, SIGN_MS, Schedule};
+use crate::timing::{CUT_DEADLINE_MS, Distance, IDLE_MS, SIGN_MS, Schedule};
 use crate::{Caveat, CoordinatorId, Now, Reason, SiteId, Status, Term, Tick, View};
 
 /// How often the site tracker is gone through for leases and late sites.
@@ -71,7 +71,14 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// A candidate for `term`. `last_view` is the last word of the leader before it.
-    pub fn new(now: Now, me: CoordinatorId, term: Term, stored: &Stored, last_view: Option<&View>) -> Self {
+    pub fn new(
+        now: Now,
+        me: CoordinatorId,
+        term: Term,
+        distance: Distance,
+        stored: &Stored,
+        last_view: Option<&View>,
+    ) -> Self {
         let epoch = last_view.map_or(stored.epoch, |view| view.epoch.max(stored.epoch));
         // A leader that missed everyone may have been cut off itself, and a candidate needs someone to ask.
         let missing = last_view.map(|view| &view.missing[..]);
@@ -83,7 +90,7 @@ impl Leader {
             assumed: (Stored { epoch, ..stored.clone() }, now.steady_ms),
             rules: stored.rules.clone(),
             fleet: stored.fleet.clone(),
-            schedule: Schedule::for_lease(stored.rules.set.lease_ms()),
+            schedule: Schedule::new(stored.rules.set.lease_ms(), distance),
             sites: SiteTracker::new(now, &stored.fleet, &stored.marks, missing),
             sites_changed: true,
             liveness_check_ms: 0,
@@ -134,7 +141,7 @@ impl Leader {
             )
             && assumed.marks == stored.marks;
         if !unchanged || self.has_stood_too_long(now) {
-            *self = Self::new(now, self.me, self.term, stored, last_view);
+            *self = Self::new(now, self.me, self.term, self.schedule.distance, stored, last_view);
         }
         self.claimed = true;
         self.orders.announce();
@@ -272,7 +279,7 @@ impl Leader {
                     .progress_mut()
                     .for_each(|progress| (progress.version, progress.caveats) = (0, Vec::new()));
             }
-            self.schedule = Schedule::for_lease(rules.set.lease_ms());
+            self.schedule = Schedule::new(rules.set.lease_ms(), self.schedule.distance);
             self.rules = rules;
         }
         let mut old = std::mem::take(&mut self.watches);

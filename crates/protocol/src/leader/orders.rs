@@ -98,6 +98,7 @@ impl Leader {
             leader: self.me,
             term: self.term,
             claimed: self.claimed,
+            distance: self.schedule.distance,
             rules_digest,
             rules: (self.claimed && progress.rules_digest.is_some_and(|digest| digest != rules_digest))
                 .then(|| self.orders.source.clone()),

@@ -9,7 +9,7 @@ use super::floor::{Keeper, Surroundings};
 use super::history::History;
 use crate::message::{Directive, Floor, Order, RuleIndex};
 use crate::planted::Bug;
-use crate::timing::Schedule;
+use crate::timing::{Distance, Schedule};
 use crate::{SealedTick, Tick};
 
 #[derive(Debug)]
@@ -26,8 +26,8 @@ pub(super) struct Duties {
 }
 
 impl Duties {
-    pub fn none(rules: Arc<RuleSet>) -> Self {
-        let schedule = Schedule::for_lease(rules.lease_ms());
+    pub fn none(rules: Arc<RuleSet>, distance: Distance) -> Self {
+        let schedule = Schedule::new(rules.lease_ms(), distance);
         Self {
             rules,
             schedule,

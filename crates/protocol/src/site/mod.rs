@@ -19,6 +19,7 @@ use self::history::History;
 use self::uplink::Uplink;
 use crate::message::{FromSite, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
 use crate::planted::Bug;
+use crate::timing::{Distance, Schedule};
 use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick};
 
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
@@ -96,7 +97,7 @@ impl Site {
                 boot_position: boot.position,
             },
             term: boot.term,
-            duties: Duties::none(boot.rules),
+            duties: Duties::none(boot.rules, Distance::default()),
             history: History::default(),
             uplink: Uplink::default(),
             asks: BTreeSet::new(),
@@ -181,6 +182,11 @@ impl Site {
         self.duties.version
     }
 
+    /// The beats and heartbeats that the leader has set.
+    pub fn schedule(&self) -> Schedule {
+        self.duties.schedule
+    }
+
     /// Checks the floors, and decides whether this beat needs a report.
     fn on_beat(&mut self, beat: Tick) -> Option<Occasion> {
         self.checked = beat;
@@ -200,10 +206,11 @@ impl Site {
     }
 
     fn follow(&mut self, now: Now, from: CoordinatorId, order: &Order) {
-        if order.term > self.term {
+        // A process that started within the term has yet to learn its beat.
+        if order.term > self.term || order.distance != self.duties.schedule.distance {
             self.term = order.term;
             self.outputs.push_back(Output::SaveTerm(order.term));
-            self.start_over(self.duties.rules.clone());
+            self.start_over(self.duties.rules.clone(), order.distance);
         }
         self.uplink.leader = Some(order.leader);
         self.uplink.heard(now, from);
@@ -227,14 +234,15 @@ impl Site {
         if let Some(Ok(rules)) = order.rules.as_deref().map(RuleSet::parse) {
             let rules = Arc::new(rules);
             self.outputs.push_back(Output::Install(rules.clone()));
-            self.start_over(rules);
+            self.start_over(rules, order.distance);
         }
     }
 
-    fn start_over(&mut self, rules: Arc<RuleSet>) {
-        self.duties = Duties::none(rules);
+    fn start_over(&mut self, rules: Arc<RuleSet>, distance: Distance) {
+        self.duties = Duties::none(rules, distance);
         self.asks.clear();
-        self.next_due = self.next_due.min(self.checked + self.duties.schedule.heartbeat_ticks);
+        let schedule = self.duties.schedule;
+        self.next_due = schedule.beat_at(self.next_due.min(self.checked + schedule.heartbeat_ticks));
     }
 
     fn note_asks(&mut self, now: Now, order: &Order, to: Option<CoordinatorId>) {
