@@ -18,6 +18,7 @@ const ADVICE = {
   filling: "Wait. It takes longest at the busiest site.",
   lacks_field: "Wait one window.",
   short_log: "Wait until the log is as long as the window.",
+  too_many_groups: "Raise the rule's max_groups or max_key_bytes, or keep the stray keys out with where.",
   input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",
   lost_input: "Read the site's log for the cause. This clears when the loss has left the window.",
   too_few_records: "Check the shippers, the rule's filter and its fields' names.",

@@ -99,6 +99,7 @@ fn code(reason: &Reason) -> ReasonCode {
         Reason::Incomplete(_, Caveat::ShortLog) => ReasonCode::ShortLog,
         Reason::Incomplete(_, Caveat::LostInput) => ReasonCode::LostInput,
         Reason::Incomplete(_, Caveat::InputBlocked) => ReasonCode::InputBlocked,
+        Reason::Incomplete(_, Caveat::TooManyGroups) => ReasonCode::TooManyGroups,
         Reason::Unrecognized => ReasonCode::Unrecognized,
         Reason::Flapping(_) => ReasonCode::Flapping,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
@@ -123,6 +124,9 @@ fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
         }
         Reason::Incomplete(site, Caveat::LostInput) => {
             format!("{} lost acknowledged input that is still in the window", name(site))
+        }
+        Reason::Incomplete(site, Caveat::TooManyGroups) => {
+            format!("some groups are not watched at {}, as their keys are too many or too long", name(site))
         }
         Reason::Incomplete(site, Caveat::InputBlocked) => {
             format!("{} has been unable to take records for a lease", name(site))

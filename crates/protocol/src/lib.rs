@@ -6,6 +6,7 @@
 pub mod coordinator;
 mod election;
 mod event;
+mod group_sums;
 mod ids;
 mod leader;
 mod link_probes;
@@ -25,6 +26,7 @@ mod view;
 pub mod wire;
 
 pub use event::Event;
+pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use sealed::{Caveat, InputHealth, SealedTick, Span};
 pub use status::{AlertId, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogId, Tick};
+use crate::{GroupSums, LogId, Tick};
 
 /// Batches `first` to `last` of a site's log, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub enum Caveat {
     LostInput,
     /// The site has been unable to take input for a lease, so its window lacks what shippers are trying to send.
     InputBlocked,
+    /// Some of a keyed rule's records were dropped, as their keys were too many or too long. The groups in its table
+    /// are still exact. Any other group is unknown, not empty.
+    TooManyGroups,
 }
 
 /// How a site's input is faring. It changes no status: it is for the fleet view, and for alerts on the pipeline.
@@ -56,6 +59,9 @@ pub struct SealedTick {
     pub rules: Arc<RuleSet>,
     /// Every rule's sums over its window, each at the rule's `range`.
     pub sums: Vec<i128>,
+    /// The groups of each keyed rule, by index, at the ticks for which
+    /// [`Schedule::seals_groups_at`](crate::timing::Schedule::seals_groups_at).
+    pub groups: Vec<(usize, Arc<GroupSums>)>,
     /// For each rule, the batches in its window.
     pub spans: Vec<Option<Span>>,
     /// The rules, by index, whose sums are incomplete.

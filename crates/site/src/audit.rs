@@ -26,6 +26,9 @@ pub struct Question {
     pub config: String,
     /// The rule's name.
     pub rule: String,
+    /// For a rule that is grouped by record fields, the group's value for each, in the order of `by`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key: Vec<String>,
     /// The last tick of the window.
     pub tick: u64,
 }
@@ -191,7 +194,7 @@ mod tests {
             "[fields]\nx = { type = 'number' }\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 2\n";
         let (log, first, last) = (String::from("9f"), Some(3), Some(7));
         let claim = Claim {
-            question: Question { config: config.into(), rule: "r".into(), tick: 100 },
+            question: Question { config: config.into(), rule: "r".into(), key: Vec::new(), tick: 100 },
             value,
             across: true,
             witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],

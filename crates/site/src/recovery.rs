@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use safezone_protocol::site::Boot;
-use safezone_protocol::{Now, Span, Tick};
+use safezone_protocol::{Now, Tick};
 use safezone_rules::{Batch, RuleSet};
 
 use crate::clock::Clock;
 use crate::keys::{Keys, Receipt};
 use crate::ledger::Ledger;
 use crate::ledger::horizon::{AHEAD_TICKS, offset_ms};
-use crate::log::format::{self, Contents, Group, Header, Tail};
+use crate::log::format::{Contents, Group, Header, Tail};
 use crate::log::{Catalog, Place, Segment, columns};
 use crate::shared::{Core, Machine};
 use crate::state::{self, State, StateFile};
-use crate::window::Window;
+use crate::window::{Pane, Window};
 
 pub struct Recovered {
     pub core: Core,
@@ -130,8 +130,7 @@ impl Replay {
         if let (Some(header), Some(first)) = (contents.header, contents.groups.first()) {
             self.check_order(&contents.groups)?;
             let rules = self.follow_rules(&segment, header, first.tick)?;
-            let whole = self.gap.is_none_or(|gap| gap.position < segment.first.position);
-            self.sum_up(&contents.groups, &rules, whole && header.layout == Header::of(&rules).layout)?;
+            self.sum_up(&contents.groups, &rules)?;
             (segment.last, segment.bytes) = (self.last, contents.intact_bytes as u64);
             self.tails.clear();
             self.last_frame = buffer[contents.last_group_at..contents.intact_bytes].to_vec();
@@ -183,15 +182,16 @@ impl Replay {
         Ok(rules)
     }
 
-    fn sum_up(&mut self, groups: &[Group<'_>], rules: &RuleSet, trust_panes: bool) -> anyhow::Result<()> {
-        let mut ticks = groups.chunk_by(|a, b| a.tick == b.tick).peekable();
-        while let Some(groups) = ticks.next() {
-            let logged = ticks.peek().filter(|_| trust_panes).map(|next| next[0].previous_pane);
-            let pane = logged.and_then(|bytes| format::parse_pane(bytes, rules.pane_keys().len()));
-            let pane =
-                pane.or_else(|| sum_records(groups, rules)).context("a batch does not fit its fields")?;
-            let span = Span { first: groups[0].first, last: groups[groups.len() - 1].span().last };
-            self.ledger.replay(groups[0].tick, span, pane);
+    fn sum_up(&mut self, groups: &[Group<'_>], rules: &RuleSet) -> anyhow::Result<()> {
+        let mut records = Batch::default();
+        for group in groups {
+            let mut pane = Pane::from(vec![0; rules.pane_keys().len()]);
+            for batch in &group.batches {
+                columns::unpack(batch.columns, batch.accepted as usize, rules.fields().len(), &mut records)
+                    .context("a batch does not fit its fields")?;
+                pane.add(&Pane::of(rules, &records));
+            }
+            self.ledger.replay(group.tick, group.span(), pane);
         }
         Ok(())
     }
@@ -224,13 +224,4 @@ impl Replay {
         while segments.pop_back_if(|segment| segment.bytes == 0).is_some() {}
         Ok(())
     }
-}
-
-fn sum_records(groups: &[Group<'_>], rules: &RuleSet) -> Option<Vec<i128>> {
-    let (mut pane, mut records) = (vec![0; rules.pane_keys().len()], Batch::default());
-    for batch in groups.iter().flat_map(|group| &group.batches) {
-        columns::unpack(batch.columns, batch.accepted as usize, rules.fields().len(), &mut records)?;
-        rules.accumulate(&records, &mut pane);
-    }
-    Some(pane)
 }

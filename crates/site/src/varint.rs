@@ -59,3 +59,15 @@ fn take_long(bytes: &mut &[u8]) -> Option<u128> {
     }
     None
 }
+
+/// Bytes, with their length first.
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+#[inline]
+pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take(bytes)?.try_into().ok()?;
+    bytes.split_off(..length)
+}

@@ -4,7 +4,7 @@
 
 use safezone_fuzz::{RULES, sum};
 use safezone_rules::Batch;
-use safezone_site::format::{Contents, Header, parse_pane};
+use safezone_site::format::{Contents, Header};
 use safezone_site::{columns, frame};
 
 libfuzzer_sys::fuzz_target!(|parts: (Vec<&[u8]>, &[u8])| {
@@ -25,7 +25,6 @@ fn read(file: &[u8]) {
     assert!(contents.intact_bytes <= file.len());
     for group in &contents.groups {
         assert!(group.span().first <= group.span().last);
-        parse_pane(group.previous_pane, RULES.pane_keys().len());
         for logged in &group.batches {
             let mut batch = Batch::default();
             if columns::unpack(logged.columns, logged.accepted as usize, RULES.fields().len(), &mut batch)

@@ -45,6 +45,8 @@ pub enum ReasonCode {
     LostInput,
     /// A site has been unable to take records for a lease.
     InputBlocked,
+    /// Some groups are not watched, as their keys are too many or too long.
+    TooManyGroups,
     /// A site keeps dropping out, so SAFE is held back.
     Flapping,
     /// The window holds too few records.

@@ -10,7 +10,7 @@ use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
 use safezone_site::ledger::{Horizon, Ledger, Unsynced};
-use safezone_site::window::Window;
+use safezone_site::window::{Pane, Window};
 
 use super::agenda::{Clock, Detail};
 use super::network::{Link, Network, Node, Segment, Socket};
@@ -309,10 +309,8 @@ impl Entry {
         Span { first: self.position, last: self.position }
     }
 
-    fn pane(&self, rules: &RuleSet) -> Vec<i128> {
-        let mut pane = vec![0; rules.pane_keys().len()];
-        rules.accumulate(&self.batch, &mut pane);
-        pane
+    fn pane(&self, rules: &RuleSet) -> Pane {
+        Pane::of(rules, &self.batch)
     }
 
     fn acknowledge(&self, outside: &mut Outside, site: usize, log: LogId) {

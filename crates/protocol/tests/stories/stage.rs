@@ -132,6 +132,7 @@ impl Stage {
             site.handle_sealed(
                 now,
                 SealedTick {
+                    groups: Vec::new(),
                     tick,
                     rules,
                     sums,

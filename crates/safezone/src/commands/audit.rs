@@ -63,7 +63,8 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
         first: inputs.first,
         last: inputs.last,
     });
-    let question = Question { config: config.source, rule: cut.rule.clone(), tick: cut.tick };
+    let question =
+        Question { config: config.source, rule: cut.rule.clone(), key: Vec::new(), tick: cut.tick };
     let claim = Claim {
         question,
         value: cut.value.unwrap_or(f64::NAN),

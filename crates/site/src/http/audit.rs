@@ -7,7 +7,7 @@ use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
 use safezone_protocol::{Span, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{GroupKey, RuleSet};
 
 use super::Api;
 use crate::audit::{Question, Testimony};
@@ -56,12 +56,26 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
         index.ok_or_else(|| ApiError::bad_request(format!("there is no rule `{}`", question.rule)))?;
     let rules = Arc::new(all.only(&[index]));
     let rule = &rules.rules()[0];
+    let group = (!question.key.is_empty()).then(|| GroupKey::new(&question.key));
+    let by_fields = rule.by.iter().filter_map(|entry| entry.field()).count();
+    if question.key.len() != by_fields {
+        let message =
+            format!("`key` must have a value for each of the {by_fields} fields that the rule is grouped by");
+        return Err(ApiError::bad_request(message));
+    }
 
     let catalog = lock(&api.shared.catalog).clone();
-    let (mut sums, mut window) = (vec![0i128; rule.pane_indexes.len()], None::<Span>);
-    let gaps = reread(&catalog, &rules, tick + 1 - rule.window_ticks..tick + 1, |_, span, pane| {
+    let (mut sums, mut window) = (vec![0i128; rule.windows.len()], None::<Span>);
+    let ticks = Tick(rule.span_at(tick.0).start)..tick + 1;
+    let gaps = reread(&catalog, &rules, ticks, |logged, span, pane| {
         window.get_or_insert(span).last = span.last;
-        sums.iter_mut().zip(&rule.pane_indexes).for_each(|(sum, &index)| *sum += pane[index]);
+        for ((sum, more), lookback) in
+            sums.iter_mut().zip(pane.sums_of(rule, group.as_ref())).zip(&rule.windows)
+        {
+            if lookback.ticks_at(tick.0).contains(&logged.0) {
+                *sum = sum.wrapping_add(more);
+            }
+        }
     });
     let gaps = gaps.map_err(internal)?;
     Ok(Testimony {

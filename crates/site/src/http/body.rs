@@ -72,6 +72,10 @@ impl Room {
         Self { max_body_bytes, free, spare, uploads, next_number }
     }
 
+    pub fn max_body_bytes(&self) -> usize {
+        self.max_body_bytes
+    }
+
     /// More room for a body that has been read.
     pub async fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Unread> {
         self.take_for(Instant::now(), bytes).await

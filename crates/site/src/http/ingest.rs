@@ -19,6 +19,7 @@ use super::{Api, retries};
 use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
 use crate::log::columns;
+use crate::window::Pane;
 use crate::writer::{Outcome, Refusal, Submission};
 
 /// How often a body is read afresh because the rules changed under it.
@@ -184,12 +185,17 @@ impl Api {
         let now_unix_ms = now.unix_ms.min(safezone_net::now().unix_ms);
         decoded.drop_older_than(now_unix_ms.saturating_sub(decoders.max_age_ms).cast_signed());
         let Decoded { batch, flaws, .. } = decoded;
-        let mut pane = vec![0; rules.pane_keys().len()];
-        rules.accumulate(&batch, &mut pane);
+        let limit = self.room.max_body_bytes();
+        let pane = Pane::within(&rules, &batch, limit);
+        let pane =
+            pane.ok_or_else(|| undecodable(DecodeError::TooLarge { limit, unit: "bytes of sums by key" }))?;
         let (accepted, columns) = (count(batch.records), columns::pack(&batch));
         drop(batch);
-        // A compressed body can be smaller than its columns.
-        let more_room = self.room.take(columns.len().saturating_sub(upload.body.bytes.len())).await;
+        // A compressed body can be smaller than its columns and sums.
+        let more_room = self
+            .room
+            .take((columns.len() + pane.keyed_bytes()).saturating_sub(upload.body.bytes.len()))
+            .await;
         let more_room = more_room.map_err(|unread| self.unread(unread))?;
 
         let (reply, outcome) = oneshot::channel();

@@ -18,10 +18,13 @@ use safezone_rules::RuleSet;
 pub use horizon::Horizon;
 pub use proof::{Ack, Synced, Unsynced};
 
-use crate::window::{self, Window};
+use crate::window::{Pane, Window};
 
 /// After a pause or a restart, only this many of the ticks that are due are given out.
 pub(crate) const CATCH_UP_TICKS: u64 = 30;
+/// While seals are held up and input goes on, sums by key pile up. Beyond this they go to the window, which bounds
+/// its keys, and the ticks before them are never sealed.
+const MAX_WAITING_BYTES: usize = 64 << 20;
 
 /// The order of one site's input.
 #[derive(Debug)]
@@ -32,7 +35,7 @@ pub struct Ledger {
     /// Rules that take over with the next tick that has no batch yet.
     next_rules: Option<Arc<RuleSet>>,
     /// Stamped and not yet durable, oldest first.
-    unsynced: VecDeque<Pane>,
+    unsynced: VecDeque<Stamped>,
     /// Durable and not yet in the window, oldest first.
     durable: VecDeque<(Tick, Entry)>,
     acks: VecDeque<Ack>,
@@ -49,15 +52,15 @@ pub struct Ledger {
 }
 
 #[derive(Debug)]
-struct Pane {
+struct Stamped {
     tick: Tick,
     span: Span,
-    sums: Vec<i128>,
+    pane: Pane,
 }
 
 #[derive(Debug)]
 enum Entry {
-    Batches(Span, Vec<i128>),
+    Batches(Span, Pane),
     Rules(Arc<RuleSet>),
 }
 
@@ -83,8 +86,8 @@ impl Ledger {
     }
 
     /// Takes batches that were found in the log, in its order, with their sums for [`Self::rules`].
-    pub fn replay(&mut self, tick: Tick, span: Span, sums: Vec<i128>) {
-        self.add_durable(Pane { tick, span, sums });
+    pub fn replay(&mut self, tick: Tick, span: Span, pane: Pane) {
+        self.add_durable(Stamped { tick, span, pane });
         (self.open, self.stamped, self.position) = (tick, Some(tick), span.last);
         self.unsealed = self.unsealed.max(tick - CATCH_UP_TICKS);
         self.feed_window(self.unsealed - 1);
@@ -115,14 +118,14 @@ impl Ledger {
         self.next_rules = Some(rules);
     }
 
-    /// Gives a group of one or more batches its tick and positions. `sums` is their pane, made for what
+    /// Gives a group of one or more batches its tick and positions. Their `pane` is made for what
     /// [`Self::rules`] has just returned.
-    pub fn stamp(&mut self, now: Now, batches: u64, sums: Vec<i128>) -> Unsynced {
+    pub fn stamp(&mut self, now: Now, batches: u64, pane: Pane) -> Unsynced {
         assert!(batches > 0, "a group has at least one batch");
         self.open = self.open.max(now.tick());
         let (tick, span) = (self.open, Span { first: self.position + 1, last: self.position + batches });
         (self.stamped, self.position) = (Some(tick), span.last);
-        self.unsynced.push_back(Pane { tick, span, sums });
+        self.unsynced.push_back(Stamped { tick, span, pane });
         #[cfg(debug_assertions)]
         if self.acks_before_fsync {
             self.acks.push_back(Ack { log: self.window.log(), tick, span });
@@ -132,8 +135,8 @@ impl Ledger {
 
     /// The oldest unsynced group is durable.
     pub fn handle_synced(&mut self, Synced(group): Synced) {
-        let pane = self.unsynced.pop_front().filter(|pane| pane.span == group.span);
-        self.add_durable(pane.expect("groups become durable in order"));
+        let stamped = self.unsynced.pop_front().filter(|stamped| stamped.span == group.span);
+        self.add_durable(stamped.expect("groups become durable in order"));
         #[cfg(debug_assertions)]
         if self.acks_before_fsync {
             return;
@@ -171,7 +174,7 @@ impl Ledger {
         if self.open > now.tick() + 1 {
             return None;
         }
-        let running = self.unsynced.front().map_or(now.tick(), |pane| pane.tick.min(now.tick()));
+        let running = self.unsynced.front().map_or(now.tick(), |group| group.tick.min(now.tick()));
         let until = running.min(self.horizon.sealable(now.steady_ms) + 1);
         let tick = self.unsealed.max(until - CATCH_UP_TICKS);
         if tick >= until {
@@ -203,20 +206,28 @@ impl Ledger {
         self.acks_before_fsync = true;
     }
 
-    fn add_durable(&mut self, pane: Pane) {
+    fn add_durable(&mut self, Stamped { tick, span, pane }: Stamped) {
         match self.durable.back_mut() {
-            Some((tick, Entry::Batches(span, sums))) if *tick == pane.tick => {
-                span.last = pane.span.last;
-                window::add(sums, &pane.sums);
+            Some((last, Entry::Batches(known, sums))) if *last == tick => {
+                known.last = span.last;
+                sums.add(&pane);
             }
-            _ => self.durable.push_back((pane.tick, Entry::Batches(pane.span, pane.sums))),
+            _ => self.durable.push_back((tick, Entry::Batches(span, pane))),
+        }
+        let waiting_bytes = |(_, entry): &(Tick, Entry)| match entry {
+            Entry::Batches(_, pane) => pane.keyed_bytes(),
+            Entry::Rules(_) => 0,
+        };
+        if self.durable.iter().map(waiting_bytes).sum::<usize>() > MAX_WAITING_BYTES {
+            self.unsealed = self.unsealed.max(tick);
+            self.feed_window(tick);
         }
     }
 
     fn feed_window(&mut self, through: Tick) {
         while let Some((tick, entry)) = self.durable.pop_front_if(|(tick, _)| *tick <= through) {
             match entry {
-                Entry::Batches(span, sums) => self.window.push(tick, span, &sums),
+                Entry::Batches(span, pane) => self.window.push_pane(tick, span, &pane),
                 Entry::Rules(rules) => self.window.install(rules, tick),
             }
         }

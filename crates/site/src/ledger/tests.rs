@@ -29,7 +29,7 @@ fn sync(ledger: &mut Ledger, group: Unsynced) -> Ack {
 #[test]
 fn a_stalled_disk_holds_back_the_acknowledgement_and_the_seal() {
     let mut ledger = ledger();
-    let group = ledger.stamp(at(10_150), 1, vec![1, 1]);
+    let group = ledger.stamp(at(10_150), 1, vec![1, 1].into());
     assert_eq!(seal(&mut ledger, at(10_300)), [(100, 0)]);
     assert_eq!(ledger.poll_ack(), None);
     assert_eq!(sync(&mut ledger, group).tick, Tick(101));
@@ -39,16 +39,16 @@ fn a_stalled_disk_holds_back_the_acknowledgement_and_the_seal() {
 #[test]
 fn a_discarded_group_is_not_counted_and_gives_its_positions_back() {
     let mut ledger = ledger();
-    assert!(ledger.stamp(at(10_000), 3, vec![3, 3]).sync(|_| Err(())).is_err());
+    assert!(ledger.stamp(at(10_000), 3, vec![3, 3].into()).sync(|_| Err(())).is_err());
     ledger.handle_discarded();
     assert_eq!(seal(&mut ledger, at(10_100)), [(100, 0)]);
-    assert_eq!(ledger.stamp(at(10_100), 1, vec![1, 1]).span().first, 1);
+    assert_eq!(ledger.stamp(at(10_100), 1, vec![1, 1].into()).span().first, 1);
 }
 
 #[test]
 fn a_clock_that_steps_back_stamps_no_sealed_tick_and_seals_none_twice() {
     let mut ledger = ledger();
-    let group = ledger.stamp(at(7_000), 1, vec![1, 1]);
+    let group = ledger.stamp(at(7_000), 1, vec![1, 1].into());
     assert_eq!(sync(&mut ledger, group).tick, Tick(100));
     assert_eq!(seal(&mut ledger, at(9_000)), []);
     assert_eq!(seal(&mut ledger, at(10_100)), [(100, 1)]);
@@ -65,7 +65,7 @@ fn nothing_is_sealed_beyond_the_horizon_by_either_clock() {
 #[test]
 fn new_rules_wait_for_a_tick_without_batches() {
     let (mut ledger, new) = (ledger(), Arc::new(RuleSet::parse(RULES).unwrap()));
-    let group = ledger.stamp(at(10_000), 1, vec![1, 1]);
+    let group = ledger.stamp(at(10_000), 1, vec![1, 1].into());
     sync(&mut ledger, group);
     ledger.install(Arc::clone(&new));
     assert!(!Arc::ptr_eq(ledger.rules(at(10_099)), &new));

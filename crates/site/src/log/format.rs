@@ -1,13 +1,16 @@
 //! What a segment's frames hold: a header, and then one frame for each group of batches.
 //!
 //! A group is written and synced as a whole, so a crash can tear the last frame and no other.
+//!
+//! Before there were checkpoints, a group also held the previous tick's sums, and a header a hash of their layout.
+//! Those places are now written empty and skipped, so that releases can read each other's logs.
 
 use safezone_protocol::{Span, Tick};
 use safezone_rules::RuleSet;
 
 use super::frame;
 use crate::keys::{FlawCounts, Key};
-use crate::varint;
+use crate::varint::{self, put_bytes, take_bytes};
 
 const HEADER: u8 = b'H';
 const GROUP: u8 = b'G';
@@ -17,8 +20,6 @@ const GROUP: u8 = b'G';
 pub struct Header<'a> {
     /// The configuration that its batches were taken under. Its fields are their columns.
     pub source: &'a str,
-    /// Stands for the order and meaning of the sums in its panes, which another release may choose otherwise.
-    pub layout: u64,
 }
 
 /// Batches with one stamp that became durable together.
@@ -26,8 +27,6 @@ pub struct Header<'a> {
 pub struct Group<'a> {
     pub tick: Tick,
     pub first: u64,
-    /// The sums of this segment's batches of the tick before, or nothing. It spares a restart from reading them.
-    pub previous_pane: &'a [u8],
     /// Never empty.
     pub batches: Vec<Logged<'a>>,
 }
@@ -67,21 +66,21 @@ pub enum Tail {
 
 impl<'a> Header<'a> {
     pub fn of(rules: &'a RuleSet) -> Self {
-        let keys: Vec<u8> = rules.pane_keys().iter().flat_map(|key| key.to_le_bytes()).collect();
-        Self { source: rules.source(), layout: xxhash_rust::xxh3::xxh3_64(&keys) }
+        Self { source: rules.source() }
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {
         frame::put(out, |out| {
             out.push(HEADER);
-            varint::put(out, self.layout);
+            varint::put(out, 0);
             out.extend_from_slice(self.source.as_bytes());
         });
     }
 
     fn parse(payload: &'a [u8]) -> Option<Self> {
         let mut bytes = payload.strip_prefix(&[HEADER])?;
-        Some(Self { layout: varint::take(&mut bytes)?, source: str::from_utf8(bytes).ok()? })
+        varint::take(&mut bytes)?;
+        Some(Self { source: str::from_utf8(bytes).ok()? })
     }
 }
 
@@ -95,7 +94,7 @@ impl<'a> Group<'a> {
             out.push(GROUP);
             varint::put(out, self.tick.0);
             varint::put(out, self.first);
-            put_bytes(out, self.previous_pane);
+            put_bytes(out, &[]);
             for batch in &self.batches {
                 put_bytes(out, batch.key.as_ref().map_or(&[], |key| &key.0));
                 varint::put(out, batch.accepted.into());
@@ -108,7 +107,8 @@ impl<'a> Group<'a> {
     fn parse(payload: &'a [u8]) -> Option<Self> {
         let bytes = &mut payload.strip_prefix(&[GROUP])?;
         let (tick, first) = (Tick(take_count(bytes)?), take_count(bytes)?);
-        let mut group = Self { tick, first, previous_pane: take_bytes(bytes)?, batches: Vec::new() };
+        take_bytes(bytes)?;
+        let mut group = Self { tick, first, batches: Vec::new() };
         while !bytes.is_empty() {
             group.batches.push(Logged {
                 key: take_bytes(bytes)?.try_into().ok().map(Key),
@@ -153,18 +153,6 @@ impl<'a> Contents<'a> {
     }
 }
 
-pub fn put_pane(out: &mut Vec<u8>, pane: &[i128]) {
-    pane.iter().for_each(|&sum| varint::put_signed(out, sum));
-}
-
-pub fn parse_pane(mut bytes: &[u8], sums: usize) -> Option<Vec<i128>> {
-    let mut pane = Vec::with_capacity(sums);
-    for _ in 0..sums {
-        pane.push(varint::take_signed(&mut bytes)?);
-    }
-    bytes.is_empty().then_some(pane)
-}
-
 /// Set in the count of rejected records when the other two counts follow, as for most batches they do not.
 const MORE_FLAWS: u64 = 1 << 32;
 
@@ -181,16 +169,6 @@ fn take_flaws(bytes: &mut &[u8]) -> Option<FlawCounts> {
     let first = varint::take(bytes)?;
     let mut next = || if first & MORE_FLAWS == 0 { Some(0) } else { varint::take(bytes)?.try_into().ok() };
     Some(FlawCounts { rejected: (first & !MORE_FLAWS).try_into().ok()?, late: next()?, unreadable: next()? })
-}
-
-fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
-    varint::put(out, bytes.len() as u64);
-    out.extend_from_slice(bytes);
-}
-
-fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = varint::take(bytes)?.try_into().ok()?;
-    bytes.split_off(..length)
 }
 
 /// A tick or a position, small enough that adding to it cannot overflow.

@@ -19,14 +19,12 @@ use safezone_rules::RuleSet;
 pub use segment::{Place, Segment};
 
 use crate::ledger::Unsynced;
-use crate::{lock, window};
+use crate::lock;
 
 /// A segment is read whole, so this is also the memory that a restart or an audit takes.
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// A quiet site closes its segments too, so that old records are removed.
 const SEGMENT_TICKS: u64 = 600;
-/// A tick's pane is logged only where it is small beside the records that it spares a restart from summing.
-const PANE_BYTES_PER_RECORD: usize = 4;
 
 /// What the log holds. Readers take a copy.
 #[derive(Clone, Debug, Default)]
@@ -71,10 +69,6 @@ struct Open {
     file: File,
     segment: Segment,
     rules: Arc<RuleSet>,
-    /// What this segment holds of its last tick.
-    pane: Vec<i128>,
-    records: usize,
-    groups: usize,
 }
 
 impl Log {
@@ -89,7 +83,6 @@ impl Log {
         stamp: &Unsynced,
         rules: &Arc<RuleSet>,
         batches: Vec<Logged<'_>>,
-        pane: &[i128],
     ) -> io::Result<()> {
         assert!(self.spoiled.is_none(), "the log must be repaired first");
         let (tick, span) = (stamp.tick(), stamp.span());
@@ -98,11 +91,7 @@ impl Log {
             Some(open) => open,
             None => self.create(Place { tick, position: span.first }, rules)?,
         };
-        let previous_pane = open.turn_to(tick);
-        window::add(&mut open.pane, pane);
-        open.groups += 1;
-        open.records += batches.iter().map(|batch| batch.accepted as usize).sum::<usize>();
-        Group { tick, first: span.first, previous_pane: &previous_pane, batches }.put(&mut self.buffer);
+        Group { tick, first: span.first, batches }.put(&mut self.buffer);
 
         let is_new = open.segment.bytes == 0;
         let written = open.file.write_all(&self.buffer).and_then(|()| open.file.sync_data());
@@ -141,14 +130,7 @@ impl Log {
         let segment = Segment::new(&self.dir, first);
         let file = File::create(&segment.path).inspect_err(|_| self.spoiled = Some(segment.clone()))?;
         Header::of(rules).put(&mut self.buffer);
-        Ok(Open {
-            file,
-            segment,
-            rules: Arc::clone(rules),
-            pane: vec![0; rules.pane_keys().len()],
-            records: 0,
-            groups: 0,
-        })
+        Ok(Open { file, segment, rules: Arc::clone(rules) })
     }
 
     fn publish(&self, segment: &Segment, is_new: bool) {
@@ -161,25 +143,9 @@ impl Log {
 }
 
 impl Open {
-    /// A restart sums a segment's last tick from its records, so a full one runs on to a tick's first group.
     fn takes(&self, tick: Tick, rules: &Arc<RuleSet>) -> bool {
-        let max_bytes = if self.groups == 1 { SEGMENT_BYTES } else { 2 * SEGMENT_BYTES };
         Arc::ptr_eq(rules, &self.rules)
-            && self.segment.bytes < max_bytes
+            && self.segment.bytes < SEGMENT_BYTES
             && tick < self.segment.first.tick + SEGMENT_TICKS
-    }
-
-    /// If `tick` is a new one, gives the pane of the last, where that is worth logging.
-    fn turn_to(&mut self, tick: Tick) -> Vec<u8> {
-        let mut previous = Vec::new();
-        if tick != self.segment.last.tick {
-            format::put_pane(&mut previous, &self.pane);
-            if previous.len() > self.records * PANE_BYTES_PER_RECORD {
-                previous.clear();
-            }
-            self.pane.fill(0);
-            (self.records, self.groups) = (0, 0);
-        }
-        previous
     }
 }

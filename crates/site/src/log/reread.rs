@@ -1,4 +1,4 @@
-//! Sums worked out again from the logged records, for new rules and for audits. Logged panes are not used.
+//! Sums worked out again from the logged records, for new rules and for audits.
 
 use std::io;
 use std::ops::Range;
@@ -11,14 +11,14 @@ use safezone_rules::{Batch, RuleSet};
 use super::format::{Contents, Group};
 use super::translate::Translation;
 use super::{Catalog, Segment, columns};
-use crate::window::{Fill, Gaps};
+use crate::window::{Fill, Gaps, Pane};
 
 /// Sums the batches of `ticks` for `rules`, and hands each tick's pane to `sink`, perhaps in parts.
 pub fn reread(
     catalog: &Catalog,
     rules: &Arc<RuleSet>,
     ticks: Range<Tick>,
-    sink: impl FnMut(Tick, Span, &[i128]),
+    sink: impl FnMut(Tick, Span, &Pane),
 ) -> anyhow::Result<Gaps> {
     let mut reader = Reader {
         rules,
@@ -67,7 +67,7 @@ struct Reader<'a, Sink> {
     translated: Batch,
 }
 
-impl<Sink: FnMut(Tick, Span, &[i128])> Reader<'_, Sink> {
+impl<Sink: FnMut(Tick, Span, &Pane)> Reader<'_, Sink> {
     fn read(&mut self, segment: &Segment, contents: &Contents<'_>) -> anyhow::Result<()> {
         if let Some(header) = contents.header {
             self.logged_rules = segment.rules(header, &self.logged_rules)?;
@@ -76,7 +76,7 @@ impl<Sink: FnMut(Tick, Span, &[i128])> Reader<'_, Sink> {
         let mut next = segment.first.position;
         for groups in contents.groups.chunk_by(|a, b| a.tick == b.tick) {
             let (tick, first) = (groups[0].tick, groups[0].first);
-            let mut pane = vec![0; self.rules.pane_keys().len()];
+            let mut pane = Pane::from(vec![0; self.rules.pane_keys().len()]);
             for group in groups {
                 let unreadable =
                     self.ticks.contains(&tick) && self.add(group, &translation, &mut pane).is_none();
@@ -97,14 +97,14 @@ impl<Sink: FnMut(Tick, Span, &[i128])> Reader<'_, Sink> {
         Ok(())
     }
 
-    fn add(&mut self, group: &Group<'_>, translation: &Translation, pane: &mut [i128]) -> Option<()> {
+    fn add(&mut self, group: &Group<'_>, translation: &Translation, pane: &mut Pane) -> Option<()> {
         for batch in &group.batches {
             let fields = self.logged_rules.fields().len();
             columns::unpack(batch.columns, batch.accepted as usize, fields, &mut self.logged)?;
             translation.apply(&self.logged, &mut self.translated, |field| {
                 self.gaps.note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);
             });
-            self.rules.accumulate(&self.translated, pane);
+            pane.add(&Pane::of(self.rules, &self.translated));
         }
         Some(())
     }

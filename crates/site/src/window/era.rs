@@ -1,93 +1,122 @@
 //! The panes of a stretch of ticks under one rule set, with their running totals.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use safezone_protocol::{Span, Tick};
 use safezone_rules::{Rule, RuleSet};
+use serde::{Deserialize, Serialize};
 
-use super::panes::{Cursor, Head, Panes};
+use super::Lookback;
+use super::saved::{RuleSets, SavedRules};
+use super::track::{SavedPane, Track};
 
 #[derive(Clone, Debug)]
 pub(super) struct Era {
     pub rules: Arc<RuleSet>,
     /// The first tick that it speaks for.
     pub from: Tick,
-    panes: Panes,
-    /// One for each distinct window length. Rules share them.
-    totals: Vec<Total>,
+    /// One for each distinct step. Rules share them.
+    tracks: Vec<Track>,
     last_position: u64,
 }
 
-/// Every sum of a pane, over one window length.
+/// Where one rule's sums lie in an era. A keyed rule has none, but finds its batches here.
 #[derive(Clone, Debug)]
-struct Total {
-    window_ticks: u64,
-    sums: Vec<i128>,
-    /// The next pane to leave.
-    oldest: Option<(Cursor, Head)>,
-}
+pub(super) struct Lookup(Vec<Part>);
 
-/// Where one rule's sums lie in an era.
+/// Consecutive sums of a rule that have the same lookback.
 #[derive(Clone, Debug)]
-pub(super) struct Lookup {
+struct Part {
+    track: usize,
     total: usize,
     indexes: Vec<usize>,
 }
 
+/// An era as a checkpoint holds it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct SavedEra {
+    rules: SavedRules,
+    from: Tick,
+    tracks: Vec<Vec<SavedPane>>,
+    last_position: u64,
+}
+
 impl Era {
     pub fn new(rules: Arc<RuleSet>, from: Tick) -> Self {
-        let lengths: BTreeSet<u64> = rules.rules().iter().map(|rule| rule.window_ticks).collect();
-        let total =
-            |window_ticks| Total { window_ticks, sums: vec![0; rules.pane_keys().len()], oldest: None };
-        let totals = lengths.into_iter().map(total).collect();
-        Self { rules, from, panes: Panes::default(), totals, last_position: 0 }
+        let mut by_step: BTreeMap<u64, BTreeSet<Lookback>> = BTreeMap::new();
+        for &lookback in rules.rules().iter().flat_map(|rule| &rule.windows) {
+            by_step.entry(lookback.step_ticks).or_default().insert(lookback);
+        }
+        let sums = rules.pane_keys().len();
+        let tracks =
+            by_step.into_iter().map(|(step, lookbacks)| Track::new(step, lookbacks.into_iter(), sums));
+        Self { tracks: tracks.collect(), rules, from, last_position: 0 }
     }
 
     pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
         assert_eq!(pane.len(), self.rules.pane_keys().len(), "the pane was made for other rules");
         assert!(span.first > self.last_position, "batches come in the order of the log");
         self.last_position = span.last;
-        let head = Head { tick, position: span.first };
-        let cursor = self.panes.push(head, pane);
-        for total in &mut self.totals {
-            add(&mut total.sums, pane);
-            total.oldest.get_or_insert((cursor, head));
-        }
+        self.tracks.iter_mut().for_each(|track| track.push(tick, span.first, pane));
     }
 
     /// Slides every window so that it ends at `tick`.
     pub fn slide_to(&mut self, tick: Tick) {
-        for total in &mut self.totals {
-            while let Some((cursor, _)) =
-                total.oldest.filter(|(_, old)| old.tick + total.window_ticks <= tick)
-            {
-                total.oldest = self.panes.subtract(cursor, &mut total.sums);
+        self.tracks.iter_mut().for_each(|track| track.slide_to(tick));
+    }
+
+    /// Finds the sums of a rule of `set`, if this era keeps them all over that rule's lookbacks.
+    pub fn lookup(&self, set: &Arc<RuleSet>, rule: &Rule) -> Option<Lookup> {
+        let find = |&index: &usize| match Arc::ptr_eq(set, &self.rules) {
+            true => Some(index),
+            false => self.rules.pane_keys().iter().position(|&key| key == set.pane_keys()[index]),
+        };
+        let mut indexes = rule.pane_indexes.iter();
+        let part = |same: &[Lookback]| {
+            let mut tracks = self.tracks.iter().enumerate();
+            let (track, total) = tracks.find_map(|(index, track)| Some((index, track.find(same[0])?)))?;
+            Some(Part {
+                track,
+                total,
+                indexes: indexes.by_ref().take(same.len()).map(find).collect::<Option<_>>()?,
+            })
+        };
+        rule.windows.chunk_by(|a, b| a == b).map(part).collect::<Option<_>>().map(Lookup)
+    }
+
+    /// Adds this era's part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads.
+    pub fn add_to(&self, Lookup(parts): &Lookup, sums: &mut [i128]) -> Option<Span> {
+        let mut sums = sums.iter_mut();
+        for Part { track, total, indexes } in parts {
+            for (&index, sum) in indexes.iter().zip(&mut sums) {
+                *sum = sum.wrapping_add(self.tracks[*track].sum(*total, index));
             }
         }
-        let needed = self.totals.iter().filter_map(|total| total.oldest).map(|(cursor, _)| cursor);
-        self.panes.release_before(needed.min());
+        let first =
+            parts.iter().filter_map(|part| self.tracks[part.track].first_position(part.total)).min()?;
+        Some(Span { first, last: self.last_position })
     }
 
-    /// Finds the sums of a rule of `set`, if this era keeps them all over that rule's window.
-    pub fn lookup(&self, set: &Arc<RuleSet>, rule: &Rule) -> Option<Lookup> {
-        let total = self.totals.iter().position(|total| total.window_ticks == rule.window_ticks)?;
-        if Arc::ptr_eq(set, &self.rules) {
-            return Some(Lookup { total, indexes: rule.pane_indexes.clone() });
+    pub fn save(&self) -> SavedEra {
+        let tracks = self.tracks.iter().map(Track::save).collect();
+        SavedEra {
+            rules: SavedRules::of(&self.rules),
+            from: self.from,
+            tracks,
+            last_position: self.last_position,
         }
-        let find =
-            |&index: &usize| self.rules.pane_keys().iter().position(|&key| key == set.pane_keys()[index]);
-        Some(Lookup { total, indexes: rule.pane_indexes.iter().map(find).collect::<Option<_>>()? })
     }
 
-    /// Adds this era's part of a rule's window to `sums`, and gives the batches in that part.
-    pub fn add_to(&self, lookup: &Lookup, sums: &mut [i128]) -> Option<Span> {
-        let total = &self.totals[lookup.total];
-        let (_, oldest) = total.oldest?;
-        for (sum, &index) in sums.iter_mut().zip(&lookup.indexes) {
-            *sum = sum.wrapping_add(total.sums[index]);
+    /// `None` unless it fits a window that had come to this tick and position.
+    pub fn restore(saved: SavedEra, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
+        let SavedEra { rules, from, tracks, last_position } = saved;
+        let mut era = Self { last_position, ..Self::new(sets.compile(&rules)?, from) };
+        (tracks.len() == era.tracks.len() && last_position <= position && from.0 < 1 << 53).then_some(())?;
+        for (track, panes) in era.tracks.iter_mut().zip(tracks) {
+            track.restore(&panes, tick, last_position)?;
         }
-        Some(Span { first: oldest.position, last: self.last_position })
+        Some(era)
     }
 }
 

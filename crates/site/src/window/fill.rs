@@ -5,15 +5,19 @@ use std::sync::Arc;
 
 use safezone_protocol::{Span, Tick};
 use safezone_rules::RuleSet;
+use serde::{Deserialize, Serialize};
 
-use super::Gaps;
-use super::era::Era;
+use super::era::{Era, SavedEra};
+use super::keyed::Tables;
+use super::saved::RuleSets;
+use super::{Gaps, Pane};
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
 /// handed back to [`Window::handle_filled`](super::Window::handle_filled).
 #[derive(Clone, Debug)]
 pub struct Fill {
     pub(super) era: Era,
+    pub(super) tables: Tables,
     ticks: Range<Tick>,
     /// The rules that are waiting for it, by index.
     waiting: Vec<usize>,
@@ -21,15 +25,30 @@ pub struct Fill {
     pub gaps: Gaps,
 }
 
+/// A finished fill as a checkpoint holds it. Its tables have joined the window's by then.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct SavedFill {
+    era: SavedEra,
+    ticks: Range<Tick>,
+    gaps: Gaps,
+}
+
 impl Fill {
     pub(super) fn new(rules: Arc<RuleSet>, waiting: Vec<usize>, ticks: Range<Tick>) -> Self {
-        Self { era: Era::new(rules, Tick(0)), ticks, waiting, gaps: Gaps::default() }
+        Self {
+            tables: Tables::new(&rules),
+            era: Era::new(rules, Tick(0)),
+            ticks,
+            waiting,
+            gaps: Gaps::default(),
+        }
     }
 
     /// Leaves out the rules that are not waiting for it. That compiles the others anew, so it is for the builder
     /// to do, before the first push.
     pub fn narrow(&mut self) {
         self.era = Era::new(Arc::new(self.era.rules.only(&self.waiting)), Tick(0));
+        self.tables = Tables::new(&self.era.rules);
     }
 
     /// The rules that its panes must be made for.
@@ -43,8 +62,19 @@ impl Fill {
     }
 
     /// Adds the sums of some batches of one tick. They must come in the order of the log.
-    pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
+    pub fn push(&mut self, tick: Tick, span: Span, pane: &Pane) {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
-        self.era.push(tick, span, pane);
+        self.era.push(tick, span, &pane.sums);
+        self.tables.push(tick, pane);
+    }
+
+    pub(super) fn save(&self) -> SavedFill {
+        SavedFill { era: self.era.save(), ticks: self.ticks(), gaps: self.gaps.clone() }
+    }
+
+    pub(super) fn restore(saved: SavedFill, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
+        let SavedFill { era, ticks, gaps } = saved;
+        let era = Era::restore(era, sets, tick, position).filter(|_| ticks.end <= tick + 1)?;
+        Some(Self { era, tables: Tables::default(), ticks, waiting: Vec::new(), gaps })
     }
 }

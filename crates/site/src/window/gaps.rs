@@ -2,9 +2,10 @@
 
 use safezone_protocol::{Caveat, Tick};
 use safezone_rules::{Rule, RuleSet};
+use serde::{Deserialize, Serialize};
 
 /// Caveats, each with the last tick that it concerns. One holds until that tick has left the window.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Gaps(Vec<(Caveat, Tick)>);
 
 impl Gaps {
@@ -28,6 +29,6 @@ impl Gaps {
     /// The one that will last longest in a rule's window at `tick`, if any is in it.
     pub fn within(&self, rule: &Rule, tick: Tick) -> Option<&Caveat> {
         let (caveat, through) = self.0.iter().max_by_key(|(_, through)| *through)?;
-        (*through + rule.window_ticks > tick).then_some(caveat)
+        (through.0 >= rule.span_at(tick.0).start).then_some(caveat)
     }
 }

@@ -3,23 +3,36 @@
 //! A **pane** is every distinct sum over one tick. An **era** is the panes taken under one rule set. Sums
 //! add, so a change of rules copies nothing: it begins a new era, and a rule's window is the total of the
 //! eras that keep its sums. Where the older eras do not, a [`Fill`] from the log stands in for them.
+//!
+//! A rule that is grouped by record fields has its sums in a table of its own: see `keyed`.
 
+mod cells;
 mod era;
 mod fill;
 mod gaps;
+mod keyed;
+mod lookback;
+mod pane;
 mod panes;
+mod saved;
 #[cfg(test)]
 mod tests;
+mod track;
 
 use std::sync::Arc;
 
+use safezone_protocol::timing::Schedule;
 use safezone_protocol::{Caveat, LogId, SealedTick, Span, Tick};
-use safezone_rules::{Rule, RuleSet};
+use safezone_rules::{GroupKey, Rule, RuleSet};
 
 pub(crate) use era::add;
 use era::{Era, Lookup};
 pub use fill::Fill;
 pub use gaps::Gaps;
+use keyed::Tables;
+use lookback::Lookback;
+pub use pane::Pane;
+pub use saved::SavedWindow;
 
 /// Every rule's window at one site.
 #[derive(Clone, Debug)]
@@ -31,6 +44,10 @@ pub struct Window {
     fills: Vec<Fill>,
     /// One for each running rule.
     plans: Vec<Plan>,
+    /// When an era or a fill may next have left every window.
+    replan_at: Tick,
+    tables: Tables,
+    schedule: Schedule,
     /// The latest tick that has been pushed or sealed.
     tick: Tick,
     position: u64,
@@ -51,9 +68,18 @@ struct Plan {
 impl Window {
     /// The window of a log that has never held a batch.
     pub fn new(rules: Arc<RuleSet>, log: LogId) -> Self {
-        let eras = vec![Era::new(rules, Tick(0))];
-        let (fills, plans) = (Vec::new(), Vec::new());
-        let mut window = Self { log, eras, fills, plans, tick: Tick(0), position: 0, gaps: Gaps::default() };
+        let mut window = Self {
+            log,
+            tables: Tables::new(&rules),
+            schedule: Schedule::for_lease(rules.lease_ms()),
+            eras: vec![Era::new(rules, Tick(0))],
+            fills: Vec::new(),
+            plans: Vec::new(),
+            replan_at: Tick(0),
+            tick: Tick(0),
+            position: 0,
+            gaps: Gaps::default(),
+        };
         window.replan();
         window
     }
@@ -73,12 +99,39 @@ impl Window {
         self.log = log;
     }
 
+    /// The latest tick that has been pushed or sealed.
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    /// The position of the last batch that has been pushed.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// Says at which ticks groups are sealed. Until then, and after a change of lease, they follow from the lease.
+    pub fn set_schedule(&mut self, schedule: Schedule) {
+        self.schedule = schedule;
+    }
+
     /// Adds the sums of the batches `span`, all stamped `tick`. A tick may come in several parts, or in
     /// none if it is empty, but never after a later tick or its own seal. Positions start at 1.
+    pub fn push_pane(&mut self, tick: Tick, span: Span, pane: &Pane) {
+        self.push(tick, span, &pane.sums);
+        self.tables.push(tick, pane);
+    }
+
+    /// As [`Self::push_pane`], but with only the sums of the rules that are not keyed.
     pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
         self.slide_to(tick);
         self.position = span.last;
         self.eras.last_mut().expect("there is always a running era").push(tick, span, pane);
+    }
+
+    /// Adds to the batches of the last [`Self::push`] a row of a keyed rule's sums for each of `keys`. A row of zeros
+    /// stands for no record. It is fastest if every call has the same `keys`.
+    pub fn push_groups<Sum: Copy + Into<i128>>(&mut self, rule: usize, keys: &[GroupKey], rows: &[Sum]) {
+        self.tables.push_dense(self.tick, rule, keys, rows);
     }
 
     /// Every rule's sums over the window that ends at `tick`. Ticks may be skipped.
@@ -90,12 +143,11 @@ impl Window {
         let mut caveats = Vec::new();
         for (index, (rule, plan)) in rules.rules().iter().zip(&self.plans).enumerate() {
             spans.push(self.add_up(plan, &mut sums[rule.range.clone()]));
-            // Sums that are still filling are no use even for a partial finding, so nothing may hide that.
-            let own = plan.gaps.within(rule, tick);
-            let caveat = own.filter(|own| **own == Caveat::Filling).or(self.gaps.within(rule, tick)).or(own);
-            caveats.extend(caveat.map(|caveat| (index, caveat.clone())));
+            caveats.extend(self.caveat(index).map(|caveat| (index, caveat)));
         }
+        let groups = self.tables.seal(tick, |rule| self.schedule.seals_groups_at(&rules.rules()[rule], tick));
         SealedTick {
+            groups,
             tick,
             rules,
             sums,
@@ -110,6 +162,11 @@ impl Window {
     /// Changes the rules. Panes of `from` and later ticks are made for the new ones, and none has been pushed.
     pub fn install(&mut self, rules: Arc<RuleSet>, from: Tick) {
         assert!(from >= self.tick, "rules cannot change in the past");
+        if rules.lease_ms() != self.rules().lease_ms() {
+            self.schedule = Schedule::for_lease(rules.lease_ms());
+        }
+        self.tables =
+            std::mem::take(&mut self.tables).carry_over(&rules, (self.position > 0).then_some(from));
         if self.position == 0 {
             self.eras = vec![Era::new(rules, Tick(0))];
         } else {
@@ -132,19 +189,33 @@ impl Window {
     /// What must be read from the log, if any rule is [`Caveat::Filling`].
     pub fn wanted_fill(&self) -> Option<Fill> {
         let rules = self.rules().rules();
-        let is_filling =
-            |&i: &usize| self.plans[i].gaps.within(&rules[i], self.tick) == Some(&Caveat::Filling);
-        let waiting: Vec<usize> = (0..rules.len()).filter(is_filling).collect();
-        let ticks = waiting.iter().map(|&index| rules[index].window_ticks).max()?;
+        let waiting: Vec<usize> =
+            (0..rules.len()).filter(|&index| self.caveat(index) == Some(Caveat::Filling)).collect();
+        let ticks = waiting.iter().map(|&index| rules[index].span_ticks()).max()?;
         let until = self.running().from;
         Some(Fill::new(Arc::clone(self.rules()), waiting, until - ticks..until))
     }
 
     /// Takes a finished fill. One that a later change of rules has made useless is dropped.
     pub fn handle_filled(&mut self, mut fill: Fill) {
+        let rules = Arc::clone(self.rules());
+        let (older, until) = (std::mem::take(&mut fill.tables), fill.ticks().end);
+        self.tables.take_older(older, until, |rule| fill.gaps.of(&rules, &rules.rules()[rule]), self.tick);
         fill.era.slide_to(self.tick);
         self.fills.push(fill);
         self.replan();
+    }
+
+    /// Why the sums of the running rule at this index are incomplete, if they are.
+    fn caveat(&self, index: usize) -> Option<Caveat> {
+        let (rule, tick) = (&self.rules().rules()[index], self.tick);
+        let own = self.plans[index].gaps.within(rule, tick);
+        let of_table = self.tables.gaps(index).and_then(|gaps| gaps.within(rule, tick));
+        // Sums that are still filling are no use even for a partial finding, so nothing may hide that.
+        let filling = own.into_iter().chain(of_table).find(|caveat| **caveat == Caveat::Filling);
+        let gap = filling.or(self.gaps.within(rule, tick)).or(own).or(of_table).cloned();
+        // This one says that the groups in the table are exact, so it must not hide any other.
+        gap.or_else(|| self.tables.is_overflowing(index, tick).then_some(Caveat::TooManyGroups))
     }
 
     fn running(&self) -> &Era {
@@ -156,10 +227,7 @@ impl Window {
         self.tick = tick;
         let fills = self.fills.iter_mut().map(|fill| &mut fill.era);
         self.eras.iter_mut().chain(fills).for_each(|era| era.slide_to(tick));
-
-        let mut ends =
-            self.eras[1..].iter().map(|era| era.from).chain(self.fills.iter().map(|f| f.ticks().end));
-        if ends.any(|end| end + self.rules().longest_window_ticks() <= tick) {
+        if self.replan_at <= tick {
             self.replan();
         }
     }
@@ -186,6 +254,9 @@ impl Window {
             }
         }
         self.plans = plans;
+        let ends =
+            self.eras[1..].iter().map(|era| era.from).chain(self.fills.iter().map(|fill| fill.ticks().end));
+        self.replan_at = ends.min().map_or(Tick(u64::MAX), |end| end + rules.longest_window_ticks());
     }
 
     /// Prefers eras to fills and old fills to new, so that an unchanged rule stays as it was.
@@ -197,7 +268,7 @@ impl Window {
             let Some(lookup) = era.lookup(rules, rule) else { break };
             eras.push(lookup);
             starts.push(era.from);
-            if era.from == Tick(0) || era.from + rule.window_ticks <= self.tick + 1 {
+            if era.from == Tick(0) || era.from.0 <= rule.span_at(self.tick.0).start {
                 return Plan { eras, fill: None, gaps: Gaps::default() };
             }
         }

@@ -25,7 +25,7 @@ struct Chunk {
     bytes: Vec<u8>,
 }
 
-/// A pane's tick, and the position of its first batch.
+/// The tick that a pane ends with, and the position of its first batch.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Head {
     pub tick: Tick,
@@ -61,12 +61,17 @@ impl Panes {
         cursor
     }
 
-    /// Subtracts the pane at `at` from `totals`, and gives the pane after it, if there is one.
-    pub fn subtract(&self, at: Cursor, totals: &mut [i128]) -> Option<(Cursor, Head)> {
+    /// Combines each of `totals` with its sum in the pane at `at`, and gives the pane after it, if there is one.
+    #[inline]
+    pub fn apply(
+        &self,
+        at: Cursor,
+        totals: &mut [i128],
+        combine: impl Fn(i128, i128) -> i128,
+    ) -> Option<(Cursor, Head)> {
         let (_, mut bytes) = self.read(at)?;
         for total in totals {
-            let sum = varint::take_signed(&mut bytes).expect("a pane holds every sum");
-            *total = total.wrapping_sub(sum);
+            *total = combine(*total, varint::take_signed(&mut bytes).expect("a pane holds every sum"));
         }
         let next = match bytes.len() {
             0 => Cursor { chunk: at.chunk + 1, offset: 0 },

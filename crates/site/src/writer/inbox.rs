@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
+use crate::window::Pane;
 
 /// A batch that is ready for the log.
 pub struct Submission {
@@ -20,7 +21,7 @@ pub struct Submission {
     pub accepted: u32,
     pub flaws: FlawCounts,
     pub columns: Vec<u8>,
-    pub pane: Vec<i128>,
+    pub pane: Pane,
     pub reply: oneshot::Sender<Outcome>,
     /// Its share of the memory for requests, which is what bounds the inbox. A client that hangs up does not free it.
     pub _room: Box<dyn Send>,

@@ -17,11 +17,11 @@ use safezone_rules::RuleSet;
 
 use crate::keys::{Keys, Receipt, Seen};
 use crate::ledger::{Ack, Unsynced};
+use crate::lock;
 use crate::log::Log;
 use crate::log::format::Logged;
 use crate::shared::Shared;
 use crate::state::StateFile;
-use crate::{lock, window};
 
 /// How often an idle writer looks at its chores, and how often a failed one is tried again.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,7 +42,6 @@ pub struct Writer {
 struct Group {
     stamp: Unsynced,
     batches: Vec<Submission>,
-    pane: Vec<i128>,
 }
 
 impl Writer {
@@ -112,14 +111,14 @@ impl Writer {
             stale.answer(Err(Refusal::RulesChanged));
         }
         let mut pane = std::mem::take(&mut batches.first_mut()?.pane);
-        batches[1..].iter().for_each(|batch| window::add(&mut pane, &batch.pane));
-        Some(Group { stamp: core.ledger.stamp(now, batches.len() as u64, pane.clone()), batches, pane })
+        batches[1..].iter().for_each(|batch| pane.add(&batch.pane));
+        Some(Group { stamp: core.ledger.stamp(now, batches.len() as u64, pane), batches })
     }
 
-    fn write(&mut self, Group { stamp, batches, pane }: Group) {
+    fn write(&mut self, Group { stamp, batches }: Group) {
         let started = Instant::now();
         let logged = batches.iter().map(Submission::logged).collect();
-        let synced = match stamp.sync(|stamp| self.log.append(stamp, &batches[0].rules, logged, &pane)) {
+        let synced = match stamp.sync(|stamp| self.log.append(stamp, &batches[0].rules, logged)) {
             Ok(synced) => synced,
             Err(error) => {
                 // If the repair fails too, the group stays in the ledger, and holds up its tick's seal.

@@ -20,6 +20,7 @@ use crate::keys::{Key, Receipt};
 use crate::lock;
 use crate::log::{Segment, columns, reread};
 use crate::metrics::Metrics;
+use crate::window::Pane;
 
 const MEAN_OF_X: &str = "window = '5m'\n[fields]\nx = { type = 'number' }\n\
                          [[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 1\n";
@@ -62,8 +63,7 @@ impl Site {
         let (rules, (reply, outcome)) = (self.writer.shared.rules(), oneshot::channel());
         let decoder = Decoder::new(&rules, Limits::default());
         let batch = decoder.decode(Format::Ndjson, Encoding::Identity, ndjson.as_bytes()).unwrap().batch;
-        let mut pane = vec![0; rules.pane_keys().len()];
-        rules.accumulate(&batch, &mut pane);
+        let pane = Pane::of(&rules, &batch);
         let _room = Box::new(());
         let (key, columns) = (key.map(|key| Key::of(key.as_bytes())), columns::pack(&batch));
         let accepted = batch.records as u32;
@@ -123,7 +123,7 @@ impl Site {
 }
 
 #[test]
-fn a_restart_gives_the_same_window_from_logged_panes_as_from_records() {
+fn a_restart_gives_the_same_window() {
     let mut site = Site::new(MEAN_OF_X);
     for batch in 0..200 {
         site.take(&"{\"x\": 3}\n".repeat(batch % 7));

@@ -1,0 +1,47 @@
+//! Sums by key, packed: only those that are not zero, and most of them in one byte.
+//!
+//! A cell is one such sum. Its byte holds how many zeros come before it and its value, in four bits each.
+//! Either follows as a varint if it does not fit.
+
+use crate::varint;
+
+const LONG_GAP: u8 = 15;
+/// No cell is zero, so this code is free.
+const LARGE_VALUE: u8 = 0;
+
+pub fn pack(sums: &[i128], out: &mut Vec<u8>) {
+    let mut next = 0;
+    for (index, &value) in sums.iter().enumerate().filter(|(_, sum)| **sum != 0) {
+        let gap = index - next;
+        let gap_code = u8::try_from(gap).map_or(LONG_GAP, |gap| gap.min(LONG_GAP));
+        let value_code = u8::try_from(value).ok().filter(|&value| value < 16).unwrap_or(LARGE_VALUE);
+        out.push(gap_code << 4 | value_code);
+        if gap_code == LONG_GAP {
+            varint::put(out, gap as u64);
+        }
+        if value_code == LARGE_VALUE {
+            varint::put_signed(out, value);
+        }
+        next = index + 1;
+    }
+}
+
+/// Visits each cell's index and value. `None` if the bytes are malformed, or an index is not below `end`.
+#[inline]
+pub fn visit(mut bytes: &[u8], end: usize, mut visit: impl FnMut(usize, i128)) -> Option<()> {
+    let mut next = 0usize;
+    while let Some(&codes) = bytes.split_off_first() {
+        let gap = match codes >> 4 {
+            LONG_GAP => varint::take(&mut bytes)?.try_into().ok()?,
+            gap => usize::from(gap),
+        };
+        let value = match codes & 15 {
+            LARGE_VALUE => varint::take_signed(&mut bytes)?,
+            value => value.into(),
+        };
+        let index = next.checked_add(gap).filter(|&index| index < end)?;
+        visit(index, value);
+        next = index + 1;
+    }
+    Some(())
+}

@@ -1,0 +1,248 @@
+//! One keyed rule's window: which groups are watched, and their sums.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use safezone_protocol::{GroupSlots, GroupSums, Tick};
+use safezone_rules::GroupKey;
+use serde::{Deserialize, Serialize};
+
+use super::Shape;
+use super::queue::Queue;
+use crate::window::cells;
+use crate::window::pane::Rows;
+
+/// A full table looks for groups that have left no more often than this, since that walks every key.
+const SWEEP_TICKS: u64 = 15;
+
+#[derive(Clone, Debug)]
+pub(super) struct Table {
+    pub shape: Shape,
+    slots: Arc<GroupSlots>,
+    /// For each slot, the ticks at which its group is in the table.
+    stays: Vec<Stay>,
+    /// One for each of the rule's lookbacks.
+    queues: Vec<Queue>,
+    /// For each of the rule's sums, its queue and its place there.
+    places: Vec<(usize, usize)>,
+    dropped: Dropped,
+    swept: Tick,
+    /// For [`Self::add_dense`], the slot that each of the caller's keys had last time.
+    hints: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Stay {
+    /// Before this, the window may hold records of the group that were dropped for want of a slot.
+    from: Tick,
+    /// By this tick the group's last record has left the window, and is no longer remembered.
+    until: Tick,
+}
+
+/// For each reason to drop records, the first tick whose window holds none that were dropped for it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Dropped {
+    no_slot: Tick,
+    key_too_long: Tick,
+}
+
+/// A table as a checkpoint holds it. The totals are left out, and added up again from the panes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct SavedTable {
+    slots: Vec<Option<(GroupKey, Stay)>>,
+    queues: Vec<Vec<(Tick, Arc<[u8]>)>>,
+    dropped: Dropped,
+}
+
+impl Table {
+    pub fn new(shape: Shape) -> Self {
+        let (mut queues, mut places) = (Vec::new(), vec![(0, 0); shape.lookbacks.len()]);
+        for &lookback in shape.lookbacks.iter().collect::<BTreeSet<_>>() {
+            let columns: Vec<usize> =
+                (0..places.len()).filter(|&sum| shape.lookbacks[sum] == lookback).collect();
+            columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
+            queues.push(Queue::new(lookback, shape.pane_ticks, columns));
+        }
+        let (slots, stays, dropped, swept, hints) = Default::default();
+        Self { shape, slots, stays, queues, places, dropped, swept, hints }
+    }
+
+    /// Adds rows of sums, all of `tick`.
+    pub fn add(&mut self, tick: Tick, rows: &Rows) {
+        let until = self.open_at(tick);
+        if rows.has_long_key {
+            self.dropped.key_too_long = self.expiry(tick);
+        }
+        for (key, row) in rows.iter() {
+            if let Some(slot) = self.slot_for(key, tick, || GroupKey::from_bytes(key)) {
+                self.stays[slot].until = until;
+                let added = cells::visit(row, self.places.len(), |sum, value| self.add_sum(slot, sum, value));
+                added.expect("the pane was made for this rule");
+            }
+        }
+    }
+
+    /// Adds a row for each key, unless it is all zeros. No key is hashed if it has the place that it had last time.
+    pub fn add_dense<Sum: Copy + Into<i128>>(&mut self, tick: Tick, keys: &[GroupKey], sums: &[Sum]) {
+        let until = self.open_at(tick);
+        self.hints.resize(keys.len(), 0);
+        for (place, (key, row)) in keys.iter().zip(sums.chunks(self.places.len())).enumerate() {
+            if row.iter().all(|&sum| sum.into() == 0) {
+                continue;
+            }
+            let key = key.as_bytes();
+            let is_there = |known: &GroupKey| std::ptr::eq(known.as_bytes(), key) || known.as_bytes() == key;
+            let hinted = Some(self.hints[place]).filter(|&slot| self.slots.key(slot).is_some_and(is_there));
+            if key.len() > self.shape.limits.max_key_bytes {
+                self.dropped.key_too_long = self.expiry(tick);
+            } else if let Some(slot) =
+                hinted.or_else(|| self.slot_for(key, tick, || Some(keys[place].clone())))
+            {
+                (self.hints[place], self.stays[slot].until) = (slot, until);
+                row.iter().enumerate().for_each(|(sum, &value)| self.add_sum(slot, sum, value.into()));
+            }
+        }
+    }
+
+    /// Whether the window at `tick` holds records that were dropped.
+    pub fn is_overflowing(&self, tick: Tick) -> bool {
+        tick < self.dropped.no_slot.max(self.dropped.key_too_long)
+    }
+
+    /// Slides the window so that it ends at `tick`.
+    fn slide_to(&mut self, tick: Tick) {
+        self.queues.iter_mut().for_each(|queue| queue.slide_to(tick));
+    }
+
+    /// The groups whose sums are exact at `tick`.
+    pub fn seal(&mut self, tick: Tick) -> GroupSums {
+        self.slide_to(tick);
+        // Groups that have left keep their slots for a while. A rare one often comes back, and every change of the
+        // slots copies them, as earlier tables share them.
+        if 2 * self.stays.iter().filter(|stay| tick < stay.until).count() < self.slots.occupied() {
+            self.sweep(tick);
+        }
+        let dims = self.shape.lookbacks.len();
+        let mut sums = vec![0; self.stays.len() * dims];
+        self.queues.iter().for_each(|queue| queue.copy_to(&mut sums, dims));
+        let present = self.stays.iter().map(|stay| (stay.from..stay.until).contains(&tick)).collect();
+        GroupSums::new(Arc::clone(&self.slots), present, dims, sums)
+    }
+
+    /// Takes over a table of the same shape that began where this one ends, and has come as far as `now`.
+    pub fn append(&mut self, newer: &Self, now: Tick) {
+        let live = |slot: usize| newer.slots.key(slot).filter(|_| now < newer.stays[slot].until);
+        for (slot, stay) in self.stays.iter_mut().enumerate() {
+            // The newer table may have dropped records of any group that it does not hold.
+            if self.slots.key(slot).and_then(|key| newer.slots.find(key.as_bytes())).and_then(live).is_none()
+            {
+                stay.from = stay.from.max(newer.dropped.no_slot);
+            }
+        }
+        let mut slots = vec![None; newer.stays.len()];
+        for (theirs, stay) in newer.stays.iter().enumerate() {
+            slots[theirs] =
+                live(theirs).and_then(|key| self.slot_for(key.as_bytes(), now, || Some(key.clone())));
+            if let Some(ours) = slots[theirs].map(|slot| &mut self.stays[slot]) {
+                *ours = Stay { from: ours.from.max(stay.from), until: ours.until.max(stay.until) };
+            }
+        }
+        for (queue, newer) in self.queues.iter_mut().zip(&newer.queues) {
+            queue.append(newer, &slots);
+        }
+        self.dropped.no_slot = self.dropped.no_slot.max(newer.dropped.no_slot);
+        self.dropped.key_too_long = self.dropped.key_too_long.max(newer.dropped.key_too_long);
+    }
+
+    pub fn save(&self) -> SavedTable {
+        let slot = |(slot, &stay)| Some((self.slots.key(slot)?.clone(), stay));
+        SavedTable {
+            slots: self.stays.iter().enumerate().map(slot).collect(),
+            queues: self.queues.iter().map(|queue| queue.panes().collect()).collect(),
+            dropped: self.dropped,
+        }
+    }
+
+    /// Fills an empty table. `None` if what was saved at `tick` does not fit it.
+    pub fn restore(&mut self, saved: SavedTable, tick: Tick) -> Option<()> {
+        let (keys, stays) = saved
+            .slots
+            .into_iter()
+            .map(Option::unzip)
+            .map(|(key, stay)| (key, stay.unwrap_or_default()))
+            .unzip();
+        (self.stays, self.dropped) = (stays, saved.dropped);
+        self.set_keys(keys);
+        (saved.queues.len() == self.queues.len()).then_some(())?;
+        let mut queues = self.queues.iter_mut().zip(saved.queues);
+        queues.try_for_each(|(queue, panes)| queue.restore(panes, tick, |slot| self.stays[slot].until))
+    }
+
+    /// Gets ready for rows of `tick`, and says until when they keep a group in the table.
+    fn open_at(&mut self, tick: Tick) -> Tick {
+        self.slide_to(tick - 1);
+        self.queues.iter_mut().for_each(|queue| queue.open_at(tick));
+        self.expiry(tick) + self.shape.limits.forget_after_ticks
+    }
+
+    #[inline]
+    fn add_sum(&mut self, slot: usize, sum: usize, value: i128) {
+        let (queue, place) = self.places[sum];
+        self.queues[queue].add(slot, place, value);
+    }
+
+    /// The first tick whose window holds no record of `tick`.
+    fn expiry(&self, tick: Tick) -> Tick {
+        self.queues.iter().map(|queue| queue.expiry(tick)).max().unwrap_or(tick)
+    }
+
+    #[inline]
+    fn slot_for(
+        &mut self,
+        key: &[u8],
+        tick: Tick,
+        owned: impl FnOnce() -> Option<GroupKey>,
+    ) -> Option<usize> {
+        self.slots.find(key).or_else(|| self.admit(owned, tick))
+    }
+
+    /// Gives a new key a slot, if there is one.
+    ///
+    /// We do not remember which keys were turned away, as that would take the memory that the bound saves. So after
+    /// an overflow any new key may have lost records, and it stays out of sight until those have left the window.
+    /// See `a_group_admitted_after_an_overflow_is_hidden_until_it_is_exact`.
+    fn admit(&mut self, key: impl FnOnce() -> Option<GroupKey>, tick: Tick) -> Option<usize> {
+        if self.slots.occupied() >= self.shape.limits.max_groups && tick >= self.swept + SWEEP_TICKS {
+            self.slide_to(tick - 1);
+            self.sweep(tick - 1);
+        }
+        if self.slots.occupied() >= self.shape.limits.max_groups {
+            self.dropped.no_slot = self.expiry(tick);
+            return None;
+        }
+        let slot = Arc::make_mut(&mut self.slots).insert(key()?);
+        self.fit_slots();
+        self.stays[slot] = Stay { from: self.dropped.no_slot, until: tick + 1 };
+        Some(slot)
+    }
+
+    /// Frees the slots of the groups that have left. The window has slid to `tick`, so their sums are zero.
+    fn sweep(&mut self, tick: Tick) {
+        self.swept = tick;
+        let stays = |slot: usize| self.slots.key(slot).filter(|_| tick < self.stays[slot].until);
+        if (0..self.stays.len()).filter_map(stays).count() < self.slots.occupied() {
+            self.set_keys((0..self.stays.len()).map(|slot| stays(slot).cloned()).collect());
+        }
+    }
+
+    fn set_keys(&mut self, keys: Vec<Option<GroupKey>>) {
+        self.slots = Arc::new(GroupSlots::of(keys));
+        self.fit_slots();
+    }
+
+    fn fit_slots(&mut self) {
+        let end = self.slots.end();
+        self.stays.resize(end, Stay::default());
+        self.queues.iter_mut().for_each(|queue| queue.resize(end));
+    }
+}

@@ -1,0 +1,33 @@
+//! When a pane is in a window.
+
+use safezone_protocol::Tick;
+/// A sum's length, offset and step. Here "window" means all that a site keeps, so it goes by another name.
+pub use safezone_rules::Window as Lookback;
+
+/// The tick with which the step that holds `tick` ends.
+pub fn round_up(tick: Tick, step_ticks: u64) -> Tick {
+    Tick(tick.0.next_multiple_of(step_ticks))
+}
+
+/// A lookback at one tick. Panes are known by the ticks that they end with.
+#[derive(Clone, Copy)]
+pub struct Edges {
+    start: u64,
+    end: u64,
+}
+
+impl Edges {
+    pub fn of(lookback: Lookback, tick: Tick) -> Self {
+        let ticks = lookback.ticks_at(tick.0);
+        // Without an offset, a pane counts while its step is still running.
+        Self { start: ticks.start, end: if lookback.offset_ticks == 0 { u64::MAX } else { ticks.end } }
+    }
+
+    pub fn has_entered(self, pane: Tick) -> bool {
+        pane.0 < self.end
+    }
+
+    pub fn has_left(self, pane: Tick) -> bool {
+        pane.0 < self.start
+    }
+}

@@ -1,0 +1,104 @@
+//! What some records add to every rule's sums.
+
+use safezone_rules::{Batch, GroupKey, Rule, RuleSet};
+
+use super::{add, cells};
+use crate::varint;
+
+/// The sums of one or more batches, for one rule set.
+#[derive(Clone, Debug, Default)]
+pub struct Pane {
+    /// One for each of [`RuleSet::pane_keys`].
+    pub(super) sums: Vec<i128>,
+    /// One for each keyed rule, in order; or none at all.
+    pub(super) keyed: Vec<Rows>,
+}
+
+/// One keyed rule's sums by key. They are packed, so that a flood of keys takes about the room that it came in.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Rows {
+    /// Each row is a key and its [`cells`], both with their lengths first. A key may have several rows.
+    bytes: Vec<u8>,
+    /// Whether records were left out because their key is longer than the rule allows.
+    pub has_long_key: bool,
+}
+
+impl Pane {
+    /// Sums a batch.
+    pub fn of(rules: &RuleSet, batch: &Batch) -> Self {
+        Self::sum(rules, batch, usize::MAX)
+    }
+
+    /// Sums a batch, unless the sums by key would take more than this much memory.
+    pub fn within(rules: &RuleSet, batch: &Batch, max_bytes: usize) -> Option<Self> {
+        Some(Self::sum(rules, batch, max_bytes)).filter(|pane| pane.keyed_bytes() <= max_bytes)
+    }
+
+    /// Adds another pane that was made for the same rules.
+    pub fn add(&mut self, other: &Self) {
+        add(&mut self.sums, &other.sums);
+        self.keyed.resize_with(self.keyed.len().max(other.keyed.len()), Rows::default);
+        for (rows, more) in self.keyed.iter_mut().zip(&other.keyed) {
+            rows.bytes.extend_from_slice(&more.bytes);
+            rows.has_long_key |= more.has_long_key;
+        }
+    }
+
+    /// The sums of the only rule of the set that it was made for: those of one group, if the rule is keyed.
+    pub(crate) fn sums_of(&self, rule: &Rule, group: Option<&GroupKey>) -> Vec<i128> {
+        let Some(group) = group else {
+            return rule.pane_indexes.iter().map(|&index| self.sums[index]).collect();
+        };
+        let mut sums = vec![0i128; rule.windows.len()];
+        for (_, row) in self.keyed.iter().flat_map(Rows::iter).filter(|(key, _)| *key == group.as_bytes()) {
+            cells::visit(row, sums.len(), |sum, value| sums[sum] = sums[sum].wrapping_add(value));
+        }
+        sums
+    }
+
+    /// The memory that its sums by key take.
+    pub fn keyed_bytes(&self) -> usize {
+        self.keyed.iter().map(|rows| rows.bytes.len()).sum()
+    }
+
+    /// Stops keeping rows once they are beyond `max_bytes`.
+    fn sum(rules: &RuleSet, batch: &Batch, max_bytes: usize) -> Self {
+        let mut pane = Self::from(vec![0; rules.pane_keys().len()]);
+        rules.accumulate(batch, &mut pane.sums);
+        for rule in rules.rules().iter().filter(|rule| rule.is_keyed()) {
+            let rows = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
+            pane.keyed.push(rows);
+        }
+        pane
+    }
+}
+
+/// A pane that adds nothing to any keyed rule.
+impl From<Vec<i128>> for Pane {
+    fn from(sums: Vec<i128>) -> Self {
+        Self { sums, keyed: Vec::new() }
+    }
+}
+
+impl Rows {
+    fn of(rule: &Rule, batch: &Batch, max_bytes: usize) -> Self {
+        let (mut rows, mut packed) = (Self::default(), Vec::new());
+        rule.accumulate_groups(batch, |key, sums| {
+            if key.as_bytes().len() > rule.key_limits.max_key_bytes {
+                rows.has_long_key = true;
+            } else if rows.bytes.len() <= max_bytes {
+                packed.clear();
+                cells::pack(sums, &mut packed);
+                varint::put_bytes(&mut rows.bytes, key.as_bytes());
+                varint::put_bytes(&mut rows.bytes, &packed);
+            }
+        });
+        rows
+    }
+
+    /// Each row's key and cells.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut bytes = self.bytes.as_slice();
+        std::iter::from_fn(move || varint::take_bytes(&mut bytes).zip(varint::take_bytes(&mut bytes)))
+    }
+}

@@ -1,0 +1,100 @@
+//! A window as a checkpoint holds it.
+//!
+//! Only panes are saved. Totals and plans are worked out again by the code that keeps them while the site runs.
+
+use std::sync::Arc;
+
+use safezone_protocol::{LogId, Tick};
+use safezone_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::era::{Era, SavedEra};
+use super::fill::{Fill, SavedFill};
+use super::keyed::{SavedTables, Tables};
+use super::{Gaps, Window};
+
+/// All that a window knows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SavedWindow {
+    tick: Tick,
+    position: u64,
+    gaps: Gaps,
+    eras: Vec<SavedEra>,
+    fills: Vec<SavedFill>,
+    tables: SavedTables,
+}
+
+/// Some or all of the rules of a configuration.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct SavedRules {
+    source: String,
+    names: Vec<String>,
+    /// Stands for the order and meaning of their sums, which another release may choose otherwise.
+    layout: u64,
+}
+
+/// Compiles each configuration once.
+pub(super) struct RuleSets(Vec<Arc<RuleSet>>);
+
+impl Window {
+    /// What a checkpoint must hold. This takes a while, so call it on a clone, which is cheap.
+    pub fn save(&self) -> SavedWindow {
+        SavedWindow {
+            tick: self.tick,
+            position: self.position,
+            gaps: self.gaps.clone(),
+            eras: self.eras.iter().map(Era::save).collect(),
+            fills: self.fills.iter().map(Fill::save).collect(),
+            tables: self.tables.save(),
+        }
+    }
+
+    /// The window that was saved, unless that makes no sense to this release. `known` rules are not compiled again.
+    pub fn restore(saved: SavedWindow, known: &Arc<RuleSet>, log: LogId) -> Option<Self> {
+        let SavedWindow { tick, position, gaps, eras, fills, tables } = saved;
+        (tick.0.max(position) < 1 << 53).then_some(())?;
+        let sets = &mut RuleSets(vec![Arc::clone(known)]);
+        let eras: Vec<Era> =
+            eras.into_iter().map(|era| Era::restore(era, sets, tick, position)).collect::<Option<_>>()?;
+        let fills =
+            fills.into_iter().map(|fill| Fill::restore(fill, sets, tick, position)).collect::<Option<_>>()?;
+        let rules = Arc::clone(&eras.last()?.rules);
+        let tables = Tables::restore(tables, &rules, tick)?;
+        let mut window = Self { eras, fills, tables, position, gaps, ..Self::new(rules, log) };
+        window.replan();
+        window.slide_to(tick);
+        Some(window)
+    }
+}
+
+impl SavedRules {
+    pub fn of(rules: &RuleSet) -> Self {
+        let names = rules.rules().iter().map(|rule| rule.name.clone()).collect();
+        Self { source: rules.source().into(), names, layout: layout(rules) }
+    }
+}
+
+impl RuleSets {
+    pub fn compile(&mut self, saved: &SavedRules) -> Option<Arc<RuleSet>> {
+        if self.0.iter().all(|set| set.source() != saved.source) {
+            self.0.push(Arc::new(RuleSet::parse(&saved.source).ok()?));
+        }
+        let all = self.0.iter().find(|set| set.source() == saved.source)?;
+        let rules = if saved.names.len() == all.rules().len() {
+            Arc::clone(all)
+        } else {
+            let index = |name: &String| all.rules().iter().position(|rule| rule.name == *name);
+            Arc::new(all.only(&saved.names.iter().map(index).collect::<Option<Vec<_>>>()?))
+        };
+        (layout(&rules) == saved.layout).then_some(rules)
+    }
+}
+
+fn layout(rules: &RuleSet) -> u64 {
+    let mut hash = Xxh3::new();
+    let sums = rules.rules().iter().flat_map(|rule| rule.sum_keys().iter().zip(&rule.windows));
+    let sums = sums.flat_map(|(&key, window)| [key, window.ticks, window.offset_ticks, window.step_ticks]);
+    rules.pane_keys().iter().copied().chain(sums).for_each(|number| hash.update(&number.to_le_bytes()));
+    hash.digest()
+}

@@ -1,0 +1,79 @@
+use super::*;
+
+/// The keys in the first keyed rule's table at the next beat, and the caveats then.
+fn at_next_beat(site: &mut Site) -> (Vec<String>, Vec<(usize, Caveat)>) {
+    site.tick = lookback::round_up(site.tick, 15);
+    let sealed = site.seal();
+    let mut keys: Vec<String> = sealed.groups[0].1.iter().map(|(_, key, _)| key.values().collect()).collect();
+    keys.sort();
+    (keys, sealed.caveats)
+}
+
+fn watching(keys: &[&str], is_overflowing: bool) -> (Vec<String>, Vec<(usize, Caveat)>) {
+    let caveat = is_overflowing.then_some((0, Caveat::TooManyGroups));
+    (keys.iter().map(|key| key.to_string()).collect(), caveat.into_iter().collect())
+}
+
+#[test]
+fn a_flood_of_keys_disturbs_neither_other_rules_nor_the_groups_already_watched() {
+    let mut site = Site::new(rules(&[("mean(x)", 60, "by = ['key']\nmax_groups = 2"), ("mean(x)", 60, "")]));
+    for round in 0..10 {
+        ["a", "b"].iter().for_each(|key| site.take(key, 1));
+        (0..100 * round).for_each(|flood| site.take(&format!("{round}-{flood}"), 7));
+        assert_eq!(at_next_beat(&mut site), watching(&["a", "b"], round > 0));
+    }
+    for round in 1..=4 {
+        ["a", "b"].iter().for_each(|key| site.take(key, 1));
+        assert_eq!(at_next_beat(&mut site), watching(&["a", "b"], round < 4));
+    }
+}
+
+#[test]
+fn a_group_admitted_after_an_overflow_is_hidden_until_it_is_exact() {
+    let mut site = Site::new(rules(&[("mean(x)", 60, "by = ['key']\nmax_groups = 1")]));
+    site.take("first", 1);
+    let mut seen = Vec::new();
+    for _ in 0..12 {
+        site.take("late", 1);
+        seen.push(at_next_beat(&mut site));
+    }
+    seen.dedup();
+    assert_eq!(seen, [watching(&["first"], true), watching(&[], true), watching(&["late"], false)]);
+}
+
+#[test]
+fn a_key_that_is_too_long_is_not_watched_and_hides_no_new_group() {
+    let mut site = Site::new(rules(&[("mean(x)", 30, "by = ['key']\nmax_key_bytes = 3")]));
+    site.take("long", 1);
+    assert_eq!(at_next_beat(&mut site), watching(&[], true));
+    site.take("new", 1);
+    assert_eq!(at_next_beat(&mut site), watching(&["new"], true));
+    assert_eq!(at_next_beat(&mut site), watching(&["new"], false));
+}
+
+#[test]
+fn a_group_keeps_its_slot_and_the_memory_of_a_flood_is_given_back() {
+    let mut site = Site::new(rules(&[("mean(x)", 30, "by = ['key']")]));
+    site.take("steady", 1);
+    (0..1000).for_each(|flood| site.take(&flood.to_string(), 1));
+    let slots = [(); 3].map(|()| {
+        site.take("steady", 1);
+        let table = site.seal().groups.remove(0).1;
+        site.tick = site.tick + 14;
+        (table.slot_of(&GroupKey::new(["steady"])), table.slots())
+    });
+    assert_eq!(slots, [(Some(0), 1001), (Some(0), 1001), (Some(0), 1)]);
+}
+
+#[test]
+fn rows_pushed_by_place_are_summed_by_key_even_if_the_places_change() {
+    let mut window = Window::new(rules(&[("mean(x)", 30, "by = ['key']")]), LogId(1));
+    let [a, b] = ["a", "b"].map(|key| GroupKey::new([key]));
+    let steps = [([&a, &b], [1, 5, 0, 0]), ([&a, &b], [2, 7, 1, 1]), ([&b, &a], [1, 20, 1, 30])];
+    for ((keys, rows), step) in steps.into_iter().zip(1..) {
+        window.push(Tick(15 * step), Span { first: step, last: step }, &[]);
+        window.push_groups(0, &keys.map(GroupKey::clone), &rows);
+    }
+    let table = window.seal(Tick(45)).groups.remove(0).1;
+    assert_eq!([table.get(&a), table.get(&b)], [Some(&[3, 37][..]), Some(&[2, 21][..])]);
+}

@@ -1,0 +1,211 @@
+mod groups;
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use safezone_rules::Batch;
+
+use super::*;
+
+/// Rules over the numbers `x` and `y` and the string `key`, each a value, a window in ticks, and more settings.
+fn rules(rules: &[(&str, u64, &str)]) -> Arc<RuleSet> {
+    let mut source = String::from(
+        "[fields]\nkey = { type = 'string' }\nx = { type = 'number' }\ny = { type = 'number' }\n",
+    );
+    for (index, (value, ticks, more)) in rules.iter().enumerate() {
+        let limit = if more.contains("below") { "" } else { "above = 1" };
+        source += &format!(
+            "[[rule]]\nname = 'r{index}'\nvalue = '{value}'\nwindow = '{ticks}00ms'\n{limit}\n{more}\n"
+        );
+    }
+    Arc::new(RuleSet::parse(&source).unwrap())
+}
+
+/// A window, beside a log of one record a batch from which everything can be summed afresh.
+struct Site {
+    window: Window,
+    log: Vec<(Tick, Batch)>,
+    tick: Tick,
+}
+
+impl Site {
+    fn new(rules: Arc<RuleSet>) -> Self {
+        Self { window: Window::new(rules, LogId(1)), log: Vec::new(), tick: Tick(900_000) }
+    }
+
+    fn take(&mut self, key: &str, value: i64) {
+        let columns = vec![vec![0], vec![value], vec![value / 3]];
+        let batch = Batch { records: 1, columns, dictionaries: vec![[key].into_iter().collect()] };
+        let (position, pane) = (self.log.len() as u64 + 1, Pane::of(self.window.rules(), &batch));
+        self.window.push_pane(self.tick, Span { first: position, last: position }, &pane);
+        self.log.push((self.tick, batch));
+    }
+
+    fn build_fill(&self) -> Option<Fill> {
+        let mut fill = self.window.wanted_fill()?;
+        fill.narrow();
+        let ticks = fill.ticks();
+        for ((tick, batch), position) in self.log.iter().zip(1..).filter(|((t, _), _)| ticks.contains(t)) {
+            fill.push(*tick, Span { first: position, last: position }, &Pane::of(fill.rules(), batch));
+        }
+        Some(fill)
+    }
+
+    fn fill(&mut self) {
+        self.build_fill().into_iter().for_each(|fill| self.window.handle_filled(fill));
+    }
+
+    fn save_and_restore(&mut self) {
+        self.window = Window::restore(self.window.save(), self.window.rules(), LogId(1)).unwrap();
+    }
+
+    /// A rule's sums from the log, for each key that has a record in its span. A plain rule has one key.
+    fn sum_afresh(&self, rules: &RuleSet, rule: &Rule) -> BTreeMap<GroupKey, Vec<i128>> {
+        let mut groups = BTreeMap::new();
+        let span = rule.span_at(self.tick.0);
+        for (tick, batch) in self.log.iter().filter(|(tick, _)| tick.0 >= span.start) {
+            let mut add = |key: GroupKey, row: &[i128]| {
+                let sums = groups.entry(key).or_insert_with(|| vec![0; row.len()]);
+                for ((sum, more), lookback) in sums.iter_mut().zip(row).zip(&rule.windows) {
+                    *sum += more * i128::from(lookback.ticks_at(self.tick.0).contains(&tick.0));
+                }
+            };
+            if rule.is_keyed() {
+                rule.accumulate_groups(batch, |key, row| add(key.to_key(), row));
+            } else {
+                add(GroupKey::new([""]), &Pane::of(rules, batch).sums_of(rule, None));
+            }
+        }
+        groups
+    }
+
+    /// Seals, and checks against the log all that the sealed tick gives out as exact.
+    fn seal(&mut self) -> SealedTick {
+        let sealed = self.window.seal(self.tick);
+        for (index, rule) in sealed.rules.rules().iter().enumerate() {
+            let caveat = sealed.caveats.iter().find(|(other, _)| *other == index).map(|(_, caveat)| caveat);
+            if caveat.is_some_and(|caveat| *caveat != Caveat::TooManyGroups) {
+                continue;
+            }
+            let start = self.log.partition_point(|(tick, _)| tick.0 < rule.span_at(self.tick.0).start);
+            let span = Span { first: start as u64 + 1, last: self.log.len() as u64 };
+            assert_eq!(sealed.spans[index], (start < self.log.len()).then_some(span));
+
+            let table = sealed.groups.iter().find(|(other, _)| *other == index).map(|(_, table)| table);
+            assert_eq!(
+                table.is_some(),
+                rule.is_keyed() && self.window.schedule.seals_groups_at(rule, self.tick)
+            );
+            let (truth, zeros) = (self.sum_afresh(&sealed.rules, rule), vec![0; rule.windows.len()]);
+            if let Some(table) = table {
+                for (_, key, sums) in table.iter() {
+                    assert_eq!(sums, truth.get(key).unwrap_or(&zeros), "{key:?}");
+                    assert!(
+                        truth.contains_key(key) || rule.key_limits.forget_after_ticks > 0,
+                        "{key:?} has left"
+                    );
+                }
+                assert!(caveat.is_some() || truth.keys().all(|key| table.get(key).is_some()));
+            } else if !rule.is_keyed() {
+                assert_eq!(sealed.sums[rule.range.clone()], **truth.values().next().unwrap_or(&zeros));
+            }
+        }
+        self.tick = self.tick + 1;
+        sealed
+    }
+}
+
+type Settings = (&'static str, u64, &'static str);
+
+#[derive(Clone, Debug)]
+enum Step {
+    Tick(Vec<(u8, i64)>),
+    Skip(u64),
+    SkipToBeat,
+    Install(Vec<Settings>),
+    BeginFill,
+    EndFill,
+    SaveAndRestore,
+}
+
+const VALUES: &[&str] = &["mean(x)", "variance(x)", "correlation(x, y)"];
+
+fn step() -> impl Strategy<Value = Step> {
+    let by = prop::sample::select(&["", "by = ['key']", "by = ['key']\nmax_groups = 4"][..]);
+    let rule = (prop::sample::select(VALUES), prop::sample::select(&[1, 7, 40, 6015][..]), by);
+    prop_oneof![
+        20 => prop::collection::vec((0..9u8, -1i64 << 30..1 << 30), 0..4).prop_map(Step::Tick),
+        8 => Just(Step::SkipToBeat),
+        1 => prop_oneof![0..50u64, 5900..6000u64].prop_map(Step::Skip),
+        2 => prop::collection::vec(rule, 1..4).prop_map(Step::Install),
+        2 => Just(Step::BeginFill),
+        2 => Just(Step::EndFill),
+        1 => Just(Step::SaveAndRestore),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn what_has_no_caveat_is_exact_whatever_is_installed_filled_and_saved(
+        steps in prop::collection::vec(step(), 0..300)
+    ) {
+        let first = rules(&[("correlation(x, y)", 40, ""), ("mean(x)", 40, "by = ['key']\nmax_groups = 4")]);
+        let (mut site, mut filling) = (Site::new(first), None);
+        for step in steps {
+            match step {
+                Step::Tick(records) => {
+                    records.into_iter().for_each(|(key, value)| site.take(&key.to_string(), value));
+                    site.seal();
+                }
+                Step::Skip(ticks) => site.tick = site.tick + ticks,
+                Step::SkipToBeat => site.tick = lookback::round_up(site.tick, 15),
+                Step::Install(new) => site.window.install(rules(&new), site.tick),
+                Step::BeginFill => filling = site.build_fill(),
+                Step::EndFill => filling.take().into_iter().for_each(|fill| site.window.handle_filled(fill)),
+                Step::SaveAndRestore => site.save_and_restore(),
+            }
+        }
+        site.fill();
+        prop_assert!(site.seal().caveats.iter().all(|(_, caveat)| *caveat == Caveat::TooManyGroups));
+    }
+}
+
+#[test]
+fn a_new_rule_is_filling_and_an_unchanged_one_is_not_even_if_the_log_falls_short() {
+    for by in ["", "by = ['key']"] {
+        let mut site = Site::new(rules(&[("mean(x)", 10, by)]));
+        let start = site.tick;
+        site.take("a", 5);
+        site.seal();
+        site.window.install(rules(&[("mean(x)", 10, by), ("mean(y)", 10, by)]), site.tick);
+        assert_eq!(site.seal().caveats, [(1, Caveat::Filling)]);
+
+        let mut fill = site.build_fill().unwrap();
+        fill.gaps.note(Caveat::LacksField("y".into()), start);
+        site.window.handle_filled(fill);
+        while site.tick < start + 10 {
+            assert_eq!(site.seal().caveats, [(1, Caveat::LacksField("y".into()))]);
+        }
+        assert_eq!(site.seal().caveats, []);
+    }
+}
+
+#[test]
+fn a_loss_is_a_caveat_for_each_rule_until_it_leaves_that_rules_window() {
+    let mut site = Site::new(rules(&[("mean(x)", 1, ""), ("mean(x)", 2, "")]));
+    site.window.note_loss(site.tick);
+    assert_eq!([(); 3].map(|()| site.seal().caveats.len()), [2, 1, 0]);
+}
+
+#[test]
+fn old_eras_and_fills_are_freed() {
+    let mut site = Site::new(rules(&[("mean(x)", 5, "")]));
+    for round in 0..100 {
+        let changing = ["mean(y)", "variance(y)"][round % 2];
+        site.window.install(rules(&[("mean(x)", 5, ""), (changing, 5, "")]), site.tick);
+        site.take("a", 1);
+        site.fill();
+        assert_eq!(site.seal().caveats, []);
+        assert!(site.window.eras.len() <= 6 && site.window.fills.len() <= 5);
+    }
+}
