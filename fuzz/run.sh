@@ -8,11 +8,12 @@ targets=${*:2}
 targets=${targets:-$(cargo fuzz list --fuzz-dir .)}
 samples=../crates/ingest/tests/samples
 
-mkdir -p corpus/{arrow,config,expression,gzip,json,log,otlp,wire}
+mkdir -p corpus/{arrow,config,expression,gzip,json,log,log_format,otlp,wire}
 cp $samples/*.arrows corpus/arrow
 cp $samples/otlp.* corpus/otlp
 cp $samples/records.* corpus/json
 cp ../examples/*.toml $samples/rules.toml corpus/config
+cp access.log corpus/log_format
 gzip -c $samples/records.ndjson >corpus/gzip/records
 number=0
 while read -r line; do printf '%b' "$line" >corpus/expression/$((++number)); done <expressions.txt

@@ -6,6 +6,7 @@
 mod arrow;
 mod format;
 mod json;
+mod log_format;
 mod otlp;
 mod outcome;
 mod paths;
@@ -20,6 +21,7 @@ use flate2::bufread::MultiGzDecoder;
 use safezone_rules::{Batch, RuleSet};
 
 pub use crate::format::{Encoding, Format};
+pub use crate::log_format::{LogFormat, LogFormatError};
 pub use crate::otlp::otlp_response;
 pub use crate::outcome::{DecodeError, Decoded, Flaws, Problem};
 use crate::paths::Paths;

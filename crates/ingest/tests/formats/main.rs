@@ -4,6 +4,7 @@ mod bounds;
 mod clients;
 mod json;
 mod late;
+mod log_formats;
 
 use safezone_ingest::{Decoded, Decoder, Limits};
 use safezone_rules::{Batch, RuleSet};

@@ -4,7 +4,7 @@ use safezone_site::tail::{self, TailArgs};
 
 use crate::runtime;
 
-/// Send a JSON access log to a site, each line once, across rotation and restarts
+/// Send an access log to a site, each line once, across rotation and restarts
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

@@ -1,81 +1,99 @@
 //! A log and the files that it has been rotated into.
 //!
-//! All of them are followed at once, since a server writes to the old file until it is told to reopen.
+//! Only what was written to the log itself is ever sent. A file that turns up beside it is read in two cases: it is
+//! the copy of a followed file that has been truncated or compressed, and is then read from where that one had come
+//! to; or it was the log for a while in which nobody was looking. Backups and unpacked archives are neither.
 
-use std::collections::HashSet;
-use std::ffi::OsStr;
-use std::fs::{self, File};
-use std::io;
+use std::collections::{HashSet, VecDeque};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io};
 
 use anyhow::Context;
+use serde::{Deserialize, Serialize};
 
-use super::cursor::{self, Cursor, HEAD_BYTES, Identity};
+use super::cursor::{Cursor, FirstLine};
+use super::rotations::{self, Rotation};
+use super::source::{Identity, Source};
 use crate::files;
 
-/// How long a file that has been moved away or deleted is still read, after its last line.
+/// A server writes to the old file until it is told to reopen, so a rotated file is followed until it has been quiet
+/// for this long, and has been deleted or is no longer among the newest few.
 const LINGER: Duration = Duration::from_secs(60);
+const NEWEST_FILES: usize = 4;
+/// How many files that are done with are still known by their first lines.
+const MAX_FINISHED: usize = 256;
 
 pub struct Batch {
-    pub key: String,
+    /// With `number`, what the site knows the batch by.
+    pub stream: u64,
+    pub number: u32,
     pub lines: Vec<u8>,
+    /// If an earlier run may have sent it, when that one chose it.
+    pub chosen_earlier: Option<SystemTime>,
+}
+
+/// What is kept across restarts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct State {
+    /// Random, so that no two shippers share it.
+    stream: u64,
+    /// The number of the last batch that was chosen, and when that was.
+    number: u32,
+    chosen: SystemTime,
+    /// The log's time of modification when it was last looked at. A file that is older was not the log after that.
+    looked: SystemTime,
+    /// Oldest first.
+    cursors: Vec<Cursor>,
+    finished: VecDeque<FirstLine>,
 }
 
 pub struct Follower {
     log: PathBuf,
-    state: PathBuf,
-    /// Oldest first.
+    state_file: PathBuf,
+    /// Its cursors are those that were last saved. The current ones are in `followed`.
+    state: State,
     followed: Vec<Followed>,
-    saved: Vec<Cursor>,
+    /// Cursors whose files have to be found again, after a start or a truncation.
+    orphans: Vec<Cursor>,
+    /// The log's first line just before the directory was last listed.
+    listed_at: Option<FirstLine>,
 }
 
 struct Followed {
     cursor: Cursor,
-    /// None after a start, until the file has been found again.
-    file: Option<File>,
-    last_seen: Instant,
-}
-
-/// A file that is there now.
-struct Found {
-    file: File,
-    identity: Identity,
-    is_live: bool,
-    /// It begins as the live file does, so `copytruncate` is making it.
-    is_copy: bool,
+    source: Source,
+    /// Since when it has had nothing to send.
+    quiet_since: Option<Instant>,
 }
 
 impl Follower {
     /// With no saved state, begins after what the files hold; or, with `from_start`, before the live one's.
-    pub fn open(log: &Path, state: &Path, from_start: bool) -> anyhow::Result<Self> {
-        let cursors: Vec<Cursor> = match files::read_if_present(state)? {
+    pub fn open(log: &Path, state_file: &Path, from_start: bool) -> anyhow::Result<Self> {
+        let state = match files::read_if_present(state_file)? {
             Some(json) => {
                 serde_json::from_slice(&json).context("it is damaged; remove it to start afresh")?
             }
-            None => {
-                let old = find(log)?.into_iter().filter(|found| !(found.is_live && from_start));
-                old.map(|found| Cursor::at_end(&found.file)).collect::<io::Result<_>>()?
-            }
+            None => State::first(log, from_start)?,
         };
-        files::replace(state, &serde_json::to_vec(&cursors)?)?;
-        let followed = cursors.iter().cloned().map(|cursor| Followed::new(cursor, None)).collect();
-        Ok(Self { log: log.into(), state: state.into(), followed, saved: cursors })
+        files::replace(state_file, &serde_json::to_vec(&state)?)?;
+        let orphans = state.cursors.clone();
+        Ok(Self {
+            log: log.into(),
+            state_file: state_file.into(),
+            state,
+            followed: Vec::new(),
+            orphans,
+            listed_at: None,
+        })
     }
 
     /// The next batch. It is the same one, also after a restart, until [`Self::advance`].
     pub fn next(&mut self) -> io::Result<Option<Batch>> {
         self.survey()?;
-        let unfinished = self.followed.iter().position(|followed| followed.cursor.sending_bytes > 0);
-        let candidates = unfinished.map_or(0..self.followed.len(), |index| index..index + 1);
-        let mut batch = None;
-        for Followed { cursor, file, last_seen } in &mut self.followed[candidates] {
-            let lines = file.as_ref().map_or(Ok(Vec::new()), |file| cursor.choose(file))?;
-            if !lines.is_empty() {
-                (batch, *last_seen) = (Some(Batch { key: cursor.key(), lines }), Instant::now());
-                break;
-            }
-        }
+        let batch = self.choose()?;
+        self.retire_quiet_files()?;
         self.save()?;
         Ok(batch)
     }
@@ -85,222 +103,204 @@ impl Follower {
         self.followed.iter_mut().for_each(|followed| followed.cursor.advance());
     }
 
+    /// Goes on as another shipper would, because the site has seen higher numbers from this one.
+    pub fn rename_stream(&mut self) -> io::Result<()> {
+        self.state.stream = rand::random();
+        self.write_state()
+    }
+
     pub fn save(&mut self) -> io::Result<()> {
-        let cursors: Vec<Cursor> = self.followed.iter().map(|followed| followed.cursor.clone()).collect();
-        if cursors != self.saved {
-            files::replace(&self.state, &serde_json::to_vec(&cursors)?)?;
-            self.saved = cursors;
+        let followed = self.followed.iter().map(|followed| &followed.cursor);
+        let cursors: Vec<Cursor> = self.orphans.iter().chain(followed).cloned().collect();
+        if cursors == self.state.cursors {
+            return Ok(());
         }
-        Ok(())
+        self.state.cursors = cursors;
+        self.write_state()
+    }
+
+    fn write_state(&self) -> io::Result<()> {
+        files::replace(&self.state_file, &serde_json::to_vec(&self.state)?)
+    }
+
+    fn choose(&mut self) -> io::Result<Option<Batch>> {
+        let state = &mut self.state;
+        if let Some(Followed { cursor, source, .. }) =
+            self.followed.iter_mut().find(|it| it.cursor.is_sending())
+        {
+            let lines = cursor.choose(source)?;
+            if !lines.is_empty() {
+                let chosen_earlier = Some(state.chosen);
+                return Ok(Some(Batch { stream: state.stream, number: state.number, lines, chosen_earlier }));
+            }
+            // If the file has just been truncated, the batch is found in its copy next time.
+            if cursor.fits(source)? {
+                cursor.advance();
+            }
+            return Ok(None);
+        }
+        for Followed { cursor, source, quiet_since } in &mut self.followed {
+            let lines = cursor.choose(source)?;
+            if !lines.is_empty() {
+                (state.number, state.chosen, *quiet_since) =
+                    (state.number.wrapping_add(1), SystemTime::now(), None);
+                return Ok(Some(Batch {
+                    stream: state.stream,
+                    number: state.number,
+                    lines,
+                    chosen_earlier: None,
+                }));
+            }
+            quiet_since.get_or_insert_with(Instant::now);
+        }
+        Ok(None)
     }
 
     /// Matches the cursors with the files that are there now.
     fn survey(&mut self) -> io::Result<()> {
-        let mut found = find(&self.log)?;
-        let mut orphans = Vec::new();
+        // Truncations are looked for before copies. `copytruncate` copies first, so the copy is then sure to be there.
         for followed in std::mem::take(&mut self.followed) {
-            let same = found.iter().position(|found| found.identity == followed.cursor.identity);
-            let file = same.map(|index| &found[index].file).or(followed.file.as_ref());
-            if !file.map_or(Ok(false), |file| followed.cursor.fits(file))? {
-                orphans.push(followed.cursor);
-            } else if let Some(index) = same {
-                self.followed.push(Followed::new(followed.cursor, Some(found.remove(index).file)));
-            } else if followed.last_seen.elapsed() < LINGER || followed.has_unread()? {
-                self.followed.push(followed);
+            match followed.cursor.fits(&followed.source)? {
+                true => self.followed.push(followed),
+                false => self.orphans.push(followed.cursor),
             }
         }
-        for orphan in orphans {
-            self.move_to_copy(orphan, &mut found)?;
+        let mut live = Source::open(&self.log)?;
+        let looked = live.as_ref().map(|live| live.metadata()?.modified()).transpose()?;
+        // While the log begins as it did before the last listing, it has not been rotated since.
+        let first_line = live.as_ref().map(FirstLine::of).transpose()?.flatten();
+        let is_unrotated = first_line.is_some()
+            && std::mem::replace(&mut self.listed_at, first_line) == first_line
+            && live.as_ref().is_some_and(|live| self.cursor_of(live).is_some());
+        if !self.orphans.is_empty() || !is_unrotated {
+            let since = if self.orphans.is_empty() { self.state.looked } else { SystemTime::UNIX_EPOCH };
+            let mut rotations = rotations::list(&self.log, since)?;
+            // Read after the listing, so that a copy that is being made of the log is known for one.
+            let live_line = live.as_ref().map(FirstLine::of).transpose()?.flatten();
+            for orphan in std::mem::take(&mut self.orphans) {
+                self.find_again(orphan, &mut live, &mut rotations)?;
+            }
+            self.adopt_missed(rotations, live_line)?;
         }
-        let new = found.into_iter().filter(|found| !found.is_copy);
-        self.followed.extend(new.map(|found| Followed::new(Cursor::new(found.identity), Some(found.file))));
+        if let Some(live) = live.filter(|live| self.cursor_of(live).is_none()) {
+            self.follow(Cursor::new(&live), live);
+        }
+        self.state.looked = looked.unwrap_or(self.state.looked);
         Ok(())
     }
 
-    /// A cursor whose file has been truncated goes on in the copy that was made first, if there is one.
-    fn move_to_copy(&mut self, mut cursor: Cursor, found: &mut Vec<Found>) -> io::Result<()> {
-        if cursor.seen_bytes() == 0 {
-            return Ok(());
-        }
-        for index in 0..found.len() {
-            if cursor.follow_into(&found[index].file)? {
-                self.followed.push(Followed::new(cursor, Some(found.remove(index).file)));
-                return Ok(());
+    fn cursor_of(&self, source: &Source) -> Option<&Cursor> {
+        self.followed
+            .iter()
+            .map(|followed| &followed.cursor)
+            .find(|cursor| cursor.identity == source.identity)
+    }
+
+    fn follow(&mut self, mut cursor: Cursor, source: Source) {
+        cursor.identity = source.identity;
+        self.followed.push(Followed { cursor, source, quiet_since: None });
+    }
+
+    /// Goes on in the cursor's own file under whatever name, or else in a copy that holds all that it has seen.
+    fn find_again(
+        &mut self,
+        orphan: Cursor,
+        live: &mut Option<Source>,
+        rotations: &mut Vec<Rotation>,
+    ) -> io::Result<()> {
+        let mut fitting = Vec::new();
+        for (index, source) in rotations.iter().map(|rotation| &rotation.source).chain(&*live).enumerate() {
+            let is_own = source.identity == orphan.identity;
+            if (is_own || orphan.seen_bytes() > 0)
+                && self.cursor_of(source).is_none()
+                && orphan.fits(source)?
+            {
+                fitting.push((!is_own, index));
             }
         }
-        tracing::warn!(read_bytes = cursor.seen_bytes(), "a file is gone; any lines after those are lost");
+        let source = match fitting.into_iter().min() {
+            Some((_, index)) if index < rotations.len() => Some(rotations.remove(index).source),
+            Some(_) => live.take(),
+            None => None,
+        };
+        match source {
+            Some(source) => self.follow(orphan, source),
+            None if orphan.seen_bytes() == 0 => {}
+            None => {
+                tracing::warn!(
+                    read_bytes = orphan.seen_bytes(),
+                    "a file is gone; any lines after those are lost"
+                );
+                self.state.finish(orphan.first_line);
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows the files that were the log since it was last looked at: those that have been modified since,
+    /// and that are no copy of any other.
+    fn adopt_missed(&mut self, mut rotations: Vec<Rotation>, live_line: Option<FirstLine>) -> io::Result<()> {
+        let mut known: HashSet<FirstLine> = self.state.finished.iter().copied().chain(live_line).collect();
+        for Followed { cursor, source, .. } in &self.followed {
+            known.extend(cursor.first_line.into_iter().chain(FirstLine::of(source)?));
+        }
+        rotations.retain(|rotation| {
+            rotation.modified >= self.state.looked
+                && self.cursor_of(&rotation.source).is_none()
+                && rotation.first_line.is_some_and(|line| known.insert(line))
+        });
+        rotations.sort_by_key(|rotation| rotation.modified);
+        rotations.into_iter().for_each(|Rotation { source, .. }| self.follow(Cursor::new(&source), source));
+        Ok(())
+    }
+
+    fn retire_quiet_files(&mut self) -> io::Result<()> {
+        let live = fs::metadata(&self.log).ok().map(|live| Identity::of(&live));
+        let count = self.followed.len();
+        for (index, followed) in std::mem::take(&mut self.followed).into_iter().enumerate() {
+            let is_quiet = followed.quiet_since.is_some_and(|since| since.elapsed() >= LINGER);
+            let is_done = is_quiet
+                && Some(followed.source.identity) != live
+                && (index + NEWEST_FILES < count || followed.source.metadata()?.nlink() == 0);
+            match is_done {
+                true => self.state.finish(followed.cursor.first_line),
+                false => self.followed.push(followed),
+            }
+        }
         Ok(())
     }
 }
 
-impl Followed {
-    fn new(cursor: Cursor, file: Option<File>) -> Self {
-        Self { cursor, file, last_seen: Instant::now() }
-    }
-
-    fn has_unread(&self) -> io::Result<bool> {
-        self.file.as_ref().map_or(Ok(false), |file| Ok(!self.cursor.clone().choose(file)?.is_empty()))
-    }
-}
-
-/// The log's rotated files, oldest first, and then the log itself.
-fn find(log: &Path) -> io::Result<Vec<Found>> {
-    let mut found = Vec::new();
-    for entry in fs::read_dir(files::parent(log))? {
-        let entry = entry?;
-        let is_live = Some(entry.file_name().as_os_str()) == log.file_name();
-        if is_live || is_rotation(&entry.file_name(), log) {
-            match File::open(entry.path()) {
-                Ok(file) => {
-                    found.push(Found { identity: Identity::of(&file)?, file, is_live, is_copy: false })
-                }
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
+impl State {
+    fn first(log: &Path, from_start: bool) -> io::Result<Self> {
+        let (now, cursors, finished) = (SystemTime::now(), Vec::new(), VecDeque::new());
+        let mut state = Self {
+            stream: rand::random(),
+            number: 0,
+            chosen: now,
+            looked: SystemTime::UNIX_EPOCH,
+            cursors,
+            finished,
+        };
+        let mut rotations = rotations::list(log, SystemTime::UNIX_EPOCH)?;
+        rotations.sort_by_key(|rotation| rotation.modified);
+        for mut rotation in rotations {
+            state.looked = rotation.modified;
+            state.finish(rotation.first_line);
+            // The server may not have let go of the newest one yet.
+            if !rotation.is_compressed {
+                state.cursors = vec![Cursor::at_end(&mut rotation.source)?];
             }
         }
-    }
-    found.sort_by_cached_key(|found| (found.is_live, found.file.metadata().and_then(|m| m.modified()).ok()));
-    if let Some((live, rotated)) = found.split_last_mut().filter(|(last, _)| last.is_live) {
-        let live_head = cursor::read(&live.file, 0, HEAD_BYTES)?;
-        for rotated in rotated {
-            rotated.is_copy = live_head.starts_with(&cursor::read(&rotated.file, 0, HEAD_BYTES)?);
+        if let Some(mut live) = Source::open(log)? {
+            state.looked = live.metadata()?.modified()?;
+            state.cursors.push(if from_start { Cursor::new(&live) } else { Cursor::at_end(&mut live)? });
         }
-    }
-    // A rename during the listing can show one file under two names.
-    let mut seen = HashSet::new();
-    found.retain(|found| seen.insert(found.identity));
-    Ok(found)
-}
-
-/// `access.log.1` and `access.log-20270104` are rotations of `access.log`. `access.log.2.gz` is not read.
-fn is_rotation(name: &OsStr, log: &Path) -> bool {
-    let suffix = name.as_encoded_bytes().strip_prefix(log.file_name().unwrap_or_default().as_encoded_bytes());
-    matches!(suffix, Some([b'.' | b'-', rest @ ..]) if rest.iter().all(|b| b.is_ascii_digit() || b"-_.".contains(b)))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-    use std::io::Write;
-
-    use super::*;
-
-    /// A log, and a site that counts each key once.
-    struct Bench {
-        dir: tempfile::TempDir,
-        taken: BTreeMap<String, Vec<u8>>,
+        Ok(state)
     }
 
-    impl Bench {
-        fn new() -> Self {
-            Self { dir: tempfile::tempdir().unwrap(), taken: BTreeMap::new() }
-        }
-
-        fn path(&self, name: &str) -> PathBuf {
-            self.dir.path().join(name)
-        }
-
-        fn write(&self, name: &str, text: &str) {
-            let mut file = File::options().create(true).append(true).open(self.path(name)).unwrap();
-            file.write_all(text.as_bytes()).unwrap();
-        }
-
-        fn rename(&self, from: &str, to: &str) {
-            fs::rename(self.path(from), self.path(to)).unwrap();
-        }
-
-        fn start(&self) -> Follower {
-            Follower::open(&self.path("log"), &self.path("state"), false).unwrap()
-        }
-
-        fn send_one(&mut self, follower: &mut Follower) -> bool {
-            follower.next().unwrap().map(|batch| self.taken.entry(batch.key).or_insert(batch.lines)).is_some()
-        }
-
-        /// Sends all there is, and gives every line that has been counted.
-        fn drain(&mut self, follower: &mut Follower) -> String {
-            while self.send_one(follower) {
-                follower.advance();
-            }
-            let mut lines: Vec<_> =
-                self.taken.values().flat_map(|t| str::from_utf8(t).unwrap().lines()).collect();
-            lines.sort_unstable();
-            lines.join(" ")
-        }
-    }
-
-    #[test]
-    fn old_lines_are_left_and_half_a_line_waits() {
-        let mut bench = Bench::new();
-        bench.write("log.1", "older\n");
-        bench.write("log", "old\na");
-        let mut follower = bench.start();
-        bench.write("log", "1\nb");
-        assert_eq!(bench.drain(&mut follower), "a1");
-        bench.write("log", "2\n");
-        assert_eq!(bench.drain(&mut follower), "a1 b2");
-    }
-
-    #[test]
-    fn a_crash_after_sending_repeats_the_same_batch_though_the_log_has_grown() {
-        let mut bench = Bench::new();
-        let mut follower = bench.start();
-        bench.write("log", "a\n");
-        bench.send_one(&mut follower);
-        bench.write("log", "b\n");
-        assert_eq!(bench.drain(&mut bench.start()), "a b");
-    }
-
-    #[test]
-    fn lines_written_to_the_old_file_after_a_rotation_count() {
-        let mut bench = Bench::new();
-        let mut follower = bench.start();
-        bench.write("log", "a\n");
-        bench.drain(&mut follower);
-        bench.rename("log", "log.1");
-        bench.write("log", "c\n");
-        bench.drain(&mut follower);
-        bench.write("log.1", "b\n");
-        fs::remove_file(bench.path("log.1")).unwrap();
-        assert_eq!(bench.drain(&mut follower), "a b c");
-    }
-
-    #[test]
-    fn two_rotations_while_it_is_down_lose_nothing() {
-        let mut bench = Bench::new();
-        let mut follower = bench.start();
-        bench.write("log", "a\n");
-        bench.drain(&mut follower);
-        bench.write("log", "b\n");
-        bench.rename("log", "log.2");
-        bench.write("log.1", "c\n");
-        bench.write("log.3.gz", "compressed\n");
-        bench.write("log", "d\n");
-        assert_eq!(bench.drain(&mut bench.start()), "a b c d");
-    }
-
-    #[test]
-    fn copying_and_truncating_doubles_nothing() {
-        let mut bench = Bench::new();
-        let mut follower = bench.start();
-        bench.write("log", "a\n");
-        bench.drain(&mut follower);
-        bench.write("log.1", "a\n");
-        assert_eq!(bench.drain(&mut follower), "a");
-        bench.write("log.1", "b\n");
-        fs::write(bench.path("log"), "c\nd\ne\n").unwrap();
-        assert_eq!(bench.drain(&mut follower), "a b c d e");
-    }
-
-    #[test]
-    fn a_copy_that_lacks_the_last_lines_sent_is_not_sent_again() {
-        let mut bench = Bench::new();
-        let mut follower = bench.start();
-        let many = "a\n".repeat(HEAD_BYTES as usize);
-        bench.write("log.1", &many);
-        bench.write("log", &format!("{many}b\n"));
-        let before = bench.drain(&mut follower);
-        fs::write(bench.path("log"), "c\n").unwrap();
-        assert_eq!(bench.drain(&mut follower), before + " c");
+    fn finish(&mut self, first_line: Option<FirstLine>) {
+        self.finished.extend(first_line);
+        self.finished.drain(..self.finished.len().saturating_sub(MAX_FINISHED));
     }
 }

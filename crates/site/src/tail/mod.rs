@@ -1,37 +1,44 @@
-//! `safezone tail`: a JSON access log to a site, each line once.
+//! `safezone tail`: an access log to a site, each line once.
 //!
-//! A batch's extent is saved before it is sent, and its idempotency key is made of its file and offset. So after a
-//! crash the very same batch goes again under the very same key, and the site counts it once.
+//! A batch's extent and number are saved before it is sent. So after a crash the very same batch goes again under the
+//! very same number, and the site counts it once.
 
 mod cursor;
+mod deliver;
 mod follower;
+mod rotations;
+mod source;
+#[cfg(test)]
+mod tests;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use axum::body::Bytes;
-use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
-use follower::Follower;
-use safezone_net::{Client, ClientArgs, ClientError};
+use safezone_ingest::{LogFormat, Problem};
+use safezone_net::ClientArgs;
 use tokio::time::sleep;
 
+use self::deliver::{Delivery, deliver};
+use self::follower::Follower;
 use crate::{Answer, files};
 
 const POLL: Duration = Duration::from_millis(100);
-const RETRY: Duration = Duration::from_millis(500);
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A log with a flaw in every batch would otherwise cause ten warnings a second.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The flags of `safezone tail`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct TailArgs {
-    /// The log, with one JSON object a line
+    /// The log, which may be compressed with gzip
     pub file: PathBuf,
     /// A file in which to keep how far the log has been sent
     #[arg(long, value_name = "FILE")]
     pub state: PathBuf,
-    /// On the first run, also send the lines that are there already; they count as if they were new
+    /// How lines that are not JSON are laid out: `combined`, `common`, or the text of an nginx log_format
+    #[arg(long, value_name = "FORMAT", default_value = "combined", env = "SAFEZONE_LOG_FORMAT")]
+    pub log_format: LogFormat,
+    /// On the first run, also send the lines that are there already; the site takes those that are not late
     #[arg(long)]
     pub from_start: bool,
     #[command(flatten)]
@@ -46,53 +53,77 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let cannot_keep = || format!("cannot keep --state {}", args.state.display());
     let _lock = files::lock(&args.state.with_added_extension("lock")).with_context(cannot_keep)?;
     let mut follower = Follower::open(&args.file, &args.state, args.from_start).with_context(cannot_keep)?;
+    let mut flaws = Flaws::default();
     tracing::info!(file = %args.file.display(), site = client.url(), "following");
     while !stop.is_cancelled() {
+        flaws.warn();
         let batch = follower.next().with_context(|| format!("cannot follow {}", args.file.display()))?;
         let Some(batch) = batch else {
             sleep(POLL).await;
             continue;
         };
-        let is_small = batch.lines.len() < cursor::BATCH_BYTES / 2;
-        let delivery = stop.run_until_cancelled(deliver(&client, &batch.key, batch.lines.into()));
-        if delivery.await.transpose()?.is_some() {
-            follower.advance();
+        let records = to_json(&args.log_format, &batch.lines, &mut flaws);
+        match stop.run_until_cancelled(deliver(&client, &batch, records.into())).await.transpose()? {
+            Some(Delivery::Done(answer)) => {
+                follower.advance();
+                answer.into_iter().for_each(|answer| flaws.add(answer));
+            }
+            Some(Delivery::Overtaken) => {
+                tracing::warn!(
+                    "--state is an old copy, or another tail has a copy of it; going on under a new name"
+                );
+                follower.rename_stream().with_context(cannot_keep)?;
+            }
+            None => {}
         }
         // Lines that trickle in are gathered, or each would cost an fsync here and one at the site.
-        if is_small {
+        if (batch.lines.len() as u64) < cursor::BATCH_BYTES / 2 {
             sleep(POLL).await;
         }
     }
     follower.save().with_context(cannot_keep)
 }
 
-async fn deliver(client: &Client, key: &str, lines: Bytes) -> anyhow::Result<()> {
-    let mut last_complaint = String::new();
-    loop {
-        let request = client.post("/v1/records").timeout(ANSWER_TIMEOUT).body(lines.clone());
-        let request = request.header(CONTENT_TYPE, "application/x-ndjson").header("idempotency-key", key);
-        match client.send(request).await {
-            Ok(response) => {
-                if let Ok(Answer { rejected: rejected @ 1.., errors, .. }) = response.json().await {
-                    tracing::warn!(rejected, first = ?errors.first(), "the site turned lines away");
-                }
-                return Ok(());
-            }
-            Err(ClientError::Refused { status: StatusCode::BAD_REQUEST, message }) => {
-                tracing::error!(message, bytes = lines.len(), "the site cannot read a batch; skipping it");
-                return Ok(());
-            }
-            Err(error @ ClientError::Refused { status, .. })
-                if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS =>
-            {
-                return Err(error).context("the site will not take the log; no line has been skipped");
-            }
-            Err(error) if error.to_string() == last_complaint => {}
-            Err(error) => {
-                last_complaint = error.to_string();
-                tracing::warn!(error = last_complaint, "cannot deliver; will keep trying");
-            }
+fn to_json(format: &LogFormat, lines: &[u8], flaws: &mut Flaws) -> Vec<u8> {
+    let (mut records, mut start) = (Vec::with_capacity(lines.len()), 0);
+    for end in memchr::memchr_iter(b'\n', lines) {
+        flaws.unmatched += u64::from(!format.write_json(&lines[start..end], &mut records));
+        records.push(b'\n');
+        start = end + 1;
+    }
+    records.extend_from_slice(&lines[start..]);
+    records
+}
+
+/// What has been wrong with the lines since the last warning.
+#[derive(Default)]
+struct Flaws {
+    unmatched: u64,
+    rejected: u64,
+    late: u64,
+    unreadable: u64,
+    first: Option<Problem>,
+    warned: Option<Instant>,
+}
+
+impl Flaws {
+    fn add(&mut self, answer: Answer) {
+        self.rejected += u64::from(answer.rejected);
+        self.late += u64::from(answer.late);
+        self.unreadable += u64::from(answer.unreadable);
+        self.first = self.first.take().or(answer.errors.into_iter().next());
+    }
+
+    fn warn(&mut self) {
+        let Self { unmatched, rejected, late, unreadable, ref first, warned } = *self;
+        if rejected + late + unreadable == 0 || warned.is_some_and(|at| at.elapsed() < WARNING_INTERVAL) {
+            return;
         }
-        sleep(RETRY).await;
+        let first = match unmatched {
+            0 => first.as_ref().map(|problem| &*problem.reason),
+            _ => Some("a line is not JSON, and does not fit --log-format"),
+        };
+        tracing::warn!(rejected, late, unreadable, first, "the site could not use all of the lines");
+        *self = Self { warned: Some(Instant::now()), ..Self::default() };
     }
 }

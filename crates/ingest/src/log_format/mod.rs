@@ -1,0 +1,188 @@
+//! Lines of a web server's access log, rewritten as JSON records.
+//!
+//! Each variable of the format becomes a key of the same name. The rest of the way is then that of any JSON, so a
+//! line adds the same to every sum as the record that nginx would have logged with `escape=json`.
+
+mod template;
+
+use std::str::FromStr;
+
+pub use self::template::LogFormatError;
+
+/// How a log's lines are laid out: `combined`, `common`, or an nginx `log_format`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogFormat {
+    /// What comes before the first variable.
+    prefix: Vec<u8>,
+    variables: Vec<Variable>,
+    escape: Escape,
+    /// The variable that is also given as `time`.
+    time: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Escape {
+    /// nginx writes a quote as `\x22`, and Apache as `\"`.
+    Backslash,
+    None,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Variable {
+    name: String,
+    /// The text that follows it. Only the last variable may have none, and then runs to the end of the line.
+    end: Vec<u8>,
+    kind: Kind,
+}
+
+/// The variables that need more than to be read up to their end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Plain,
+    /// `GET /path HTTP/1.1`, whose parts are given too.
+    Request,
+    /// `04/Jan/2027:18:50:08 +0000`, which has a space.
+    LocalTime,
+    /// `0.003, 0.120 : 0.050`, when several upstreams were tried.
+    UpstreamList,
+    /// Apache writes a dash for an empty body.
+    BodyBytes,
+}
+
+impl Default for LogFormat {
+    fn default() -> Self {
+        template::combined()
+    }
+}
+
+impl FromStr for LogFormat {
+    type Err = LogFormatError;
+
+    fn from_str(text: &str) -> Result<Self, LogFormatError> {
+        template::parse(text)
+    }
+}
+
+impl LogFormat {
+    /// Appends one line, given without its newline, to `out` as a JSON object. A line that is JSON already is
+    /// copied. So is one that does not fit the format, for the decoder to reject and count; the result is then false.
+    pub fn write_json(&self, line: &[u8], out: &mut Vec<u8>) -> bool {
+        let start = out.len();
+        let is_json = line.trim_ascii_start().first().is_none_or(|first| *first == b'{');
+        let may_fit = !is_json || self.prefix.starts_with(b"{");
+        if may_fit && self.convert(line.strip_suffix(b"\r").unwrap_or(line), out).is_some() {
+            return true;
+        }
+        out.truncate(start);
+        out.extend_from_slice(line);
+        is_json
+    }
+
+    fn convert(&self, line: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        let mut rest = line.strip_prefix(&*self.prefix)?;
+        out.push(b'{');
+        for (index, variable) in self.variables.iter().enumerate() {
+            let value = rest.split_off(..variable.length_in(rest, self.escape)?)?;
+            rest = &rest[variable.end.len()..];
+            let value = if variable.kind == Kind::BodyBytes && value == b"-" { b"0" } else { value };
+            self.write_member(&variable.name, value, out);
+            if self.time == Some(index) {
+                self.write_member("time", value, out);
+            }
+            if variable.kind == Kind::Request {
+                self.write_request_parts(value, out);
+            }
+        }
+        out.pop_if(|last| *last == b',');
+        out.push(b'}');
+        // Many a log has a few more fields than the format that it is known by.
+        matches!(rest, [] | [b' ', ..]).then_some(())
+    }
+
+    fn write_request_parts(&self, request: &[u8], out: &mut Vec<u8>) {
+        let (Some(first), Some(last)) = (memchr::memchr(b' ', request), memchr::memrchr(b' ', request))
+        else {
+            return;
+        };
+        if first < last {
+            self.write_member("request_method", &request[..first], out);
+            self.write_member("request_uri", &request[first + 1..last], out);
+            self.write_member("server_protocol", &request[last + 1..], out);
+        }
+    }
+
+    /// Writes `"name":"value",`. A dash is how a text log says that there is no value.
+    fn write_member(&self, name: &str, value: &[u8], out: &mut Vec<u8>) {
+        let mut rest = if value == b"-" { &[] } else { value };
+        for part in [b"\"", name.as_bytes(), b"\":\""] {
+            out.extend_from_slice(part);
+        }
+        while let Some(at) = rest.iter().position(|byte| matches!(byte, b'"' | b'\\' | ..b' ')) {
+            out.extend_from_slice(&rest[..at]);
+            let (byte, length) = self.escape.unescape(&rest[at..]);
+            match byte {
+                b'"' | b'\\' => out.extend([b'\\', byte]),
+                ..b' ' => out.extend(format!("\\u{byte:04x}").bytes()),
+                _ => out.push(byte),
+            }
+            rest = &rest[at + length..];
+        }
+        out.extend_from_slice(rest);
+        out.extend_from_slice(b"\",");
+    }
+}
+
+impl Escape {
+    /// The byte that `text` starts with, and how many bytes it is written in.
+    fn unescape(self, text: &[u8]) -> (u8, usize) {
+        let hex = |digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
+        match (self, text) {
+            (Self::Backslash, [b'\\', byte @ (b'"' | b'\\'), ..]) => (*byte, 2),
+            (Self::Backslash, [b'\\', b'x', _, _, ..]) => {
+                hex(&text[2..4]).map_or((b'\\', 1), |byte| (byte, 4))
+            }
+            _ => (text[0], 1),
+        }
+    }
+}
+
+impl Variable {
+    fn new(name: String, end: &[u8]) -> Self {
+        let kind = match &*name {
+            "request" => Kind::Request,
+            "time_local" => Kind::LocalTime,
+            "body_bytes_sent" => Kind::BodyBytes,
+            name if name.starts_with("upstream_") => Kind::UpstreamList,
+            _ => Kind::Plain,
+        };
+        Self { name, end: end.to_vec(), kind }
+    }
+
+    /// The length of this variable's value at the start of `text`, if its end is there.
+    fn length_in(&self, text: &[u8], escape: Escape) -> Option<usize> {
+        let Some(&first) = self.end.first() else { return Some(text.len()) };
+        let mut inner_spaces = match self.kind {
+            Kind::Request if first == b' ' => 2,
+            Kind::LocalTime if first == b' ' => 1,
+            _ => 0,
+        };
+        let mut at = 0;
+        loop {
+            at += memchr::memchr2(first, b'\\', text.get(at..)?)?;
+            let (before, after) = text.split_at(at);
+            if after[0] == b' ' && inner_spaces > 0 {
+                inner_spaces -= 1;
+            } else if after.starts_with(&self.end) && !self.list_goes_on(before, after) {
+                return Some(at);
+            }
+            at += escape.unescape(after).1;
+        }
+    }
+
+    /// Whether a list's own separator lies here, which an unquoted list may share with its end.
+    fn list_goes_on(&self, before: &[u8], after: &[u8]) -> bool {
+        self.kind == Kind::UpstreamList
+            && self.end == b" "
+            && (before.ends_with(b",") || before.ends_with(b" :") || after.starts_with(b" : "))
+    }
+}

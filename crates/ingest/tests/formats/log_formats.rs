@@ -1,0 +1,78 @@
+//! Access logs as nginx and Apache write them.
+
+use proptest::prelude::*;
+use safezone_ingest::{LogFormat, LogFormatError};
+use serde_json::{Value, json};
+
+fn read(format: &str, line: &str) -> Option<Value> {
+    let mut out = Vec::new();
+    let fits = format.parse::<LogFormat>().unwrap().write_json(line.as_bytes(), &mut out);
+    assert!(fits || out == line.as_bytes());
+    fits.then(|| serde_json::from_slice(&out).unwrap())
+}
+
+#[test]
+fn a_combined_line_gives_each_variable_its_time_and_the_parts_of_its_request() {
+    let line = r#"192.0.2.7 - a b [04/Jan/2027:18:50:08 +0000] "GET /a?q=1 HTTP/1.1" 502 157 "-" "curl/8 (x)" "more""#;
+    let expected = json!({
+        "remote_addr": "192.0.2.7", "remote_logname": "", "remote_user": "a b",
+        "time_local": "04/Jan/2027:18:50:08 +0000", "time": "04/Jan/2027:18:50:08 +0000",
+        "request": "GET /a?q=1 HTTP/1.1", "request_method": "GET", "request_uri": "/a?q=1", "server_protocol": "HTTP/1.1",
+        "status": "502", "body_bytes_sent": "157", "http_referer": "", "http_user_agent": "curl/8 (x)",
+    });
+    assert_eq!(read("combined", line), Some(expected));
+}
+
+#[test]
+fn a_client_cannot_forge_a_status_with_quotes_in_its_request() {
+    for quote in [r#"\""#, r"\x22"] {
+        let line =
+            format!(r#"::1 - - [04/Jan/2027:18:50:08 +0000] "\x16{quote} 200 1 {quote}\\" 400 - "-" "-""#);
+        let record = read("combined", &line).unwrap();
+        assert_eq!((&record["status"], &record["body_bytes_sent"]), (&json!("400"), &json!("0")));
+        assert_eq!(record["request"], "\u{16}\" 200 1 \"\\");
+    }
+}
+
+#[test]
+fn a_directive_can_be_pasted_from_nginxs_configuration() {
+    let directive = "log_format timed '$time_local $request ${status}s\\t'\n  \"$upstream_status $upstream_response_time $host$uri\";";
+    let line =
+        "04/Jan/2027:18:50:08 +0000 GET / HTTP/2.0 200s\t502, 404 : 200 0.001, 0.002 : 0.003 example.com/";
+    let record = read(directive, line).unwrap();
+    for (key, value) in [
+        ("time", "04/Jan/2027:18:50:08 +0000"),
+        ("request_uri", "/"),
+        ("status", "200"),
+        ("upstream_status", "502, 404 : 200"),
+        ("upstream_response_time", "0.001, 0.002 : 0.003"),
+        ("host_uri", "example.com/"),
+    ] {
+        assert_eq!(record[key], value);
+    }
+}
+
+#[test]
+fn a_line_of_json_is_left_alone_and_one_that_does_not_fit_is_reported() {
+    assert_eq!(read("combined", r#"{"x": 1}"#), Some(json!({"x": 1})));
+    assert_eq!(read("combined", "2027/01/04 18:50:08 [error] 7#7: no live upstreams"), None);
+}
+
+#[test]
+fn a_format_that_cannot_be_used_says_why() {
+    assert_eq!("combind".parse::<LogFormat>(), Err(LogFormatError::NoVariables));
+    assert_eq!("${status".parse::<LogFormat>(), Err(LogFormatError::Unclosed('{')));
+    assert_eq!("log_format a '$status".parse::<LogFormat>(), Err(LogFormatError::Unclosed('\'')));
+}
+
+proptest! {
+    #[test]
+    fn whatever_nginx_escapes_comes_back_as_it_was(agent in "[ -~\u{1}\né]{2,40}") {
+        let escape = |byte: u8| match byte {
+            b'"' | b'\\' | ..b' ' | 0x7f.. => format!("\\x{byte:02X}"),
+            _ => char::from(byte).to_string(),
+        };
+        let line = format!("\"{}\" 200", agent.bytes().map(escape).collect::<String>());
+        prop_assert_eq!(read(r#""$agent" $status"#, &line), Some(json!({"agent": agent, "status": "200"})));
+    }
+}
