@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 use safezone_rules::RuleSet;
 use safezone_zones::Limit;
 
-use crate::trace::{Logs, Npy, Statistic, Trace};
+use crate::trace::{Layout, Logs, Npy, Statistic, Trace};
 use crate::{Options, Protocol, plot, replay, text};
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
@@ -40,12 +40,11 @@ pub struct Replay {
     #[arg(long, value_name = "X", group = "limit", requires = "statistic", allow_hyphen_values = true)]
     below: Option<f64>,
 
-    /// Recorded request logs: one file of NDJSON for each site
+    /// Recorded request logs: one file for each site, which may be compressed with gzip
     #[arg(long, value_name = "LOG", num_args = 1.., group = "input", requires = "config")]
     records: Vec<PathBuf>,
-    /// The field of a record that holds its time, as RFC 3339 or Unix seconds
-    #[arg(long, value_name = "NAME", default_value = "time")]
-    time_field: String,
+    #[command(flatten)]
+    layout: Layout,
     /// The fields and rules to try on the records
     #[arg(long, value_name = "FILE", conflicts_with = "panes")]
     pub config: Option<PathBuf>,
@@ -125,7 +124,7 @@ impl Replay {
             Ok(Box::new(Npy::open(input, statistic, limit, self.lease.unwrap_or(DEFAULT_LEASE))?))
         } else {
             let rules = RuleSet::parse(&config.context("--records needs --config")?)?;
-            Ok(Box::new(Logs::open(Arc::new(rules), &self.records, &self.time_field)?))
+            Ok(Box::new(Logs::open(Arc::new(rules), &self.records, &self.layout)?))
         }
     }
 }

@@ -75,7 +75,8 @@ fn recorded_logs_show_when_a_rule_would_have_fired() {
         write("nginx", |second| format!("\"{}.000\"", 1_800_000_000 + second)),
         write("envoy", |second| format!("\"2027-01-15T09:00:{second:02}+01:00\"")),
     ];
-    let mut logs = Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &paths, "time").unwrap();
+    let mut logs =
+        Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &paths, &Default::default()).unwrap();
     let outcome = replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap();
     assert_eq!(statuses(&outcome.reports[0]), [State::Safe, State::Firing]);
     assert!(text::describe(&outcome).contains("2027-01-15T08:00:2"));
@@ -90,8 +91,9 @@ fn an_unreadable_log_does_not_pass_for_a_quiet_site() {
         let paths = ["first", "second"].map(|name| folder.path().join(name));
         std::fs::write(&paths[0], "{\"time\": 1800000000}\n{\"time\": 1800000010}\n").unwrap();
         std::fs::write(&paths[1], second).unwrap();
-        Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &paths, "time").map(drop)
+        Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &paths, &Default::default()).map(drop)
     };
     open_with(b"").unwrap();
-    assert!(open_with(b"\x1f\x8b\x08").unwrap_err().to_string().contains("second is JSON with a time"));
+    assert!(open_with(b"\x1f\x8b\x08").unwrap_err().to_string().contains("cannot read"));
+    assert!(open_with(b"an error log").unwrap_err().to_string().contains("second is a record with a time"));
 }

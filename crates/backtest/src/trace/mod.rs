@@ -1,5 +1,6 @@
 //! Where a replay's data come from: each site's sums over each tick.
 
+mod log_file;
 mod logs;
 mod npy;
 
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 
+pub use self::log_file::Layout;
 pub use self::logs::Logs;
 pub use self::npy::{Npy, Statistic};
 

@@ -2,11 +2,30 @@
 #![cfg(target_os = "linux")]
 
 use std::fs;
+use std::net::SocketAddr;
 use std::process::{Child, Command};
 
 use super::*;
 
 const REQUESTS: i64 = 3000;
+
+/// Writes nginx's configuration, and gives a way to run nginx with it.
+fn configure_nginx(cluster: &Cluster, address: SocketAddr, logging: &str) -> impl Fn() -> Command + use<> {
+    let temporary =
+        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|what| format!("{what}_temp_path .;"));
+    let config = format!(
+        "daemon off; master_process off; pid nginx.pid; events {{}}
+        http {{ {} {logging} server {{ listen {address}; return 204; }} }}",
+        temporary.concat()
+    );
+    let dir = cluster.dir().to_owned();
+    fs::write(dir.join("nginx.conf"), config).unwrap();
+    move || {
+        let mut command = Command::new("nginx");
+        command.args(["-e", "error.log", "-c", "nginx.conf", "-p"]).arg(&dir);
+        command
+    }
+}
 
 fn start_tail(cluster: &Cluster) -> Child {
     let mut tail = Command::new(BINARY);
@@ -23,20 +42,8 @@ fn kill(mut child: Child) {
 async fn each_line_of_nginxs_log_counts_once_across_rotations_and_kills() {
     let mut cluster = disk::faulty().await;
     let (address, dir) = (cluster.free_address().unwrap(), cluster.dir().to_owned());
-    let temporary =
-        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|what| format!("{what}_temp_path .;"));
-    let config = format!(
-        r#"daemon off; master_process off; pid nginx.pid; events {{}}
-        http {{ {} log_format json escape=json '{{"x":"$arg_x"}}'; access_log access.log json;
-                server {{ listen {address}; return 204; }} }}"#,
-        temporary.concat()
-    );
-    fs::write(dir.join("nginx.conf"), config).unwrap();
-    let nginx = || {
-        let mut command = Command::new("nginx");
-        command.args(["-e", "error.log", "-c", "nginx.conf", "-p"]).arg(&dir);
-        command
-    };
+    let logging = r#"log_format json escape=json '{"x":"$arg_x"}'; access_log access.log json;"#;
+    let nginx = configure_nginx(&cluster, address, logging);
     let server = cluster.group().spawn(&mut nginx()).unwrap();
     let mut tail = start_tail(&cluster);
     let has_begun = async || (dir.join("tail.json").exists() && dir.join("nginx.pid").exists()).then_some(());
@@ -66,4 +73,28 @@ async fn each_line_of_nginxs_log_counts_once_across_rotations_and_kills() {
     wait_until("every line is in", PATIENCE, all_in).await.unwrap();
     assert_eq!(window(&cluster).await, [REQUESTS, REQUESTS * (REQUESTS + 1) / 2]);
     [tail, server].into_iter().for_each(kill);
+}
+
+#[tokio::test]
+async fn nginxs_own_format_is_read_compressed_and_a_backlog_in_it_is_late() {
+    let config = CONFIG.replace("'number'", "'number', path = 'status'");
+    let mut cluster = Cluster::lay_out(Spec::new(BINARY, &config, 1)).unwrap();
+    cluster.restart(SITE).await.unwrap();
+    let backlog =
+        r#"echo '::1 - - [04/Jan/2020:18:50:08 +0000] "GET / HTTP/1.1" 500 1 "-" "-"' | gzip >access.log"#;
+    assert!(Command::new("sh").args(["-c", backlog]).current_dir(cluster.dir()).status().unwrap().success());
+    let address = cluster.free_address().unwrap();
+    let nginx = configure_nginx(&cluster, address, "access_log access.log combined gzip flush=50ms;");
+    let children = [cluster.group().spawn(&mut nginx()).unwrap(), start_tail(&cluster)];
+
+    for requests in 1..=3 {
+        let request = async || {
+            cluster.http().get(format!("http://{address}/")).header("user-agent", "a \" b").send().await.ok()
+        };
+        wait_until("nginx answers", PATIENCE, request).await.unwrap();
+        let is_in = async || sealed(&cluster).await.filter(|(_, [count, _])| *count >= requests);
+        wait_until("the line is in", PATIENCE, is_in).await.unwrap();
+    }
+    assert_eq!(window(&cluster).await, [3, 3 * 204]);
+    children.into_iter().for_each(kill);
 }
