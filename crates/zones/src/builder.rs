@@ -1,5 +1,6 @@
 //! Collects the steps and the guards of a zone.
 
+use crate::Statistic;
 use crate::convex::{Convex, Linear};
 use crate::interval::Interval;
 use crate::zone::{Blend, SHARE_SLOT, Step, Zone};
@@ -7,11 +8,13 @@ use crate::zone::{Blend, SHARE_SLOT, Step, Zone};
 /// A zone in the making.
 ///
 /// It hands out the sums of the point `share · reference + drift`, divided by the reference's count.
-/// At the reference, then, n is 1 and a sum is a mean.
+/// At the reference, then, n is 1 and a sum is a mean. A formula over totals takes the share as its n and
+/// divides by nothing, so that its totals take the place of means, and the same derivations apply.
 pub(crate) struct Builder<'a> {
     reference: &'a [i128],
     records: f64,
     count: Linear,
+    n: Linear,
     steps: Vec<Step>,
     guards: Vec<Blend>,
     /// Squares whose guards are wanted even if their values are not.
@@ -19,17 +22,21 @@ pub(crate) struct Builder<'a> {
 }
 
 impl<'a> Builder<'a> {
-    /// The first `counted_dims` sums add up to the count. Every sum is divided by `records`.
-    pub fn new(reference: &'a [i128], counted_dims: usize, records: f64) -> Self {
+    /// Every sum is divided by `records`.
+    pub fn new(reference: &'a [i128], statistic: &Statistic, records: f64) -> Self {
         let mut builder = Self {
             reference,
             records,
             count: Linear::default(),
+            n: Linear::input(SHARE_SLOT),
             steps: Vec::new(),
             guards: Vec::new(),
             fences: Convex::default(),
         };
-        builder.count = (0..counted_dims).map(|index| builder.sum(index)).sum();
+        builder.count = (0..statistic.counted_dims()).map(|index| builder.sum(index)).sum();
+        if statistic.is_per_record() {
+            builder.n = builder.count.clone();
+        }
         builder
     }
 
@@ -37,9 +44,9 @@ impl<'a> Builder<'a> {
         self.reference.len()
     }
 
-    /// The count.
+    /// What the statistic divides its sums by: the count, or else the share.
     pub fn n(&self) -> Linear {
-        self.count.clone()
+        self.n.clone()
     }
 
     pub fn sum(&self, index: usize) -> Linear {
@@ -62,7 +69,16 @@ impl<'a> Builder<'a> {
 
     /// Positive exactly when there are at least `least` records, once the shares add up to 1.
     pub fn records_beyond(&self, least: u64) -> Linear {
-        self.n() - Linear::input(SHARE_SLOT) * ((Interval::around(least as f64) - 0.5) / self.records)
+        self.count.clone() - self.half_under(least)
+    }
+
+    /// Positive exactly when the count with this index is not 0.
+    pub fn any_in(&self, index: usize) -> Linear {
+        self.sum(index) - self.half_under(1)
+    }
+
+    fn half_under(&self, records: u64) -> Linear {
+        Linear::input(SHARE_SLOT) * ((Interval::around(records as f64) - 0.5) / self.records)
     }
 
     /// Makes the zone prove `guard < 0` too. It should be about −1 at the reference.
@@ -108,16 +124,22 @@ impl<'a> Builder<'a> {
 
     /// The zone where the risk and every guard are negative. `None` if that leaves out the reference.
     pub fn finish(self, risk: Convex, guard_weight: f64) -> Option<Zone> {
+        let zone = self.build(risk, guard_weight);
+        (zone.margin(1.0, &vec![0; zone.dims]) > 0.0).then_some(zone)
+    }
+
+    /// Like [`Self::finish`], whether or not it holds the reference.
+    pub fn build(self, risk: Convex, guard_weight: f64) -> Zone {
         let mut zone = Zone {
             dims: self.dims(),
-            minus_count: Convex::from(-self.count).into_blend(),
+            minus_count: Convex::from(-self.n).into_blend(),
             steps: self.steps,
             risk: risk.into_blend(),
             guards: self.guards,
             guard_weight,
         };
         drop_unused_steps(&mut zone, self.fences.into_blend());
-        (zone.margin(1.0, &vec![0; zone.dims]) > 0.0).then_some(zone)
+        zone
     }
 }
 

@@ -92,10 +92,13 @@ impl Interval {
         if exponent < 0 { Self::ONE / power } else { power }
     }
 
-    /// Encloses an operation that takes its extremes at the corners.
+    /// Encloses a product or a quotient, which take their extremes at the corners. A zero stays exact.
     fn corners(self, other: Self, operation: impl Fn(f64, f64) -> f64) -> Self {
         if !(self.is_known() && other.is_known()) {
             return Self::UNKNOWN;
+        }
+        if self == Self::ZERO || other == Self::ZERO {
+            return Self::ZERO;
         }
         let (a, b) = (operation(self.lo, other.lo), operation(self.lo, other.hi));
         let (c, d) = (operation(self.hi, other.lo), operation(self.hi, other.hi));
@@ -121,8 +124,10 @@ impl<T: Into<Self>> Add<T> for Interval {
     type Output = Self;
 
     fn add(self, other: T) -> Self {
-        let other = other.into();
-        Self::outward(self.lo + other.lo, self.hi + other.hi)
+        match (self, other.into()) {
+            (Self::ZERO, sum) | (sum, Self::ZERO) => sum,
+            (a, b) => Self::outward(a.lo + b.lo, a.hi + b.hi),
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod builder;
 mod convex;
+mod default_zone;
 mod derive;
 mod expr;
 mod interval;
@@ -18,6 +19,7 @@ mod zone;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::default_zone::DefaultZone;
 pub use crate::expr::{Binary, Expr, Unary};
 pub use crate::statistic::Statistic;
 pub use crate::zone::Zone;
@@ -79,7 +81,7 @@ pub struct Condition {
     pub statistic: Statistic,
     /// Where it fires.
     pub limit: Limit,
-    /// With fewer records the value is undefined. At least 1.
+    /// With fewer records the value is undefined. Only [`Statistic::Totals`] has a value with none.
     pub min_records: u64,
 }
 
@@ -104,7 +106,7 @@ impl Condition {
         if sums.len() != self.dims() {
             return Finding::Undefined(Undefined::OutOfDomain);
         }
-        if self.count(sums) < self.least_records().into() {
+        if self.count(sums) < self.least_records().into() || self.empty_divisor(sums).is_some() {
             return Finding::Undefined(Undefined::TooFewRecords);
         }
         match judge::value(&self.statistic, sums, self.limit.threshold()) {
@@ -121,7 +123,20 @@ impl Condition {
         derive::zone(self, reference)
     }
 
+    /// A zone that proves "not across" from the sites' own sums, with no reference.
+    ///
+    /// `None` if the safe side is not convex, or if a window with no records can be across.
+    pub fn default_zone(&self) -> Option<DefaultZone> {
+        derive::default::zone(self)
+    }
+
     fn least_records(&self) -> u64 {
-        self.min_records.max(1)
+        self.min_records.max(self.statistic.is_per_record().into())
+    }
+
+    /// The index of a count that the value divides by, and that is 0.
+    fn empty_divisor(&self, sums: &[i128]) -> Option<usize> {
+        let Statistic::Totals { divisors, .. } = &self.statistic else { return None };
+        divisors.iter().copied().find(|index| sums.get(*index) == Some(&0))
     }
 }

@@ -75,6 +75,16 @@ pub enum Statistic {
         /// The arithmetic.
         formula: Expr,
     },
+    /// Arithmetic over totals, which may be of different windows: counts, sums and rates, and means as a
+    /// sum over a count. The first sum is the count that `min_records` applies to.
+    Totals {
+        /// The decimals of each sum.
+        decimals: Vec<u32>,
+        /// The arithmetic.
+        formula: Expr,
+        /// The counts that it divides by, by index. While one is 0, there are too few records.
+        divisors: Vec<usize>,
+    },
 }
 
 impl Statistic {
@@ -90,7 +100,14 @@ impl Statistic {
             Self::Divergence { mix } => mix.len(),
             Self::Quantile { bounds, .. } => bounds.len() + 1,
             Self::Expression { decimals, .. } => decimals.len() + 1,
+            Self::Totals { decimals, .. } => decimals.len(),
         }
+    }
+
+    /// Whether it is a function of means: it has no value without records, and the same value if every
+    /// record comes twice. A zone's margins are then in proportion to the count, and otherwise they are not.
+    pub fn is_per_record(&self) -> bool {
+        !matches!(self, Self::Totals { .. })
     }
 
     /// How many of the leading sums add up to the number of records.

@@ -19,7 +19,7 @@ pub(crate) const ROOT_TILT: f64 = 4.0;
 #[derive(Clone, Debug)]
 pub struct Zone {
     pub(crate) dims: usize,
-    /// `−n`, where n is the count of records over the reference's.
+    /// `−n`, where n is the count of records over the reference's, or the share for a formula over totals.
     pub(crate) minus_count: Blend,
     pub(crate) steps: Vec<Step>,
     /// Negative only on the reference's side of the limit, provided that the guards are negative.
@@ -158,19 +158,20 @@ impl Blend {
             let radius = (exact.hi - weight).max(weight - exact.lo);
             Term { slot, weight, slop: radius + rounding * 2.0 * exact.magnitude() + TINY }
         };
-        Self(terms.iter().map(term).collect())
+        Self(terms.iter().filter(|(_, weight)| *weight != Interval::ZERO).map(term).collect())
     }
 
-    /// An upper bound on the sum.
+    /// An upper bound on the sum. It is exactly 0 if every slot that it reads is.
     #[inline]
     fn at(&self, slots: &[f64]) -> f64 {
-        let (mut sum, mut error) = (0.0, TINY);
+        let (mut sum, mut error, mut is_zero) = (0.0, TINY, true);
         for term in &self.0 {
             let value = slots[term.slot];
             sum += term.weight * value;
             error += term.slop * value.abs();
+            is_zero &= value == 0.0;
         }
-        finite_or_top(sum + error)
+        if is_zero { 0.0 } else { finite_or_top(sum + error) }
     }
 
     pub fn slots_mut(&mut self) -> impl Iterator<Item = &mut usize> {

@@ -12,7 +12,8 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
             | Statistic::Quantile { .. }
     );
     let n: i128 = if is_histogram { sums.iter().sum() } else { sums[0] };
-    if n < min_records.max(1).into() {
+    let needs_a_record = !matches!(statistic, Statistic::Totals { .. });
+    if n < min_records.max(needs_a_record.into()).into() {
         return None;
     }
     let mean = |index: usize, decimals: u32| sums[index] as f64 / n as f64 / unit(decimals);
@@ -38,6 +39,9 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
         Statistic::Quantile { fraction, bounds } => quantile(fraction * n as f64, bounds, sums),
         Statistic::Expression { decimals, formula } => {
             evaluate(formula, &|term| mean(term + 1, decimals[term]))?
+        }
+        Statistic::Totals { decimals, formula, .. } => {
+            evaluate(formula, &|index| sums[index] as f64 / unit(decimals[index]))?
         }
     };
     value.is_finite().then_some(value)
@@ -73,7 +77,7 @@ fn quantile(rank: f64, bounds: &[f64], counts: &[i128]) -> f64 {
 fn evaluate(formula: &Expr, mean: &impl Fn(usize) -> f64) -> Option<f64> {
     let value = match formula {
         Expr::Constant(constant) => *constant,
-        Expr::Mean(term) => mean(*term),
+        Expr::Mean(term) | Expr::Total(term) => mean(*term),
         Expr::Unary(function, x) => {
             let x = evaluate(x, mean)?;
             match function {

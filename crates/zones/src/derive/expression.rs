@@ -52,21 +52,11 @@ pub(super) fn risk(
     goal: Goal,
     decimals: &[u32],
     formula: &Expr,
+    spreads: Vec<f64>,
     bound: Bound,
 ) -> Option<Risk> {
-    let spreads = spreads::of_terms(zone, decimals, formula);
     let mut walk = Walk { zone, decimals, spreads, bound };
-    let (excess, spread) = match formula {
-        Expr::Binary(Binary::Div, numerator, denominator) => {
-            let (numerator, denominator) = (walk.part(numerator)?, walk.part(denominator)?);
-            walk.excess_of_ratio(numerator, denominator, goal.limit)
-        }
-        _ => {
-            let value = walk.part(formula)?;
-            let spread = value.spread;
-            (value.plus(Part::constant((-goal.limit).into())), spread)
-        }
-    };
+    let (excess, spread) = walk.excess(formula, goal.limit.into())?;
     let wanted_negative = if goal.above { excess.negated() } else { excess };
     Some(Risk::new(wanted_negative.rise + zone.n() * wanted_negative.centre, spread))
 }
@@ -74,25 +64,52 @@ pub(super) fn risk(
 struct Walk<'a, 'b> {
     zone: &'a mut Builder<'b>,
     decimals: &'a [u32],
+    /// One for each mean or total.
     spreads: Vec<f64>,
     bound: Bound,
 }
 
 impl Walk<'_, '_> {
+    /// A part that has the sign of `formula − limit`, and the formula's spread.
+    ///
+    /// The limit moves inward through constants, `min` and `max`, so that each ratio under them is exact.
+    /// That gives a burn rate, which is the lesser of two ratios, a zone without any curvature.
+    fn excess(&mut self, formula: &Expr, limit: Interval) -> Option<(Part, f64)> {
+        if let Some((inner, factor, offset)) = formula.as_rescaled() {
+            let (excess, spread) = self.excess(inner, (limit - offset) / factor)?;
+            return Some((self.scaled(excess, factor), spread * factor.magnitude()));
+        }
+        Some(match formula {
+            Expr::Binary(function @ (Binary::Min | Binary::Max), a, b) => {
+                let (a, b) = (self.excess(a, limit)?, self.excess(b, limit)?);
+                (self.binary(*function, a.0, b.0)?, a.1.max(b.1))
+            }
+            Expr::Binary(Binary::Div, numerator, denominator) => {
+                let (numerator, denominator) = (self.part(numerator)?, self.part(denominator)?);
+                self.excess_of_ratio(numerator, denominator, limit)
+            }
+            _ => {
+                let value = self.part(formula)?;
+                let spread = value.spread;
+                (value.plus(Part::constant(-limit)), spread)
+            }
+        })
+    }
+
     /// `a / b − T` has the sign of `(a − Tb) / b₀` while b keeps its sign. That spares the reciprocal's
     /// curvature, and makes a ratio of means exact. Also gives the ratio's spread.
-    fn excess_of_ratio(&mut self, a: Part, b: Part, limit: f64) -> (Part, f64) {
+    fn excess_of_ratio(&mut self, a: Part, b: Part, limit: Interval) -> (Part, f64) {
         let reciprocal = Interval::ONE / b.centre.mid();
         let (a, b) = (self.scaled(a, reciprocal), self.scaled(b, reciprocal));
         self.zone.require(b.fall.clone() - self.zone.n() * b.centre);
         let spread = a.spread;
-        (a.plus(self.scaled(b, (-limit).into())), spread)
+        (a.plus(self.scaled(b, -limit)), spread)
     }
 
     fn part(&mut self, formula: &Expr) -> Option<Part> {
         let mut part = match formula {
             Expr::Constant(value) => Part::constant(Interval::around(*value)),
-            Expr::Mean(term) => self.mean(*term)?,
+            Expr::Mean(term) | Expr::Total(term) => self.mean(formula, *term)?,
             Expr::Unary(function, operand) => {
                 let operand = self.part(operand)?;
                 self.unary(*function, operand)?
@@ -108,8 +125,9 @@ impl Walk<'_, '_> {
         (part.centre.is_known() && part.spread.is_finite()).then_some(part)
     }
 
-    fn mean(&self, term: usize) -> Option<Part> {
-        let (unit, index) = (Interval::unit(*self.decimals.get(term)?), term + 1);
+    fn mean(&self, leaf: &Expr, term: usize) -> Option<Part> {
+        let (index, decimals) = leaf.as_sum(self.decimals)?;
+        let unit = Interval::unit(decimals);
         let mean = self.zone.mean(index);
         let shift = (self.zone.sum(index) - self.zone.n() * mean) * unit;
         let spread = self.spreads[term];

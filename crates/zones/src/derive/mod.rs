@@ -3,17 +3,19 @@
 //! Each derivation returns a risk: a convex function that is negative only on the goal's side of the limit,
 //! given its guards. Constants picked from the reference only tune the zone, so they need not be exact.
 
+pub(crate) mod default;
 mod expression;
 mod mix;
 mod moments;
 mod quantile;
 mod spreads;
+mod whole;
 
 use crate::builder::Builder;
 use crate::convex::{Convex, Linear};
 use crate::interval::Interval;
 use crate::smooth::{self, Bound};
-use crate::{Condition, Finding, Limit, Statistic, Undefined, Zone};
+use crate::{Binary, Condition, Expr, Finding, Limit, Statistic, Undefined, Zone};
 
 /// At the reference a guard is worth twice the slack, plus this part of the value's scale. Much less, and it
 /// would hide a site's ordinary gains. Much more, and it would punish a site whose traffic collapses.
@@ -79,21 +81,28 @@ pub(crate) fn zone(condition: &Condition, reference: &[i128]) -> Option<Zone> {
 
 /// Takes the bound on curvature as an argument, so that a test can show that a wrong one is caught.
 pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: Bound) -> Option<Zone> {
-    let (least, counted_dims) = (condition.least_records(), condition.statistic.counted_dims());
+    let (least, statistic) = (condition.least_records(), &condition.statistic);
     let value = match condition.judge(reference) {
         Finding::Safe(value) | Finding::Across(value) => value,
         Finding::Undefined(Undefined::TooFewRecords) => {
-            let builder = Builder::new(reference, counted_dims, least as f64);
-            let risk = builder.records_beyond(least);
+            let builder = Builder::new(reference, statistic, least.max(1) as f64);
+            let risk = match condition.empty_divisor(reference) {
+                Some(index) if condition.count(reference) >= least.into() => builder.any_in(index),
+                _ => builder.records_beyond(least),
+            };
             return builder.finish(risk.into(), 1.0);
         }
         Finding::Undefined(Undefined::NoVariance | Undefined::OutOfDomain) => return None,
     };
-    let goal = Goal::new(condition.limit.threshold(), value);
+    let goal =
+        whole::goal(condition, reference, value).unwrap_or(Goal::new(condition.limit.threshold(), value));
     let records = condition.count(reference) as f64;
-    let mut builder = Builder::new(reference, counted_dims, records);
-    builder.require(-builder.records_beyond(least) * (records / (records - least as f64 + 0.5)));
-    let risk = risk(&mut builder, &condition.statistic, goal, bound)?;
+    let divisor = if statistic.is_per_record() { records } else { 1.0 };
+    let mut builder = Builder::new(reference, statistic, divisor);
+    if least > 0 {
+        builder.require(-builder.records_beyond(least) * (divisor / (records - least as f64 + 0.5)));
+    }
+    let risk = risk(&mut builder, statistic, goal, bound)?;
     builder.finish(risk.function, 2.0 * goal.slack() + GUARD_WEIGHT * (goal.scale() + risk.spread))
 }
 
@@ -113,7 +122,13 @@ fn risk(zone: &mut Builder, statistic: &Statistic, goal: Goal, bound: Bound) -> 
         Statistic::Herfindahl { .. } => mix::herfindahl(zone, goal),
         Statistic::Quantile { fraction, bounds } => quantile::quantile(zone, goal, *fraction, bounds),
         Statistic::Expression { decimals, formula } => {
-            expression::risk(zone, goal, decimals, formula, bound)?
+            let spreads = spreads::of_terms(zone, decimals, formula);
+            expression::risk(zone, goal, decimals, formula, spreads, bound)?
+        }
+        Statistic::Totals { decimals, formula, .. } => {
+            let spread = |(index, decimals): (usize, &u32)| zone.spread(index) * unit(*decimals).mid();
+            let spreads = decimals.iter().enumerate().map(spread).collect();
+            expression::risk(zone, goal, decimals, formula, spreads, bound)?
         }
     })
 }
@@ -131,6 +146,22 @@ pub(crate) fn kind(statistic: &Statistic, limit: Limit) -> &'static str {
         | (Statistic::Herfindahl { .. } | Statistic::Divergence { .. }, false) => "a tangent plane",
         (Statistic::Covariance { .. } | Statistic::Slope { .. }, _) => "a tangent plane less a square",
         (Statistic::Correlation | Statistic::Cosine, _) => "a cone in standardised moments",
-        (Statistic::Expression { .. }, _) => "automatic, with curvature bounded by interval arithmetic",
+        (Statistic::Expression { formula, .. } | Statistic::Totals { formula, .. }, _)
+            if is_linear(formula) =>
+        {
+            "linear, exact"
+        }
+        (Statistic::Expression { .. } | Statistic::Totals { .. }, _) => {
+            "automatic, with curvature bounded by interval arithmetic"
+        }
     }
+}
+
+/// Whether a formula is one sum or a ratio of two, apart from constants.
+fn is_linear(formula: &Expr) -> bool {
+    fn core(formula: &Expr) -> &Expr {
+        formula.as_rescaled().map_or(formula, |(inner, ..)| inner)
+    }
+    let is_sum = |formula| matches!(core(formula), Expr::Mean(_) | Expr::Total(_));
+    is_sum(formula) || matches!(core(formula), Expr::Binary(Binary::Div, a, b) if is_sum(a) && is_sum(b))
 }

@@ -24,7 +24,7 @@ pub(super) fn of_terms(zone: &Builder, decimals: &[u32], formula: &Expr) -> Vec<
             spreads[term] = (mean_square - mean * mean).sqrt();
         }
         match part {
-            Expr::Constant(_) | Expr::Mean(_) => {}
+            Expr::Constant(_) | Expr::Mean(_) | Expr::Total(_) => {}
             Expr::Unary(_, a) => parts.push(a),
             Expr::Binary(_, a, b) => parts.extend([&**a, &**b]),
         }

@@ -10,7 +10,7 @@ use self::real::Real;
 use crate::statistic::buckets;
 use crate::{Binary, Expr, Statistic, Unary, Undefined};
 
-/// The value at `sums`, which are as many as the statistic needs and count at least one record.
+/// The value at `sums`, which are as many as the statistic needs and count enough records.
 pub(crate) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Result<f64, Undefined> {
     if sums[..statistic.counted_dims()].iter().any(|count| *count < 0) {
         return Err(Undefined::OutOfDomain);
@@ -63,7 +63,9 @@ impl Window<'_> {
                 (0..*categories).map(|index| self.mean(index)?.pow(2.0)).sum()
             }
             Statistic::Quantile { fraction, bounds } => self.quantile(*fraction, bounds),
-            Statistic::Expression { decimals, formula } => self.evaluate(formula, decimals),
+            Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. } => {
+                self.evaluate(formula, decimals)
+            }
         }
     }
 
@@ -100,6 +102,7 @@ impl Window<'_> {
         match formula {
             Expr::Constant(value) => Real::decimal(*value),
             Expr::Mean(term) => Some(unit(*decimals.get(*term)?) * self.mean(term + 1)?),
+            Expr::Total(index) => Some(unit(*decimals.get(*index)?) * Real::from(*self.sums.get(*index)?)),
             Expr::Unary(function, a) => unary(*function, self.evaluate(a, decimals)?),
             Expr::Binary(function, a, b) => {
                 binary(*function, self.evaluate(a, decimals)?, self.evaluate(b, decimals)?)

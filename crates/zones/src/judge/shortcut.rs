@@ -3,8 +3,7 @@
 use std::f64::consts::LN_2;
 
 use crate::interval::Interval;
-use crate::smooth::Smooth;
-use crate::{Binary, Expr, Statistic, Unary};
+use crate::{Expr, Statistic, Unary};
 
 /// How wide an enclosure may be, relative to its value.
 const MAX_RELATIVE_WIDTH: f64 = 1e-10;
@@ -26,7 +25,10 @@ pub(super) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Option<
             bits(&|index| Interval::around(mix[index]) / total)
         }
         Statistic::Expression { decimals, formula } if needs_logarithms(formula) => {
-            enclose(formula, &|term| Some(Interval::unit(*decimals.get(term)?) * mean(term + 1)?))?
+            formula.enclose(&|leaf| {
+                let (index, decimals) = leaf.as_sum(decimals)?;
+                Some(Interval::unit(decimals) * mean(index)?)
+            })?
         }
         _ => return None,
     };
@@ -36,34 +38,10 @@ pub(super) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Option<
 
 fn needs_logarithms(formula: &Expr) -> bool {
     match formula {
-        Expr::Constant(_) | Expr::Mean(_) => false,
+        Expr::Constant(_) | Expr::Mean(_) | Expr::Total(_) => false,
         Expr::Unary(Unary::Log | Unary::Exp, _) => true,
         Expr::Unary(Unary::Pow(exponent), _) if exponent.fract() != 0.0 => true,
         Expr::Unary(_, a) => needs_logarithms(a),
         Expr::Binary(_, a, b) => needs_logarithms(a) || needs_logarithms(b),
     }
-}
-
-fn enclose(formula: &Expr, mean: &impl Fn(usize) -> Option<Interval>) -> Option<Interval> {
-    let value = match formula {
-        Expr::Constant(value) => Interval::around(*value),
-        Expr::Mean(term) => mean(*term)?,
-        Expr::Unary(function, a) => match (function, enclose(a, mean)?) {
-            (Unary::Neg, a) => -a,
-            (Unary::Abs, a) => a.max(-a),
-            (Unary::Sqrt, a) => Smooth::Pow(0.5).derivative(0, a),
-            (Unary::Log, a) => a.ln(),
-            (Unary::Exp, a) => a.exp(),
-            (Unary::Pow(exponent), a) => Smooth::Pow(*exponent).derivative(0, a),
-        },
-        Expr::Binary(function, a, b) => match (function, enclose(a, mean)?, enclose(b, mean)?) {
-            (Binary::Add, a, b) => a + b,
-            (Binary::Sub, a, b) => a - b,
-            (Binary::Mul, a, b) => a * b,
-            (Binary::Div, a, b) => a / b,
-            (Binary::Min, a, b) => -(-a).max(-b),
-            (Binary::Max, a, b) => a.max(b),
-        },
-    };
-    value.is_known().then_some(value)
 }

@@ -61,6 +61,7 @@ fn evaluate(formula: &Expr, sums: &[i128], wobble: &mut impl FnMut() -> f64) -> 
     let value = match formula {
         Expr::Constant(value) => *value,
         Expr::Mean(term) => sums[term + 1] as f64 / sums[0] as f64 / f64::from(10_u32.pow(DECIMALS[*term])),
+        Expr::Total(_) => return None,
         Expr::Unary(function, a) => match (function, evaluate(a, sums, wobble)?) {
             (Unary::Neg, a) => -a,
             (Unary::Abs, a) => a.abs(),

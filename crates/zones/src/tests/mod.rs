@@ -3,11 +3,13 @@
 #![allow(clippy::disallowed_methods, reason = "the platform's logarithm is independent of libm's")]
 
 mod built_ins;
+mod defaults;
 mod expressions;
 mod intervals;
 mod judging;
 mod records;
 mod room;
+mod totals;
 
 use proptest::collection::vec;
 use proptest::prelude::*;

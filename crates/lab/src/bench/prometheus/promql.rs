@@ -94,6 +94,7 @@ impl Labelled<'_> {
     fn of_moments(&self, statistic: &Statistic) -> anyhow::Result<String> {
         let (n, sum) = (self.sum(0), |index| self.sum(index));
         let mean = |index, decimals: u32| format!("({} / {n} / 1e{decimals})", sum(index));
+        let own = safezone_rules::Window::new(self.rule.window_ticks, 0);
         // The covariance, times n².
         let spread = |x, y, xy| format!("({n} * {} - {} * {})", sum(xy), sum(x), sum(y));
         Ok(match statistic {
@@ -114,6 +115,11 @@ impl Labelled<'_> {
             Statistic::Expression { decimals, formula } => {
                 translate(formula, &|term| mean(term + 1, decimals[term]))
             }
+            Statistic::Totals { decimals, formula, .. }
+                if self.rule.windows.iter().all(|window| *window == own) =>
+            {
+                translate(formula, &|index| format!("({} / 1e{})", sum(index), decimals[index]))
+            }
             _ => bail!(
                 "the rule {} cannot be put into PromQL here: `{}` has no translation; leave it out of the scenario",
                 self.rule.name,
@@ -132,7 +138,7 @@ impl Labelled<'_> {
 fn translate(formula: &Expr, mean: &impl Fn(usize) -> String) -> String {
     match formula {
         Expr::Constant(constant) => format!("vector({constant:?})"),
-        Expr::Mean(term) => mean(*term),
+        Expr::Mean(term) | Expr::Total(term) => mean(*term),
         Expr::Unary(function, x) => {
             let x = translate(x, mean);
             match function {
