@@ -11,12 +11,10 @@ use crate::link_probes::LinkProbes;
 use crate::message::{FromSite, PeerMessage};
 use crate::outbox::Outbox;
 pub use crate::outbox::Output;
+use crate::sites::Screen;
 use crate::store::{self, Fleet, Reply, Request, Stored};
 use crate::timing::LEADER_HEARTBEAT_MS;
-use crate::{CoordinatorId, Epoch, Event, Now, SiteId, SiteView, Term, View};
-
-/// Above this, a term's epochs would pass 2^53. No honest site holds such a term before the year 2255.
-const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
+use crate::{CoordinatorId, Event, Now, SiteId, SiteView, Term, View};
 
 /// How often to call [`Coordinator::handle_step`].
 pub const STEP_MS: u64 = 10;
@@ -40,6 +38,7 @@ pub struct Coordinator {
     unsent_claim: Option<Term>,
     peers: PeerLiveness,
     link_probes: LinkProbes,
+    screen: Screen,
     last_step_ms: u64,
 }
 
@@ -55,6 +54,7 @@ impl Coordinator {
             unsent_claim: None,
             peers: PeerLiveness::new(now),
             link_probes: LinkProbes::new(now),
+            screen: Screen::default(),
             last_step_ms: now.steady_ms,
         };
         coordinator.follow_store(now);
@@ -67,6 +67,7 @@ impl Coordinator {
 
     /// The link to a site has come up, or gone down. A new link replaces the old one.
     pub fn handle_link(&mut self, now: Now, site: SiteId, up: bool) {
+        self.screen.handle_link(site, up);
         if up {
             self.outbox.links.insert(site);
         } else {
@@ -80,6 +81,9 @@ impl Coordinator {
 
     /// A site's message has arrived.
     pub fn handle_message(&mut self, now: Now, from: SiteId, message: FromSite) {
+        if !Screen::is_well_formed(now, &message) {
+            return;
+        }
         let relay_to =
             self.standby.leader.filter(|leader| *leader != self.outbox.me && self.leading().is_none());
         if let Some(leader) = relay_to {
@@ -186,6 +190,7 @@ impl Coordinator {
             leader.seek_witness();
         }
         if let Some(leader) = &mut self.leader {
+            leader.sites_mut().note_contests(now, &self.screen);
             if self.peers.followers(now) + 1 < self.outbox.coordinators.into() {
                 leader.show_life(now);
             }
@@ -241,7 +246,12 @@ impl Coordinator {
     }
 
     fn handle_report(&mut self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: FromSite) {
-        let term = if report.term <= MAX_TERM { report.term } else { Term(0) };
+        if !self.screen.admit(now, site, via.is_none(), &report, &self.stored) {
+            return;
+        }
+        let own = self.leader.as_ref().map(|leader| leader.term());
+        let is_believed = self.screen.believes_term(now, site, report.term, own, &self.stored);
+        let term = if is_believed { report.term } else { Term(0) };
         self.highest_term = self.highest_term.max(term);
         match &mut self.leader {
             // Either there is a newer leader or the store has forgotten one. A claim finds out which.

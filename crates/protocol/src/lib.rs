@@ -13,7 +13,6 @@ mod link_probes;
 pub mod message;
 mod monitor;
 mod outbox;
-pub mod planted;
 mod publish;
 mod route;
 mod sealed;

@@ -55,8 +55,17 @@ pub struct Order {
     pub asks: Vec<(Tick, RuleIndex)>,
     /// Whether to answer at once, with every floor.
     pub probe: bool,
+    /// What the leader has found wrong with the site's log.
+    pub repair: Option<LogRepair>,
+}
+
+/// What a site must put right after its log has lost input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRepair {
+    /// The process that showed the loss. Another with the same name may have a sound copy of the same log.
+    pub incarnation: u64,
     /// A log that was found rolled back, and needs a new id.
-    pub renew_log: Option<LogId>,
+    pub renew: Option<LogId>,
     /// The site's input up to this tick was found to be lost, and it has not said so itself.
     pub lost_through: Option<Tick>,
 }

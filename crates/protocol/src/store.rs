@@ -85,6 +85,8 @@ pub struct Mark {
     pub tick: Tick,
     /// Input up to this tick may have been lost.
     pub lost_through: Option<Tick>,
+    /// The process that said so. A coordinator that has just started believes no other at once.
+    pub incarnation: u64,
 }
 
 /// What a new leader must know about an alert to carry on where the last one stopped.

@@ -26,8 +26,7 @@ pub struct Plan {
     pub next_config: Option<String>,
     /// What goes wrong.
     pub episodes: Vec<Episode>,
-    /// Plants a bug in the sites.
-    #[cfg(all(test, debug_assertions))]
+    /// Has the sites' machines answer clients before the fsync, which the checker must catch.
     pub acks_before_fsync: bool,
 }
 
@@ -44,7 +43,6 @@ impl Plan {
             skew_ms: 100,
             next_config: None,
             episodes: Vec::new(),
-            #[cfg(all(test, debug_assertions))]
             acks_before_fsync: false,
         }
     }

@@ -79,10 +79,6 @@ impl SiteHost {
     pub fn start(&mut self, outside: &mut Outside) {
         let (now, log) = (self.clock.read(&outside.agenda), &self.log);
         let mut ledger = Ledger::new(Window::new(log.rules.clone(), log.id));
-        #[cfg(all(test, debug_assertions))]
-        if outside.plan.acks_before_fsync {
-            ledger.plant_ack_before_fsync();
-        }
         log.entries.iter().for_each(|entry| ledger.replay(entry.tick, entry.span(), entry.pane(&log.rules)));
         ledger.resume(log.sealed, 0);
         log.lost_through.into_iter().for_each(|tick| ledger.window().note_loss(tick));
@@ -150,6 +146,10 @@ impl SiteHost {
         let group = process.ledger.stamp(now, 1, pane);
         (entry.tick, entry.position) = (group.tick(), group.span().last);
         process.unanswered.insert(entry.position, entry.clone());
+        if outside.plan.acks_before_fsync {
+            process.unanswered.remove(&entry.position);
+            entry.acknowledge(outside, self.site, self.log.id);
+        }
         process.unsynced.push_back((group, entry));
         if process.unsynced.len() == 1 {
             let busy_ms = self.disk_busy_until_ms.saturating_sub(outside.agenda.now_ms);

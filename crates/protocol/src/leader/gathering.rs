@@ -36,7 +36,7 @@ impl Gathering {
     /// Waits for every site that is present now.
     pub fn new(now: Now, tick: Tick, sites: &SiteTracker) -> Self {
         let start_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
-        let awaited = sites.presence();
+        let awaited = (0..sites.len()).map(|site| sites.is_present(SiteId(site))).collect::<Vec<_>>();
         Self {
             tick,
             late_ms: start_ms + PATIENCE_MS,
@@ -71,7 +71,7 @@ impl Gathering {
     pub fn finish(self, condition: &Condition, sites: &SiteTracker) -> Outcome {
         let sound =
             |site: SiteId| self.parts[site.index()].as_ref().is_some_and(|part| part.sample.caveat.is_none());
-        let whole = sites.members().all(|(site, _)| sound(site));
+        let whole = sites.members().all(sound);
         Outcome::new(self.tick, self.parts.into(), whole, condition)
     }
 }

@@ -23,7 +23,6 @@ use self::verdict::Said;
 use self::watch::Watch;
 use crate::outbox::Outbox;
 use crate::publish::Publisher;
-use crate::sites::Presence;
 use crate::sites::{Doubts, SiteTracker};
 use crate::store::{Fleet, Rules, Stored};
 use crate::timing::{CUT_DEADLINE_MS, Distance, IDLE_MS, SIGN_MS, Schedule};
@@ -53,8 +52,6 @@ pub(crate) struct Leader {
     fleet: Arc<Fleet>,
     schedule: Schedule,
     sites: SiteTracker,
-    /// Set when a site's presence, caveats or log change.
-    sites_changed: bool,
     liveness_check_ms: u64,
     doubts: Doubts,
     /// One for each rule, in the rule set's order.
@@ -91,8 +88,7 @@ impl Leader {
             rules: stored.rules.clone(),
             fleet: stored.fleet.clone(),
             schedule: Schedule::new(stored.rules.set.lease_ms(), distance),
-            sites: SiteTracker::new(now, &stored.fleet, &stored.marks, missing),
-            sites_changed: true,
+            sites: SiteTracker::new(now, stored, missing),
             liveness_check_ms: 0,
             doubts: Doubts::default(),
             watches: stored.rules.set.rules().iter().map(|rule| Watch::new(rule.clone(), None)).collect(),
@@ -117,7 +113,7 @@ impl Leader {
 
     /// How many sites a candidate has heard from, and how many it has asked.
     pub fn sites_heard(&self) -> (usize, usize) {
-        let heard = self.sites.present().filter(|site| self.sites[*site].heard_ms.is_some());
+        let heard = self.sites.present().filter(|site| self.sites.has_heard(*site));
         (heard.count(), self.sites.present().count())
     }
 
@@ -144,6 +140,7 @@ impl Leader {
             *self = Self::new(now, self.me, self.term, self.schedule.distance, stored, last_view);
         }
         self.claimed = true;
+        self.sites.set_claimed(self.term);
         self.orders.announce();
     }
 
@@ -157,18 +154,16 @@ impl Leader {
     }
 
     pub fn handle_link_up(&mut self, now: Now, site: SiteId) {
-        if let Some(progress) = self.sites.get_mut(site) {
-            progress.route.heard(now, None);
-            progress.probed_ms = None;
-        }
+        self.sites.handle_link_up(now, site);
+    }
+
+    pub fn sites_mut(&mut self) -> &mut SiteTracker {
+        &mut self.sites
     }
 
     /// There is a new way to reach sites, so the absent need not wait their turn to be probed.
     pub fn probe_absent(&mut self) {
-        self.sites
-            .progress_mut()
-            .filter(|progress| progress.presence == Presence::Absent)
-            .for_each(|progress| progress.probed_ms = None);
+        self.sites.probe_absent();
     }
 
     /// Some standby does not hear the pulse, and has only the store to go by.
@@ -236,9 +231,9 @@ impl Leader {
         if liveness_check {
             self.lose_stragglers(now);
         }
-        let sites_changed = std::mem::take(&mut self.sites_changed);
+        let sites_changed = self.sites.take_changed();
         if liveness_check || sites_changed {
-            self.doubts = self.sites.doubts(now);
+            self.doubts = self.sites.doubts(now, self.sites.members());
         }
         for (index, watch) in self.watches.iter_mut().enumerate() {
             let cut = watch.collect(&self.sites);
@@ -256,12 +251,11 @@ impl Leader {
 
     /// A site is missing once its lease has ended, or a cut has waited for it until the deadline.
     fn lose_stragglers(&mut self, now: Now) {
-        let mut lost = self.sites.lapsed(now, self.rules.set.lease_ms());
+        let mut lost = self.sites.expire_leases(now);
         let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
         lost.extend(gatherings.filter(|cut| now.steady_ms >= cut.deadline_ms).flat_map(|cut| cut.awaited()));
         for site in lost {
             self.sites.lose(now, site);
-            self.sites_changed = true;
             let gatherings = self.watches.iter_mut().flat_map(|watch| &mut watch.gatherings);
             gatherings.for_each(|gathering| gathering.settle(site, None));
         }
@@ -274,11 +268,7 @@ impl Leader {
             self.fleet = fleet;
         }
         if let Some(rules) = rules {
-            if rules.set.digest() != self.rules.set.digest() {
-                self.sites
-                    .progress_mut()
-                    .for_each(|progress| (progress.version, progress.caveats) = (0, Vec::new()));
-            }
+            self.sites.set_rules(now, &rules.set);
             self.schedule = Schedule::new(rules.set.lease_ms(), self.schedule.distance);
             self.rules = rules;
         }
@@ -286,7 +276,7 @@ impl Leader {
         for rule in self.rules.set.rules() {
             let unchanged = old.iter_mut().find(|watch| watch.rule.fingerprint == rule.fingerprint);
             let said = unchanged.map(|watch| watch.said.take()).unwrap_or_else(|| {
-                let (site, _) = self.sites.members().next()?;
+                let site = self.sites.members().next()?;
                 let reason = Reason::Incomplete(site, Caveat::Filling);
                 let status = Status::Uncertain { reason: reason.clone(), missing: Vec::new(), partial: None };
                 self.publisher.push(now, &rule.name, self.rules.version, status);
@@ -295,7 +285,6 @@ impl Leader {
             self.watches.push(Watch::new(rule.clone(), said));
         }
         self.orders = Orders::after(self.orders.version, self.rules.set.source());
-        self.sites_changed = true;
         self.cut_everything(now);
     }
 

@@ -1,14 +1,12 @@
 //! Sending the plan to sites: to all when it changes, and again to any that is late.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Leader;
 use crate::message::{Order, RuleIndex, ToSite};
 use crate::outbox::Outbox;
-use crate::planted::Bug;
 use crate::timing::PATIENCE_MS;
-use crate::{Now, SiteId, TICK_MS, Tick};
+use crate::{Now, SiteId, Tick};
 
 /// The version of the plan, and what its next order will ask for.
 #[derive(Debug)]
@@ -49,14 +47,13 @@ impl Leader {
         self.purse.spend(1.0);
         // A site confirms the order when it answers, which may not be until the tick that is asked for ends.
         let wait_ms = asks.iter().map(|(tick, _)| tick.end_ms().saturating_sub(now.unix_ms)).min();
-        for site in self.sites.attending() {
-            let order = Order { probe: asks.is_empty(), ..self.order_for(site, asks.clone()) };
-            let progress = &mut self.sites[site];
-            progress.confirm_by_ms = now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS;
-            if Bug::OldReferenceTrusted.is_planted() {
-                progress.version = order.version;
+        let confirm_by_ms = now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS;
+        for site in self.sites.members().collect::<Vec<_>>() {
+            self.sites.require(site, self.orders.version, confirm_by_ms);
+            if self.sites.is_attending(site) {
+                let order = Order { probe: asks.is_empty(), ..self.order_for(site, asks.clone()) };
+                outbox.send(site, self.sites.addressee(site).via, ToSite::Order(order));
             }
-            outbox.send(site, progress.route.via, ToSite::Order(order));
         }
     }
 
@@ -64,25 +61,14 @@ impl Leader {
     pub(super) fn chase(&mut self, now: Now, outbox: &mut Outbox) {
         let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
         let late_cuts = gatherings.filter(|gathering| now.steady_ms >= gathering.late_ms);
-        let mut late: BTreeSet<SiteId> = late_cuts.flat_map(|gathering| gathering.awaited()).collect();
-        let version = if self.claimed { self.orders.version } else { 0 };
-        let patience_for_absent_ms = self.schedule.heartbeat_ticks * TICK_MS;
-        let owing = self
-            .sites
-            .members()
-            .filter(|(_, progress)| progress.is_overdue(now, version, patience_for_absent_ms));
-        late.extend(owing.map(|(site, _)| site));
-        for site in late {
-            if self.sites[site].may_be_probed(now) {
-                outbox.send_everywhere(site, self.probe(now, site));
-            }
+        for site in self.sites.due_probes(now, late_cuts.flat_map(|gathering| gathering.awaited())) {
+            outbox.send_everywhere(site, self.probe(now, site));
         }
     }
 
     /// An order that brings one site up to date, whatever it has missed, and has it say where it stands.
     pub(super) fn probe(&mut self, now: Now, site: SiteId) -> ToSite {
-        let progress = &mut self.sites[site];
-        (progress.probed_ms, progress.was_late) = (Some(now.steady_ms), false);
+        self.sites.probe_sent(now, site);
         let owed = self.watches.iter().enumerate().flat_map(|(index, watch)| {
             let awaiting = watch.gatherings.iter().filter(move |gathering| gathering.awaits(site));
             awaiting.map(move |gathering| (gathering.tick, index))
@@ -91,26 +77,25 @@ impl Leader {
     }
 
     fn order_for(&self, site: SiteId, asks: Vec<(Tick, RuleIndex)>) -> Order {
-        let progress = &self.sites[site];
+        let addressee = self.sites.addressee(site);
         let rules_digest = self.rules.set.digest();
-        let changed = self.watches.iter().enumerate().filter(|(_, watch)| watch.version > progress.version);
+        let changed = self.watches.iter().enumerate().filter(|(_, watch)| watch.version > addressee.version);
         Order {
             leader: self.me,
             term: self.term,
             claimed: self.claimed,
             distance: self.schedule.distance,
             rules_digest,
-            rules: (self.claimed && progress.rules_digest.is_some_and(|digest| digest != rules_digest))
+            rules: (self.claimed && addressee.needs_rules)
                 .then(|| self.orders.source.clone()),
             version: self.orders.version,
-            since: progress.version,
+            since: addressee.version,
             directives: changed
                 .filter_map(|(index, watch)| Some((index, watch.directive_for(site)?)))
                 .collect(),
             asks,
             probe: false,
-            renew_log: progress.rolled_back,
-            lost_through: progress.untold_loss(self.rules.set.longest_window_ticks()),
+            repair: addressee.repair,
         }
     }
 }

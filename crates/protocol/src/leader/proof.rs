@@ -16,7 +16,6 @@ use safezone_zones::{Condition, Finding};
 
 use super::gathering::{add_up, subtract};
 use crate::message::{Floor, Reference, Share};
-use crate::planted::Bug;
 use crate::sites::SiteTracker;
 use crate::{SiteId, Tick};
 
@@ -104,7 +103,7 @@ impl Proof {
 
     /// Takes a site's new floor. One under another reference bounds another function, and is of no use.
     pub fn accept(&mut self, site: SiteId, floor: Floor) {
-        let current = floor.reference == self.reference.version || Bug::OldReferenceTrusted.is_planted();
+        let current = floor.reference == self.reference.version;
         if current && floor.base.len() == self.reference.sums.len() {
             self.floors[site.index()] = Some(floor);
         }

@@ -6,7 +6,7 @@ use super::Leader;
 use super::watch::Watch;
 use crate::outbox::Outbox;
 use crate::publish::Snapshot;
-use crate::sites::{Doubts, Presence, SiteTracker};
+use crate::sites::{Doubts, SiteTracker};
 use crate::{Mode, Now, RuleView, SiteView, Term, Tick, View};
 
 impl Leader {
@@ -27,23 +27,15 @@ impl Leader {
     }
 
     pub(crate) fn sites(&self, now: Now) -> Vec<SiteView> {
-        let view = |(site, progress): (_, &crate::sites::SiteProgress)| SiteView {
-            site,
-            present: progress.presence == Presence::Present,
-            silent_ms: progress.heard_ms.map(|ms| now.steady_ms.saturating_sub(ms)),
-            lag_ms: progress.lag_ms,
-            input: progress.input,
-            via: progress.route.via,
-            log: progress.mark.map(|mark| mark.log),
-            position: progress.mark.map_or(0, |mark| mark.position),
-            records: self.watches.iter().map(|watch| watch.records_of(site) as u64).max().unwrap_or(0),
-        };
-        self.sites.members().map(view).collect()
+        let records = |site| self.watches.iter().map(|watch| watch.records_of(site) as u64).max().unwrap_or(0);
+        self.sites.views(now, records)
     }
 
     pub(super) fn publish(&mut self, now: Now, outbox: &mut Outbox) {
-        let lease_ms = self.rules.set.lease_ms();
-        let snapshot = || snapshot(&self.watches, &self.sites, &self.doubts, lease_ms, self.slept_through);
+        if self.sites.take_urgent_marks() {
+            self.publisher.save_marks_now();
+        }
+        let snapshot = || snapshot(&self.watches, &self.sites, &self.doubts, self.slept_through);
         self.publisher.step(now, outbox, || self.sites.marks(), snapshot);
     }
 }
@@ -54,14 +46,12 @@ fn snapshot(
     watches: &[Watch],
     sites: &SiteTracker,
     doubts: &Doubts,
-    lease_ms: u64,
     slept_through: Tick,
 ) -> Option<Snapshot> {
     if watches.iter().flat_map(|watch| &watch.gatherings).any(|cut| cut.tick <= slept_through) {
         return None;
     }
-    let heard = sites.present().map(|site| &sites[site]).filter(|progress| progress.heard_ms.is_some());
-    let checked_through = heard.map(|progress| progress.through).min().unwrap_or_default();
+    let checked_through = sites.checked_through(sites.members()).unwrap_or_default();
     let rules = watches.iter().map(|watch| {
         Some(RuleView {
             name: watch.rule.name.clone(),
@@ -77,7 +67,7 @@ fn snapshot(
             mode: if watch.proof().is_some() { Mode::Zone } else { Mode::Paced },
         })
     });
-    let lease_end_ms = sites.first_lease_end_ms(lease_ms);
+    let lease_end_ms = sites.lease_end_ms(sites.members());
     Some(Snapshot {
         missing: doubts.missing.clone(),
         rules: rules.collect::<Option<_>>()?,

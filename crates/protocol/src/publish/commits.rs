@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::planted::Bug;
 use crate::store::{Commit, Fleet, Mark, Rules, Stored};
 use crate::{Change, Epoch, Group, Now, SiteId, Status, Term};
 
 /// How often marks are stored. Input that a site took within this time of a failover can be lost unnoticed.
 const MARKS_MS: u64 = 10_000;
+
+/// The least time from a commit to one that is made only for news in the marks.
+const URGENT_MARKS_MS: u64 = 100;
 
 /// A commit that takes longer than this may mean that this coordinator alone has lost the store.
 const STALL_MS: u64 = 300;
@@ -32,9 +34,8 @@ pub(super) struct Commits {
 
 impl Commits {
     pub fn new(now: Now, term: Term, stored: &Stored) -> Self {
-        let reused = Epoch(stored.epoch.0.saturating_sub(1));
         Self {
-            epoch: if Bug::EpochReused.is_planted() { reused } else { Epoch::start_of(term) },
+            epoch: Epoch::start_of(term),
             next: Commit { term, ..Commit::default() },
             in_flight: None,
             sent_ms: now.steady_ms,
@@ -74,8 +75,9 @@ impl Commits {
         self.next.fleet = Some(fleet);
     }
 
+    /// Makes the marks due, but not so soon after the last that one site could keep the store busy.
     pub fn save_marks_now(&mut self) {
-        self.marks_due_ms = 0;
+        self.marks_due_ms = self.marks_due_ms.min(self.sent_ms + URGENT_MARKS_MS);
     }
 
     pub fn show_life(&mut self, now: Now, every_ms: u64) {
@@ -84,7 +86,10 @@ impl Commits {
 
     /// The next commit, if there is one to make and the last is done. `marks` is called when they are due.
     pub fn take(&mut self, now: Now, marks: impl FnOnce() -> BTreeMap<SiteId, Mark>) -> Option<Commit> {
-        if now.steady_ms >= self.marks_due_ms {
+        // A cut is stored together with marks that are at least as high, so no later leader can accept a log that is
+        // shorter than a stored cut. See `a_log_that_is_shorter_than_a_stored_cut_is_noticed`.
+        let has_cut = || self.next.changes.iter().any(|change| change.status.decision().is_some());
+        if now.steady_ms >= self.marks_due_ms || (self.in_flight.is_none() && has_cut()) {
             self.marks_due_ms = now.steady_ms + MARKS_MS;
             self.next.marks = Some(Arc::new(marks()));
         }

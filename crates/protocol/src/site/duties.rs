@@ -8,7 +8,6 @@ use safezone_rules::RuleSet;
 use super::floor::{Keeper, Surroundings};
 use super::history::History;
 use crate::message::{Directive, Floor, Order, RuleIndex};
-use crate::planted::Bug;
 use crate::timing::{Distance, Schedule};
 use crate::{SealedTick, Tick};
 
@@ -51,13 +50,6 @@ impl Duties {
                     self.paced.insert(*index);
                 }
                 Directive::Watch(reference, _) if self.keeps(*index, reference.version) => {}
-                Directive::Watch(reference, _)
-                    if order.probe
-                        && Bug::LostZoneUpdate.is_planted()
-                        && self.keepers.contains_key(index) =>
-                {
-                    self.keepers.entry(*index).and_modify(|keeper| keeper.rename(reference.version));
-                }
                 Directive::Watch(reference, share) => {
                     self.paced.remove(index);
                     self.keepers.insert(*index, Keeper::new(reference.clone(), *share));

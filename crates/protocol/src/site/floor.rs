@@ -70,13 +70,6 @@ impl Keeper {
         Self { reference, share, floor: None, unsent: false, margin: 0.0, moved: 0.0 }
     }
 
-    /// Only for a planted bug: goes on with the old reference, under a new one's version.
-    pub fn rename(&mut self, version: u64) {
-        let Reference { anchor, ref sums, slack, ref zone, .. } = *self.reference;
-        let reference = Reference { version, anchor, sums: sums.clone(), slack, zone: zone.clone() };
-        *self = Self::new(Arc::new(reference), self.share);
-    }
-
     /// Whether the floor holds at a sealed beat.
     pub fn holds(&mut self, around: Surroundings<'_>, beat: &SealedTick) -> bool {
         let Some(floor) = self.floor.as_ref().filter(|floor| floor.from < beat.tick) else { return true };

@@ -18,7 +18,6 @@ use self::duties::Duties;
 use self::history::History;
 use self::uplink::Uplink;
 use crate::message::{FromSite, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
-use crate::planted::Bug;
 use crate::timing::{Distance, Schedule};
 use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick};
 
@@ -217,8 +216,10 @@ impl Site {
         if order.rules_digest != self.duties.rules.digest() && order.version > self.duties.version {
             self.install(order);
         }
-        self.outputs.extend(order.lost_through.map(Output::NoteLoss));
-        self.outputs.extend(order.renew_log.map(Output::RenewLog));
+        if let Some(repair) = order.repair.filter(|repair| repair.incarnation == self.process.incarnation) {
+            self.outputs.extend(repair.lost_through.map(Output::NoteLoss));
+            self.outputs.extend(repair.renew.map(Output::RenewLog));
+        }
         if order.rules_digest == self.duties.rules.digest() {
             self.duties.adopt(order);
             self.note_asks(now, order, None);
@@ -323,7 +324,7 @@ impl Site {
         let Some(latest) = self.history.latest() else { return Vec::new() };
         let owed = self.asks.extract_if(.., |&(tick, _, to)| tick <= latest.tick && to == asker);
         owed.filter_map(|(tick, rule, _)| {
-            let sealed = if Bug::MixedTicks.is_planted() { latest } else { self.history.at(tick)? };
+            let sealed = self.history.at(tick)?;
             Some(Sample { tick, ..history::sample(sealed, rule, &self.duties.rules.rules()[rule]) })
         })
         .collect()

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use crate::planted::Bug;
 use crate::route::Route;
 use crate::timing::PATIENCE_MS;
 use crate::{CoordinatorId, Now};
@@ -60,10 +59,7 @@ impl Uplink {
 
     /// A report that the leader is not expecting has been sent.
     pub fn await_ack(&mut self, now: Now, number: u64) {
-        if !Bug::LostFloor.is_planted() {
-            self.unacked =
-                Some(Unacked { number, retry_ms: now.steady_ms + PATIENCE_MS, wait_ms: PATIENCE_MS });
-        }
+        self.unacked = Some(Unacked { number, retry_ms: now.steady_ms + PATIENCE_MS, wait_ms: PATIENCE_MS });
     }
 
     /// Whether a report awaits its acknowledgement, and has not had to be repeated yet.

@@ -1,7 +1,37 @@
-//! What the leader knows of each site: its lease, its route, its process, and the integrity of its log.
+//! What coordinators know of each site: its lease, its route, its process, and the integrity of its log.
+//!
+//! A report passes two stages. Every coordinator keeps a [`Screen`], which decides whose word counts and how much
+//! of it to believe. The leader also keeps a [`SiteTracker`], which turns the reports that pass into leases and
+//! doubts. Nothing here knows what a rule computes.
 
+mod doubts;
+mod identity;
+mod integrity;
 mod progress;
+mod screen;
+#[cfg(test)]
+mod tests;
 mod tracker;
 
-pub(crate) use self::progress::{Presence, SiteProgress, Speaker};
-pub(crate) use self::tracker::{Doubts, SiteTracker};
+pub(crate) use self::doubts::Doubts;
+pub(crate) use self::progress::Floors;
+pub(crate) use self::screen::Screen;
+pub(crate) use self::tracker::SiteTracker;
+use crate::Now;
+use crate::message::Report;
+
+/// A report renews the lease only if its tick ended at most this long ago. A slow disk or network fails this.
+const MAX_LAG_MS: i64 = 700;
+
+/// Nor may its tick end further ahead than this.
+const MAX_LEAD_MS: i64 = 300;
+
+/// How long ago a report's tick ended; negative if that is still to come.
+fn lag_ms(now: Now, report: &Report) -> i64 {
+    now.unix_ms.cast_signed().saturating_sub_unsigned(report.through.end_ms())
+}
+
+/// Whether a report speaks of the present.
+fn is_timely(now: Now, report: &Report) -> bool {
+    (-MAX_LEAD_MS..=MAX_LAG_MS).contains(&lag_ms(now, report))
+}

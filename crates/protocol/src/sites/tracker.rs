@@ -1,14 +1,16 @@
-//! The fleet as the leader sees it: who is present, and what stands in the way of a whole cut.
+//! The fleet as the leader sees it: who is present, who owes a report, and what stands in the way of a whole cut.
 
 use std::collections::BTreeMap;
-use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
-use super::progress::{Presence, SiteProgress};
-use crate::message::RuleIndex;
-use crate::planted::Bug;
-use crate::store::{Fleet, Mark};
-use crate::timing::CUT_DEADLINE_MS;
-use crate::{Caveat, Now, Reason, SiteId, Tick};
+use safezone_rules::RuleSet;
+
+use super::progress::{Floors, Presence, SiteProgress};
+use super::{Doubts, MAX_LEAD_MS, Screen, is_timely, lag_ms};
+use crate::message::{LogRepair, Report, ToSite};
+use crate::store::{Fleet, Mark, Stored};
+use crate::timing::{CUT_DEADLINE_MS, Schedule};
+use crate::{CoordinatorId, Now, SiteId, SiteView, TICK_MS, Term, Tick};
 
 /// A lease is ended this much early, so that UNCERTAIN is stored by the time it would have ended.
 const COMMIT_MS: u64 = 100;
@@ -22,200 +24,391 @@ const FLAP_SPAN_MS: u64 = 180_000;
 /// …holds SAFE back until this long after it was last lost. Each return to SAFE costs a cut.
 const HOLD_MS: u64 = 45_000;
 
+/// One candidate's or leader's record of every site.
 #[derive(Debug)]
 pub(crate) struct SiteTracker {
     /// By site id. A retired site has none.
-    progress: Vec<Option<SiteProgress>>,
+    sites: Vec<Option<SiteProgress>>,
+    rules: Arc<RuleSet>,
+    /// The term that sites are to follow. A candidate has none.
+    term: Option<Term>,
+    /// The highest version of the plan that any site has been given.
+    newest_version: u64,
     /// Sites that have never been heard are waited for until then.
     expected_until_ms: u64,
-    /// When sites were lately lost, oldest first.
-    losses: BTreeMap<SiteId, Vec<u64>>,
     /// Until then, a loss is the leader's own doing.
     pardoned_until_ms: u64,
-    /// A site with two processes, and until when that counts against it.
-    pub duplicate: Option<(SiteId, u64)>,
+    has_changed: bool,
+    has_urgent_marks: bool,
 }
 
-/// What stands in the way of SAFE or FIRING, gathered once for all rules.
-#[derive(Debug, Default, PartialEq)]
-pub(crate) struct Doubts {
-    pub missing: Vec<SiteId>,
-    pub flapping: Option<SiteId>,
-    duplicate: Option<SiteId>,
-    /// The latest loss of input.
-    loss: Option<(Tick, SiteId)>,
-    caveats: BTreeMap<RuleIndex, (SiteId, Caveat)>,
+/// What the leader is to do with a report.
+#[derive(Debug)]
+pub(crate) struct Accepted {
+    /// Whether it speaks of the present.
+    pub timely: bool,
+    /// Whether its samples may go into cuts.
+    pub samples: bool,
+    pub floors: Floors,
+    /// To send back.
+    pub ack: Option<ToSite>,
+    /// Whether the site should be brought up to date now, without waiting for it to be overdue.
+    pub wants_probe: bool,
 }
 
+/// What an order for one site must take into account.
+#[derive(Debug, Default)]
+pub(crate) struct Addressee {
+    /// The standby that relays for it.
+    pub via: Option<CoordinatorId>,
+    /// The version of the plan that it last confirmed.
+    pub version: u64,
+    /// Whether it is known to follow other rules.
+    pub needs_rules: bool,
+    pub repair: Option<LogRepair>,
+}
+
+/// Changes that come from the leader.
 impl SiteTracker {
-    /// Every site starts out present, but for those that the last leader found missing.
-    pub fn new(now: Now, fleet: &Fleet, marks: &BTreeMap<SiteId, Mark>, missing: &[SiteId]) -> Self {
-        let mut sites = Self {
-            progress: Vec::new(),
-            expected_until_ms: 0,
-            losses: BTreeMap::new(),
-            pardoned_until_ms: 0,
-            duplicate: None,
-        };
-        sites.set_fleet(now, fleet);
-        for (site, _) in fleet.members() {
+    /// Every site starts out present, but for those that the last leader found `missing`, which are sorted.
+    pub fn new(now: Now, stored: &Stored, missing: &[SiteId]) -> Self {
+        let start = |(site, member): (SiteId, &crate::store::Member)| {
             let presence =
                 if missing.binary_search(&site).is_ok() { Presence::Absent } else { Presence::Present };
-            sites[site] = SiteProgress::new(presence, marks.get(&site).copied());
+            (!member.retired).then(|| SiteProgress::new(presence, stored.marks.get(&site).copied()))
+        };
+        Self {
+            sites: SiteId::number(&stored.fleet.sites).map(start).collect(),
+            rules: stored.rules.set.clone(),
+            term: None,
+            newest_version: 0,
+            expected_until_ms: now.steady_ms + CUT_DEADLINE_MS,
+            pardoned_until_ms: 0,
+            has_changed: true,
+            has_urgent_marks: false,
         }
-        sites
+    }
+
+    /// The claim is durable, so sites may now follow this term.
+    pub fn set_claimed(&mut self, term: Term) {
+        self.term = Some(term);
     }
 
     pub fn set_fleet(&mut self, now: Now, fleet: &Fleet) {
-        self.progress.resize_with(fleet.sites.len(), || Some(SiteProgress::new(Presence::Present, None)));
-        for (progress, member) in self.progress.iter_mut().zip(&fleet.sites) {
+        self.sites.resize_with(fleet.sites.len(), || Some(SiteProgress::new(Presence::Present, None)));
+        for (progress, member) in self.sites.iter_mut().zip(&fleet.sites) {
             progress.take_if(|_| member.retired);
         }
-        self.expected_until_ms = now.steady_ms + CUT_DEADLINE_MS;
+        (self.expected_until_ms, self.has_changed) = (now.steady_ms + CUT_DEADLINE_MS, true);
     }
 
-    /// One more than the highest site id.
-    pub fn len(&self) -> u32 {
-        self.progress.len() as u32
+    /// The rules have changed, and every site is about to be told.
+    pub fn set_rules(&mut self, now: Now, rules: &Arc<RuleSet>) {
+        let is_new = rules.digest() != self.rules.digest();
+        for progress in self.sites.iter_mut().flatten().filter(|_| is_new) {
+            (progress.version, progress.caveats) = (0, Vec::new());
+            // A site may have been silent for longer than a lease that is shorter than the one it knew. It gets the
+            // time to answer. See `shortening_the_lease_loses_no_healthy_site`.
+            let shortened_ms = progress.heard_ms.unwrap_or(0) + rules.lease_ms();
+            let grace_ms = now.steady_ms + CUT_DEADLINE_MS;
+            progress.lease_end_ms = progress.lease_end_ms.min(shortened_ms.max(grace_ms));
+        }
+        (self.rules, self.has_changed) = (rules.clone(), true);
     }
 
-    pub fn get_mut(&mut self, site: SiteId) -> Option<&mut SiteProgress> {
-        self.progress.get_mut(site.index())?.as_mut()
+    /// A site must follow this version of the plan, and say so by `confirm_by_ms` on the steady clock. Call it for
+    /// an absent site too: it cannot be present again until it has confirmed.
+    pub fn require(&mut self, site: SiteId, version: u64, confirm_by_ms: u64) {
+        self.newest_version = self.newest_version.max(version);
+        if let Some(progress) = self.get_mut(site) {
+            progress.owed_version = version;
+            progress.confirm_by_ms = if progress.presence == Presence::Absent { 0 } else { confirm_by_ms };
+        }
     }
 
-    pub fn members(&self) -> impl Iterator<Item = (SiteId, &SiteProgress)> {
-        SiteId::number(&self.progress).filter_map(|(site, progress)| Some((site, progress.as_ref()?)))
+    pub fn probe_sent(&mut self, now: Now, site: SiteId) {
+        if let Some(progress) = self.get_mut(site) {
+            (progress.probed_ms, progress.was_late) = (Some(now.steady_ms), false);
+        }
     }
 
-    pub fn progress_mut(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
-        self.progress.iter_mut().flatten()
+    /// There is a new way to reach sites, so the absent need not wait their turn to be probed.
+    pub fn probe_absent(&mut self) {
+        let absent = self.sites.iter_mut().flatten().filter(|site| site.presence == Presence::Absent);
+        absent.for_each(|progress| progress.probed_ms = None);
     }
 
-    pub fn is_present(&self, site: SiteId) -> bool {
-        matches!(self.progress.get(site.index()), Some(Some(progress)) if progress.presence == Presence::Present)
-    }
-
-    pub fn present(&self) -> impl Iterator<Item = SiteId> {
-        (0..self.len()).map(SiteId).filter(|site| self.is_present(*site))
-    }
-
-    /// For each site id, whether it is present.
-    pub fn presence(&self) -> Vec<bool> {
-        (0..self.len()).map(|site| self.is_present(SiteId(site))).collect()
-    }
-
-    /// The sites that orders go to.
-    pub fn attending(&self) -> Vec<SiteId> {
-        self.members()
-            .filter(|(_, progress)| progress.presence != Presence::Absent)
-            .map(|(site, _)| site)
-            .collect()
-    }
-
-    /// The sites whose lease is about to end.
-    pub fn lapsed(&self, now: Now, lease_ms: u64) -> Vec<SiteId> {
-        let ends_ms = |progress: &SiteProgress| {
-            progress.heard_ms.map_or(self.expected_until_ms, |ms| ms + lease_ms - COMMIT_MS)
-        };
-        let lapsed = |progress: &SiteProgress| {
-            progress.presence != Presence::Absent && now.steady_ms >= ends_ms(progress)
-        };
-        let lapsed =
-            self.members().filter(|(_, progress)| lapsed(progress) && !Bug::SafePastLease.is_planted());
-        lapsed.map(|(site, _)| site).collect()
-    }
-
-    /// When the first lease of a present site ends.
-    pub fn first_lease_end_ms(&self, lease_ms: u64) -> Option<u64> {
-        let heard = self.present().filter_map(|site| self[site].heard_ms);
-        heard.min().map(|ms| ms + lease_ms).filter(|_| !Bug::SafePastLease.is_planted())
-    }
-
-    /// The leader has slept. Leases that end before it can have heard the sites again do not count as flaps.
+    /// The leader has been paused. Leases that end before it can have heard the sites again do not count as flaps.
     pub fn pardon(&mut self, now: Now) {
         self.pardoned_until_ms = now.steady_ms + CUT_DEADLINE_MS;
     }
 
+    /// Makes missing the sites whose lease is about to end, and returns them.
+    pub fn expire_leases(&mut self, now: Now) -> Vec<SiteId> {
+        let has_ended = |progress: &SiteProgress| match progress.heard_ms {
+            Some(_) => now.steady_ms + COMMIT_MS >= progress.lease_end_ms,
+            None => now.steady_ms >= self.expected_until_ms,
+        };
+        let ended = self.matching(|progress| progress.presence != Presence::Absent && has_ended(progress));
+        let ended: Vec<SiteId> = ended.collect();
+        ended.iter().for_each(|site| self.lose(now, *site));
+        ended
+    }
+
+    /// Makes a site missing, because a cut has waited for it until the deadline.
     pub fn lose(&mut self, now: Now, site: SiteId) {
         let is_pardoned = now.steady_ms < self.pardoned_until_ms;
-        let progress = &mut self[site];
-        let flapped = progress.presence == Presence::Present && progress.heard_ms.is_some() && !is_pardoned;
+        let Some(progress) = self.get_mut(site) else { return };
+        if progress.presence == Presence::Present && progress.heard_ms.is_some() && !is_pardoned {
+            progress.losses_ms.push(now.steady_ms);
+            progress.losses_ms.drain(..progress.losses_ms.len().saturating_sub(FLAPS));
+        }
         (progress.presence, progress.probed_ms) = (Presence::Absent, None);
-        if flapped {
-            let losses = self.losses.entry(site).or_default();
-            losses.push(now.steady_ms);
-            losses.drain(..losses.len().saturating_sub(FLAPS));
+        self.has_changed = true;
+    }
+
+    /// Whether any site's presence, caveats, log or process has changed since this was last asked.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    /// Whether the marks have news that should be stored at once.
+    pub fn take_urgent_marks(&mut self) -> bool {
+        std::mem::take(&mut self.has_urgent_marks)
+    }
+}
+
+/// Changes that come from the sites.
+impl SiteTracker {
+    pub fn handle_link_up(&mut self, now: Now, site: SiteId) {
+        if let Some(progress) = self.get_mut(site) {
+            progress.route.heard(now, None);
+            progress.probed_ms = None;
         }
     }
 
-    pub fn marks(&self) -> BTreeMap<SiteId, Mark> {
-        self.members().filter_map(|(site, progress)| Some((site, progress.mark?))).collect()
+    /// Takes over what the screen knows of sites with two processes.
+    pub fn note_contests(&mut self, now: Now, screen: &Screen) {
+        let lease_ms = self.rules.lease_ms();
+        for contest in screen.contests(now) {
+            let Some(progress) = self.get_mut(contest.site) else { continue };
+            let is_duplicate = contest.duplicate_ms.is_some_and(|ms| now.steady_ms < ms + lease_ms);
+            progress.is_challenged = contest.is_open;
+            self.has_changed |= std::mem::replace(&mut progress.is_duplicate, is_duplicate) != is_duplicate;
+        }
     }
 
-    pub fn doubts(&self, now: Now) -> Doubts {
-        let is_member = |site: &SiteId| matches!(self.progress.get(site.index()), Some(Some(_)));
-        let flaps = |losses: &[u64]| {
-            let (first, last) = (losses[0], losses[losses.len() - 1]);
-            losses.len() == FLAPS && last - first <= FLAP_SPAN_MS && now.steady_ms < last + HOLD_MS
-        };
-        let duplicate = self.duplicate.filter(|(_, until_ms)| now.steady_ms < *until_ms);
-        let mut doubts = Doubts {
-            duplicate: duplicate.map(|(site, _)| site).filter(is_member),
-            flapping: self
-                .losses
-                .iter()
-                .filter(|(_, losses)| flaps(losses))
-                .map(|(site, _)| *site)
-                .find(is_member),
-            ..Doubts::default()
-        };
-        for (site, progress) in self.members() {
-            doubts.loss = doubts.loss.max(progress.mark.and_then(|mark| Some((mark.lost_through?, site))));
-            if progress.presence != Presence::Present {
-                doubts.missing.push(site);
-                continue;
-            }
-            for (rule, caveat) in &progress.caveats {
-                if *caveat == Caveat::Filling || !doubts.caveats.contains_key(rule) {
-                    doubts.caveats.insert(*rule, (site, caveat.clone()));
+    /// Takes a report that the screen has admitted. None if it is to be ignored.
+    pub fn handle_report(
+        &mut self,
+        now: Now,
+        site: SiteId,
+        via: Option<CoordinatorId>,
+        report: &Report,
+    ) -> Option<Accepted> {
+        let (rules, timely) = (&self.rules, is_timely(now, report));
+        let progress = self.sites.get_mut(site.index())?.as_mut()?;
+        let (incarnation, lag_ms) = (report.process.incarnation, lag_ms(now, report));
+        (progress.lag_ms, progress.was_late) = (Some(lag_ms), !timely);
+        let same_rules = report.rules_digest == rules.digest();
+        let standing = report.standing.as_ref().filter(|_| same_rules && self.term == Some(report.term));
+        let is_impossible = standing.is_some_and(|standing| standing.version > self.newest_version)
+            || (same_rules && report.caveats.last().is_some_and(|(rule, _)| *rule >= rules.rules().len()));
+        if is_impossible || lag_ms < -MAX_LEAD_MS || (!timely && progress.incarnation != Some(incarnation)) {
+            return None;
+        }
+        progress.follow_process(incarnation);
+        // A site also sends routine reports through standbys, to test those links. That is no reason to reroute.
+        if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {
+            progress.route.heard(now, via);
+        }
+        progress.input = Some(report.input);
+        if progress.log.check(report) {
+            (self.has_changed, self.has_urgent_marks) = (true, true);
+        }
+
+        let (floors, in_step) = match standing {
+            Some(standing) => progress.take_standing(report, standing, timely),
+            // A site that follows no plan of this leader's is heard only so that it can be given one.
+            None => {
+                let known = progress.rules_digest.replace(report.rules_digest);
+                if !same_rules && known != progress.rules_digest {
+                    progress.probed_ms = None; // The last probe did not carry the rules.
                 }
+                (Floors::Ignore, progress.heard_ms.is_none())
+            }
+        };
+        // A site that does not follow this plan has no floors that could have been missed.
+        let ack = report.standing.as_ref().filter(|sent| sent.wants_ack && self.term.is_some());
+        let ack = ack.filter(|sent| standing.is_none() || sent.number <= progress.number);
+        let ack = ack.map(|sent| ToSite::Ack { incarnation, number: sent.number });
+        if timely {
+            self.attend(now, site, report, in_step);
+        }
+        let samples = same_rules && self.get(site)?.heard_ms.is_some();
+        let wants_probe = timely && self.term.is_some() && self.is_unsettled(now, site);
+        Some(Accepted { timely, samples, floors, ack, wants_probe })
+    }
+
+    /// Renews the lease of a site that is in step, and moves an absent one towards presence.
+    fn attend(&mut self, now: Now, site: SiteId, report: &Report, in_step: bool) {
+        let (lease_ms, is_claimed) = (self.rules.lease_ms(), self.term.is_some());
+        let same_rules = report.rules_digest == self.rules.digest();
+        let Some(progress) = self.get_mut(site) else { return };
+        let was_present = progress.presence == Presence::Present;
+        if progress.presence == Presence::Absent {
+            (progress.presence, progress.probed_ms) = (Presence::Joining, None);
+            (progress.heard_ms, progress.lease_end_ms) = (Some(now.steady_ms), now.steady_ms + lease_ms);
+        }
+        if !in_step {
+            return;
+        }
+        progress.renew_lease(now, lease_ms);
+        progress.through = progress.through.max(report.through);
+        if is_claimed && progress.version >= progress.owed_version.max(1) {
+            progress.presence = Presence::Present;
+        }
+        let has_arrived = !was_present && progress.presence == Presence::Present;
+        let has_new_caveats = same_rules && progress.caveats != report.caveats;
+        if has_new_caveats {
+            progress.caveats.clone_from(&report.caveats);
+        }
+        self.has_changed |= has_arrived || has_new_caveats;
+    }
+
+    fn is_unsettled(&self, now: Now, site: SiteId) -> bool {
+        let Some(progress) = self.get(site).filter(|progress| progress.may_be_probed(now)) else {
+            return false;
+        };
+        let Addressee { needs_rules, repair, .. } = self.addressee(site);
+        progress.owes_confirmation(now)
+            || progress.presence == Presence::Joining
+            || needs_rules
+            || repair.is_some()
+    }
+}
+
+/// Questions. Those that take `sites` are about any subset of the fleet, and pass over retired sites.
+impl SiteTracker {
+    /// One more than the highest site id.
+    pub fn len(&self) -> u32 {
+        u32::try_from(self.sites.len()).unwrap_or(u32::MAX)
+    }
+
+    /// The sites that have not been retired.
+    pub fn members(&self) -> impl Iterator<Item = SiteId> {
+        self.matching(|_| true)
+    }
+
+    /// The sites that cuts and proofs cover.
+    pub fn present(&self) -> impl Iterator<Item = SiteId> {
+        self.matching(|progress| progress.presence == Presence::Present)
+    }
+
+    pub fn is_present(&self, site: SiteId) -> bool {
+        self.get(site).is_some_and(|progress| progress.presence == Presence::Present)
+    }
+
+    /// Whether orders go to a site: it is present, or on its way back.
+    pub fn is_attending(&self, site: SiteId) -> bool {
+        self.get(site).is_some_and(|progress| progress.presence != Presence::Absent)
+    }
+
+    /// Whether a valid report of a site has come in this term or candidacy.
+    pub fn has_heard(&self, site: SiteId) -> bool {
+        self.get(site).is_some_and(|progress| progress.heard_ms.is_some())
+    }
+
+    /// The sites to probe now, on every route: those that owe a heartbeat or a confirmation, and those that are
+    /// `late` for a cut, unless they have only just been probed.
+    pub fn due_probes(&self, now: Now, late: impl IntoIterator<Item = SiteId>) -> Vec<SiteId> {
+        let patience_ms = Schedule::for_lease(self.rules.lease_ms()).heartbeat_ticks * TICK_MS;
+        let overdue = self.matching(|progress| self.term.is_some() && progress.is_overdue(now, patience_ms));
+        let may_be_probed = |site: &SiteId| self.get(*site).is_some_and(|site| site.may_be_probed(now));
+        let mut due: Vec<SiteId> = overdue.chain(late).filter(may_be_probed).collect();
+        due.sort_unstable();
+        due.dedup();
+        due
+    }
+
+    pub fn addressee(&self, site: SiteId) -> Addressee {
+        let Some(progress) = self.get(site) else { return Addressee::default() };
+        let (admits, window_ticks) = (!progress.caveats.is_empty(), self.rules.longest_window_ticks());
+        Addressee {
+            via: progress.route.via,
+            version: progress.version,
+            needs_rules: progress.rules_digest.is_some_and(|digest| digest != self.rules.digest()),
+            repair: progress.incarnation.and_then(|id| progress.log.repair(id, admits, window_ticks)),
+        }
+    }
+
+    /// When the first lease among the present `sites` ends, on the steady clock.
+    pub fn lease_end_ms(&self, sites: impl IntoIterator<Item = SiteId>) -> Option<u64> {
+        self.leased(sites).map(|progress| progress.lease_end_ms).min()
+    }
+
+    /// The tick through which all of the present `sites` have confirmed their checks.
+    pub fn checked_through(&self, sites: impl IntoIterator<Item = SiteId>) -> Option<Tick> {
+        self.leased(sites).map(|progress| progress.through).min()
+    }
+
+    pub fn doubts(&self, now: Now, sites: impl IntoIterator<Item = SiteId>) -> Doubts {
+        let mut doubts = Doubts::default();
+        for (site, progress) in sites.into_iter().filter_map(|site| Some((site, self.get(site)?))) {
+            doubts.loss = doubts.loss.max(progress.log.lost_through().map(|tick| (tick, site)));
+            doubts.duplicate = doubts.duplicate.or(progress.is_duplicate.then_some(site));
+            doubts.flapping = doubts.flapping.or(is_flapping(now, &progress.losses_ms).then_some(site));
+            if progress.presence == Presence::Present {
+                progress.caveats.iter().for_each(|(rule, caveat)| doubts.add_caveat(site, *rule, caveat));
+            } else {
+                doubts.missing.push(site);
             }
         }
         doubts
     }
+
+    pub fn marks(&self) -> BTreeMap<SiteId, Mark> {
+        self.members().filter_map(|site| Some((site, self.get(site)?.log.mark()?))).collect()
+    }
+
+    /// Every member, for the fleet view. `records` counts a site's window.
+    pub fn views(&self, now: Now, records: impl Fn(SiteId) -> u64) -> Vec<SiteView> {
+        let view = |site| {
+            let progress = self.get(site)?;
+            Some(SiteView {
+                site,
+                present: progress.presence == Presence::Present,
+                silent_ms: progress.heard_ms.map(|ms| now.steady_ms.saturating_sub(ms)),
+                lag_ms: progress.lag_ms,
+                input: progress.input,
+                via: progress.route.via,
+                log: progress.log.mark().map(|mark| mark.log),
+                position: progress.log.mark().map_or(0, |mark| mark.position),
+                records: records(site),
+            })
+        };
+        self.members().filter_map(view).collect()
+    }
+
+    fn get(&self, site: SiteId) -> Option<&SiteProgress> {
+        self.sites.get(site.index())?.as_ref()
+    }
+
+    fn get_mut(&mut self, site: SiteId) -> Option<&mut SiteProgress> {
+        self.sites.get_mut(site.index())?.as_mut()
+    }
+
+    fn matching(&self, test: impl Fn(&SiteProgress) -> bool) -> impl Iterator<Item = SiteId> {
+        SiteId::number(&self.sites).filter_map(move |(site, progress)| test(progress.as_ref()?).then_some(site))
+    }
+
+    fn leased(&self, sites: impl IntoIterator<Item = SiteId>) -> impl Iterator<Item = &SiteProgress> {
+        let holds_lease = |site: &&SiteProgress| site.presence == Presence::Present && site.heard_ms.is_some();
+        sites.into_iter().filter_map(|site| self.get(site)).filter(holds_lease)
+    }
 }
 
-impl Doubts {
-    /// Why no cut at `tick` could decide a rule.
-    pub fn reason(&self, rule: RuleIndex, window_ticks: u64, tick: Tick) -> Option<Reason> {
-        let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);
-        let lost =
-            self.lost_input(window_ticks, tick).map(|site| Reason::Incomplete(site, Caveat::LostInput));
-        let caveat =
-            || self.caveats.get(&rule).map(|(site, caveat)| Reason::Incomplete(*site, caveat.clone()));
-        self.duplicate.map(Reason::DuplicateSite).or(missing).or(lost).or_else(caveat)
-    }
-
-    /// A site whose lost input is still in the window at `tick`.
-    pub fn lost_input(&self, window_ticks: u64, tick: Tick) -> Option<SiteId> {
-        self.loss.filter(|(through, _)| tick < *through + window_ticks).map(|(_, site)| site)
-    }
-
-    pub fn is_filling(&self, rule: RuleIndex) -> bool {
-        matches!(self.caveats.get(&rule), Some((_, Caveat::Filling)))
-    }
-}
-
-impl Index<SiteId> for SiteTracker {
-    type Output = SiteProgress;
-
-    fn index(&self, site: SiteId) -> &SiteProgress {
-        self.progress[site.index()].as_ref().expect("only members are looked up")
-    }
-}
-
-impl IndexMut<SiteId> for SiteTracker {
-    fn index_mut(&mut self, site: SiteId) -> &mut SiteProgress {
-        self.get_mut(site).expect("only members are looked up")
-    }
+fn is_flapping(now: Now, losses_ms: &[u64]) -> bool {
+    matches!(*losses_ms, [first, .., last]
+        if losses_ms.len() == FLAPS && last - first <= FLAP_SPAN_MS && now.steady_ms < last + HOLD_MS)
 }

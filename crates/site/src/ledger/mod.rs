@@ -47,8 +47,6 @@ pub struct Ledger {
     /// The tick of the last stamp.
     stamped: Option<Tick>,
     position: u64,
-    #[cfg(debug_assertions)]
-    acks_before_fsync: bool,
 }
 
 #[derive(Debug)]
@@ -80,8 +78,6 @@ impl Ledger {
             open: Tick(0),
             stamped: None,
             position: 0,
-            #[cfg(debug_assertions)]
-            acks_before_fsync: false,
         }
     }
 
@@ -126,10 +122,6 @@ impl Ledger {
         let (tick, span) = (self.open, Span { first: self.position + 1, last: self.position + batches });
         (self.stamped, self.position) = (Some(tick), span.last);
         self.unsynced.push_back(Stamped { tick, span, pane });
-        #[cfg(debug_assertions)]
-        if self.acks_before_fsync {
-            self.acks.push_back(Ack { log: self.window.log(), tick, span });
-        }
         Unsynced { tick, span }
     }
 
@@ -137,10 +129,6 @@ impl Ledger {
     pub fn handle_synced(&mut self, Synced(group): Synced) {
         let stamped = self.unsynced.pop_front().filter(|stamped| stamped.span == group.span);
         self.add_durable(stamped.expect("groups become durable in order"));
-        #[cfg(debug_assertions)]
-        if self.acks_before_fsync {
-            return;
-        }
         self.acks.push_back(Ack { log: self.window.log(), tick: group.tick, span: group.span });
     }
 
@@ -198,12 +186,6 @@ impl Ledger {
     /// The window, for fills, losses and the log's id. Panes and rules reach it through the ledger alone.
     pub fn window(&mut self) -> &mut Window {
         &mut self.window
-    }
-
-    /// Plants a bug for the promise checker to catch: groups are acknowledged when they are stamped.
-    #[cfg(debug_assertions)]
-    pub fn plant_ack_before_fsync(&mut self) {
-        self.acks_before_fsync = true;
     }
 
     fn add_durable(&mut self, Stamped { tick, span, pane }: Stamped) {

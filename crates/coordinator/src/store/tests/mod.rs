@@ -66,6 +66,7 @@ fn marks(sites: u32) -> Arc<BTreeMap<SiteId, Mark>> {
         position: inputs.span.map_or(0, |span| span.last),
         tick: Tick(17_990_000_000 + inputs.log.0 % 90),
         lost_through: None,
+        incarnation: 1,
     };
     Arc::new(cut(sites, 0).inputs.iter().map(|inputs| (inputs.site, mark(inputs))).collect())
 }

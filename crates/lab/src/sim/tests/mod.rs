@@ -1,4 +1,3 @@
-#[cfg(debug_assertions)]
 mod planted;
 mod stories;
 mod tampered;

@@ -1,17 +1,13 @@
-//! Bugs planted in the product, each of which the simulator must provoke and the checker must catch.
-
-use safezone_protocol::planted::{Bug, plant};
+//! Runs that would expose a bug in the product, if it had one.
+//!
+//! Each passes as the product stands. `scripts/planted-bugs/run` patches one bug at a time into a copy of the source,
+//! and checks that the matching test then fails, and names the promise that it should.
 
 use super::*;
 use crate::promises::Promise;
 
-/// Whether the bug makes a plan break a promise. Without the bug it must break none.
-fn breaks(bug: Bug, plan: &Plan, promise: Promise) -> bool {
+fn assert_keeps_the_promises(plan: &Plan) {
     assert_eq!(run(plan).verdict.broken, []);
-    plant(Some(bug));
-    let broken = run(plan).verdict.broken;
-    plant(None);
-    broken.iter().any(|broken| broken.promise == promise)
 }
 
 /// Resets of their links make the sites miss each reference from the crossing on. So they keep one for the safe
@@ -46,38 +42,33 @@ fn acknowledging_before_the_fsync_is_caught() {
 }
 
 #[test]
-fn trusting_a_report_that_names_an_old_reference_is_caught() {
-    assert!(missed_references().any(|plan| breaks(Bug::OldReferenceTrusted, &plan, Promise::RecoveryInTime)));
+fn sites_that_miss_a_reference_do_not_delay_a_recovery() {
+    missed_references().for_each(|plan| assert_keeps_the_promises(&plan));
 }
 
 #[test]
-fn a_zone_update_lost_in_a_reconnect_is_caught() {
-    assert!(missed_references().any(|plan| breaks(Bug::LostZoneUpdate, &plan, Promise::RecoveryInTime)));
-}
-
-#[test]
-fn a_lost_floor_is_caught() {
+fn a_lost_floor_does_not_delay_an_alert() {
     let (mut plan, crossing_ms) = plan(1, 5, FLOOD);
     let cut = Mishap::CutSites(Target::Leader, vec![draw::scout(&plan.traffic).1], Way::In);
     plan.episodes = vec![episode(crossing_ms - 1000, 6000, cut)];
-    assert!(breaks(Bug::LostFloor, &plan, Promise::AlertInTime));
+    assert_keeps_the_promises(&plan);
 }
 
 #[test]
-fn reusing_an_epoch_after_a_failover_is_caught() {
+fn epochs_rise_through_a_failover() {
     let (mut plan, crossing_ms) = plan(1, 5, FLOOD);
     plan.episodes = vec![episode(crossing_ms, 5000, Mishap::Kill(Target::Leader, Disk::Intact))];
-    assert!(breaks(Bug::EpochReused, &plan, Promise::EpochsRise));
+    assert_keeps_the_promises(&plan);
 }
 
 #[test]
-fn safe_with_a_lease_expired_is_caught() {
+fn a_paused_site_ends_safe_within_its_lease() {
     let (mut plan, crossing_ms) = plan(1, 5, FLOOD);
     plan.episodes = vec![episode(crossing_ms - 15_000, 12_000, Mishap::Pause(Target::Site(0)))];
-    assert!(breaks(Bug::SafePastLease, &plan, Promise::UncertainPastLease));
+    assert_keeps_the_promises(&plan);
 }
 
 #[test]
-fn a_cut_that_mixes_ticks_is_caught() {
-    assert!(breaks(Bug::MixedTicks, &plan(1, 5, FLOOD).0, Promise::ConsistentCut));
+fn every_part_of_a_cut_is_of_one_tick() {
+    assert_keeps_the_promises(&plan(1, 5, FLOOD).0);
 }

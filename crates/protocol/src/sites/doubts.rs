@@ -1,0 +1,48 @@
+//! What stands in the way of SAFE or FIRING for a set of sites.
+
+use std::collections::BTreeMap;
+
+use crate::message::RuleIndex;
+use crate::{Caveat, Reason, SiteId, Tick};
+
+/// The doubts about one set of sites, gathered once for all the rules over that set.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Doubts {
+    /// The sites that are not present, in the order in which the set was given.
+    pub missing: Vec<SiteId>,
+    /// A site that keeps dropping out.
+    pub flapping: Option<SiteId>,
+    pub(super) duplicate: Option<SiteId>,
+    /// The latest loss of input.
+    pub(super) loss: Option<(Tick, SiteId)>,
+    pub(super) caveats: BTreeMap<RuleIndex, (SiteId, Caveat)>,
+}
+
+impl Doubts {
+    /// Why no cut at `tick` could decide a rule.
+    pub fn reason(&self, rule: RuleIndex, window_ticks: u64, tick: Tick) -> Option<Reason> {
+        let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);
+        let lost =
+            self.lost_input(window_ticks, tick).map(|site| Reason::Incomplete(site, Caveat::LostInput));
+        let caveat =
+            || self.caveats.get(&rule).map(|(site, caveat)| Reason::Incomplete(*site, caveat.clone()));
+        self.duplicate.map(Reason::DuplicateSite).or(missing).or(lost).or_else(caveat)
+    }
+
+    /// A site whose lost input is still in the window at `tick`.
+    pub fn lost_input(&self, window_ticks: u64, tick: Tick) -> Option<SiteId> {
+        self.loss.filter(|(through, _)| tick < *through + window_ticks).map(|(_, site)| site)
+    }
+
+    /// Whether some site is still filling the rule's window from its log.
+    pub fn is_filling(&self, rule: RuleIndex) -> bool {
+        matches!(self.caveats.get(&rule), Some((_, Caveat::Filling)))
+    }
+
+    /// Keeps one caveat for each rule. `Filling` hides the others, because it makes even a partial finding useless.
+    pub(super) fn add_caveat(&mut self, site: SiteId, rule: RuleIndex, caveat: &Caveat) {
+        if *caveat == Caveat::Filling || !self.caveats.contains_key(&rule) {
+            self.caveats.insert(rule, (site, caveat.clone()));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Which process speaks for a site, when there may be two with its name.
+//!
+//! The process that was there first, the incumbent, keeps the name for as long as it is heard. Any other is a
+//! challenger: either a restart or a duplicate. Its link displaces the incumbent's, so an incumbent that is alive
+//! dials again and is soon heard. A challenger is therefore believed only when that has had time to happen and has
+//! not, or when the incumbent is known to be gone. Until then its sums reach no cut, and its log is held against
+//! no mark. See `a_clone_that_answers_a_new_leader_first_is_not_believed`.
+
+use crate::message::{Process, Report};
+use crate::timing::MAX_ROUND_TRIP_MS;
+use crate::{Now, Tick};
+
+/// The longest that a site pauses before it dials again.
+const REDIAL_MS: u64 = 500;
+
+/// A live incumbent is heard within this: the close reaches it, it pauses, TCP, TLS and the greeting take a round
+/// trip each, and its report comes back.
+pub(super) const PROBATION_MS: u64 = REDIAL_MS + 4 * MAX_ROUND_TRIP_MS + 100;
+
+/// Two processes ran at once if one sealed a tick this long after the other started.
+const OVERLAP_TICKS: u64 = 5;
+
+/// A process, and the last tick that it was heard to seal.
+#[derive(Clone, Copy, Debug)]
+struct Speaker {
+    process: Process,
+    through: Tick,
+}
+
+impl Speaker {
+    fn overlaps(self, other: Self) -> bool {
+        self.through.min(other.through) >= self.process.boot_tick.max(other.process.boot_tick) + OVERLAP_TICKS
+    }
+}
+
+/// One coordinator's knowledge of the processes that use one site's name.
+#[derive(Debug, Default)]
+pub(super) struct Identity {
+    incumbent: Option<Speaker>,
+    /// Whether the incumbent's link to this coordinator closed, and it has not been heard since.
+    has_left: bool,
+    /// The process that last spoke on the direct link.
+    link_holder: Option<u64>,
+    /// When a challenger was first heard, since the incumbent last was.
+    challenged_ms: Option<u64>,
+    /// When a challenger was last heard that ran at the same time as the incumbent.
+    duplicate_ms: Option<u64>,
+}
+
+impl Identity {
+    pub fn handle_link(&mut self, up: bool) {
+        let holder = self.link_holder.take();
+        self.has_left |= !up && holder.is_some() && holder == self.incumbent_id();
+    }
+
+    /// Takes a timely report, and says whether it counts. `marked` is the process that the store names.
+    pub fn admit(&mut self, now: Now, report: &Report, is_direct: bool, marked: Option<u64>) -> bool {
+        let (id, mut speaker) =
+            (report.process.incarnation, Speaker { process: report.process, through: report.through });
+        if is_direct {
+            self.link_holder = Some(id);
+        }
+        let is_believed = match self.incumbent {
+            Some(known) if known.process.incarnation == id => {
+                speaker = Speaker { through: known.through.max(speaker.through), ..known };
+                true
+            }
+            Some(known) if known.overlaps(speaker) => {
+                self.duplicate_ms = Some(now.steady_ms);
+                self.outlasts_probation(now)
+            }
+            // A last message of a process that has been replaced.
+            Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,
+            Some(_) => self.has_left || marked == Some(id) || self.outlasts_probation(now),
+            None => marked.is_none_or(|marked| marked == id) || self.outlasts_probation(now),
+        };
+        if is_believed {
+            (self.incumbent, self.has_left, self.challenged_ms) = (Some(speaker), false, None);
+        }
+        is_believed
+    }
+
+    /// Whether a challenger is waiting to be believed, or has only just become believable.
+    pub fn is_challenged(&self, now: Now) -> bool {
+        self.challenged_ms.is_some_and(|ms| now.steady_ms < ms + 2 * PROBATION_MS)
+    }
+
+    /// When a duplicate was last heard.
+    pub fn duplicate_ms(&self) -> Option<u64> {
+        self.duplicate_ms
+    }
+
+    fn incumbent_id(&self) -> Option<u64> {
+        self.incumbent.map(|known| known.process.incarnation)
+    }
+
+    fn outlasts_probation(&mut self, now: Now) -> bool {
+        now.steady_ms >= *self.challenged_ms.get_or_insert(now.steady_ms) + PROBATION_MS
+    }
+}

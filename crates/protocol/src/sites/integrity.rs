@@ -1,0 +1,59 @@
+//! Noticing that a site's log has lost acknowledged input, by holding its reports against a high-water mark.
+
+use crate::message::{LogRepair, Report};
+use crate::store::Mark;
+use crate::{LogId, Tick};
+
+/// What is known of one site's log.
+#[derive(Debug, Default)]
+pub(super) struct LogIntegrity {
+    mark: Option<Mark>,
+    /// A log that is shorter than its mark, and must be given a new id.
+    rolled_back: Option<LogId>,
+}
+
+impl LogIntegrity {
+    pub fn new(mark: Option<Mark>) -> Self {
+        Self { mark, rolled_back: None }
+    }
+
+    pub fn mark(&self) -> Option<Mark> {
+        self.mark
+    }
+
+    pub fn lost_through(&self) -> Option<Tick> {
+        self.mark?.lost_through
+    }
+
+    /// Holds a report against the mark, and raises the mark. True if it shows a process, a log or a loss that the
+    /// next leader must know of.
+    pub fn check(&mut self, report: &Report) -> bool {
+        let Report { log, position, through, process, .. } = *report;
+        let incarnation = process.incarnation;
+        let fresh = Mark { log, position, tick: through, lost_through: None, incarnation };
+        let known = *self.mark.get_or_insert(fresh);
+        let started_short = incarnation != known.incarnation && process.boot_position < known.position;
+        let has_shrunk = through > known.tick && position < known.position;
+        let rolled_back = log == known.log && (started_short || has_shrunk);
+        let mut lost_through = known.lost_through;
+        if rolled_back || log != known.log {
+            // The log may have taken input right up to the start of the process that is speaking now.
+            lost_through = lost_through.max(Some(process.boot_tick.max(known.tick)));
+        }
+        self.rolled_back = rolled_back.then_some(log);
+        // A rolled-back log keeps its old mark until it is renamed, so that the next leader sees the same.
+        let advances = !rolled_back && (log != known.log || through > known.tick);
+        let mark = Mark { lost_through, ..if advances { fresh } else { known } };
+        self.mark = Some(mark);
+        (mark.incarnation, mark.log, mark.lost_through) != (known.incarnation, known.log, known.lost_through)
+    }
+
+    /// What the process must put right. A loss is passed on unless the site `admits` it or it has left every window,
+    /// so that it stays known even if the store is lost next.
+    pub fn repair(&self, incarnation: u64, admits: bool, window_ticks: u64) -> Option<LogRepair> {
+        let mark = self.mark?;
+        let lost_through = mark.lost_through.filter(|tick| !admits && mark.tick < *tick + window_ticks);
+        let is_needed = self.rolled_back.is_some() || lost_through.is_some();
+        is_needed.then_some(LogRepair { incarnation, renew: self.rolled_back, lost_through })
+    }
+}

@@ -1,0 +1,124 @@
+//! The checks that every coordinator makes on a site's report before it relays it or acts on it.
+//!
+//! A site may be broken or hostile. Whatever it says, the worst that it can do to the fleet is to be missing.
+//! Standbys screen too, so that a new leader starts out knowing which process is which.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::identity::Identity;
+use super::{MAX_LEAD_MS, is_timely};
+use crate::message::Report;
+use crate::store::Stored;
+use crate::{Caveat, Epoch, Now, SiteId, Term, Tick};
+
+/// Above this, a term's epochs would pass 2^53. No honest site holds such a term before the year 2255.
+const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
+
+/// A term is the second in which it began, or one more than the last. Quick elections put it at most this far ahead.
+const MAX_TERM_LEAD_S: u64 = 60;
+
+/// One site's word alone ends a term at most once in this long.
+const DEPOSE_GAP_MS: u64 = 600_000;
+
+/// A caveat's text goes into the store and into pages.
+const MAX_CAVEAT_BYTES: usize = 256;
+
+/// What one coordinator believes of all sites. It outlives terms.
+#[derive(Debug, Default)]
+pub(crate) struct Screen {
+    sites: BTreeMap<SiteId, Witness>,
+    /// The sites for which a second process has been heard lately.
+    contested: BTreeSet<SiteId>,
+}
+
+#[derive(Debug, Default)]
+struct Witness {
+    identity: Identity,
+    /// The last term that it named.
+    term: Term,
+    /// When its word alone last ended a term.
+    deposed_ms: Option<u64>,
+}
+
+/// A site whose name a second process has used lately.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Contest {
+    pub site: SiteId,
+    /// Whether it is still open which of them speaks for the site.
+    pub is_open: bool,
+    /// When the two were last known to be running at once.
+    pub duplicate_ms: Option<u64>,
+}
+
+impl Screen {
+    /// The direct link to a site has come up, perhaps in place of another, or has closed.
+    pub fn handle_link(&mut self, site: SiteId, up: bool) {
+        self.sites.entry(site).or_default().identity.handle_link(up);
+    }
+
+    /// Whether a report is within the bounds that any honest one keeps. Only such a report is relayed.
+    pub fn is_well_formed(now: Now, report: &Report) -> bool {
+        let is_short = |caveat: &Caveat| match caveat {
+            Caveat::LacksField(name) => name.len() <= MAX_CAVEAT_BYTES,
+            _ => true,
+        };
+        let samples = report.samples.iter().filter_map(|sample| sample.caveat.as_ref());
+        // A loss of input is dated by the start of the process that shows it, so that may not lie in the future.
+        let latest_start = Tick::at(now.unix_ms + 2 * MAX_LEAD_MS.unsigned_abs()).max(report.through + 1);
+        report.process.boot_tick <= latest_start
+            && report.caveats.is_sorted_by(|a, b| a.0 < b.0)
+            && report.caveats.iter().map(|(_, caveat)| caveat).chain(samples).all(is_short)
+    }
+
+    /// Whether a report is the word of the process that speaks for its site. One that is not timely proves nothing
+    /// either way and passes, since the site tracker takes no new process from it.
+    pub fn admit(&mut self, now: Now, site: SiteId, is_direct: bool, report: &Report, stored: &Stored) -> bool {
+        if !is_timely(now, report) {
+            return true;
+        }
+        let marked = stored.marks.get(&site).map(|mark| mark.incarnation);
+        let is_admitted = self.sites.entry(site).or_default().identity.admit(now, report, is_direct, marked);
+        if !is_admitted {
+            self.contested.insert(site);
+        }
+        is_admitted
+    }
+
+    /// Whether to believe that `term` has begun, because a site names it. `own` is the term that this coordinator
+    /// leads or stands for, and would have to give up.
+    ///
+    /// A site knows of a term that no coordinator does only after the store has gone backward. Most sites then say
+    /// the same. One alone is believed only within the clock's bound, and seldom.
+    pub fn believes_term(
+        &mut self,
+        now: Now,
+        site: SiteId,
+        term: Term,
+        own: Option<Term>,
+        stored: &Stored,
+    ) -> bool {
+        if term > MAX_TERM {
+            return false;
+        }
+        let witness = self.sites.entry(site).or_default();
+        witness.term = term;
+        let is_plausible = term.0 <= now.unix_ms / 1000 + MAX_TERM_LEAD_S;
+        if term <= own.unwrap_or(stored.term) || (is_plausible && own.is_none()) {
+            return true;
+        }
+        if is_plausible && witness.deposed_ms.is_none_or(|ms| now.steady_ms >= ms + DEPOSE_GAP_MS) {
+            witness.deposed_ms = Some(now.steady_ms);
+            return true;
+        }
+        let agrees = |site: &SiteId| self.sites.get(site).is_some_and(|other| other.term >= term);
+        let members = || stored.fleet.members().map(|(site, _)| site);
+        2 * members().filter(agrees).count() > members().count()
+    }
+
+    pub(super) fn contests(&self, now: Now) -> impl Iterator<Item = Contest> {
+        self.contested.iter().filter_map(move |&site| {
+            let identity = &self.sites.get(&site)?.identity;
+            Some(Contest { site, is_open: identity.is_challenged(now), duplicate_ms: identity.duplicate_ms() })
+        })
+    }
+}

@@ -1,0 +1,184 @@
+use std::sync::Arc;
+
+use safezone_rules::RuleSet;
+
+use super::identity::PROBATION_MS;
+use super::*;
+use crate::message::{Process, Standing};
+use crate::store::{Fleet, Rules, Stored};
+use crate::{Caveat, InputHealth, LogId, Reason, SiteId, Term, Tick};
+
+const START_MS: u64 = 1_800_000_000_000;
+const TERM: Term = Term(START_MS / 1000 - 500);
+const SITE: SiteId = SiteId(0);
+
+fn rules(lease: &str) -> Arc<RuleSet> {
+    let rule = "rule = [{ name = 'mean', value = 'mean(x)', above = 1 }]";
+    let source = format!("window = '10m'\nlease = '{lease}'\nfields.x = {{ type = 'number' }}\n{rule}");
+    Arc::new(RuleSet::parse(&source).unwrap())
+}
+
+fn at(ms: u64) -> Now {
+    Now { unix_ms: START_MS + ms, steady_ms: 5000 + ms }
+}
+
+/// A process that started at `ms`, with a log that reached `position`.
+fn process(incarnation: u64, ms: u64, position: u64) -> Process {
+    Process { incarnation, boot_tick: at(ms).tick(), boot_position: position }
+}
+
+/// A coordinator of three sites, as far as this module goes.
+struct Coordinator {
+    stored: Stored,
+    screen: Screen,
+    tracker: SiteTracker,
+    reports: u64,
+}
+
+impl Coordinator {
+    fn new() -> Self {
+        let fleet = Fleet::of((0..3).map(|site| format!("site-{site}")));
+        let stored = Stored::new(Rules { version: 1, set: rules("10s") }, Arc::new(fleet));
+        let tracker = SiteTracker::new(at(0), &stored, &[]);
+        let mut coordinator = Self { stored, screen: Screen::default(), tracker, reports: 0 };
+        coordinator.take_over(0);
+        coordinator
+    }
+
+    fn take_over(&mut self, ms: u64) {
+        self.stored.marks = Arc::new(self.tracker.marks());
+        self.tracker = SiteTracker::new(at(ms), &self.stored, &[]);
+        self.tracker.set_claimed(TERM);
+        (0..3).for_each(|site| self.tracker.require(SiteId(site), 1, 0));
+    }
+
+    fn report(&mut self, ms: u64, process: Process, position: u64) -> Report {
+        self.reports += 1;
+        let (number, next_due) = (self.reports, at(ms + 9000).tick());
+        Report {
+            process,
+            term: TERM,
+            rules_digest: self.stored.rules.set.digest(),
+            through: at(ms).tick() - 1,
+            log: LogId(7),
+            position,
+            input: InputHealth::default(),
+            caveats: Vec::new(),
+            samples: Vec::new(),
+            standing: Some(Standing {
+                number,
+                complete: true,
+                wants_ack: false,
+                version: 1,
+                next_due,
+                floors: Vec::new(),
+            }),
+        }
+    }
+
+    /// Whether the report's sums may go into a cut.
+    fn takes(&mut self, ms: u64, report: &Report) -> bool {
+        let is_admitted = Screen::is_well_formed(at(ms), report)
+            && self.screen.admit(at(ms), SITE, true, report, &self.stored);
+        self.tracker.note_contests(at(ms), &self.screen);
+        is_admitted && self.tracker.handle_report(at(ms), SITE, None, report).is_some_and(|taken| taken.samples)
+    }
+
+    fn hears(&mut self, ms: u64, process: Process, position: u64) -> bool {
+        let report = self.report(ms, process, position);
+        self.takes(ms, &report)
+    }
+
+    fn doubt(&mut self, ms: u64) -> Option<Reason> {
+        self.tracker.note_contests(at(ms), &self.screen);
+        self.tracker.expire_leases(at(ms));
+        self.tracker.doubts(at(ms), [SITE]).reason(0, 6000, at(ms).tick())
+    }
+
+    fn believes(&mut self, ms: u64, site: u32, term: Term) -> bool {
+        self.screen.believes_term(at(ms), SiteId(site), term, Some(TERM), &self.stored)
+    }
+}
+
+#[test]
+fn a_clone_that_answers_a_new_leader_first_is_not_believed() {
+    for restarts in [false, true] {
+        let (mut coordinator, real, clone) = (Coordinator::new(), process(1, 0, 0), process(2, 20_000, 5));
+        assert!(coordinator.hears(1000, real, 5));
+        coordinator.take_over(20_000);
+        if restarts {
+            coordinator.screen = Screen::default();
+        }
+        assert!(!coordinator.hears(20_100, clone, 5));
+        assert!(coordinator.hears(20_900, real, 9));
+        assert!(!coordinator.hears(21_400, clone, 5));
+        assert_eq!(coordinator.doubt(21_400), Some(Reason::DuplicateSite(SITE)));
+        // Once the clone has been gone for a lease, nothing is left of it.
+        assert!(coordinator.hears(30_000, real, 9));
+        assert_eq!(coordinator.doubt(31_400), None);
+        assert_eq!(coordinator.tracker.addressee(SITE).repair, None);
+    }
+}
+
+#[test]
+fn a_restart_is_believed_at_once_if_the_old_link_closed_and_otherwise_after_probation() {
+    for closed in [true, false] {
+        let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 5));
+        assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+        coordinator.screen.handle_link(SITE, !closed);
+        assert_eq!(coordinator.hears(2100, new, 5), closed);
+        assert_eq!(coordinator.tracker.due_probes(at(2100), []).contains(&SITE), !closed);
+        assert!(coordinator.hears(2100 + PROBATION_MS, new, 5));
+        assert_eq!(coordinator.doubt(4000), None);
+    }
+}
+
+#[test]
+fn only_the_process_with_the_short_log_is_told_to_repair_it() {
+    let mut coordinator = Coordinator::new();
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    coordinator.screen.handle_link(SITE, false);
+    assert!(coordinator.hears(2100, process(2, 2000, 4), 4));
+    assert_eq!(coordinator.doubt(2100), Some(Reason::Incomplete(SITE, Caveat::LostInput)));
+    let repair = coordinator.tracker.addressee(SITE).repair.unwrap();
+    assert_eq!((repair.incarnation, repair.renew), (2, Some(LogId(7))));
+}
+
+#[test]
+fn shortening_the_lease_loses_no_healthy_site() {
+    let mut coordinator = Coordinator::new();
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    coordinator.tracker.set_rules(at(8000), &rules("2s"));
+    assert_eq!(coordinator.doubt(9000), None);
+    assert_eq!(coordinator.doubt(9400), Some(Reason::MissingSites), "it did not answer");
+}
+
+#[test]
+fn a_report_that_no_honest_site_sends_renews_no_lease() {
+    let lies: [fn(&mut Report); 6] = [
+        |report| report.process.boot_tick = Tick(1 << 50),
+        |report| report.through = Tick(u64::MAX),
+        |report| report.caveats = vec![(0, Caveat::LacksField("x".repeat(2 << 20)))],
+        |report| report.caveats = vec![(0, Caveat::ShortLog); 2],
+        |report| report.caveats = vec![(1, Caveat::ShortLog)],
+        |report| report.standing.as_mut().unwrap().version = u64::MAX,
+    ];
+    for lie in lies {
+        let mut coordinator = Coordinator::new();
+        let mut report = coordinator.report(1000, process(1, 0, 0), 5);
+        lie(&mut report);
+        assert!(!coordinator.takes(1000, &report));
+        assert_eq!(coordinator.doubt(2000), Some(Reason::MissingSites));
+        assert!(coordinator.tracker.marks().is_empty());
+    }
+}
+
+#[test]
+fn one_site_ends_a_term_once_and_only_most_sites_can_take_it_past_the_clock() {
+    let mut coordinator = Coordinator::new();
+    assert!(coordinator.believes(0, 0, Term(TERM.0 + 1)));
+    assert!(!coordinator.believes(1000, 0, Term(TERM.0 + 2)));
+    let future = Term(START_MS / 1000 + 3600);
+    assert!(!coordinator.believes(1000, 1, future));
+    assert!(coordinator.believes(1000, 2, future));
+}
