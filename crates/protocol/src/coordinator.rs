@@ -246,6 +246,9 @@ impl Coordinator {
     }
 
     fn handle_report(&mut self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: FromSite) {
+        if self.leader.as_mut().is_some_and(|leader| !leader.sites_mut().is_attending(site)) {
+            self.screen.handle_missing(site);
+        }
         if !self.screen.admit(now, site, via.is_none(), &report, &self.stored) {
             return;
         }

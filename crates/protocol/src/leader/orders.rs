@@ -86,8 +86,7 @@ impl Leader {
             claimed: self.claimed,
             distance: self.schedule.distance,
             rules_digest,
-            rules: (self.claimed && addressee.needs_rules)
-                .then(|| self.orders.source.clone()),
+            rules: (self.claimed && addressee.needs_rules).then(|| self.orders.source.clone()),
             version: self.orders.version,
             since: addressee.version,
             directives: changed

@@ -27,7 +27,8 @@ impl Leader {
     }
 
     pub(crate) fn sites(&self, now: Now) -> Vec<SiteView> {
-        let records = |site| self.watches.iter().map(|watch| watch.records_of(site) as u64).max().unwrap_or(0);
+        let records =
+            |site| self.watches.iter().map(|watch| watch.records_of(site) as u64).max().unwrap_or(0);
         self.sites.views(now, records)
     }
 

@@ -29,7 +29,9 @@ struct Speaker {
 
 impl Speaker {
     fn overlaps(self, other: Self) -> bool {
-        self.through.min(other.through) >= self.process.boot_tick.max(other.process.boot_tick) + OVERLAP_TICKS
+        let (older, newer) =
+            if self.process.boot_tick <= other.process.boot_tick { (self, other) } else { (other, self) };
+        older.through >= newer.process.boot_tick + OVERLAP_TICKS
     }
 }
 
@@ -37,14 +39,14 @@ impl Speaker {
 #[derive(Debug, Default)]
 pub(super) struct Identity {
     incumbent: Option<Speaker>,
-    /// Whether the incumbent's link to this coordinator closed, and it has not been heard since.
+    /// Whether the incumbent closed its link or went missing, and has not been heard since.
     has_left: bool,
     /// The process that last spoke on the direct link.
     link_holder: Option<u64>,
     /// When a challenger was first heard, since the incumbent last was.
     challenged_ms: Option<u64>,
-    /// When a challenger was last heard that ran at the same time as the incumbent.
-    duplicate_ms: Option<u64>,
+    /// The last tick at which two processes are known to have been running.
+    duplicate_through: Option<Tick>,
 }
 
 impl Identity {
@@ -53,7 +55,13 @@ impl Identity {
         self.has_left |= !up && holder.is_some() && holder == self.incumbent_id();
     }
 
-    /// Takes a timely report, and says whether it counts. `marked` is the process that the store names.
+    /// The leader has given up on the incumbent.
+    pub fn handle_missing(&mut self) {
+        self.has_left = true;
+    }
+
+    /// Takes a timely report, and says whether it counts. `marked` is the process that the store names, which a
+    /// leader has believed already.
     pub fn admit(&mut self, now: Now, report: &Report, is_direct: bool, marked: Option<u64>) -> bool {
         let (id, mut speaker) =
             (report.process.incarnation, Speaker { process: report.process, through: report.through });
@@ -66,13 +74,15 @@ impl Identity {
                 true
             }
             Some(known) if known.overlaps(speaker) => {
-                self.duplicate_ms = Some(now.steady_ms);
-                self.outlasts_probation(now)
+                self.duplicate_through = self.duplicate_through.max(Some(known.through.min(speaker.through)));
+                // While two processes take each other's links, a closed link says nothing.
+                let is_gone = self.has_left && known.through.end_ms() + PROBATION_MS < now.unix_ms;
+                is_gone || marked == Some(id) || self.outlasts_probation(now)
             }
             // A last message of a process that has been replaced.
             Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,
             Some(_) => self.has_left || marked == Some(id) || self.outlasts_probation(now),
-            None => marked.is_none_or(|marked| marked == id) || self.outlasts_probation(now),
+            None => self.has_left || marked.is_none_or(|marked| marked == id) || self.outlasts_probation(now),
         };
         if is_believed {
             (self.incumbent, self.has_left, self.challenged_ms) = (Some(speaker), false, None);
@@ -85,9 +95,8 @@ impl Identity {
         self.challenged_ms.is_some_and(|ms| now.steady_ms < ms + 2 * PROBATION_MS)
     }
 
-    /// When a duplicate was last heard.
-    pub fn duplicate_ms(&self) -> Option<u64> {
-        self.duplicate_ms
+    pub fn duplicate_through(&self) -> Option<Tick> {
+        self.duplicate_through
     }
 
     fn incumbent_id(&self) -> Option<u64> {

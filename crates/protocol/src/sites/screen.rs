@@ -47,13 +47,18 @@ pub(super) struct Contest {
     /// Whether it is still open which of them speaks for the site.
     pub is_open: bool,
     /// When the two were last known to be running at once.
-    pub duplicate_ms: Option<u64>,
+    pub duplicate_through: Option<Tick>,
 }
 
 impl Screen {
     /// The direct link to a site has come up, perhaps in place of another, or has closed.
     pub fn handle_link(&mut self, site: SiteId, up: bool) {
         self.sites.entry(site).or_default().identity.handle_link(up);
+    }
+
+    /// The leader counts a site as missing, so a new process need not wait for the old one to be heard.
+    pub fn handle_missing(&mut self, site: SiteId) {
+        self.sites.entry(site).or_default().identity.handle_missing();
     }
 
     /// Whether a report is within the bounds that any honest one keeps. Only such a report is relayed.
@@ -72,7 +77,14 @@ impl Screen {
 
     /// Whether a report is the word of the process that speaks for its site. One that is not timely proves nothing
     /// either way and passes, since the site tracker takes no new process from it.
-    pub fn admit(&mut self, now: Now, site: SiteId, is_direct: bool, report: &Report, stored: &Stored) -> bool {
+    pub fn admit(
+        &mut self,
+        now: Now,
+        site: SiteId,
+        is_direct: bool,
+        report: &Report,
+        stored: &Stored,
+    ) -> bool {
         if !is_timely(now, report) {
             return true;
         }
@@ -118,7 +130,11 @@ impl Screen {
     pub(super) fn contests(&self, now: Now) -> impl Iterator<Item = Contest> {
         self.contested.iter().filter_map(move |&site| {
             let identity = &self.sites.get(&site)?.identity;
-            Some(Contest { site, is_open: identity.is_challenged(now), duplicate_ms: identity.duplicate_ms() })
+            Some(Contest {
+                site,
+                is_open: identity.is_challenged(now),
+                duplicate_through: identity.duplicate_through(),
+            })
         })
     }
 }

@@ -81,7 +81,8 @@ impl Coordinator {
         let is_admitted = Screen::is_well_formed(at(ms), report)
             && self.screen.admit(at(ms), SITE, true, report, &self.stored);
         self.tracker.note_contests(at(ms), &self.screen);
-        is_admitted && self.tracker.handle_report(at(ms), SITE, None, report).is_some_and(|taken| taken.samples)
+        is_admitted
+            && self.tracker.handle_report(at(ms), SITE, None, report).is_some_and(|taken| taken.samples)
     }
 
     fn hears(&mut self, ms: u64, process: Process, position: u64) -> bool {

@@ -192,7 +192,8 @@ impl SiteTracker {
         let lease_ms = self.rules.lease_ms();
         for contest in screen.contests(now) {
             let Some(progress) = self.get_mut(contest.site) else { continue };
-            let is_duplicate = contest.duplicate_ms.is_some_and(|ms| now.steady_ms < ms + lease_ms);
+            let is_duplicate =
+                contest.duplicate_through.is_some_and(|tick| now.unix_ms < tick.end_ms() + lease_ms);
             progress.is_challenged = contest.is_open;
             self.has_changed |= std::mem::replace(&mut progress.is_duplicate, is_duplicate) != is_duplicate;
         }
@@ -399,11 +400,13 @@ impl SiteTracker {
     }
 
     fn matching(&self, test: impl Fn(&SiteProgress) -> bool) -> impl Iterator<Item = SiteId> {
-        SiteId::number(&self.sites).filter_map(move |(site, progress)| test(progress.as_ref()?).then_some(site))
+        SiteId::number(&self.sites)
+            .filter_map(move |(site, progress)| test(progress.as_ref()?).then_some(site))
     }
 
     fn leased(&self, sites: impl IntoIterator<Item = SiteId>) -> impl Iterator<Item = &SiteProgress> {
-        let holds_lease = |site: &&SiteProgress| site.presence == Presence::Present && site.heard_ms.is_some();
+        let holds_lease =
+            |site: &&SiteProgress| site.presence == Presence::Present && site.heard_ms.is_some();
         sites.into_iter().filter_map(|site| self.get(site)).filter(holds_lease)
     }
 }
