@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the programs that the tests run for real, unless they are there already.
-# Debian's packages need root or sudo; Python's go into target/venv.
+# Debian's packages need root or sudo; Python's go into target/venv, and cargo-deny where cargo keeps its programs.
 # Debian may start these programs' services. The tests use none of those, but start their own.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -19,6 +19,8 @@ tools=(
     nft:nftables
     ss:iproute2
     curl:curl
+    useradd:passwd
+    dpkg-deb:dpkg
     python3:python3
 )
 
@@ -47,3 +49,6 @@ if ! cmp -s scripts/requirements.txt target/venv/requirements.txt; then
     target/venv/bin/pip install -q -r scripts/requirements.txt
     cp scripts/requirements.txt target/venv/
 fi
+
+# Without optimisation it builds in about a minute of processor time, and is still fast enough.
+cargo deny --version >/dev/null 2>&1 || CARGO_PROFILE_DEV_DEBUG=false cargo install -q --locked --debug cargo-deny@0.22.3

@@ -4,7 +4,7 @@ sources:
   nginx:
     type: file
     include: [/var/log/nginx/safezone.log]
-    # A site counts a record when it arrives, so old lines would pass for new ones.
+    # Old lines would only be answered as late.
     read_from: end
 
 transforms:

@@ -42,7 +42,9 @@ impl Intake {
         sealed.input = self.update(now_ms, metrics, sealed.rules.lease_ms());
         if self.blocked {
             let mut caveats = vec![Caveat::InputBlocked; sealed.rules.rules().len()];
-            sealed.caveats.drain(..).for_each(|(rule, caveat)| caveats[rule] = caveat);
+            // The leader must know of a window that is still filling: its sums mean nothing at all.
+            let filling = sealed.caveats.drain(..).filter(|(_, caveat)| *caveat == Caveat::Filling);
+            filling.for_each(|(rule, caveat)| caveats[rule] = caveat);
             sealed.caveats.extend(caveats.into_iter().enumerate());
         }
     }

@@ -9,6 +9,7 @@ mod dashboard;
 mod failover;
 mod harness;
 mod operations;
+mod package;
 mod pages;
 mod prometheus;
 mod rule_changes;
