@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::time::Duration;
 
 use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
-use crate::file::TICK_MS;
-use crate::{Decimal, FieldKind, Rule, RuleSet};
+use crate::duration::{TICK_MS, in_words};
+use crate::{FieldKind, Rule, RuleSet};
 
 /// A part of a configuration.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,20 +53,16 @@ impl RuleSet {
     /// What applying `next` would change. Comments, layout and the rules' order make no difference.
     pub fn diff(&self, next: &Self) -> Vec<Difference> {
         let (before, after) = (self.settings(), next.settings());
-        let kept: BTreeSet<u64> = self.pane_keys().iter().copied().collect();
-        let needs_new_sums = |subject: &Subject| {
-            let rule =
-                next.rules.iter().find(|rule| matches!(subject, Subject::Rule(name) if *name == rule.name));
-            rule.is_some_and(|rule| {
-                rule.pane_indexes.iter().any(|&index| !kept.contains(&next.pane_keys()[index]))
-            })
-        };
+        let kept: BTreeSet<u64> = self.rules.iter().flat_map(Rule::sum_keys).copied().collect();
+        let lacks_sums = |rule: &&Rule| rule.sum_keys().iter().any(|key| !kept.contains(key));
+        let lacking: BTreeSet<_> =
+            next.rules.iter().filter(lacks_sums).map(|rule| Subject::Rule(rule.name.clone())).collect();
         let difference = |(subject, from, to): (&Subject, Option<&Settings>, Option<&Settings>)| Difference {
             subject: subject.clone(),
             edits: edits(from.unwrap_or(&Settings::new()), to.unwrap_or(&Settings::new())),
             before: from.is_some(),
             after: to.is_some(),
-            needs_new_sums: needs_new_sums(subject),
+            needs_new_sums: lacking.contains(subject),
         };
         side_by_side(&before, &after)
             .map(difference)
@@ -76,10 +71,10 @@ impl RuleSet {
     }
 
     fn settings(&self) -> BTreeMap<Subject, Settings> {
-        let mut fleet = (Subject::Fleet, Settings::from([("lease".to_owned(), duration(self.lease_ms))]));
+        let mut fleet = (Subject::Fleet, Settings::from([("lease".to_owned(), in_words(self.lease_ms))]));
         if let Some(freshness) = &self.freshness {
             fleet.1.insert("time_field".to_owned(), freshness.time_field.clone());
-            fleet.1.insert("max_age".to_owned(), duration(freshness.max_age_ms));
+            fleet.1.insert("max_age".to_owned(), in_words(freshness.max_age_ms));
         }
         let fields = (0..self.fields.len())
             .map(|i| (Subject::Field(self.fields[i].name.clone()), self.field_settings(i)));
@@ -90,11 +85,7 @@ impl RuleSet {
     fn field_settings(&self, index: usize) -> Settings {
         let field = &self.fields[index];
         let mut settings = match field.kind {
-            FieldKind::Number { decimals } => vec![
-                ("decimals", decimals.to_string()),
-                // No one writes this, but a new rule can lower it, and then sites turn larger records away.
-                ("largest accepted", Decimal { units: self.max_magnitudes[index], decimals }.to_string()),
-            ],
+            FieldKind::Number { decimals } => vec![("decimals", decimals.to_string())],
             FieldKind::Category { ref values } => vec![("values", values.join(", "))],
             FieldKind::String => vec![("type", "string".to_owned())],
         };
@@ -107,13 +98,22 @@ impl RuleSet {
 fn rule_settings(rule: &Rule) -> Settings {
     let (side, limit) = side_and_limit(rule.condition.limit);
     let min_records = rule.condition.min_records;
-    let delay = |ms: u64| (ms > 0).then(|| duration(ms));
+    let delay = |ms: u64| (ms > 0).then(|| in_words(ms));
     let own = [
         ("value", Some(rule.value.clone())),
         (side, Some(limit.to_string())),
+        ("recover_at", rule.recover_at.map(|limit| limit.to_string())),
+        ("by", rule.is_grouped().then(|| rule.by_names.join(", "))),
+        ("sites", rule.sites.as_ref().map(|sites| sites.as_str().to_owned())),
+        ("max_groups", rule.is_keyed().then(|| rule.key_limits.max_groups.to_string())),
+        ("max_key_bytes", rule.is_keyed().then(|| rule.key_limits.max_key_bytes.to_string())),
+        ("forget_after", delay(rule.key_limits.forget_after_ticks * TICK_MS)),
         ("where", rule.filter.clone()),
-        ("window", Some(duration(rule.window_ticks * TICK_MS))),
-        ("min_records", (min_records > 1).then(|| min_records.to_string())),
+        ("window", Some(in_words(rule.window_ticks * TICK_MS))),
+        (
+            "min_records",
+            (min_records > rule.condition.statistic.is_per_record().into()).then(|| min_records.to_string()),
+        ),
         ("for", delay(rule.for_ms)),
         ("keep_firing_for", delay(rule.keep_firing_for_ms)),
         ("uncertain_for", delay(rule.uncertain_for_ms)),
@@ -149,10 +149,6 @@ pub(crate) fn side_and_limit(limit: Limit) -> (&'static str, f64) {
         Limit::Above(limit) => ("above", limit),
         Limit::Below(limit) => ("below", limit),
     }
-}
-
-pub(crate) fn duration(ms: u64) -> String {
-    humantime::format_duration(Duration::from_millis(ms)).to_string()
 }
 
 impl fmt::Display for Difference {

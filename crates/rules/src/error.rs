@@ -28,7 +28,7 @@ impl Mistake {
         name: &str,
         known: impl IntoIterator<Item = &'a str>,
     ) -> Self {
-        const MAX_LISTED: usize = 20;
+        const MAX_LISTED: usize = 24;
         const MIN_LIKENESS: f64 = 0.8;
         let known: Vec<&str> = known.into_iter().collect();
         let likeness = |other: &str| strsim::jaro_winkler(&name.to_lowercase(), &other.to_lowercase());

@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::diff::{duration, side_and_limit};
-use crate::file::TICK_MS;
+use crate::diff::side_and_limit;
+use crate::duration::{TICK_MS, in_words};
 use crate::{Decimal, FieldKind, Rule, RuleSet};
 
 /// One rule in words. It displays as a paragraph.
@@ -15,8 +15,14 @@ pub struct Explanation {
     pub rule: String,
     /// When it fires.
     pub fires: String,
+    /// When it recovers, unless that is as soon as the value is back.
+    pub recovers: Option<String>,
     /// Which records count for it.
     pub counts: String,
+    /// What it has one alert for each of, and what those cost, if it is grouped.
+    pub groups: Option<String>,
+    /// Each of its windows that slides in steps.
+    pub steps: Vec<String>,
     /// What a site adds up for it.
     pub sums: Vec<String>,
     /// How many of those another rule needs too, so that they are computed once.
@@ -27,35 +33,36 @@ pub struct Explanation {
     pub passes: usize,
     /// How many ticks of its sums a site keeps.
     pub window_ticks: u64,
-    /// The largest size of each number that it reads, beyond which a site rejects the record.
+    /// The largest size of each number that it reads. It takes a larger one as absent.
     pub accepts: Vec<String>,
 }
 
 impl RuleSet {
     /// Explains each rule.
     pub fn explain(&self) -> Vec<Explanation> {
-        self.rules.iter().map(|rule| self.explain_rule(rule)).collect()
-    }
-
-    fn explain_rule(&self, rule: &Rule) -> Explanation {
-        let (side, limit) = side_and_limit(rule.condition.limit);
-        let others = || self.rules.iter().filter(|other| other.name != rule.name);
-        let shared = |index: &&usize| others().any(|other| other.pane_indexes.contains(index));
-        Explanation {
+        // For each sum of the pane, the first and the last rule that need it.
+        let mut users = vec![None; self.pane_keys().len()];
+        for (number, rule) in self.rules.iter().enumerate() {
+            for &index in &rule.pane_indexes {
+                users[index].get_or_insert((number, number)).1 = number;
+            }
+        }
+        let is_shared = |index: &&usize| users[**index].is_some_and(|(first, last)| first != last);
+        let explain = |rule: &Rule| Explanation {
             rule: rule.name.clone(),
-            fires: format!(
-                "when {} is {side} {limit} over {}",
-                rule.value,
-                duration(rule.window_ticks * TICK_MS)
-            ),
+            fires: fires(rule),
+            recovers: recovers(rule),
             counts: self.counted_records(rule),
+            groups: groups(rule),
+            steps: steps(rule),
             sums: rule.sum_names.clone(),
-            shared_sums: rule.pane_indexes.iter().filter(shared).count(),
+            shared_sums: rule.pane_indexes.iter().filter(is_shared).count(),
             zone: rule.condition.zone_kind(),
             passes: rule.recipe.passes(),
-            window_ticks: rule.window_ticks,
-            accepts: rule.fields.iter().filter_map(|&field| self.accepted_range(field)).collect(),
-        }
+            window_ticks: rule.span_ticks(),
+            accepts: self.accepted_ranges(rule),
+        };
+        self.rules.iter().map(explain).collect()
     }
 
     fn counted_records(&self, rule: &Rule) -> String {
@@ -68,19 +75,69 @@ impl RuleSet {
         if let Some(filter) = &rule.filter {
             text += &format!(", where {filter}");
         }
+        if let Some(sites) = &rule.sites {
+            text += &format!(", at the sites where {}", sites.as_str());
+        }
         if rule.condition.min_records > 1 {
-            text += &format!("; UNCERTAIN with fewer than {}", rule.condition.min_records);
+            let outcome = if rule.is_grouped() { "a group does not fire" } else { "UNCERTAIN" };
+            text += &format!("; {outcome} with fewer than {}", rule.condition.min_records);
         }
         text
     }
 
-    /// `None` unless some rule narrows the field's range.
-    fn accepted_range(&self, field: usize) -> Option<String> {
-        let FieldKind::Number { decimals } = self.fields[field].kind else { return None };
-        let units = self.max_magnitudes[field];
-        (units < i64::MAX)
-            .then(|| format!("{} up to ±{}", self.fields[field].name, Decimal { units, decimals }))
+    /// Of the fields whose range the rule narrows.
+    fn accepted_ranges(&self, rule: &Rule) -> Vec<String> {
+        let range = |(&field, &units): (&usize, &i64)| match self.fields[field].kind {
+            FieldKind::Number { decimals } if units < i64::MAX => {
+                Some(format!("{} up to ±{}", self.fields[field].name, Decimal { units, decimals }))
+            }
+            _ => None,
+        };
+        rule.fields.iter().zip(&rule.max_magnitudes).filter_map(range).collect()
     }
+}
+
+fn fires(rule: &Rule) -> String {
+    let (side, limit) = side_and_limit(rule.condition.limit);
+    let mut text = format!("when {} is {side} {limit}", rule.value);
+    if rule.windows.iter().any(|window| window.ticks == rule.window_ticks) {
+        text += &format!(" over {}", in_words(rule.window_ticks * TICK_MS));
+    }
+    text + &wait(rule.for_ms)
+}
+
+fn recovers(rule: &Rule) -> Option<String> {
+    let (side, limit) = side_and_limit(rule.recovery().limit);
+    (rule.recover_at.is_some() || rule.keep_firing_for_ms > 0)
+        .then(|| format!("when it is not {side} {limit}{}", wait(rule.keep_firing_for_ms)))
+}
+
+fn wait(ms: u64) -> String {
+    if ms == 0 { String::new() } else { format!(", and has stayed so for {}", in_words(ms)) }
+}
+
+fn groups(rule: &Rule) -> Option<String> {
+    let mut text = format!("one alert for each {}", rule.by_names.join(" and "));
+    if rule.is_keyed() {
+        let limits = rule.key_limits;
+        text += &format!(", for up to {} keys of up to {} bytes", limits.max_groups, limits.max_key_bytes);
+        if limits.forget_after_ticks > 0 {
+            text += &format!("; a silent key is kept for {}", in_words(limits.forget_after_ticks * TICK_MS));
+        }
+        text += match rule.condition.default_zone() {
+            Some(_) => "; a key that is safe at every site costs no traffic",
+            None => "; there is no default zone, so every key costs traffic",
+        };
+    }
+    rule.is_grouped().then_some(text)
+}
+
+fn steps(rule: &Rule) -> Vec<String> {
+    let mut windows = rule.windows.clone();
+    windows.sort();
+    windows.dedup();
+    let coarse = windows.into_iter().filter(|window| window.step_ticks > 1);
+    coarse.map(|window| format!("{window} in steps of {}", in_words(window.step_ticks * TICK_MS))).collect()
 }
 
 impl fmt::Display for Explanation {
@@ -89,21 +146,26 @@ impl fmt::Display for Explanation {
             [first, second, .., last] if self.sums.len() > 6 => format!("{first}, {second}, …, {last}"),
             sums => sums.join(", "),
         };
-        writeln!(f, "{}", self.rule)?;
-        writeln!(f, "  fires    {}", self.fires)?;
-        writeln!(f, "  counts   {}", self.counts)?;
-        if !self.accepts.is_empty() {
-            writeln!(f, "  accepts  {}", self.accepts.join(", "))?;
-        }
-        writeln!(f, "  sums     {sums}")?;
-        writeln!(f, "  zone     {}", self.zone)?;
-        write!(
-            f,
-            "  cost     {} sums ({} shared) kept for {} ticks; {} passes over each batch",
+        let cost = format!(
+            "{} sums ({} shared) kept for {} ticks; {} passes over each batch",
             self.sums.len(),
             self.shared_sums,
             self.window_ticks,
             self.passes
-        )
+        );
+        let lines = [
+            ("fires", self.fires.as_str()),
+            ("recovers", self.recovers.as_deref().unwrap_or_default()),
+            ("counts", &self.counts),
+            ("groups", self.groups.as_deref().unwrap_or_default()),
+            ("slides", &self.steps.join(", ")),
+            ("accepts", &self.accepts.join(", ")),
+            ("sums", &sums),
+            ("zone", self.zone),
+            ("cost", &cost),
+        ];
+        f.write_str(&self.rule)?;
+        let mut lines = lines.iter().filter(|(_, text)| !text.is_empty());
+        lines.try_for_each(|(heading, text)| write!(f, "\n  {heading:<8} {text}"))
     }
 }

@@ -6,6 +6,7 @@
 mod compile;
 mod decimal;
 mod diff;
+mod duration;
 mod error;
 mod explain;
 mod field;

@@ -1,6 +1,9 @@
 //! The ticks that a sum covers.
 
+use std::fmt;
 use std::ops::Range;
+
+use crate::duration::{TICK_MS, in_words};
 
 /// A window that reaches back no further than this slides tick by tick: 10 minutes.
 const MAX_FINE_TICKS: u64 = 6000;
@@ -51,6 +54,18 @@ impl Window {
     /// How many ticks, up to and including the present one, it can reach back over.
     pub fn span_ticks(self) -> u64 {
         self.ticks + self.offset_ticks + self.step_ticks - 1
+    }
+}
+
+/// As a rule would write it: `[5m] offset 1h`.
+impl fmt::Display for Window {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let written = |ticks: u64| in_words(ticks * TICK_MS).replace(' ', "");
+        write!(f, "[{}]", written(self.ticks))?;
+        if self.offset_ticks > 0 {
+            write!(f, " offset {}", written(self.offset_ticks))?;
+        }
+        Ok(())
     }
 }
 

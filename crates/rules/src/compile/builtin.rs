@@ -4,7 +4,7 @@ use safezone_zones::Statistic;
 
 use super::filter::Category;
 use super::function::Function;
-use super::{Compiler, Moment, Reading};
+use super::{Compiler, Moment, Reading, Sum};
 use crate::error::{Mistake, Span};
 use crate::syntax::{Ast, Call, Form};
 
@@ -20,7 +20,10 @@ impl Compiler<'_> {
     pub(super) fn builtin(&mut self, value: &Ast) -> Result<Option<(Statistic, Reading)>, Mistake> {
         let Form::Call(call) = &value.form else { return Ok(None) };
         match Function::of(call)? {
-            Function::Sqrt
+            Function::Count
+            | Function::Sum
+            | Function::Rate
+            | Function::Sqrt
             | Function::Log
             | Function::Exp
             | Function::Abs
@@ -79,8 +82,11 @@ impl Compiler<'_> {
             Function::Cosine => (Statistic::Cosine, &[XX, YY, XY]),
             _ => return Ok(None),
         };
-        let sums = powers.iter().map(|&powers| self.monomial(&moments, powers)).collect::<Result<_, _>>()?;
-        Ok(Some((statistic, Reading::Moments(sums))))
+        let mut sums = vec![Sum { of: None, window: self.window }];
+        for &powers in powers {
+            sums.push(Sum { of: Some(self.monomial(&moments, powers)?), window: self.window });
+        }
+        Ok(Some((statistic, Reading::Sums(sums))))
     }
 
     fn mix_statistic(&mut self, function: Function, call: &Call) -> Result<(Statistic, Reading), Mistake> {

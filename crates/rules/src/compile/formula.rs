@@ -1,30 +1,42 @@
-//! Arithmetic over means: every `value` that is not one built-in statistic.
+//! Arithmetic over means and totals: every `value` that is not one built-in statistic.
 
 use safezone_zones::{Binary, Expr, Statistic, Unary};
 
 use super::builtin::{X, XX, XY, Y, YY};
 use super::function::Function;
-use super::{Compiler, Moment, Reading, too_large};
-use crate::error::{Mistake, Span};
+use super::leaves::Leaves;
+use super::{Compiler, Reading, period};
+use crate::Window;
+use crate::duration::TICK_MS;
+use crate::error::Mistake;
 use crate::syntax::{Ast, Call, Form, Operator};
 
 impl Compiler<'_> {
     pub(super) fn formula(&mut self, value: &Ast) -> Result<(Statistic, Reading), Mistake> {
-        let mut builder = Formula { compiler: self, means: Vec::new() };
-        let formula = builder.expression(value)?;
-        if builder.means.is_empty() {
+        // Which windows it reads decides the kind of statistic and its first sum, so a first pass finds them.
+        let window = self.window;
+        let mut survey = Formula { compiler: self, leaves: Leaves::default(), window };
+        survey.expression(value)?;
+        let Leaves { sums, has_totals, .. } = survey.leaves;
+        let Some(farthest) = sums.iter().map(|sum| sum.window).max_by_key(|window| window.span_ticks())
+        else {
             let help = "use a statistic, such as mean(x) or entropy(category)";
             return Err(Mistake::new(&value.span, "this value does not depend on the records", help));
-        }
-        let decimals = builder.means.iter().map(|mean| mean.value.decimals().0).collect();
-        Ok((Statistic::Expression { decimals, formula }, Reading::Moments(builder.means)))
+        };
+        let over_one_count = !has_totals && sums.iter().all(|sum| sum.window == farthest);
+        let leaves = Leaves::starting_with(farthest, over_one_count);
+        let mut builder = Formula { compiler: self, leaves, window };
+        let formula = builder.expression(value)?;
+        let (statistic, sums) = builder.leaves.into_statistic(formula);
+        Ok((statistic, Reading::Sums(sums)))
     }
 }
 
 struct Formula<'a, 'b> {
     compiler: &'a mut Compiler<'b>,
-    /// The distinct terms whose means it has used so far.
-    means: Vec<Moment>,
+    leaves: Leaves,
+    /// The window of the part that is being compiled.
+    window: Window,
 }
 
 impl Formula<'_, '_> {
@@ -49,16 +61,26 @@ impl Formula<'_, '_> {
             }
             Form::Negate(operand) => Ok(self.expression(operand)?.unary(Unary::Neg)),
             Form::Binary(Operator::Power, base, exponent) => self.power(base, exponent),
+            Form::Binary(Operator::Divide, left, right) => {
+                let (a, b) = (self.expression(left)?, self.expression(right)?);
+                Ok(self.leaves.quotient(a, b))
+            }
             Form::Binary(operator, left, right) => {
                 let function = match operator {
                     Operator::Add => Binary::Add,
                     Operator::Subtract => Binary::Sub,
-                    Operator::Divide => Binary::Div,
                     _ => Binary::Mul,
                 };
                 Ok(self.expression(left)?.binary(function, self.expression(right)?))
             }
             Form::Call(call) => self.call(call),
+            Form::Over { .. } => {
+                let (operand, inner) = period::peel(ast, self.window)?;
+                let outer = std::mem::replace(&mut self.window, inner);
+                let part = self.expression(operand);
+                self.window = outer;
+                part
+            }
             _ => mistake("expected a number", "use a statistic, such as mean(x), or a constant"),
         }
     }
@@ -85,8 +107,22 @@ impl Formula<'_, '_> {
                 let message = format!("`{}` must be a rule's whole value", call.name);
                 Err(Mistake::new(&call.name_span, message, "move the arithmetic to the limit"))
             }
+            Function::Count | Function::Sum => self.total(function, call),
+            Function::Rate => {
+                let seconds = (self.window.ticks * TICK_MS) as f64 / 1000.0;
+                Ok(self.total(function, call)?.binary(Binary::Div, Expr::Constant(seconds)))
+            }
             _ => self.statistic(function, call),
         }
+    }
+
+    /// The sum of the argument, or with none the number of records.
+    fn total(&mut self, function: Function, call: &Call) -> Result<Expr, Mistake> {
+        if call.arguments.is_empty() {
+            return Ok(self.leaves.count(self.window));
+        }
+        let moment = self.compiler.moments(function, call)?.x;
+        self.leaves.total(moment, self.window, &call.name_span)
     }
 
     /// A statistic over numbers, spelled out in means.
@@ -94,7 +130,7 @@ impl Formula<'_, '_> {
         let moments = self.compiler.moments(function, call)?;
         let mut mean = |powers| {
             let moment = self.compiler.monomial(&moments, powers)?;
-            self.mean(moment, &call.name_span)
+            self.leaves.mean(moment, self.window, &call.name_span)
         };
         let mut central = |product, a, b| {
             let (product, of_a, of_b) = (mean(product)?, mean(a)?, mean(b)?);
@@ -113,22 +149,5 @@ impl Formula<'_, '_> {
             Function::Ratio => mean(X)?.binary(Binary::Div, mean(Y)?),
             _ => mean(X)?,
         })
-    }
-
-    fn mean(&mut self, moment: Moment, span: &Span) -> Result<Expr, Mistake> {
-        /// The integers that a formula's constants hold exactly.
-        const MAX_DIVISOR: i128 = 1 << f64::MANTISSA_DIGITS;
-        let (decimals, divisor) = moment.value.decimals();
-        let same =
-            |known: &Moment| known.value.term == moment.value.term && known.value.decimals().0 == decimals;
-        let index = self.means.iter().position(same).unwrap_or(self.means.len());
-        if index == self.means.len() {
-            self.means.push(moment);
-        }
-        match divisor {
-            1 => Ok(Expr::Mean(index)),
-            ..=MAX_DIVISOR => Ok(Expr::Mean(index).binary(Binary::Div, Expr::Constant(divisor as f64))),
-            _ => Err(too_large(span)),
-        }
     }
 }

@@ -5,6 +5,9 @@ use crate::syntax::Call;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Function {
+    Count,
+    Sum,
+    Rate,
     Mean,
     Ratio,
     Variance,
@@ -25,8 +28,12 @@ pub(super) enum Function {
     Max,
 }
 
-/// Each function with its number of arguments, and a call to show as an example.
-const FUNCTIONS: [(Function, usize, &str); 18] = [
+/// Each function with a number of arguments that it takes, and a call to show as an example.
+const FUNCTIONS: [(Function, usize, &str); 22] = [
+    (Function::Count, 0, "count()"),
+    (Function::Sum, 1, "sum(x)"),
+    (Function::Rate, 1, "rate(x)"),
+    (Function::Rate, 0, "rate()"),
     (Function::Mean, 1, "mean(x)"),
     (Function::Ratio, 2, "ratio(x, y)"),
     (Function::Variance, 1, "variance(x)"),
@@ -48,9 +55,11 @@ const FUNCTIONS: [(Function, usize, &str); 18] = [
 ];
 
 /// What other tools call our functions.
-const FOREIGN_NAMES: [(&str, &str); 9] = [
+const FOREIGN_NAMES: [(&str, &str); 11] = [
     ("avg", "mean"),
-    ("sum", "ratio"),
+    ("increase", "sum"),
+    ("irate", "rate"),
+    ("histogram_quantile", "quantile"),
     ("std", "stddev"),
     ("concentration", "herfindahl"),
     ("kl", "kl_divergence"),
@@ -65,8 +74,13 @@ impl Function {
     pub fn of(call: &Call) -> Result<Self, Mistake> {
         let name_of = |example: &'static str| example.split('(').next().unwrap_or(example);
         let find = |name: &str| FUNCTIONS.iter().find(|(.., example)| name_of(example) == name);
-        let Some(&(function, arity, example)) = find(call.name) else {
-            let names = FUNCTIONS.iter().map(|(.., example)| name_of(example));
+        let fits = |(_, arity, example): &&(Self, usize, &'static str)| {
+            name_of(example) == call.name && *arity == call.arguments.len()
+        };
+        let Some(&(function, arity, example)) = FUNCTIONS.iter().find(fits).or_else(|| find(call.name))
+        else {
+            let mut names: Vec<&str> = FUNCTIONS.iter().map(|(.., example)| name_of(example)).collect();
+            names.dedup();
             let mut mistake = Mistake::unknown(&call.name_span, "function", call.name, names);
             let ours = FOREIGN_NAMES.iter().find(|(foreign, _)| *foreign == call.name);
             if let Some((.., example)) = ours.and_then(|(_, ours)| find(ours)) {
@@ -78,7 +92,13 @@ impl Function {
             let plural = if arity == 1 { "" } else { "s" };
             let message =
                 format!("`{}` takes {arity} argument{plural}, not {}", call.name, call.arguments.len());
-            return Err(Mistake::new(&call.name_span, message, format!("write it like `{example}`")));
+            let help = match function {
+                Self::Count => {
+                    "write `count()`; to count only some records, write sum(x > 5) or use `where`".into()
+                }
+                _ => format!("write it like `{example}`"),
+            };
+            return Err(Mistake::new(&call.name_span, message, help));
         }
         Ok(function)
     }

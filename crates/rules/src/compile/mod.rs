@@ -4,6 +4,8 @@ mod builtin;
 mod filter;
 mod formula;
 mod function;
+mod leaves;
+mod period;
 mod term;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,23 +16,30 @@ use self::term::Scaled;
 use crate::error::{Mistake, Span};
 use crate::sums::{Graph, Headroom, Recipe, Tally, Term, Test};
 use crate::syntax::Ast;
-use crate::{Field, FieldKind};
+use crate::{Field, FieldKind, Window};
 
 /// A statistic, and what to add up for it.
 pub(crate) struct Compiled {
     pub statistic: Statistic,
     pub recipe: Recipe,
     pub sum_names: Vec<String>,
+    pub windows: Vec<Window>,
     /// The fields that it reads, each with the largest magnitude that it can add up exactly.
     pub max_magnitudes: BTreeMap<usize, i64>,
 }
 
 /// What a statistic reads, before it is known which records count.
 enum Reading {
-    /// The number of records, and then the total of each of these.
-    Moments(Vec<Moment>),
+    /// These sums. The first is a number of records.
+    Sums(Vec<Sum>),
     /// One count for each name: of the records whose term is that name's index.
     Counts(Term, Vec<String>),
+}
+
+/// The total of a moment over a window, or with `None` the number of records there.
+struct Sum {
+    of: Option<Moment>,
+    window: Window,
 }
 
 /// A per-record number whose total is one of the sums.
@@ -44,6 +53,8 @@ struct Moment {
 pub(crate) struct Compiler<'a> {
     graph: Graph,
     fields: &'a [Field],
+    /// The window of a statistic that is not given another.
+    window: Window,
     /// The record fields in the rule's `by`.
     by: Vec<usize>,
     /// The fields that the rule has named so far.
@@ -51,36 +62,46 @@ pub(crate) struct Compiler<'a> {
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(fields: &'a [Field], by: Vec<usize>) -> Self {
-        Self { graph: Graph::default(), fields, used: by.iter().copied().collect(), by }
+    pub fn new(fields: &'a [Field], by: Vec<usize>, window: Window) -> Self {
+        Self { graph: Graph::default(), fields, used: by.iter().copied().collect(), by, window }
     }
 
     /// Compiles `value` over the records that pass `filter` and have every field that the rule names.
     pub fn value(mut self, value: &Ast, filter: Option<Test>) -> Result<Compiled, Mistake> {
+        let own_window = self.window;
+        let (span, (value, window)) = (&value.span, period::peel(value, own_window)?);
+        self.window = window;
         let (statistic, reading) = match self.builtin(value)? {
             Some(builtin) => builtin,
             None => self.formula(value)?,
         };
-        let max_magnitudes = self.max_magnitudes(&reading, filter, &value.span)?;
+        let max_magnitudes = self.max_magnitudes(&reading, filter, span)?;
         let counted = self.counted(&max_magnitudes, filter);
-        let (tallies, sum_names) = match reading {
-            Reading::Counts(term, names) => (vec![Tally::Histogram(counted, term, names.len())], names),
-            Reading::Moments(moments) => {
-                let total = |moment: Moment| {
-                    (
-                        Tally::total(&mut self.graph, counted, moment.value.term),
-                        format!("sum({})", moment.name),
-                    )
-                };
-                [(Tally::Count(counted), "count".to_owned())]
-                    .into_iter()
-                    .chain(moments.into_iter().map(total))
-                    .unzip()
+        let (tallies, mut sum_names, windows): (_, _, Vec<_>) = match reading {
+            Reading::Counts(term, names) => {
+                let windows = vec![window; names.len()];
+                (vec![Tally::Histogram(counted, term, names.len())], names, windows)
             }
+            Reading::Sums(sums) => sums.into_iter().map(|sum| self.tally(sum, counted)).collect(),
         };
+        for (name, &window) in sum_names.iter_mut().zip(&windows).filter(|(_, window)| **window != own_window)
+        {
+            period::check(window, span)?;
+            *name += &window.to_string();
+        }
         let by: Vec<_> = self.by.iter().map(|&index| (index, &self.fields[index])).collect();
         let recipe = Recipe::new(self.graph, counted, tallies, &by);
-        Ok(Compiled { statistic, recipe, sum_names, max_magnitudes })
+        Ok(Compiled { statistic, recipe, sum_names, windows, max_magnitudes })
+    }
+
+    /// A sum's tally, name and window.
+    fn tally(&mut self, sum: Sum, counted: Test) -> (Tally, String, Window) {
+        match sum.of {
+            None => (Tally::Count(counted), "count".to_owned(), sum.window),
+            Some(Moment { value, name }) => {
+                (Tally::total(&mut self.graph, counted, value.term), format!("sum({name})"), sum.window)
+            }
+        }
     }
 
     /// A number that is too large for this rule's sums is absent for this rule, and for no other.
@@ -106,7 +127,9 @@ impl<'a> Compiler<'a> {
         span: &Span,
     ) -> Result<BTreeMap<usize, i64>, Mistake> {
         let (summed, binned) = match reading {
-            Reading::Moments(moments) => (moments.iter().map(|moment| moment.value.term).collect(), None),
+            Reading::Sums(sums) => {
+                (sums.iter().flat_map(|sum| &sum.of).map(|of| of.value.term).collect(), None)
+            }
             Reading::Counts(term, _) => (Vec::new(), Some(term.id())),
         };
         let headroom = Headroom::new(&self.graph, &summed, binned.into_iter().chain(filter.map(Test::id)));

@@ -40,6 +40,10 @@ impl Compiler<'_> {
             Form::Name(name) => self.number_field(name, &ast.span),
             Form::Negate(operand) => self.term(operand).map(|value| self.negate(value)),
             Form::Call(call) => self.term_call(call),
+            Form::Over { duration, .. } => {
+                let help = "put it after the statistic, as in rate(x)[5m]";
+                Err(Mistake::new(&duration.span, "a single record has no window", help))
+            }
             Form::Binary(operator, left, right) => {
                 let (a, b) = (self.term(left)?, self.term(right)?);
                 match operator {

@@ -22,6 +22,11 @@ pub(super) const MAX_GROUPS: Bound = Bound { name: "max_groups", default: 120_00
 pub(super) const MAX_KEY_BYTES: Bound = Bound { name: "max_key_bytes", default: 256, range: 1..=1024 };
 
 impl Bound {
+    /// The same bound, with a default that is no more than `most`.
+    pub fn by_default_at_most(self, most: usize) -> Self {
+        Self { default: self.default.min(most), ..self }
+    }
+
     pub fn read(&self, written: Option<&Spanned<i64>>) -> Result<usize, Mistake> {
         let Some(written) = written else { return Ok(self.default) };
         usize::try_from(*written.get_ref()).ok().filter(|value| self.range.contains(value)).ok_or_else(|| {

@@ -3,6 +3,7 @@
 mod fields;
 mod freshness;
 mod groups;
+mod limits;
 mod rules;
 
 use std::collections::BTreeMap;
@@ -13,18 +14,17 @@ use toml::Spanned;
 use self::fields::FieldEntry;
 pub use self::freshness::Freshness;
 use self::rules::{RuleEntry, Rules};
-use crate::RuleSet;
 use crate::error::Mistake;
+use crate::{RuleSet, duration};
 
 const DEFAULT_WINDOW_TICKS: u64 = 6000;
 const DEFAULT_LEASE_MS: u64 = 10_000;
 /// A shorter lease could end while a healthy site's heartbeat is on its way.
 const MIN_LEASE_MS: u64 = 1000;
-const MAX_DURATION_MS: u64 = 30 * 24 * 3600 * 1000;
 const MAX_FILE_BYTES: usize = 512 << 10;
-
-/// The length of a tick, in which windows are measured.
-pub(crate) const TICK_MS: u64 = 100;
+/// Each rule has its own status, cut and part in every report. Groups share theirs.
+const MAX_RULES: usize = 2500;
+const USE_BY: &str = r#"write rules that differ only in a field's value as one, with by = ["customer"]"#;
 
 type Text = Spanned<String>;
 
@@ -45,9 +45,13 @@ struct File {
 pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
     if source.len() > MAX_FILE_BYTES {
         let message = format!("the file is larger than {} KiB", MAX_FILE_BYTES >> 10);
-        return Err(vec![Mistake::new(&(0..0), message, "every site gets a copy: remove rules or comments")]);
+        return Err(vec![Mistake::new(&(0..0), message, format!("every site gets a copy; {USE_BY}"))]);
     }
     let file: File = toml::from_str(source).map_err(|error| vec![from_toml(&error)])?;
+    if let Some(extra) = file.rule.get(MAX_RULES) {
+        let message = format!("there are {} rules, and a file holds at most {MAX_RULES}", file.rule.len());
+        return Err(vec![Mistake::new(&extra.name.span(), message, USE_BY)]);
+    }
     let fields = all(file.fields.iter().map(|(name, entry)| entry.check(name)))?;
     let window_ticks =
         file.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks).map_err(|m| vec![m])?;
@@ -83,30 +87,11 @@ fn from_toml(error: &toml::de::Error) -> Mistake {
 }
 
 fn duration_ms(text: &Text) -> Result<u64, Mistake> {
-    let mistake =
-        |message: String| Mistake::new(&text.span(), message, r#"write one such as "500ms", "30s" or "10m""#);
-    let duration = humantime::parse_duration(text.get_ref())
-        .map_err(|_| mistake(format!("`{}` is not a duration", text.get_ref())))?;
-    match u64::try_from(duration.as_millis()) {
-        _ if duration.subsec_nanos() % 1_000_000 != 0 => {
-            Err(mistake("a duration is in whole milliseconds".into()))
-        }
-        Ok(ms @ ..=MAX_DURATION_MS) => Ok(ms),
-        _ => Err(mistake("a duration is at most 30 days".into())),
-    }
+    duration::milliseconds(text.get_ref(), &text.span())
 }
 
 fn window_ticks(text: &Text) -> Result<u64, Mistake> {
-    let ms = duration_ms(text)?;
-    if ms == 0 || ms % TICK_MS != 0 {
-        let message = format!("a window is a whole number of {TICK_MS} ms ticks");
-        return Err(Mistake::new(
-            &text.span(),
-            message,
-            format!("try \"{}ms\"", (ms / TICK_MS + 1) * TICK_MS),
-        ));
-    }
-    Ok(ms / TICK_MS)
+    duration::whole_ticks(text.get_ref(), &text.span())
 }
 
 fn lease_ms(text: &Text) -> Result<u64, Mistake> {

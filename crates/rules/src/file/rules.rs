@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_zones::{Condition, Finding, Limit};
+use safezone_zones::{Condition, Finding, Statistic};
 use serde::Deserialize;
 use toml::Spanned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::groups::{MAX_GROUPS, MAX_KEY_BYTES, group_by};
-use super::{TICK_MS, Text, duration_ms, window_ticks};
+use super::{Text, duration_ms, limits, window_ticks};
 use crate::compile::{Compiled, Compiler};
+use crate::duration::TICK_MS;
 use crate::error::Mistake;
 use crate::syntax::{self, Ast};
 use crate::{Field, GroupBy, KeyLimits, Rule, SiteSelector, Window};
@@ -18,12 +19,16 @@ use crate::{Field, GroupBy, KeyLimits, Rule, SiteSelector, Window};
 const MAX_NAME_BYTES: usize = 128;
 /// Over all rules, end to end. A cut carries every one of them from every site.
 const MAX_SUMS: usize = 1 << 15;
+/// Each keeps a table of keys at every site, and takes its own pass over every batch.
+const MAX_KEYED_RULES: usize = 100;
+/// A rule with many sums watches fewer keys by default, so that their sums take no more than 64 MiB.
+const DEFAULT_MAX_KEYED_SUMS: usize = 1 << 22;
 const DEFAULT_FORGET_AFTER_MS: u64 = 3_600_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[rule]] table")]
 pub(super) struct RuleEntry {
-    name: Text,
+    pub name: Text,
     value: Text,
     above: Option<Spanned<f64>>,
     below: Option<Spanned<f64>>,
@@ -53,24 +58,31 @@ pub(super) struct Rules<'a> {
     default_window_ticks: u64,
     names: BTreeSet<String>,
     sums: usize,
+    keyed_rules: usize,
 }
 
 impl<'a> Rules<'a> {
     pub fn new(source: &'a str, fields: &'a [Field], default_window_ticks: u64) -> Self {
-        Self { source, fields, default_window_ticks, names: BTreeSet::new(), sums: 0 }
+        Self { source, fields, default_window_ticks, names: BTreeSet::new(), sums: 0, keyed_rules: 0 }
     }
 
     /// The rule, which has no place in a pane yet.
     pub fn add(&mut self, entry: &RuleEntry) -> Result<Rule, Mistake> {
         let name = self.claim(&entry.name)?;
         let by = group_by(&entry.by, self.fields)?;
-        let Compiled { statistic, recipe, sum_names, max_magnitudes } = self.compile(entry, &by)?;
-        let condition = Condition { statistic, limit: entry.limit()?, min_records: entry.min_records()? };
         let window_ticks = entry.window.as_ref().map_or(Ok(self.default_window_ticks), window_ticks)?;
+        let Compiled { statistic, recipe, sum_names, windows, max_magnitudes } =
+            self.compile(entry, &by, Window::new(window_ticks, 0))?;
+        let limit = limits::limit(&entry.above, &entry.below, &statistic, &entry.name.span())?;
+        let condition = Condition { limit, min_records: entry.min_records(&statistic)?, statistic };
         self.sums += sum_names.len();
         if self.sums > MAX_SUMS {
             let message = format!("the rules need more than {MAX_SUMS} sums");
-            return Err(Mistake::new(&entry.value.span(), message, "use fewer rules, values or buckets"));
+            return Err(Mistake::new(
+                &entry.value.span(),
+                message,
+                "use fewer values or buckets, or one rule with `by` in place of many",
+            ));
         }
         let delay_ms = |delay: &Option<Text>| delay.as_ref().map_or(Ok(0), duration_ms);
         let sites = entry.sites.as_ref().map(|text| within(self.source, text, SiteSelector::compile));
@@ -79,14 +91,14 @@ impl<'a> Rules<'a> {
             name,
             value: entry.value.get_ref().clone(),
             filter: entry.r#where.as_ref().map(|filter| filter.get_ref().clone()),
-            recover_at: entry.recover_at(condition.limit)?,
+            recover_at: limits::recover_at(&entry.recover_at, limit)?,
             key_limits: entry.key_limits(&by, &condition)?,
             condition,
             by,
             by_names: entry.by.iter().map(|name| name.get_ref().clone()).collect(),
             sites: sites.transpose()?,
             window_ticks,
-            windows: vec![Window::new(window_ticks, 0); sum_names.len()],
+            windows,
             sum_names,
             pane_indexes: Vec::new(),
             range: 0..0,
@@ -99,6 +111,11 @@ impl<'a> Rules<'a> {
             uncertain_for_ms: delay_ms(&entry.uncertain_for)?,
             recipe: Arc::new(recipe),
         };
+        self.keyed_rules += usize::from(rule.is_keyed());
+        if rule.is_keyed() && self.keyed_rules > MAX_KEYED_RULES {
+            let message = format!("a file holds at most {MAX_KEYED_RULES} rules with a field in `by`");
+            return Err(Mistake::new(&entry.name.span(), message, "merge rules by adding a field to `by`"));
+        }
         rule.fingerprint = fingerprint(&rule);
         Ok(rule)
     }
@@ -120,8 +137,8 @@ impl<'a> Rules<'a> {
         Ok(text.clone())
     }
 
-    fn compile(&self, entry: &RuleEntry, by: &[GroupBy]) -> Result<Compiled, Mistake> {
-        let mut compiler = Compiler::new(self.fields, by.iter().filter_map(GroupBy::field).collect());
+    fn compile(&self, entry: &RuleEntry, by: &[GroupBy], window: Window) -> Result<Compiled, Mistake> {
+        let mut compiler = Compiler::new(self.fields, by.iter().filter_map(GroupBy::field).collect(), window);
         let filter = entry
             .r#where
             .as_ref()
@@ -150,22 +167,6 @@ fn fingerprint(rule: &Rule) -> u64 {
 }
 
 impl RuleEntry {
-    fn recover_at(&self, limit: Limit) -> Result<Option<f64>, Mistake> {
-        let Some(written) = &self.recover_at else { return Ok(None) };
-        let value = *written.get_ref();
-        if value.is_finite() && !limit.is_across(value) {
-            return Ok(Some(value));
-        }
-        let (side, at_most) =
-            if matches!(limit, Limit::Above(_)) { ("above", "less") } else { ("below", "more") };
-        let threshold = limit.threshold();
-        Err(Mistake::new(
-            &written.span(),
-            "`recover_at` must be on the safe side of the limit",
-            format!("the rule fires {side} {threshold}, so write a number that is {threshold} or {at_most}"),
-        ))
-    }
-
     fn key_limits(&self, by: &[GroupBy], condition: &Condition) -> Result<KeyLimits, Mistake> {
         let is_keyed = by.iter().any(|entry| entry.field().is_some());
         let bound = self.max_groups.as_ref().or(self.max_key_bytes.as_ref());
@@ -186,35 +187,21 @@ impl RuleEntry {
             None => 0,
         };
         Ok(KeyLimits {
-            max_groups: MAX_GROUPS.read(self.max_groups.as_ref())?,
+            max_groups: MAX_GROUPS
+                .by_default_at_most(DEFAULT_MAX_KEYED_SUMS / condition.dims())
+                .read(self.max_groups.as_ref())?,
             max_key_bytes: MAX_KEY_BYTES.read(self.max_key_bytes.as_ref())?,
             forget_after_ticks: forget_after_ms.div_ceil(TICK_MS),
         })
     }
 
-    fn limit(&self) -> Result<Limit, Mistake> {
-        let finite = |limit: &Spanned<f64>| match *limit.get_ref() {
-            value if value.is_finite() => Ok(value),
-            _ => Err(Mistake::new(&limit.span(), "a limit must be finite", "write a number")),
-        };
-        match (&self.above, &self.below) {
-            (Some(above), None) => finite(above).map(Limit::Above),
-            (None, Some(below)) => finite(below).map(Limit::Below),
-            (None, None) => {
-                Err(Mistake::new(&self.name.span(), "this rule has no limit", "add `above` or `below`"))
-            }
-            (Some(_), Some(below)) => {
-                Err(Mistake::new(&below.span(), "a rule has one limit", "write two rules"))
-            }
-        }
-    }
-
-    fn min_records(&self) -> Result<u64, Mistake> {
-        let Some(written) = &self.min_records else { return Ok(1) };
-        // No statistic has a value over no records, so 0 asks for the same as 1.
+    fn min_records(&self, statistic: &Statistic) -> Result<u64, Mistake> {
+        // Only a formula over totals has a value with no records. For any other, 0 asks for the same as 1.
+        let least = u64::from(statistic.is_per_record());
+        let Some(written) = &self.min_records else { return Ok(least) };
         u64::try_from(*written.get_ref())
-            .map(|records| records.max(1))
-            .map_err(|_| Mistake::new(&written.span(), "`min_records` is negative", "write 1 or more"))
+            .map(|records| records.max(least))
+            .map_err(|_| Mistake::new(&written.span(), "`min_records` is negative", "write 0 or more"))
     }
 }
 

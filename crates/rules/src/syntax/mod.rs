@@ -25,8 +25,20 @@ pub(crate) enum Form<'a> {
     Not(Box<Ast<'a>>),
     Binary(Operator, Box<Ast<'a>>, Box<Ast<'a>>),
     Call(Call<'a>),
+    /// `operand[duration]` or `operand offset duration`.
+    Over {
+        operand: Box<Ast<'a>>,
+        period: Period,
+        duration: Box<Ast<'a>>,
+    },
     List(Vec<Ast<'a>>),
     Table(Vec<(Ast<'a>, Ast<'a>)>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Period {
+    Last,
+    Offset,
 }
 
 #[derive(Debug)]
@@ -90,7 +102,7 @@ impl Form<'_> {
     fn depth(&self) -> usize {
         let below = match self {
             Self::Number(_) | Self::Text(_) | Self::Name(_) => None,
-            Self::Negate(operand) | Self::Not(operand) => Some(operand.depth),
+            Self::Negate(operand) | Self::Not(operand) | Self::Over { operand, .. } => Some(operand.depth),
             Self::Binary(_, left, right) => Some(left.depth.max(right.depth)),
             Self::Call(Call { arguments: items, .. }) | Self::List(items) => {
                 items.iter().map(|item| item.depth).max()

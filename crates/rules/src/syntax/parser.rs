@@ -1,7 +1,7 @@
 //! Tokens to a tree, by precedence climbing.
 
 use super::lexer::{Token, tokens};
-use super::{Ast, Call, Form, Operator};
+use super::{Ast, Call, Form, Operator, Period};
 use crate::error::{Mistake, Span};
 
 const MAX_DEPTH: usize = 128;
@@ -106,7 +106,31 @@ impl<'a> Parser<'a> {
                 return Err(self.expected("a number, a field or a function"));
             }
         };
-        self.node(span.start, form)
+        let mut operand = self.node(span.start, form)?;
+        while let Some((period, duration)) = self.period()? {
+            let form = Form::Over { operand: Box::new(operand), period, duration: Box::new(duration) };
+            operand = self.node(span.start, form)?;
+        }
+        Ok(operand)
+    }
+
+    /// `[5m]` or `offset 1h`, if one comes next.
+    fn period(&mut self) -> Result<Option<(Period, Ast<'a>)>, Mistake> {
+        let period = match self.peek() {
+            Token::Punctuation('[') => Period::Last,
+            Token::Name("offset") => Period::Offset,
+            _ => return Ok(None),
+        };
+        self.next += 1;
+        let (Token::Number(text), start) = (self.peek(), self.span().start) else {
+            return Err(self.expected("a duration such as 5m"));
+        };
+        self.next += 1;
+        let duration = self.node(start, Form::Number(text))?;
+        if matches!(period, Period::Last) {
+            self.expect(']')?;
+        }
+        Ok(Some((period, duration)))
     }
 
     fn item(&mut self) -> Result<Ast<'a>, Mistake> {

@@ -27,6 +27,11 @@ fn a_fingerprint_changes_with_the_meaning_and_not_with_the_paging() {
     };
     assert!(changes("above = 1", "above = 2") && changes("decimals = 1", "decimals = 2"));
     assert!(changes("above", "window = '1m'\nabove") && changes("above", "where = 'y > 0'\nabove"));
+    for setting in
+        ["for = '1m'", "keep_firing_for = '1m'", "recover_at = 0", "by = ['site.a']", "sites = \"a == 'b'\""]
+    {
+        assert!(changes("above", &format!("{setting}\nabove")), "{setting}");
+    }
     assert!(!changes("above", "uncertain_for = '1m'\nabove") && !changes("mean(y)", "mean( y )"));
 }
 

@@ -1,9 +1,11 @@
 //! The rule language, through the crate's public interface.
 
 mod changes;
+mod groups;
 mod mistakes;
 mod sums;
 mod values;
+mod windows;
 
 use safezone_rules::{Batch, ConfigError, RuleSet};
 

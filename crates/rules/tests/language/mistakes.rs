@@ -29,14 +29,32 @@ fn a_mistake_in_an_expression_is_underlined_with_a_suggestion() {
         "1 + entropy(origin)",
         "kl_divergence(origin, {east: 1, west: 1})",
         "quantile(x, 99, [1, 2])",
+        "quantile(x, 0.99, [0.5, 1])",
+        "count(x > 1)",
+        "rate(x[5m])",
+        "count()[5]",
+        "count()[1s] offset 1d",
+        "mean(starts_with(origin, 'e'))",
     ];
     insta::assert_snapshot!(values.map(|text| told(parse(&[&value(text)]))).concat());
 }
 
 #[test]
 fn a_mistake_in_a_setting_is_underlined_with_a_suggestion() {
-    let of_rules = ["min_record = 5", "below = 0", "window = '150ms'", "for = '5'", "where = 'x = 1'"]
-        .map(|setting| told(parse(&[&format!("value = 'mean(x)'\n{setting}")])));
+    let of_rules = [
+        "min_record = 5",
+        "below = 0",
+        "window = '150ms'",
+        "for = '5'",
+        "where = 'x = 1'",
+        "recover_at = 1.5",
+        "by = ['region']",
+        "sites = 'region == eu'",
+        "sites = \"region =~ 'a)|(b'\"",
+        "by = ['origin']\nforget_after = '1h'",
+        "max_groups = 5",
+    ]
+    .map(|setting| told(parse(&[&format!("value = 'mean(x)'\n{setting}")])));
     let of_files = [
         "lease = '500ms'",
         "window = ",
@@ -61,6 +79,15 @@ fn every_bad_rule_is_reported_at_once() {
 fn a_very_deep_expression_is_refused_before_it_exhausts_the_stack() {
     for text in ["(".repeat(100_000), "mean(x) + ".repeat(20_000) + "1"] {
         assert!(told(parse(&[&value(&text)])).contains("operations deep"));
+    }
+}
+
+#[test]
+fn a_file_with_too_many_rules_is_refused_with_a_pointer_to_by() {
+    let rule = value("mean(x)");
+    assert!(parse(&vec![rule.as_str(); 2000]).is_ok());
+    for rules in [3000, 20_000] {
+        assert!(told(parse(&vec![rule.as_str(); rules])).contains("by = ["));
     }
 }
 

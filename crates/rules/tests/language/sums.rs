@@ -43,9 +43,9 @@ fn a_square_admits_a_terabyte_and_a_plain_sum_admits_anything() {
 }
 
 #[test]
-fn a_record_logged_under_laxer_rules_overflows_nothing() {
+fn a_number_too_large_for_one_rule_is_absent_for_that_rule_alone() {
     let rules = compile(&[&value("mean(x^3)"), &value("mean(x)")]);
-    assert_eq!(sums(&rules, &[[0, -i64::MAX, 0]]), [[1, -(1 << 81)], [1, -i128::from(i64::MAX)]]);
+    assert_eq!(sums(&rules, &[[0, -i64::MAX, 0], [0, 2, 0]]), [[1, 8], [2, 2 - i128::from(i64::MAX)]]);
 }
 
 /// A term and the same in Rust, over `origin`, `x` and `y` in tenths.
