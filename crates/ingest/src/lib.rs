@@ -12,6 +12,7 @@ mod outcome;
 mod paths;
 mod records;
 mod slot;
+mod texts;
 mod time;
 
 use std::borrow::Cow;
@@ -26,6 +27,7 @@ pub use crate::otlp::otlp_response;
 pub use crate::outcome::{DecodeError, Decoded, Flaws, Problem};
 use crate::paths::Paths;
 use crate::slot::{Cell, Flaw, Slot};
+use crate::texts::Dictionaries;
 pub use crate::time::parse_unix_ms;
 
 /// Bounds on the memory that one body may cost.
@@ -96,13 +98,15 @@ impl Decoder {
     /// and its record is taken without it.
     pub fn decode(&self, format: Format, encoding: Encoding, body: &[u8]) -> Result<Decoded, DecodeError> {
         let body = self.decompress(encoding, body)?;
+        let texts = Dictionaries::new(self);
         let mut decoded = match format {
-            Format::Ndjson => json::decode_lines(self, &body),
-            Format::Json => json::decode_document(self, &body),
-            Format::Arrow => arrow::decode(self, &body),
-            Format::OtlpProtobuf => otlp::decode::<otlp::Protobuf>(self, &body),
-            Format::OtlpJson => otlp::decode::<otlp::Json>(self, &body),
+            Format::Ndjson => json::decode_lines(self, &texts, &body),
+            Format::Json => json::decode_document(self, &texts, &body),
+            Format::Arrow => arrow::decode(self, &texts, &body),
+            Format::OtlpProtobuf => otlp::decode::<otlp::Protobuf>(self, &texts, &body),
+            Format::OtlpJson => otlp::decode::<otlp::Json>(self, &texts, &body),
         }?;
+        decoded.batch.dictionaries = texts.finish(self)?;
         if self.timing.is_some() {
             decoded.times_unix_ms = decoded.batch.columns.pop().unwrap_or_default();
         }

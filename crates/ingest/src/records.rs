@@ -3,19 +3,21 @@
 use safezone_rules::Batch;
 
 use crate::paths::Place;
-use crate::slot::{ABSENT, Cell, Slot};
+use crate::slot::{ABSENT, Cell, Converter};
+use crate::texts::Dictionaries;
 use crate::{DecodeError, Decoded, Decoder};
 
 /// The cells of a record that is being read. Where a key comes twice, the last one wins.
 #[derive(Clone)]
 pub(crate) struct Row<'a> {
     pub decoder: &'a Decoder,
+    texts: &'a Dictionaries,
     cells: Vec<Cell>,
 }
 
 impl<'a> Row<'a> {
-    pub fn new(decoder: &'a Decoder) -> Self {
-        Self { decoder, cells: vec![ABSENT; decoder.slots.len()] }
+    pub fn new(decoder: &'a Decoder, texts: &'a Dictionaries) -> Self {
+        Self { decoder, texts, cells: vec![ABSENT; decoder.slots.len()] }
     }
 
     pub fn clear(&mut self) {
@@ -23,17 +25,17 @@ impl<'a> Row<'a> {
     }
 
     /// Sets the time of a record whose format has a place of its own for it.
-    pub fn set_time(&mut self, cell: impl FnOnce(&Slot) -> Cell) {
+    pub fn set_time(&mut self, cell: impl FnOnce(Converter) -> Cell) {
         if let Some(slot) = self.decoder.time_slot() {
-            self.cells[slot] = cell(&self.decoder.slots[slot]);
+            self.cells[slot] = cell(self.decoder.slots[slot].converter(self.texts.of(slot)));
         }
     }
 
     /// Gives a value to each field whose path is `place`.
     #[inline]
-    pub fn set(&mut self, place: &Place, cell: impl Fn(&Slot) -> Cell) {
+    pub fn set(&mut self, place: &Place, cell: impl Fn(Converter) -> Cell) {
         for &slot in &place.slots {
-            self.cells[slot] = cell(&self.decoder.slots[slot]);
+            self.cells[slot] = cell(self.decoder.slots[slot].converter(self.texts.of(slot)));
         }
     }
 }

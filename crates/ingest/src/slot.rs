@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use safezone_rules::{Batch, Decimal, Field, FieldKind, NumberError};
 
+use crate::texts::Texts;
 use crate::time;
 
 /// No honest number or time is longer. Arrow can repeat one long text a million times in a few bytes.
@@ -31,10 +32,18 @@ pub(crate) struct Slot {
     kind: Kind,
 }
 
+/// A slot while one body is read.
+#[derive(Clone, Copy)]
+pub(crate) struct Converter<'a> {
+    kind: &'a Kind,
+    texts: &'a Texts,
+}
+
 #[derive(Debug)]
 enum Kind {
     Number { decimals: u8, units_in_one: i64, max_units: i64 },
     Category { indexes: HashMap<Box<[u8]>, i64>, longest_bytes: usize },
+    String,
     Time,
 }
 
@@ -44,7 +53,7 @@ impl Slot {
             FieldKind::Number { decimals } => {
                 Kind::Number { decimals, units_in_one: 10i64.pow(decimals.into()), max_units }
             }
-            FieldKind::String => Kind::Category { indexes: HashMap::default(), longest_bytes: 0 },
+            FieldKind::String => Kind::String,
             FieldKind::Category { ref values } => Kind::Category {
                 indexes: values.iter().map(|value| value.as_bytes().into()).zip(0..).collect(),
                 longest_bytes: values.iter().map(String::len).max().unwrap_or(0),
@@ -62,57 +71,10 @@ impl Slot {
         &self.path
     }
 
-    /// A string, or the text of a number or a boolean.
+    /// `texts` takes the values of a string field.
     #[inline]
-    pub fn text(&self, text: &[u8]) -> Cell {
-        match self.kind {
-            _ if text.is_empty() => ABSENT,
-            // Web servers write a dash for a number that they do not have.
-            Kind::Number { .. } if text == b"-" => ABSENT,
-            Kind::Number { .. } if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
-            Kind::Number { decimals, max_units, .. } => match Decimal::round(text, decimals) {
-                Ok(number) => bounded(Some(number.units), max_units),
-                Err(NumberError::TooLarge) => Err(Flaw::TooLarge),
-                Err(NumberError::Malformed) => upstream_list(text, decimals, max_units),
-            },
-            Kind::Time if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
-            Kind::Time => time::parse_unix_ms(text).ok_or(Flaw::Malformed),
-            Kind::Category { ref indexes, longest_bytes } => {
-                let declared = (text.len() <= longest_bytes).then(|| indexes.get(text)).flatten();
-                Ok(declared.copied().unwrap_or(indexes.len() as i64))
-            }
-        }
-    }
-
-    pub fn boolean(&self, value: bool) -> Cell {
-        self.text(if value { b"true" } else { b"false" })
-    }
-
-    #[inline]
-    pub fn integer(&self, value: impl itoa::Integer + TryInto<i64>) -> Cell {
-        match self.kind {
-            Kind::Number { units_in_one, max_units, .. } => {
-                bounded(value.try_into().ok().and_then(|value| value.checked_mul(units_in_one)), max_units)
-            }
-            Kind::Time => value.try_into().ok().and_then(time::from_number).ok_or(Flaw::Malformed),
-            Kind::Category { .. } => self.text(itoa::Buffer::new().format(value).as_bytes()),
-        }
-    }
-
-    /// A float stands for the shortest decimal that prints it, as it would in JSON. NaN is how data frames
-    /// say that a value is missing.
-    #[inline]
-    pub fn float<F: Float>(&self, value: F) -> Cell {
-        let wide: f64 = value.into();
-        if let Kind::Number { units_in_one, max_units, .. } = self.kind {
-            // Far from a tie, the float and its decimal round alike, and printing it would be wasted.
-            let scaled = wide * units_in_one as f64;
-            let nearest = (scaled + 0.5f64.copysign(scaled)) as i64;
-            if (scaled - nearest as f64).abs() + scaled.abs() * F::DOUBT < 0.5 {
-                return bounded(Some(nearest), max_units);
-            }
-        }
-        if wide.is_nan() { ABSENT } else { self.text(value.to_string().as_bytes()) }
+    pub fn converter<'a>(&'a self, texts: &'a Texts) -> Converter<'a> {
+        Converter { kind: &self.kind, texts }
     }
 
     pub fn reason(&self, flaw: Flaw) -> String {
@@ -126,10 +88,67 @@ impl Slot {
             }
             (_, Kind::Number { .. }) => format!("`{}` is not a number", self.path),
             (_, Kind::Time) => format!("`{}` is not a Unix time, or a date and time with a zone", self.path),
+            (_, Kind::String) => format!("`{}` is not a single value, as a string must be", self.path),
             (_, Kind::Category { .. }) => {
                 format!("`{}` is not a single value, as a category must be", self.path)
             }
         }
+    }
+}
+
+impl Converter<'_> {
+    /// A string, or the text of a number or a boolean.
+    #[inline]
+    pub fn text(self, text: &[u8]) -> Cell {
+        match *self.kind {
+            _ if text.is_empty() => ABSENT,
+            // Web servers write a dash for a number that they do not have.
+            Kind::Number { .. } if text == b"-" => ABSENT,
+            Kind::Number { .. } if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
+            Kind::Number { decimals, max_units, .. } => match Decimal::round(text, decimals) {
+                Ok(number) => bounded(Some(number.units), max_units),
+                Err(NumberError::TooLarge) => Err(Flaw::TooLarge),
+                Err(NumberError::Malformed) => upstream_list(text, decimals, max_units),
+            },
+            Kind::String => Ok(self.texts.index_of(text)),
+            Kind::Time if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
+            Kind::Time => time::parse_unix_ms(text).ok_or(Flaw::Malformed),
+            Kind::Category { ref indexes, longest_bytes } => {
+                let declared = (text.len() <= longest_bytes).then(|| indexes.get(text)).flatten();
+                Ok(declared.copied().unwrap_or(indexes.len() as i64))
+            }
+        }
+    }
+
+    pub fn boolean(self, value: bool) -> Cell {
+        self.text(if value { b"true" } else { b"false" })
+    }
+
+    #[inline]
+    pub fn integer(self, value: impl itoa::Integer + TryInto<i64>) -> Cell {
+        match *self.kind {
+            Kind::Number { units_in_one, max_units, .. } => {
+                bounded(value.try_into().ok().and_then(|value| value.checked_mul(units_in_one)), max_units)
+            }
+            Kind::Time => value.try_into().ok().and_then(time::from_number).ok_or(Flaw::Malformed),
+            Kind::Category { .. } | Kind::String => self.text(itoa::Buffer::new().format(value).as_bytes()),
+        }
+    }
+
+    /// A float stands for the shortest decimal that prints it, as it would in JSON. NaN is how data frames
+    /// say that a value is missing.
+    #[inline]
+    pub fn float<F: Float>(self, value: F) -> Cell {
+        let wide: f64 = value.into();
+        if let Kind::Number { units_in_one, max_units, .. } = *self.kind {
+            // Far from a tie, the float and its decimal round alike, and printing it would be wasted.
+            let scaled = wide * units_in_one as f64;
+            let nearest = (scaled + 0.5f64.copysign(scaled)) as i64;
+            if (scaled - nearest as f64).abs() + scaled.abs() * F::DOUBT < 0.5 {
+                return bounded(Some(nearest), max_units);
+            }
+        }
+        if wide.is_nan() { ABSENT } else { self.text(value.to_string().as_bytes()) }
     }
 }
 
@@ -189,7 +208,8 @@ mod tests {
         #[test]
         fn a_float_gives_what_its_text_would(digits in any::<i32>(), exponent in -9i32..12, decimals in 0u8..7) {
             let field = Field { name: "x".into(), path: "x".into(), kind: FieldKind::Number { decimals } };
-            let slot = Slot::new(&field, i64::MAX);
+            let (slot, texts) = (Slot::new(&field, i64::MAX), Texts::default());
+            let slot = slot.converter(&texts);
             // The second is a tie in decimal, which a float only comes near.
             for text in [format!("{digits}e{exponent}"), format!("{}5e-{}", digits / 999, decimals + 1)] {
                 let (double, single) = (text.parse::<f64>()?, text.parse::<f32>()?);

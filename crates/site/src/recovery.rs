@@ -187,7 +187,7 @@ impl Replay {
         for group in groups {
             let mut pane = Pane::from(vec![0; rules.pane_keys().len()]);
             for batch in &group.batches {
-                columns::unpack(batch.columns, batch.accepted as usize, rules.fields().len(), &mut records)
+                columns::unpack(batch.columns, batch.accepted as usize, rules.fields(), &mut records)
                     .context("a batch does not fit its fields")?;
                 pane.add(&Pane::of(rules, &records));
             }

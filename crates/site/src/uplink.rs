@@ -84,6 +84,7 @@ impl Uplink {
                 return None;
             }
             let now = core.now();
+            core.ledger.window().set_schedule(self.site.schedule());
             let Some(sealed) = core.ledger.poll_sealed(now) else { break (now, core.ledger.horizon()) };
             drop(core);
             self.handle_sealed(now, sealed);

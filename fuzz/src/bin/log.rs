@@ -27,7 +27,7 @@ fn read(file: &[u8]) {
         assert!(group.span().first <= group.span().last);
         for logged in &group.batches {
             let mut batch = Batch::default();
-            if columns::unpack(logged.columns, logged.accepted as usize, RULES.fields().len(), &mut batch)
+            if columns::unpack(logged.columns, logged.accepted as usize, RULES.fields(), &mut batch)
                 .is_some()
             {
                 sum(&RULES, &batch);

@@ -5,7 +5,7 @@ use arrow_ipc::RecordBatch;
 use super::schema::{Buffers, Integer, Values};
 use super::{malformed, unsupported};
 use crate::DecodeError;
-use crate::slot::{ABSENT, Cell, Slot};
+use crate::slot::{ABSENT, Cell, Converter};
 
 pub(super) struct Array<'a> {
     pub length: usize,
@@ -78,7 +78,7 @@ impl<'a> Array<'a> {
     }
 
     /// Gives `push` the cell for each value.
-    pub fn read(&self, values: Values, slot: &Slot, push: impl FnMut(Cell)) -> Result<(), DecodeError> {
+    pub fn read(&self, values: Values, slot: Converter, push: impl FnMut(Cell)) -> Result<(), DecodeError> {
         match values {
             Values::Null => self.each(std::iter::repeat(()), |()| Some(ABSENT), push),
             Values::Bool => self.each(0.., |row| Some(slot.boolean(bit(self.buffers[0], row)?)), push),
@@ -122,7 +122,7 @@ impl<'a> Array<'a> {
     fn texts<const N: usize>(
         &self,
         offset: impl Fn([u8; N]) -> i64,
-        slot: &Slot,
+        slot: Converter,
         push: impl FnMut(Cell),
     ) -> Option<()> {
         let text = |ends: &[[u8; N]]| {

@@ -13,6 +13,7 @@ use safezone_rules::Batch;
 use self::array::{Array, arrays};
 use self::schema::{Column, Source};
 use crate::slot::Cell;
+use crate::texts::Dictionaries;
 use crate::{DecodeError, Decoded, Decoder, Flaws};
 
 const CONTINUATION: [u8; 4] = [0xff; 4];
@@ -20,7 +21,11 @@ const CONTINUATION: [u8; 4] = [0xff; 4];
 const MAX_SHARING: usize = 16;
 const FILE_MAGIC: &[u8] = b"ARROW1";
 
-pub(crate) fn decode(decoder: &Decoder, mut body: &[u8]) -> Result<Decoded, DecodeError> {
+pub(crate) fn decode(
+    decoder: &Decoder,
+    texts: &Dictionaries,
+    mut body: &[u8],
+) -> Result<Decoded, DecodeError> {
     if body.starts_with(FILE_MAGIC) {
         return Err(unsupported(
             "Arrow's file format",
@@ -30,7 +35,7 @@ pub(crate) fn decode(decoder: &Decoder, mut body: &[u8]) -> Result<Decoded, Deco
     let schema = take_message(&mut body)?.and_then(|(message, _)| message.header_as_schema());
     let columns =
         schema::flatten(decoder, schema.ok_or_else(|| malformed("it does not start with a schema"))?)?;
-    let mut table = Table::new(decoder, &columns);
+    let mut table = Table::new(decoder, texts, &columns);
     while let Some((message, data)) = take_message(&mut body)? {
         match (message.header_as_record_batch(), message.header_as_dictionary_batch()) {
             (Some(batch), _) => table.append(batch, data)?,
@@ -72,6 +77,7 @@ fn take_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8]
 /// The records so far.
 struct Table<'a> {
     decoder: &'a Decoder,
+    texts: &'a Dictionaries,
     columns: &'a [Column],
     /// For each slot, the last column that holds its field.
     sources: Vec<Option<&'a Source>>,
@@ -85,7 +91,7 @@ struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
-    fn new(decoder: &'a Decoder, columns: &'a [Column]) -> Self {
+    fn new(decoder: &'a Decoder, texts: &'a Dictionaries, columns: &'a [Column]) -> Self {
         let slots = decoder.slots.len();
         let mut sources = vec![None; slots];
         for source in columns.iter().filter_map(|column| column.source.as_ref()) {
@@ -94,6 +100,7 @@ impl<'a> Table<'a> {
         let batch = Batch { records: 0, columns: vec![Vec::new(); slots], ..Batch::default() };
         Self {
             decoder,
+            texts,
             columns,
             sources,
             dictionaries: vec![Vec::new(); slots],
@@ -119,7 +126,9 @@ impl<'a> Table<'a> {
             if *defined > limit {
                 return Err(DecodeError::TooLarge { limit, unit: "dictionary entries for one column" });
             }
-            entries.read(source.values, &self.decoder.slots[slot], |cell| cells.push(cell))?;
+            entries.read(source.values, self.decoder.slots[slot].converter(self.texts.of(slot)), |cell| {
+                cells.push(cell)
+            })?;
         }
         Ok(())
     }
@@ -148,7 +157,7 @@ impl<'a> Table<'a> {
         let push = |cell| column.push(self.decoder.settle(slot, cell, column.len() + 1, flaws));
         match source.dictionary {
             Some((_, indexes)) => array.look_up(indexes, &self.dictionaries[slot], push),
-            None => array.read(source.values, &self.decoder.slots[slot], push),
+            None => array.read(source.values, self.decoder.slots[slot].converter(self.texts.of(slot)), push),
         }
     }
 

@@ -8,31 +8,40 @@ use jiter::{Jiter, JiterError};
 use self::familiar::Familiar;
 pub(crate) use self::general::{read_record, text_of};
 use crate::records::{Records, Row};
+use crate::texts::Dictionaries;
 use crate::{DecodeError, Decoded, Decoder};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const NOT_AN_OBJECT: &str = "a record must be a JSON object";
 
 /// A body that is said to be NDJSON.
-pub(crate) fn decode_lines(decoder: &Decoder, body: &[u8]) -> Result<Decoded, DecodeError> {
+pub(crate) fn decode_lines(
+    decoder: &Decoder,
+    texts: &Dictionaries,
+    body: &[u8],
+) -> Result<Decoded, DecodeError> {
     let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body);
-    match is_array(body).then(|| array(decoder, body)) {
+    match is_array(body).then(|| array(decoder, texts, body)) {
         // An array with more after it is only a bad first line.
-        None | Some(Err(DecodeError::Malformed { .. })) => lines(decoder, body),
+        None | Some(Err(DecodeError::Malformed { .. })) => lines(decoder, texts, body),
         Some(outcome) => outcome,
     }
 }
 
 /// A body that is said to be JSON: an array of records, one record, or NDJSON after all.
-pub(crate) fn decode_document(decoder: &Decoder, body: &[u8]) -> Result<Decoded, DecodeError> {
+pub(crate) fn decode_document(
+    decoder: &Decoder,
+    texts: &Dictionaries,
+    body: &[u8],
+) -> Result<Decoded, DecodeError> {
     let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body);
     if is_array(body) {
-        return array(decoder, body);
+        return array(decoder, texts, body);
     }
-    let (mut records, mut row) = (Records::new(decoder), Row::new(decoder));
+    let (mut records, mut row) = (Records::new(decoder), Row::new(decoder, texts));
     match read_record(body, &mut row) {
         Ok(()) => records.push(1, &row).map(|()| records.finish()),
-        Err(_) => lines(decoder, body),
+        Err(_) => lines(decoder, texts, body),
     }
 }
 
@@ -40,9 +49,9 @@ fn is_array(body: &[u8]) -> bool {
     skip_space(body).starts_with(b"[")
 }
 
-fn lines(decoder: &Decoder, body: &[u8]) -> Result<Decoded, DecodeError> {
+fn lines(decoder: &Decoder, texts: &Dictionaries, body: &[u8]) -> Result<Decoded, DecodeError> {
     let (mut records, mut row, mut familiar) =
-        (Records::new(decoder), Row::new(decoder), Familiar::default());
+        (Records::new(decoder), Row::new(decoder, texts), Familiar::default());
     let mut start = 0;
     for (end, number) in memchr::memchr_iter(b'\n', body).chain([body.len()]).zip(1..) {
         let line = &body[start..end];
@@ -67,13 +76,13 @@ fn lines(decoder: &Decoder, body: &[u8]) -> Result<Decoded, DecodeError> {
 }
 
 /// Past a syntax error there is no telling where the next record starts, so one spoils the whole array.
-fn array(decoder: &Decoder, body: &[u8]) -> Result<Decoded, DecodeError> {
+fn array(decoder: &Decoder, texts: &Dictionaries, body: &[u8]) -> Result<Decoded, DecodeError> {
     let malformed = |what: String, at: usize| DecodeError::Malformed {
         format: "JSON",
         reason: format!("{what} at byte {at}"),
     };
     let (mut records, mut row, mut familiar) =
-        (Records::new(decoder), Row::new(decoder), Familiar::default());
+        (Records::new(decoder), Row::new(decoder, texts), Familiar::default());
     let mut rest = skip_space(&skip_space(body)[1..]);
     let mut more = !rest.starts_with(b"]");
     while more {

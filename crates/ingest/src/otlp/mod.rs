@@ -13,6 +13,7 @@ pub(crate) use self::protobuf::Protobuf;
 use crate::paths::Place;
 use crate::records::{Records, Row};
 use crate::slot::Flaw;
+use crate::texts::Dictionaries;
 use crate::{DecodeError, Decoded, Decoder, Flaws, Format, Problem};
 
 /// A member of a message: its number in protobuf, and its name in JSON.
@@ -64,10 +65,14 @@ pub(crate) trait Syntax {
 }
 
 /// A log record's fields are looked for in its resource, scope, body and attributes. The later wins.
-pub(crate) fn decode<S: Syntax>(decoder: &Decoder, request: &[u8]) -> Result<Decoded, DecodeError> {
+pub(crate) fn decode<S: Syntax>(
+    decoder: &Decoder,
+    texts: &Dictionaries,
+    request: &[u8],
+) -> Result<Decoded, DecodeError> {
     let (mut records, root) = (Records::new(decoder), decoder.paths.root());
     S::each(request, RESOURCE_LOGS, |resource_logs| {
-        let mut of_resource = Row::new(decoder);
+        let mut of_resource = Row::new(decoder, texts);
         S::each(resource_logs, RESOURCE, |resource| {
             entries::<S>(resource, RESOURCE_ATTRIBUTES, root, &mut of_resource)
         })?;

@@ -5,6 +5,7 @@ mod clients;
 mod json;
 mod late;
 mod log_formats;
+mod strings;
 
 use safezone_ingest::{Decoded, Decoder, Limits};
 use safezone_rules::{Batch, RuleSet};

@@ -2,8 +2,10 @@
 //!
 //! Each block of values is its minimum, a width, and every value less that minimum in that many bits.
 //! Blocks are short, so that one outlier widens few values.
+//!
+//! After the columns comes the dictionary of each string field that has a value in the batch.
 
-use safezone_rules::Batch;
+use safezone_rules::{Batch, Dictionary, Field, FieldKind};
 
 use crate::varint;
 
@@ -13,23 +15,67 @@ const HAS_ABSENT: u8 = 0x80;
 
 pub fn pack(batch: &Batch) -> Vec<u8> {
     let mut out = Vec::with_capacity(batch.records * batch.columns.len() * 2);
-    for block in batch.columns.iter().flat_map(|column| column.chunks(BLOCK_VALUES)) {
-        pack_block(block, &mut out);
+    let mut dictionaries = Vec::new();
+    for (field, column) in batch.columns.iter().enumerate() {
+        let dictionary = batch.dictionary(field);
+        let renumbered =
+            (!dictionary.is_empty()).then(|| pack_texts(field, dictionary, column, &mut dictionaries));
+        renumbered
+            .as_ref()
+            .unwrap_or(column)
+            .chunks(BLOCK_VALUES)
+            .for_each(|block| pack_block(block, &mut out));
     }
+    out.append(&mut dictionaries);
     out
 }
 
 /// Reads what [`pack`] wrote into `batch`, whose columns are reused.
-pub fn unpack(mut bytes: &[u8], records: usize, fields: usize, batch: &mut Batch) -> Option<()> {
+pub fn unpack(mut bytes: &[u8], records: usize, fields: &[Field], batch: &mut Batch) -> Option<()> {
     batch.records = records;
-    batch.columns.resize_with(fields, Vec::new);
+    batch.columns.resize_with(fields.len(), Vec::new);
     for column in &mut batch.columns {
         column.clear();
         while column.len() < records {
             unpack_block(&mut bytes, BLOCK_VALUES.min(records - column.len()), column)?;
         }
     }
-    bytes.is_empty().then_some(())
+    batch.dictionaries.resize_with(fields.len(), Dictionary::default);
+    batch.dictionaries.iter_mut().for_each(Dictionary::clear);
+    while !bytes.is_empty() {
+        let dictionary = batch.dictionaries.get_mut(usize::try_from(varint::take(&mut bytes)?).ok()?)?;
+        for _ in 0..varint::take(&mut bytes)? {
+            dictionary.push(str::from_utf8(varint::take_bytes(&mut bytes)?).ok()?);
+        }
+    }
+    let fits = |(index, field): (usize, &Field)| {
+        let values = match &field.kind {
+            FieldKind::Number { .. } => return true,
+            FieldKind::Category { values } => values.len() + 1,
+            FieldKind::String => batch.dictionary(index).len(),
+        };
+        let is_known = |&value: &i64| (value == Batch::ABSENT) | (value.cast_unsigned() < values as u64);
+        batch.columns[index].iter().fold(true, |all, value| all & is_known(value))
+    };
+    fields.iter().enumerate().all(fits).then_some(())
+}
+
+/// Writes the texts that a column uses, and gives the column as indexes of those. The dictionary may hold many more:
+/// those of late records, or all the categories of a data frame.
+fn pack_texts(field: usize, dictionary: &Dictionary, column: &[i64], out: &mut Vec<u8>) -> Vec<i64> {
+    let (mut indexes, mut used) = (vec![None; dictionary.len()], Vec::new());
+    let renumber = |&value: &i64| {
+        let Ok(old) = usize::try_from(value) else { return value };
+        *indexes[old].get_or_insert_with(|| {
+            used.push(dictionary.get(value).unwrap_or_default());
+            used.len() as i64 - 1
+        })
+    };
+    let column = column.iter().map(renumber).collect();
+    varint::put(out, field as u64);
+    varint::put(out, used.len() as u64);
+    used.iter().for_each(|text| varint::put_bytes(out, text.as_bytes()));
+    column
 }
 
 fn pack_block(block: &[i64], out: &mut Vec<u8>) {
@@ -97,12 +143,29 @@ mod tests {
         })
     }
 
+    fn fields(kinds: [FieldKind; 2]) -> [Field; 2] {
+        kinds.map(|kind| Field { name: "x".into(), path: "x".into(), kind })
+    }
+
+    const NUMBER: FieldKind = FieldKind::Number { decimals: 0 };
+
     fn round_trip(column: Vec<i64>) {
         let batch =
             Batch { records: column.len(), columns: vec![column.clone(), column], ..Batch::default() };
         let mut read = Batch::default();
-        assert_eq!(unpack(&pack(&batch), batch.records, 2, &mut read), Some(()));
-        assert_eq!(read, batch);
+        assert_eq!(unpack(&pack(&batch), batch.records, &fields([NUMBER; 2]), &mut read), Some(()));
+        assert_eq!(read.columns, batch.columns);
+    }
+
+    #[test]
+    fn only_the_texts_that_records_have_are_logged() {
+        let dictionaries = vec![["unused", "b", "a"].into_iter().collect()];
+        let batch =
+            Batch { records: 4, columns: vec![vec![2, Batch::ABSENT, 1, 2], vec![7; 4]], dictionaries };
+        let mut read = Batch::default();
+        assert_eq!(unpack(&pack(&batch), 4, &fields([FieldKind::String, NUMBER]), &mut read), Some(()));
+        assert_eq!(read.columns, [[0, Batch::ABSENT, 1, 0], [7; 4]]);
+        assert_eq!(read.dictionary(0).iter().collect::<Vec<_>>(), ["a", "b"]);
     }
 
     #[test]
@@ -120,7 +183,7 @@ mod tests {
 
         #[test]
         fn any_bytes_can_be_offered(bytes in prop::collection::vec(any::<u8>(), 0..200), records in 0..300usize) {
-            unpack(&bytes, records, 2, &mut Batch::default());
+            unpack(&bytes, records, &fields([FieldKind::String, NUMBER]), &mut Batch::default());
         }
     }
 }

@@ -99,7 +99,7 @@ impl<Sink: FnMut(Tick, Span, &Pane)> Reader<'_, Sink> {
 
     fn add(&mut self, group: &Group<'_>, translation: &Translation, pane: &mut Pane) -> Option<()> {
         for batch in &group.batches {
-            let fields = self.logged_rules.fields().len();
+            let fields = self.logged_rules.fields();
             columns::unpack(batch.columns, batch.accepted as usize, fields, &mut self.logged)?;
             translation.apply(&self.logged, &mut self.translated, |field| {
                 self.gaps.note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);

@@ -2,7 +2,7 @@
 //!
 //! A value is carried over only if taking the original record again would give exactly that value.
 
-use safezone_rules::{Batch, Field, FieldKind, RuleSet};
+use safezone_rules::{Batch, Dictionary, Field, FieldKind, RuleSet};
 
 /// Turns batches with the columns of one list of fields into batches with those of another.
 #[derive(Debug)]
@@ -14,51 +14,49 @@ pub struct Translation {
 #[derive(Debug)]
 enum Conversion {
     Same,
-    /// The new field keeps fewer decimals, or the new rules cannot sum such large values exactly.
-    Narrow {
+    /// The new field keeps fewer decimals.
+    Round {
         divisor: i64,
-        limit: i64,
     },
     /// The new field keeps more decimals than were logged.
     TooCoarse,
     /// The new index for each old one. "Other" has none once the list has gained a value.
     Reindex(Vec<Option<i64>>),
+    /// A category with these values has become a string. What "other" stood for is not known.
+    ToString(Dictionary),
+    /// A string has become a category with these values.
+    ToCategory(Vec<String>),
 }
 
 impl Translation {
     pub fn new(old: &RuleSet, new: &RuleSet) -> Self {
-        let source = |(field, &limit): (&Field, &i64)| {
+        let source = |field: &Field| {
             let column = old.fields().iter().position(|old| old.name == field.name)?;
-            let kind = &old.fields()[column].kind;
-            let unchanged = *kind == field.kind && limit >= old.max_magnitudes()[column];
-            Some((
-                column,
-                if unchanged { Conversion::Same } else { Conversion::between(kind, &field.kind, limit)? },
-            ))
+            Some((column, Conversion::between(&old.fields()[column].kind, &field.kind)?))
         };
-        Self { columns: new.fields().iter().zip(new.max_magnitudes()).map(source).collect() }
+        Self { columns: new.fields().iter().map(source).collect() }
     }
 
     /// Fills `new`. A value that cannot be known is absent, and `lacks` is called with its field's index.
     pub fn apply(&self, old: &Batch, new: &mut Batch, mut lacks: impl FnMut(usize)) {
         new.records = old.records;
         new.columns.resize_with(self.columns.len(), Vec::new);
-        for (field, (source, column)) in self.columns.iter().zip(&mut new.columns).enumerate() {
+        new.dictionaries.resize_with(self.columns.len(), Dictionary::default);
+        for (field, source) in self.columns.iter().enumerate() {
+            let (column, texts) = (&mut new.columns[field], &mut new.dictionaries[field]);
             column.clear();
-            let mut unknown = false;
-            match source {
-                Some((index, Conversion::Same)) => column.extend_from_slice(&old.columns[*index]),
-                Some((index, conversion)) => column.extend(old.columns[*index].iter().map(|&value| {
-                    let converted = conversion.apply(value);
-                    unknown |= converted.is_none();
-                    converted.unwrap_or(Batch::ABSENT)
-                })),
+            texts.clear();
+            let is_known = match source {
+                Some((index, conversion)) => {
+                    column.extend_from_slice(&old.columns[*index]);
+                    conversion.apply(column, old.dictionary(*index), texts)
+                }
                 None => {
                     column.resize(old.records, Batch::ABSENT);
-                    unknown = old.records > 0;
+                    old.records == 0
                 }
-            }
-            if unknown {
+            };
+            if !is_known {
                 lacks(field);
             }
         }
@@ -66,34 +64,65 @@ impl Translation {
 }
 
 impl Conversion {
-    fn between(old: &FieldKind, new: &FieldKind, limit: i64) -> Option<Self> {
+    fn between(old: &FieldKind, new: &FieldKind) -> Option<Self> {
         match (old, new) {
+            _ if old == new => Some(Self::Same),
             (FieldKind::Number { decimals: old }, FieldKind::Number { decimals: new }) => {
                 let divisor = old.checked_sub(*new).and_then(|fewer| 10i64.checked_pow(fewer.into()));
-                Some(divisor.map_or(Self::TooCoarse, |divisor| Self::Narrow { divisor, limit }))
+                Some(divisor.map_or(Self::TooCoarse, |divisor| Self::Round { divisor }))
             }
             (FieldKind::Category { values: old }, FieldKind::Category { values: new }) => {
-                let index_of =
-                    |value| new.iter().position(|known| known == value).unwrap_or(new.len()) as i64;
                 let other = new.iter().all(|value| old.contains(value)).then_some(new.len() as i64);
-                Some(Self::Reindex(old.iter().map(|value| Some(index_of(value))).chain([other]).collect()))
+                Some(Self::Reindex(
+                    old.iter().map(|value| Some(index_of(value, new))).chain([other]).collect(),
+                ))
             }
+            (FieldKind::Category { values }, FieldKind::String) => {
+                Some(Self::ToString(values.iter().collect()))
+            }
+            (FieldKind::String, FieldKind::Category { values }) => Some(Self::ToCategory(values.clone())),
             _ => None,
         }
     }
 
-    fn apply(&self, value: i64) -> Option<i64> {
+    /// Converts a column in place, and says whether every value could be.
+    fn apply(&self, column: &mut [i64], old_texts: &Dictionary, texts: &mut Dictionary) -> bool {
         match self {
-            _ if value == Batch::ABSENT => Some(value),
-            Self::Same => Some(value),
-            Self::TooCoarse => None,
-            // A logged 2.5 may have been 2.46 or 2.54, which round differently. Any other digit settles it.
-            Self::Narrow { divisor, limit } => {
-                let (quotient, remainder) = (value.div_euclid(*divisor), value.rem_euclid(*divisor));
-                let rounded = quotient + i64::from(2 * remainder > *divisor);
-                (2 * remainder != *divisor && rounded.abs() <= *limit).then_some(rounded)
+            Self::Same => {
+                texts.clone_from(old_texts);
+                true
             }
-            Self::Reindex(indexes) => *indexes.get(usize::try_from(value).ok()?)?,
+            Self::TooCoarse => convert(column, |_| None),
+            // A logged 2.5 may have been 2.46 or 2.54, which round differently. Any other digit settles it.
+            Self::Round { divisor } => convert(column, |value| {
+                let (quotient, remainder) = (value.div_euclid(*divisor), value.rem_euclid(*divisor));
+                (2 * remainder != *divisor).then_some(quotient + i64::from(2 * remainder > *divisor))
+            }),
+            Self::Reindex(indexes) => convert(column, |value| *indexes.get(usize::try_from(value).ok()?)?),
+            Self::ToString(values) => {
+                texts.clone_from(values);
+                convert(column, |value| values.get(value).map(|_| value))
+            }
+            Self::ToCategory(values) => {
+                let indexes: Vec<i64> = old_texts.iter().map(|text| index_of(text, values)).collect();
+                convert(column, |value| indexes.get(usize::try_from(value).ok()?).copied())
+            }
         }
     }
+}
+
+/// Replaces each value that is present. Says whether all had a replacement; the others become absent.
+fn convert(column: &mut [i64], replacement: impl Fn(i64) -> Option<i64>) -> bool {
+    let mut is_known = true;
+    for value in column.iter_mut().filter(|value| **value != Batch::ABSENT) {
+        let replaced = replacement(*value);
+        is_known &= replaced.is_some();
+        *value = replaced.unwrap_or(Batch::ABSENT);
+    }
+    is_known
+}
+
+/// What a category's column holds for a text.
+fn index_of(text: &str, values: &[String]) -> i64 {
+    values.iter().position(|known| known == text).unwrap_or(values.len()) as i64
 }

@@ -53,6 +53,17 @@ fn a_longer_list_of_categories_is_filled_only_if_nothing_was_other() {
 }
 
 #[test]
+fn a_string_fills_a_category_and_a_category_fills_a_string_unless_it_was_other() {
+    let string = config("x = { type = 'string' }", "mean(x == \"b\")");
+    let category = config("x = { type = 'category', values = ['b', 'a'] }", "entropy(x)");
+    let (listed, unlisted) = (["\"a\"", "\"b\"", "\"b\""], ["\"c\"", "\"b\""]);
+    assert_eq!(after_change(&string, &unlisted, &category), (vec![1, 0, 1], None));
+    assert_eq!(after_change(&category, &listed, &string), (vec![3, 2], None));
+    assert_eq!(after_change(&category, &unlisted, &string).1, lacks("x"));
+    assert_eq!(after_change(&string, &listed, &string.replace("==", "!=")), (vec![3, 1], None));
+}
+
+#[test]
 fn decimals_can_be_dropped_where_rounding_twice_is_rounding_once() {
     let keeping = |decimals| config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "mean(x)");
     assert_eq!(after_change(&keeping(1), &["2.56", "-7.44"], &keeping(0)), (vec![2, -4], None));
@@ -61,9 +72,9 @@ fn decimals_can_be_dropped_where_rounding_twice_is_rounding_once() {
 }
 
 #[test]
-fn a_logged_number_too_large_for_a_new_rule_is_not_summed_wrongly() {
+fn a_logged_number_too_large_for_a_new_rule_is_absent_for_it_as_a_new_one_would_be() {
     let variance = config("x = { type = 'number' }", "variance(x)");
-    assert_eq!(after_change(MEAN_OF_X, &["1e18"], &variance).1, lacks("x"));
+    assert_eq!(after_change(MEAN_OF_X, &["1e18", "3"], &variance), (vec![1, 3, 9], None));
 }
 
 #[test]

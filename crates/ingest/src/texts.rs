@@ -1,0 +1,97 @@
+//! The distinct values of the string fields in one body.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use safezone_rules::{Batch, Dictionary};
+
+use crate::{DecodeError, Decoder};
+
+/// The dictionaries that a body's columns hold indexes of, one for each slot.
+pub(crate) struct Dictionaries(Vec<Texts>);
+
+/// One field's dictionary. The rows of an OTLP request's resources, scopes and records all share it.
+#[derive(Default)]
+pub(crate) struct Texts(RefCell<Known>);
+
+#[derive(Default)]
+struct Known {
+    dictionary: Dictionary,
+    indexes: HashTable<i64>,
+    hasher: RandomState,
+    /// How much more text may be looked at, or `None` once there was too much. Arrow can repeat one long text a
+    /// million times in a few bytes.
+    bytes_left: Option<usize>,
+}
+
+impl Dictionaries {
+    pub fn new(decoder: &Decoder) -> Self {
+        let bytes_left = Some(max_bytes(decoder));
+        let texts = |_| Texts(RefCell::new(Known { bytes_left, ..Known::default() }));
+        Self(decoder.slots.iter().map(texts).collect())
+    }
+
+    pub fn of(&self, slot: usize) -> &Texts {
+        &self.0[slot]
+    }
+
+    /// The dictionaries up to the last that has a text.
+    pub fn finish(self, decoder: &Decoder) -> Result<Vec<Dictionary>, DecodeError> {
+        let known = self.0.into_iter().map(|texts| texts.0.into_inner());
+        let dictionaries =
+            known.map(|known| known.bytes_left.map(|_| known.dictionary)).collect::<Option<Vec<_>>>();
+        let too_large =
+            DecodeError::TooLarge { limit: max_bytes(decoder), unit: "bytes of text in one field" };
+        let mut dictionaries = dictionaries.ok_or(too_large)?;
+        while dictionaries.pop_if(|dictionary| dictionary.is_empty()).is_some() {}
+        Ok(dictionaries)
+    }
+}
+
+/// A line of JSON may be read twice: by the short cut, and then by the general reader.
+fn max_bytes(decoder: &Decoder) -> usize {
+    decoder.limits.max_bytes.saturating_mul(2)
+}
+
+impl Texts {
+    /// What a column holds for a text. Bytes that are not UTF-8 become U+FFFD.
+    #[inline]
+    pub fn index_of(&self, text: &[u8]) -> i64 {
+        let known = &mut *self.0.borrow_mut();
+        known.bytes_left = known.bytes_left.and_then(|left| left.checked_sub(text.len()));
+        if known.bytes_left.is_none() {
+            return Batch::ABSENT;
+        }
+        known.find(text).unwrap_or_else(|| {
+            match str::from_utf8(text).map_or_else(|_| String::from_utf8_lossy(text), Cow::from) {
+                Cow::Borrowed(text) => known.insert(text),
+                Cow::Owned(mended) => known.find(mended.as_bytes()).unwrap_or_else(|| known.insert(&mended)),
+            }
+        })
+    }
+}
+
+impl Known {
+    #[inline]
+    fn find(&self, text: &[u8]) -> Option<i64> {
+        self.indexes
+            .find(self.hasher.hash_one(text), |&index| bytes(&self.dictionary, index) == text)
+            .copied()
+    }
+
+    fn insert(&mut self, text: &str) -> i64 {
+        let Self { dictionary, indexes, hasher, .. } = self;
+        let index = dictionary.push(text);
+        let hash = |&index: &i64| hasher.hash_one(bytes(dictionary, index));
+        indexes.insert_unique(hash(&index), index, hash);
+        index
+    }
+}
+
+#[inline]
+fn bytes(dictionary: &Dictionary, index: i64) -> &[u8] {
+    dictionary.get(index).unwrap_or_default().as_bytes()
+}
