@@ -208,7 +208,10 @@ impl Driver {
 /// Logs events on a thread that may block.
 async fn log(mut events: mpsc::Receiver<Event>) {
     while let Some(event) = events.recv().await {
-        let _ = tokio::task::spawn_blocking(move || tracing::info!("{event}")).await;
+        let _ = tokio::task::spawn_blocking(move || {
+            if event.is_warning() { tracing::warn!("{event}") } else { tracing::info!("{event}") }
+        })
+        .await;
     }
 }
 

@@ -2,11 +2,28 @@
 
 use std::fmt;
 
-use crate::Term;
+use crate::timing::{Distance, PROMISE_MS};
+use crate::{CoordinatorId, TICK_MS, Term};
 
 /// Something that an operator may want explained. It displays as one sentence.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
+    /// This coordinator has asked the store for a new term.
+    Claiming {
+        /// The term that it asks for.
+        term: Term,
+        /// Why it does.
+        cause: Cause,
+    },
+    /// This coordinator has given up its candidacy or its term.
+    SteppedDown(Departure),
+    /// The coordinators have turned out to be in another class of distance.
+    Measured {
+        /// The longest round trip between two of them.
+        round_trip_ms: u64,
+        /// Its class.
+        distance: Distance,
+    },
     /// This coordinator's claim is durable.
     Leading {
         /// The term that it leads.
@@ -14,9 +31,79 @@ pub enum Event {
     },
 }
 
+impl Event {
+    /// Whether an operator should act on it.
+    pub fn is_warning(&self) -> bool {
+        matches!(self, Self::Measured { distance: Distance::Global, .. })
+    }
+}
+
+/// Why a coordinator claims a term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each displays as its own description")]
+pub enum Cause {
+    #[error("no other coordinator can be leading")]
+    Vacant,
+    #[error("a majority of the coordinators has stopped hearing the leader")]
+    MajorityAgrees,
+    #[error("the leader is silent and has left a site unanswered, and every site answers this coordinator")]
+    SiteAppeals,
+    #[error(
+        "the leader is silent and has stopped writing to the store, and every site answers this coordinator"
+    )]
+    StoreIdle,
+    #[error("the leader is silent and has not written to the store for over a second")]
+    StoreAbandoned,
+    #[error("a site follows a later term, which the store may have forgotten")]
+    SiteKnowsLaterTerm,
+    #[error("the store has lost commits of the last term; check whether etcd was restored or wiped")]
+    StoreWentBackward,
+    #[error("a claim that this coordinator had withdrawn took effect, and has ended the last term")]
+    WithdrawnClaimLanded,
+    #[error("the last term has used up its epochs")]
+    OutOfEpochs,
+    #[error("the distance between the coordinators has changed, and a term has one beat")]
+    DistanceChanged,
+}
+
+/// Why a candidate or a leader returns to standby.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each displays as its own description")]
+pub enum Departure {
+    #[error("another coordinator has claimed term {0}")]
+    LaterTerm(Term),
+    #[error("the leader, coordinator {0}, has been heard")]
+    LeaderHeard(CoordinatorId),
+    #[error("the leader is still writing to the store")]
+    LeaderWrites,
+    #[error("the store refused the claim, as another coordinator wrote first")]
+    ClaimRefused,
+    #[error("neither a standby nor the store has answered for over a second, so another may be leading")]
+    Unconfirmed,
+}
+
 impl fmt::Display for Event {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Claiming { term, cause } => write!(f, "claiming term {term} because {cause}"),
+            Self::SteppedDown(why) => write!(f, "returning to standby because {why}"),
+            Self::Measured { round_trip_ms, distance } => {
+                let (beat_ms, worst_ms) =
+                    (distance.beat_ticks() * TICK_MS, distance.worst_case_ms(distance.beat_ticks()));
+                write!(
+                    f,
+                    "round trips between coordinators take up to {round_trip_ms} ms, so the beat is {beat_ms} ms"
+                )?;
+                if worst_ms > PROMISE_MS {
+                    let most_ms = Distance::Overseas.round_trip_ms();
+                    write!(
+                        f,
+                        "; no beat can keep alerts within 3 s at this distance, and a failover may delay one to \
+                         {worst_ms} ms; place the coordinators within {most_ms} ms of each other"
+                    )?;
+                }
+                Ok(())
+            }
             Self::Leading { term } => write!(f, "this coordinator now leads term {term}"),
         }
     }

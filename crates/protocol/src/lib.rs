@@ -24,7 +24,7 @@ pub mod timing;
 mod view;
 pub mod wire;
 
-pub use event::Event;
+pub use event::{Cause, Departure, Event};
 pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use sealed::{Caveat, InputHealth, SealedTick, Span};

@@ -1,13 +1,14 @@
-//! Mending links that died in silence.
+//! Asking sites to test links that may be half open.
 //!
-//! Links have no keep-alives, and a site speaks only to the leader. So after a standby has lost power, or given up
-//! on a link, the site would take that link for up until the day when it is needed. The standby therefore asks
-//! it, through the others, to send something. That fails, and the site dials again.
+//! After a coordinator has lost power, or given up on a link, the site takes that link for up until it next uses it.
+//! The coordinator therefore asks the site, through the others, to send something. That fails, and the site dials
+//! again. This mends links within seconds; where nobody can reach the site to ask, its own heartbeats do
+//! (see `site/uplink.rs`).
 
 use crate::message::{PeerMessage, ToSite};
 use crate::outbox::Outbox;
 use crate::store::Fleet;
-use crate::{Now, Term};
+use crate::{CoordinatorId, Now};
 
 /// A site that knows that its link is down has dialed again by then.
 const FIRST_WAIT_MS: u64 = 1_500;
@@ -19,12 +20,11 @@ const MAX_WAIT_MS: u64 = 24_000;
 pub(crate) struct LinkProbes {
     due_ms: u64,
     wait_ms: u64,
-    handed_over_to: Term,
 }
 
 impl LinkProbes {
     pub fn new(now: Now) -> Self {
-        Self { due_ms: now.steady_ms + FIRST_WAIT_MS, wait_ms: FIRST_WAIT_MS, handed_over_to: Term(0) }
+        Self { due_ms: now.steady_ms + FIRST_WAIT_MS, wait_ms: FIRST_WAIT_MS }
     }
 
     /// A link has gone down, or another coordinator can be reached again.
@@ -32,13 +32,11 @@ impl LinkProbes {
         (self.due_ms, self.wait_ms) = (self.due_ms.min(now.steady_ms + FIRST_WAIT_MS), FIRST_WAIT_MS);
     }
 
-    /// This coordinator was deposed by one that it cannot hear, and so cannot be asked to knock. It knocks unasked,
-    /// or its sites might go on sending their heartbeats here.
-    pub fn hand_over(&mut self, term: Term, outbox: &mut Outbox) {
-        if std::mem::replace(&mut self.handed_over_to, term) != term {
-            for site in outbox.links.clone() {
-                outbox.peers().for_each(|peer| outbox.send(site, None, ToSite::ProbeLink(peer)));
-            }
+    /// The leader has lost a standby, perhaps to a power loss that no site saw. Sites that learn of it now are
+    /// already dialing when it returns, even if the leader is gone by then.
+    pub fn probe_peer(peer: CoordinatorId, outbox: &mut Outbox) {
+        for site in outbox.links.clone() {
+            outbox.send(site, None, ToSite::ProbeLink(peer));
         }
     }
 

@@ -228,6 +228,33 @@ impl Floor {
     }
 }
 
+/// What one coordinator knows of the leader. From it another can tell whether the leader is gone or only out of
+/// its own reach, and how far apart the two are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ping {
+    /// The latest term that the sender knows to have been claimed.
+    pub term: Term,
+    /// Who claimed it.
+    pub leader: Option<CoordinatorId>,
+    /// How long ago that leader's last heartbeat came to the sender, if one has.
+    pub leader_silent_ms: Option<u64>,
+    /// The sender's steady clock.
+    pub sent_ms: u64,
+    /// The last ping that it had from the receiver.
+    pub echo: Option<Echo>,
+    /// The longest round trip that the sender has measured to any coordinator.
+    pub round_trip_ms: u64,
+}
+
+/// Returns a ping's time to its sender, as an RTCP receiver report does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Echo {
+    /// That ping's `sent_ms`.
+    pub sent_ms: u64,
+    /// How long ago it arrived.
+    pub held_ms: u64,
+}
+
 /// Between coordinators.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -237,14 +264,11 @@ pub enum PeerMessage {
         term: Term,
         /// Its wall clock.
         sent_unix_ms: u64,
-        /// Its word on the statuses, once it has one.
+        /// Its read lease on the statuses, once it has one.
         view: Option<Arc<View>>,
     },
-    /// A standby is alive. From this the other can tell whether the leader is gone, or only out of its own earshot.
-    Here {
-        /// The term of the leader that it has just heard, if it has.
-        hears: Option<Term>,
-    },
+    /// A coordinator is alive. Each sends one to every other, as often as the leader sends its heartbeat.
+    Ping(Ping),
     /// A standby passes on a site's report.
     Up(SiteId, Report),
     /// A standby is to pass this on to a site.

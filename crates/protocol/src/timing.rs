@@ -25,14 +25,8 @@ pub const CUT_DEADLINE_MS: u64 = 1_400;
 /// How often the leader tells the standbys that it is alive.
 pub const LEADER_HEARTBEAT_MS: u64 = 100;
 
-/// How long the first standby waits for a pulse. Each further one waits a pulse longer.
+/// How long the first standby waits for that heartbeat. Each further one waits one heartbeat longer.
 pub const TAKEOVER_MS: u64 = 400;
-
-/// How often a leader writes to the store while some standby does not hear its pulse.
-pub const SIGN_MS: u64 = 2 * LEADER_HEARTBEAT_MS;
-
-/// How long such a standby waits for a write, as the leader must first notice.
-pub const IDLE_MS: u64 = TAKEOVER_MS + LEADER_HEARTBEAT_MS;
 
 /// The longest that one read lease holds: several of the leader's heartbeats, and less than a failover.
 pub const READ_LEASE_MS: u64 = 600;

@@ -162,7 +162,13 @@ impl Replica {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
                     }
                 }
-                Output::Event(_) => {}
+                Output::Event(event) => {
+                    outside.agenda.tell(
+                        Detail::Story,
+                        Node::Coordinator(self.index),
+                        format_args!("{event}"),
+                    );
+                }
                 Output::Store(request) => {
                     self.serial += 1;
                     (process.request, process.sent) = (Some((self.serial, request)), Default::default());

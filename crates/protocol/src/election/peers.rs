@@ -1,84 +1,97 @@
-//! Whether a coordinator that misses the leader is the one that is cut off.
-//!
-//! One that hears nobody must not take over just because it can reach the store: it would depose a healthy
-//! leader, and then find every site missing. So a leader that some standby does not hear shows itself in the
-//! store, by empty commits, and such a standby claims a term only once it has heard from someone or those stop.
+//! What the other coordinators' pings tell: who is alive, who hears the leader, and how far apart they all are.
 
 use std::collections::BTreeMap;
 
-use crate::message::PeerMessage;
-use crate::outbox::Outbox;
-use crate::timing::{IDLE_MS, LEADER_HEARTBEAT_MS, MAX_ELECTION_TIMEOUT_MS, TAKEOVER_MS};
+use crate::message::{Echo, Ping};
+use crate::timing::{Distance, LEADER_HEARTBEAT_MS};
 use crate::{CoordinatorId, Now, Term};
 
-/// A peer is silent after this long, which is less than a standby waits for the leader.
-const SILENCE_MS: u64 = TAKEOVER_MS - LEADER_HEARTBEAT_MS;
+/// A peer that has missed two pings is silent, and so is a leader that has missed two heartbeats.
+const SILENCE_MS: u64 = 2 * LEADER_HEARTBEAT_MS;
 
-/// A leader that is alive has written after this long, even if the store had to elect meanwhile.
-const ABANDONED_MS: u64 = IDLE_MS + 2 * MAX_ELECTION_TIMEOUT_MS + LEADER_HEARTBEAT_MS;
+/// A round trip is the least of the samples over this long, which leaves out queues, pauses and retransmissions.
+const MEASURE_MS: u64 = 3_000;
 
-#[derive(Debug)]
-pub(crate) struct PeerLiveness {
-    peers_heard_ms: BTreeMap<CoordinatorId, u64>,
-    /// When each standby last said that it hears this coordinator lead.
-    followers_ms: BTreeMap<CoordinatorId, u64>,
-    /// When anything last showed that another coordinator is alive.
-    sign_of_life_ms: u64,
-    greeting_due_ms: u64,
+#[derive(Clone, Debug, Default)]
+pub(super) struct Peers {
+    peers: BTreeMap<CoordinatorId, Peer>,
+    distance: Distance,
 }
 
-impl PeerLiveness {
-    pub fn new(now: Now) -> Self {
-        let (peers_heard_ms, followers_ms) = Default::default();
-        Self { peers_heard_ms, followers_ms, sign_of_life_ms: now.steady_ms, greeting_due_ms: 0 }
+#[derive(Clone, Debug, Default)]
+struct Peer {
+    /// Its last ping, and when that came on the steady clock.
+    ping: Ping,
+    heard_ms: u64,
+    /// Whether its silence has been reported.
+    is_lost: bool,
+    round_trip_ms: u64,
+    /// The samples for the next measurement, and when the first was taken.
+    samples_ms: Vec<u64>,
+    sampled_from_ms: u64,
+}
+
+impl Peers {
+    /// Takes in a ping. True if that peer was new or lost.
+    pub fn handle_ping(&mut self, now: Now, from: CoordinatorId, ping: Ping) -> bool {
+        let peer = self.peers.entry(from).or_insert_with(|| Peer { is_lost: true, ..Peer::default() });
+        (peer.ping, peer.heard_ms) = (ping, now.steady_ms);
+        let echoed_ms = ping.echo.map(|echo| echo.sent_ms.saturating_add(echo.held_ms));
+        if let Some(sample_ms) = echoed_ms.and_then(|ms| now.steady_ms.checked_sub(ms)) {
+            peer.sample(now, sample_ms);
+        }
+        let was_lost = std::mem::take(&mut peer.is_lost);
+        // Each change of class costs a new term, so the class falls only once a fifth of the lower one is to spare.
+        let longest_ms = self.longest_round_trip_ms();
+        self.distance = self
+            .distance
+            .clamp(Distance::of(longest_ms), Distance::of(longest_ms.saturating_add(longest_ms / 4)));
+        was_lost
     }
 
-    /// True if that peer had been silent.
-    pub fn heard_peer(&mut self, now: Now, peer: CoordinatorId) -> bool {
-        self.sign_of_life(now);
-        self.peers_heard_ms.insert(peer, now.steady_ms).is_none_or(|ms| now.steady_ms >= ms + SILENCE_MS)
+    /// Completes a ping with what the peer needs in order to measure.
+    pub fn ping_for(&self, now: Now, to: CoordinatorId, ping: Ping) -> Ping {
+        let echo = |peer: &Peer| Echo { sent_ms: peer.ping.sent_ms, held_ms: now.steady_ms - peer.heard_ms };
+        let round_trip_ms = self.peers.values().map(|peer| peer.round_trip_ms).max().unwrap_or(0);
+        Ping { sent_ms: now.steady_ms, echo: self.peers.get(&to).map(echo), round_trip_ms, ..ping }
     }
 
-    /// True if that standby had not been following.
-    pub fn heard_follower(&mut self, now: Now, peer: CoordinatorId) -> bool {
-        self.followers_ms.insert(peer, now.steady_ms).is_none_or(|ms| now.steady_ms >= ms + SILENCE_MS)
+    /// Whether a peer has just said that it hears the leader of `term`. None if it has not just spoken of that term.
+    pub fn hears_leader(&self, now: Now, peer: CoordinatorId, term: Term) -> Option<bool> {
+        let Peer { ping, heard_ms, .. } = self.peers.get(&peer)?;
+        let is_fresh = now.steady_ms < heard_ms + SILENCE_MS + self.distance.extra_ms();
+        (is_fresh && ping.term == term).then(|| ping.leader_silent_ms.is_some_and(|ms| ms < SILENCE_MS))
     }
 
-    /// How many standbys are known to hear this coordinator's pulse.
-    pub fn followers(&self, now: Now) -> usize {
-        self.followers_ms.values().filter(|ms| now.steady_ms < *ms + SILENCE_MS).count()
+    /// A peer that has been silent for `silence_ms`. Each silence is reported once.
+    pub fn take_lost(&mut self, now: Now, silence_ms: u64) -> Option<CoordinatorId> {
+        let mut peers = self.peers.iter_mut();
+        let (id, peer) =
+            peers.find(|(_, peer)| !peer.is_lost && now.steady_ms >= peer.heard_ms + silence_ms)?;
+        peer.is_lost = true;
+        Some(*id)
     }
 
-    /// True once, when the last peer has fallen silent.
-    pub fn is_newly_alone(&mut self, now: Now) -> bool {
-        let is_newly_alone = !self.peers_heard_ms.is_empty() && !self.hears_peer(now);
-        self.peers_heard_ms.retain(|_, _| !is_newly_alone);
-        is_newly_alone
+    /// The longest round trip that any coordinator has measured.
+    pub fn longest_round_trip_ms(&self) -> u64 {
+        self.peers.values().map(|peer| peer.round_trip_ms.max(peer.ping.round_trip_ms)).max().unwrap_or(0)
     }
 
-    /// Another coordinator has spoken or written, or may have while this one was not looking.
-    pub fn sign_of_life(&mut self, now: Now) {
-        self.sign_of_life_ms = now.steady_ms;
+    pub fn distance(&self) -> Distance {
+        self.distance
     }
+}
 
-    /// Whether another coordinator has spoken since a silent leader last did.
-    pub fn hears_peer(&self, now: Now) -> bool {
-        self.peers_heard_ms.values().any(|ms| now.steady_ms < ms + SILENCE_MS)
-    }
-
-    pub fn is_store_idle(&self, now: Now) -> bool {
-        now.steady_ms >= self.sign_of_life_ms + IDLE_MS
-    }
-
-    pub fn is_store_abandoned(&self, now: Now) -> bool {
-        now.steady_ms >= self.sign_of_life_ms + ABANDONED_MS
-    }
-
-    /// Lets the others hear a coordinator that sends no pulses.
-    pub fn greet(&mut self, now: Now, hears: Option<Term>, outbox: &mut Outbox) {
-        if now.steady_ms >= self.greeting_due_ms {
-            self.greeting_due_ms = now.steady_ms + LEADER_HEARTBEAT_MS;
-            outbox.tell_peers(&PeerMessage::Here { hears });
+impl Peer {
+    fn sample(&mut self, now: Now, sample_ms: u64) {
+        if self.samples_ms.is_empty() {
+            self.sampled_from_ms = now.steady_ms;
+        }
+        self.samples_ms.push(sample_ms);
+        // A partition can leave only a few samples, all of them held up. So at least half of the pings must have come.
+        let is_enough = self.samples_ms.len() as u64 >= MEASURE_MS / LEADER_HEARTBEAT_MS / 2;
+        if is_enough && now.steady_ms >= self.sampled_from_ms + MEASURE_MS {
+            self.round_trip_ms = self.samples_ms.drain(..).min().unwrap_or(sample_ms);
         }
     }
 }

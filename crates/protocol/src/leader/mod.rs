@@ -25,7 +25,7 @@ use crate::outbox::Outbox;
 use crate::publish::Publisher;
 use crate::sites::{Doubts, SiteTracker};
 use crate::store::{Fleet, Rules, Stored};
-use crate::timing::{CUT_DEADLINE_MS, Distance, IDLE_MS, SIGN_MS, Schedule};
+use crate::timing::{CUT_DEADLINE_MS, Distance, Schedule};
 use crate::{Caveat, CoordinatorId, Now, Reason, SiteId, Status, Term, Tick, View};
 
 /// How often the site tracker is gone through for leases and late sites.
@@ -117,7 +117,7 @@ impl Leader {
         (heard.count(), self.sites.present().count())
     }
 
-    pub fn has_stood_too_long(&self, now: Now) -> bool {
+    fn has_stood_too_long(&self, now: Now) -> bool {
         now.steady_ms > self.assumed.1 + STALE_CLAIM_MS
     }
 
@@ -166,12 +166,15 @@ impl Leader {
         self.sites.probe_absent();
     }
 
-    /// Some standby does not hear the pulse, and has only the store to go by.
-    pub fn show_life(&mut self, now: Now) {
-        // With sites missing or late it leaves the store idle at times, so that a standby that reaches all can try.
+    /// Some standby does not hear the heartbeat, and has only the store to go by.
+    pub fn show_life(&mut self) {
+        self.publisher.show_life();
+    }
+
+    /// Whether no site is missing, and none is late for a cut.
+    pub fn reaches_all_sites(&self, now: Now) -> bool {
         let mut gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
-        let reaches_all = self.doubts.missing.is_empty() && gatherings.all(|cut| now.steady_ms < cut.late_ms);
-        self.publisher.show_life(now, if reaches_all { SIGN_MS } else { IDLE_MS + SIGN_MS });
+        self.doubts.missing.is_empty() && gatherings.all(|cut| now.steady_ms < cut.late_ms)
     }
 
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {

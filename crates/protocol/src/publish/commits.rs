@@ -80,8 +80,8 @@ impl Commits {
         self.marks_due_ms = self.marks_due_ms.min(self.sent_ms + URGENT_MARKS_MS);
     }
 
-    pub fn show_life(&mut self, now: Now, every_ms: u64) {
-        self.owes_sign = now.steady_ms >= self.sent_ms + every_ms;
+    pub fn show_life(&mut self) {
+        self.owes_sign = self.in_flight.is_none();
     }
 
     /// The next commit, if there is one to make and the last is done. `marks` is called when they are due.

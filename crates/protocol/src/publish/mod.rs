@@ -5,6 +5,7 @@
 //! never covers a change that is not yet durable, and never outlasts what the leader said.
 
 mod commits;
+mod held;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 
 use self::commits::Commits;
+pub(crate) use self::held::HeldLease;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::store::{Commit, Fleet, Mark, Request, Stored};
@@ -74,9 +76,9 @@ impl Publisher {
         self.commits.save_marks_now();
     }
 
-    /// Writes to the store, even if there is nothing to write, unless it did so within `every_ms`.
-    pub fn show_life(&mut self, now: Now, every_ms: u64) {
-        self.commits.show_life(now, every_ms);
+    /// Writes to the store, even if there is nothing to write, unless a commit is in flight.
+    pub fn show_life(&mut self) {
+        self.commits.show_life();
     }
 
     /// Sends the next commit and the leader's heartbeat, if they are due, and renews the read lease.

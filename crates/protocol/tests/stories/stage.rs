@@ -115,6 +115,11 @@ impl Stage {
             due.into_iter().for_each(|(_, packet)| self.deliver(now, packet));
             self.drive_sites(now);
             self.drive_coordinators(now);
+            // Coordinators are less than a step apart.
+            let (between_peers, later) =
+                self.in_flight.drain(..).partition(|(_, packet)| matches!(packet, Packet::Peer(..)));
+            self.in_flight = later;
+            between_peers.into_iter().for_each(|(_, packet)| self.deliver(now, packet));
         }
         std::mem::take(&mut self.transcript)
     }

@@ -25,7 +25,11 @@ pub fn report(report: &Report) -> String {
 }
 
 pub fn to_site(message: &ToSite) -> String {
-    let ToSite::Order(order) = message else { return "confirmed".to_owned() };
+    let order = match message {
+        ToSite::Order(order) => order,
+        ToSite::ProbeLink(coordinator) => return format!("test your link to c{coordinator}"),
+        _ => return "confirmed".to_owned(),
+    };
     let directives = order.directives.iter().map(|(_, directive)| match directive {
         Directive::Pace => "pace".to_owned(),
         Directive::Watch(..) => "new reference".to_owned(),

@@ -1,0 +1,40 @@
+//! A standby's hold on the leader's read lease.
+
+use std::sync::Arc;
+
+use crate::timing::PROMISE_MS;
+use crate::{Now, Term, View};
+
+/// The last view that any leader gave, this coordinator included.
+#[derive(Clone, Debug)]
+pub(crate) struct HeldLease {
+    view: Arc<View>,
+    /// When it came, and when it ends, on the steady clock.
+    received_ms: u64,
+    until_ms: u64,
+}
+
+impl HeldLease {
+    /// A lease that came in a heartbeat which the leader sent at `sent_unix_ms`.
+    pub fn new(now: Now, sent_unix_ms: u64, view: Arc<View>) -> Self {
+        let until_ms = now.steady_ms + view.until_unix_ms.saturating_sub(sent_unix_ms);
+        Self { view, received_ms: now.steady_ms, until_ms }
+    }
+
+    /// The view of a term that this coordinator has given up. It is never served.
+    pub fn ended(now: Now, view: Arc<View>) -> Self {
+        Self { view, received_ms: now.steady_ms, until_ms: 0 }
+    }
+
+    /// The view, if it is of `term` and holds by both clocks: the wall clock may be behind the leader's, and the
+    /// heartbeat may have been slow.
+    pub fn view(&self, now: Now, term: Term) -> Option<Arc<View>> {
+        let holds = now.steady_ms < self.until_ms && now.unix_ms < self.view.until_unix_ms;
+        (holds && self.view.term == term).then(|| self.view.clone())
+    }
+
+    /// The view, if it is recent enough to tell a new leader which sites not to wait for.
+    pub fn recent(&self, now: Now) -> Option<&View> {
+        (now.steady_ms < self.received_ms + PROMISE_MS / 2).then_some(&self.view)
+    }
+}
