@@ -9,6 +9,9 @@ use crate::replica::Replica;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
+/// When more statuses than this change at once, those of groups are logged as one line.
+const LOGGED_CHANGES_MAX: usize = 100;
+
 /// Runs for ever, once the store has been read. `seed` is what the flags would put in an empty one.
 pub async fn run(replica: Replica, seed: Stored) {
     replica.store.confirm().await;
@@ -43,9 +46,19 @@ async fn narrate(replica: &Replica) {
             (copy.stored.clone(), copy.history.held_after(told.epoch).cloned().collect::<Vec<_>>())
         };
         narrate_stored(replica, &told, &stored);
-        for published in changes {
+        if changes.len() > LOGGED_CHANGES_MAX {
+            let (changes, epoch) = (changes.len(), stored.epoch.0);
+            tracing::info!(
+                changes,
+                epoch,
+                "many statuses changed; `safezone watch --after` shows the groups"
+            );
+        }
+        let is_burst = changes.len() > LOGGED_CHANGES_MAX;
+        for published in changes.iter().filter(|published| !is_burst || published.change.group.is_empty()) {
             let status = render::change(&published.change, &stored.fleet);
-            let (rule, epoch, value, reason) = (status.rule, status.epoch, status.value, status.reason);
+            let (rule, epoch, value, reason) =
+                (published.change.alert().to_string(), status.epoch, status.value, status.reason);
             tracing::info!(rule, status = %status.status, epoch, value, reason, "a status changed");
         }
         told = stored;

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::BytesMut;
 use reqwest::{RequestBuilder, Response, StatusCode};
 use safezone_net::{ClientArgs, ClientError};
 use serde::de::DeserializeOwned;
@@ -48,14 +49,14 @@ impl Client {
         .await
     }
 
-    /// Adds and retires sites.
+    /// Changes the fleet: its members, their labels or their maintenance.
     pub async fn change_fleet(&self, change: &FleetChange) -> Result<FleetVersion, ClientError> {
         self.call(CHANGE_TIMEOUT, |replica| replica.post("/v1/sites").json(change)).await
     }
 
     /// The changes after an epoch. With none, each rule's current status comes first.
     pub fn events(&self, after: Option<u64>) -> Events<'_> {
-        Events { client: self, after, response: None, unread: Vec::new(), lost: false }
+        Events { client: self, after, response: None, unread: BytesMut::new(), lost: false }
     }
 
     /// Every call of the API may be repeated, so this repeats it until there is a definite answer.
@@ -108,7 +109,7 @@ fn is_passing(error: &ClientError) -> bool {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     /// The next change.
-    Change(RuleStatus),
+    Change(Box<RuleStatus>),
     /// No replica is streaming, so the last status may be stale.
     ContactLost,
     /// A replica is streaming again.
@@ -122,7 +123,7 @@ pub struct Events<'a> {
     client: &'a Client,
     after: Option<u64>,
     response: Option<Response>,
-    unread: Vec<u8>,
+    unread: BytesMut,
     /// Whether every replica has been tried in vain.
     lost: bool,
 }
@@ -133,14 +134,14 @@ impl Events<'_> {
         loop {
             if let Some(change) = self.take_change()? {
                 self.after = Some(change.epoch);
-                return Ok(Event::Change(change));
+                return Ok(Event::Change(Box::new(change)));
             }
             if let Some(response) = &mut self.response {
                 if let Ok(Ok(Some(chunk))) = timeout(STREAM_SILENCE, response.chunk()).await {
                     self.unread.extend_from_slice(&chunk);
                     continue;
                 }
-                (self.response, self.unread) = (None, Vec::new());
+                (self.response, self.unread) = (None, BytesMut::new());
                 self.client.move_on().await;
             }
             if let Some(event) = self.connect().await? {
@@ -151,7 +152,7 @@ impl Events<'_> {
 
     fn take_change(&mut self) -> anyhow::Result<Option<RuleStatus>> {
         while let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
-            let line: Vec<u8> = self.unread.drain(..=end).collect();
+            let line = self.unread.split_to(end + 1);
             if let Some(data) = line.strip_prefix(b"data:") {
                 return Ok(Some(serde_json::from_slice(data)?));
             }

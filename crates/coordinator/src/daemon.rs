@@ -75,7 +75,14 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     let notifier = Notifier::new(&options.pages, &replica.me().url, &mut registry)?;
     let (trends, site_urls) = (Trends::default(), SiteUrls::default());
     let to_leader = security.peer_client().build()?;
-    let api = Api::new(replica.clone(), trends.clone(), site_urls.clone(), metrics.clone(), to_leader);
+    let api = Api::new(
+        replica.clone(),
+        trends.clone(),
+        site_urls.clone(),
+        metrics.clone(),
+        to_leader,
+        options.user_header.clone(),
+    );
     let routes = api.router(&security).merge(operations_of(replica.clone(), &security, registry));
     tracing::info!(name = options.name, url = server.url(), link = %listener.local_addr(), "listening");
 

@@ -15,8 +15,10 @@ mod membership;
 mod metrics;
 mod options;
 mod pages;
+mod refused_sites;
 pub mod render;
 mod replica;
+mod served_rule;
 mod store;
 mod trends;
 

@@ -1,18 +1,26 @@
 //! Which fleets are valid, and how one becomes the next.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
 
-use anyhow::ensure;
-use safezone_protocol::store::{Fleet, Member};
+use anyhow::{Context, ensure};
+use safezone_protocol::store::{Fleet, Maintenance, Member};
 
-use crate::json::FleetChange;
+use crate::json::{FleetChange, Leave};
 
+// The whole fleet is stored in one record, so whatever an operator can attach to a site is bounded.
 const NAME_BYTES_MAX: usize = 128;
+const LABELS_MAX: usize = 16;
+const LABEL_BYTES_MAX: usize = 64;
+const REASON_BYTES_MAX: usize = 256;
+
+/// Maintenance that never ends would hide a site for good. Such a site should be retired.
+const MAINTENANCE_MAX: Duration = Duration::from_secs(30 * 86_400);
 
 /// The next version of a fleet, or the same one if it is already as wanted.
 ///
 /// A name that was retired may join again. It gets a new id, and so a clean record.
-pub fn changed(fleet: &Fleet, change: &FleetChange) -> anyhow::Result<Fleet> {
+pub fn changed(fleet: &Fleet, change: &FleetChange, now_unix_ms: u64) -> anyhow::Result<Fleet> {
     let mut next = fleet.clone();
     for name in &change.retire {
         ensure!(!change.add.contains(name), "{name} cannot be both added and retired");
@@ -29,8 +37,80 @@ pub fn changed(fleet: &Fleet, change: &FleetChange) -> anyhow::Result<Fleet> {
         next.sites.push(Member::new(name.clone()));
     }
     ensure!(next.members().next().is_some(), "a fleet needs at least one site");
+
+    let indexes: HashMap<_, _> = next.members().map(|(site, name)| (name.to_owned(), site.index())).collect();
+    let index_of = |name: &String| {
+        indexes
+            .get(name)
+            .copied()
+            .with_context(|| format!("no site is named {name:?}; see `safezone sites list`"))
+    };
+    for (name, labels) in &change.label {
+        relabel(&mut next.sites[index_of(name)?], labels)?;
+    }
+    for (name, leave) in &change.maintenance {
+        next.sites[index_of(name)?].maintenance =
+            leave.as_ref().map(|leave| grant(leave, now_unix_ms)).transpose()?;
+    }
     next.version += u64::from(next.sites != fleet.sites);
     Ok(next)
+}
+
+fn relabel(site: &mut Member, labels: &BTreeMap<String, Option<String>>) -> anyhow::Result<()> {
+    for (name, value) in labels {
+        let Some(value) = value.as_ref().filter(|value| !value.is_empty()) else {
+            site.labels.remove(name);
+            continue;
+        };
+        ensure!(
+            name.starts_with(|first: char| !first.is_ascii_digit())
+                && name.len() <= LABEL_BYTES_MAX
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_'),
+            "{name:?} cannot name a label: use up to {LABEL_BYTES_MAX} letters, digits and '_', and no digit first"
+        );
+        ensure!(
+            is_short_line(value, LABEL_BYTES_MAX),
+            "{name}'s value must be one line of up to {LABEL_BYTES_MAX} bytes"
+        );
+        site.labels.insert(name.clone(), value.clone());
+    }
+    ensure!(site.labels.len() <= LABELS_MAX, "{} would have more than {LABELS_MAX} labels", site.name);
+    Ok(())
+}
+
+fn grant(leave: &Leave, now_unix_ms: u64) -> anyhow::Result<Maintenance> {
+    ensure!(
+        Duration::from_millis(leave.for_ms) <= MAINTENANCE_MAX,
+        "maintenance lasts {} at most; retire a site that will be away for longer",
+        humantime::format_duration(MAINTENANCE_MAX)
+    );
+    ensure!(
+        is_short_line(&leave.reason, REASON_BYTES_MAX),
+        "a reason must be one line of up to {REASON_BYTES_MAX} bytes"
+    );
+    Ok(Maintenance { until_unix_ms: now_unix_ms + leave.for_ms, reason: leave.reason.clone() })
+}
+
+fn is_short_line(text: &str, bytes_max: usize) -> bool {
+    text.len() <= bytes_max && !text.contains(char::is_control)
+}
+
+/// What a change does, as one clause for each site that it names.
+pub fn describe(change: &FleetChange) -> Vec<(&String, String)> {
+    let added = change.add.iter().map(|name| (name, format!("added {name}")));
+    let retired = change.retire.iter().map(|name| (name, format!("retired {name}")));
+    let labelled = change.label.iter().map(|(name, labels)| {
+        let label =
+            |(label, value): (_, &Option<String>)| format!("{label}={}", value.as_deref().unwrap_or(""));
+        (name, format!("labelled {name} {}", labels.iter().map(label).collect::<Vec<_>>().join(" ")))
+    });
+    let excused = change.maintenance.iter().map(|(name, leave)| {
+        let Some(leave) = leave else { return (name, format!("ended the maintenance of {name}")) };
+        let length = humantime::format_duration(Duration::from_millis(leave.for_ms));
+        let reason = if leave.reason.is_empty() { String::new() } else { format!(" ({})", leave.reason) };
+        (name, format!("began {length} of maintenance on {name}{reason}"))
+    });
+    added.chain(retired).chain(labelled).chain(excused).collect()
 }
 
 #[cfg(test)]
@@ -41,7 +121,7 @@ mod tests {
 
     fn change(fleet: &Fleet, add: &[&str], retire: &[&str]) -> anyhow::Result<Fleet> {
         let names = |names: &[&str]| names.iter().map(|name| name.to_string()).collect();
-        changed(fleet, &FleetChange { add: names(add), retire: names(retire) })
+        changed(fleet, &FleetChange { add: names(add), retire: names(retire), ..FleetChange::default() }, 0)
     }
 
     fn pair() -> Fleet {
@@ -59,6 +139,28 @@ mod tests {
     fn a_name_that_returns_gets_a_new_id() {
         let fleet = change(&change(&pair(), &[], &["a"]).unwrap(), &["a"], &[]).unwrap();
         assert_eq!(fleet.members().collect::<Vec<_>>(), [(SiteId(1), "b"), (SiteId(2), "a")]);
+    }
+
+    fn change_as_json(fleet: &Fleet, json: &str) -> anyhow::Result<Fleet> {
+        changed(fleet, &serde_json::from_str(json)?, 1000)
+    }
+
+    #[test]
+    fn labels_are_set_and_removed_one_by_one() {
+        let fleet = change_as_json(&pair(), r#"{"label": {"a": {"region": "eu", "tier": "1"}}}"#).unwrap();
+        let fleet = change_as_json(&fleet, r#"{"label": {"a": {"tier": null}}}"#).unwrap();
+        assert_eq!((fleet.version, &fleet.sites[0].labels), (3, &[("region".into(), "eu".into())].into()));
+        assert!(change_as_json(&fleet, r#"{"label": {"c": {"region": "eu"}}}"#).is_err());
+        assert!(change_as_json(&fleet, r#"{"label": {"a": {"re gion": "eu"}}}"#).is_err());
+    }
+
+    #[test]
+    fn maintenance_expires_by_itself_and_cannot_be_endless() {
+        let fleet = change_as_json(&pair(), r#"{"maintenance": {"a": {"for_ms": 500}}}"#).unwrap();
+        assert!(
+            fleet.sites[0].maintenance_at(1499).is_some() && fleet.sites[0].maintenance_at(1500).is_none()
+        );
+        assert!(change_as_json(&fleet, r#"{"maintenance": {"a": {"for_ms": 99999999999}}}"#).is_err());
     }
 
     #[test]

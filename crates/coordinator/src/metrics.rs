@@ -12,7 +12,6 @@ use safezone_net::now;
 use safezone_protocol::Tick;
 
 use crate::json::State;
-use crate::render;
 use crate::replica::{Replica, Vouched};
 
 /// The figures that are kept as things happen.
@@ -86,8 +85,8 @@ impl Collector for Scrape {
 
 fn encode_rules(vouched: &Vouched, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let (mut states, mut values, mut ages) = (Vec::new(), Vec::new(), Vec::new());
-    for (last, live) in vouched.view.rules.iter().filter_map(|live| vouched.status(&live.name)) {
-        let status = render::status(&last.change, live, vouched.view, &vouched.copy.stored.fleet);
+    for served in vouched.rules() {
+        let (status, live) = (served.status(), served.live);
         let rule = ("rule", status.rule);
         for state in [State::Safe, State::Firing, State::Uncertain] {
             states

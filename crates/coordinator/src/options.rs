@@ -9,9 +9,9 @@ use anyhow::{Context, anyhow, ensure};
 use humantime::Duration;
 use safezone_net::SecurityArgs;
 use safezone_notify::NotifyArgs;
+use safezone_protocol::CoordinatorId;
 use safezone_protocol::store::{Fleet, Rules, Stored};
 use safezone_protocol::timing::{MAX_ELECTION_TIMEOUT_MS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
-use safezone_protocol::{CoordinatorId, Epoch, Term};
 use safezone_rules::RuleSet;
 
 use crate::json::FleetChange;
@@ -45,11 +45,15 @@ pub struct Options {
     #[arg(long, value_name = "ADDR")]
     pub link: SocketAddr,
     /// How many changes to retain, with their cuts
-    #[arg(long, value_name = "N", default_value_t = 10_000)]
+    #[arg(long, value_name = "N", default_value_t = 100_000)]
     pub retain_changes: usize,
     /// How much room they may take, in the store and in memory
     #[arg(long, value_name = "MIB", default_value_t = 64)]
     pub retain_mib: usize,
+    /// The header in which a proxy in front of the API names its user, such as X-Forwarded-User. Changes of the rules
+    /// and the fleet then record that user, beside the token that the proxy showed
+    #[arg(long, value_name = "NAME")]
+    pub user_header: Option<axum::http::HeaderName>,
 
     /// A coordinator. List all of them, this one too, in the same order on every node
     #[arg(long = "peer", value_name = "NAME=LINK_HOST:PORT,URL", help_heading = "Replicas")]
@@ -141,16 +145,9 @@ impl Options {
         })?;
         let numbered = (0..self.sites.unwrap_or(0)).map(|index| format!("site-{index}"));
         let add = numbered.chain(self.site_names.iter().cloned()).collect();
-        let fleet = membership::changed(&Fleet::default(), &FleetChange { add, retire: Vec::new() })?;
-        Ok(Stored {
-            term: Term(0),
-            leader: None,
-            epoch: Epoch(0),
-            rules: Rules { version: 1, set: Arc::new(set) },
-            fleet: Arc::new(fleet),
-            marks: Arc::default(),
-            alerts: Arc::default(),
-        })
+        let fleet =
+            membership::changed(&Fleet::default(), &FleetChange { add, ..FleetChange::default() }, 0)?;
+        Ok(Stored::new(Rules { version: 1, set: Arc::new(set) }, Arc::new(fleet)))
     }
 
     pub(crate) fn retention(&self) -> Retention {

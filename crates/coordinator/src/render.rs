@@ -1,7 +1,11 @@
 //! From the protocol's types to the API's.
 
-use safezone_protocol::store::Fleet;
-use safezone_protocol::{Caveat, Change, Inputs, Point, Reason, RuleView, SiteId, Status, Tick, View};
+use std::collections::BTreeMap;
+
+use safezone_protocol::store::{AlertState, Fleet};
+use safezone_protocol::{
+    Caveat, Change, Group, Inputs, Point, Reason, RegionMover, RuleView, SiteId, Status, Tick, View,
+};
 use safezone_zones::Undefined;
 
 use crate::json::{self, ReasonCode, State};
@@ -21,6 +25,7 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
     let (whole, partial) = if why.is_none() { (decision, None) } else { (None, decision) };
     json::RuleStatus {
         rule: change.rule.clone(),
+        group: group(&change.group),
         status,
         epoch: change.epoch.0,
         value: whole.and_then(|decision| decision.value),
@@ -28,30 +33,54 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
         reason: why.map(|why| explain(why, missing, fleet)),
         reason_code: why.map(code),
         missing_sites: names(missing, fleet),
-        partial: partial.map(|decision| json::Partial { across: decision.across, value: decision.value }),
+        excluded_sites: decision.map(|decision| names(&decision.cut.excluded, fleet)).unwrap_or_default(),
+        pending_since_tick: None,
+        partial: partial.map(|decision| json::Partial {
+            across: decision.across,
+            value: decision.value,
+            pending_since_tick: None,
+        }),
         cut_tick,
         rules_version: change.rules_version,
         changed_at_unix_ms: change.at_unix_ms,
     }
 }
 
-/// A rule's last change, brought up to date by the leader's view.
+/// The last change of a rule or of one of its groups, brought up to date by the leader's view.
 pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> json::RuleStatus {
     let mut status = change(last, fleet);
     if view.epoch < last.epoch {
         return status;
     }
     status.checked_through_tick = live.checked_through.0.max(status.cut_tick.unwrap_or(0));
+    let own = |sites: &[SiteId]| -> Vec<_> {
+        sites.iter().copied().filter(|&site| is_in_group(site, &last.group, fleet)).collect()
+    };
+    status.excluded_sites = names(&own(&live.excluded), fleet);
     // The view can see a site come or go just before the change that follows from it is stored.
     if let (State::Uncertain, Some(why)) = (status.status, &live.reason) {
-        status.reason = Some(explain(why, &view.missing, fleet));
-        status.reason_code = Some(code(why));
-        status.missing_sites = names(&view.missing, fleet);
+        let missing = own(&live.missing);
+        // The rule's reason may be about another region than this group's.
+        if last.group.is_empty() || (*why == Reason::MissingSites && !missing.is_empty()) {
+            status.reason = Some(explain(why, &missing, fleet));
+            status.reason_code = Some(code(why));
+        }
+        status.missing_sites = names(&missing, fleet);
     }
     status
 }
 
-/// The cut behind a change, if it has one.
+/// Adds what an alert is waiting for to its status.
+pub fn add_waits(status: &mut json::RuleStatus, state: &AlertState) {
+    if status.status != State::Firing {
+        status.pending_since_tick = state.pending_since().map(|tick| tick.0);
+    }
+    if let Some(partial) = status.partial.as_mut().filter(|partial| !partial.across) {
+        partial.pending_since_tick = state.partial.pending_since().map(|tick| tick.0);
+    }
+}
+
+/// The cut behind a change, if it has one. Its categories are left empty, since naming them takes the rule.
 pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cut> {
     let decision = change.status.decision()?;
     let site = |inputs: &Inputs| json::CutSite {
@@ -60,9 +89,15 @@ pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cu
         first: inputs.span.map(|span| span.first),
         last: inputs.span.map(|span| span.last),
     };
+    let region = |mover: &RegionMover| json::Region {
+        region: mover.region.clone(),
+        moved_by: mover.moved_by,
+        own_value: mover.own_value,
+    };
     let movers = decision.movers.iter();
     Some(json::Cut {
         rule: change.rule.clone(),
+        group: group(&change.group),
         epoch: change.epoch.0,
         tick: decision.cut.tick.0,
         value: decision.value,
@@ -71,11 +106,22 @@ pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cu
         rules_version: change.rules_version,
         fleet_version: decision.cut.fleet_version,
         sites: inputs.iter().map(site).collect(),
+        excluded_sites: names(&decision.cut.excluded, fleet),
+        regions: decision.regions.iter().map(region).collect(),
+        categories: Vec::new(),
         movers: movers
-            .map(|mover| json::Mover { site: name(mover.site, fleet), moved_by: mover.moved_by })
+            .map(|mover| json::Mover {
+                site: name(mover.site, fleet),
+                moved_by: mover.moved_by,
+                own_value: mover.own_value,
+            })
             .collect(),
         moved_since_tick: decision.moved_since.map(|tick| tick.0),
     })
+}
+
+pub(crate) fn group(group: &Group) -> BTreeMap<String, String> {
+    group.0.iter().cloned().collect()
 }
 
 pub(crate) fn point(point: Point) -> json::Point {
@@ -84,6 +130,13 @@ pub(crate) fn point(point: Point) -> json::Point {
 
 pub(crate) fn name(site: SiteId, fleet: &Fleet) -> String {
     fleet.sites.get(site.0 as usize).map_or_else(|| format!("#{site}"), |member| member.name.clone())
+}
+
+/// Whether a site has the labels that a group names. A label that is not set counts as empty.
+fn is_in_group(site: SiteId, group: &Group, fleet: &Fleet) -> bool {
+    let label = |name| fleet.sites.get(site.index())?.labels.get(name);
+    let mut wanted = group.0.iter().filter_map(|(name, value)| Some((name.strip_prefix("site.")?, value)));
+    wanted.all(|(name, value)| label(name).map_or("", String::as_str) == value)
 }
 
 fn names(sites: &[SiteId], fleet: &Fleet) -> Vec<String> {
@@ -108,7 +161,7 @@ fn code(reason: &Reason) -> ReasonCode {
     }
 }
 
-fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
+pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
     let name = |site: &SiteId| name(*site, fleet);
     match reason {
         Reason::MissingSites => explain_missing(missing, fleet),

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use safezone_net::http::ApiError;
 use safezone_net::now;
-use safezone_protocol::{CoordinatorId, RuleView, View};
+use safezone_protocol::{CoordinatorId, View};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::driver::Handle;
 use crate::links::Peer;
-use crate::store::{LocalCopy, Published, Store};
+use crate::refused_sites::RefusedSites;
+use crate::store::{LocalCopy, Store};
 
 /// How long a request waits for this replica to be able to vouch, before it gets a 503.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -31,6 +32,7 @@ pub struct Replica {
     pub peers: Arc<[Peer]>,
     pub store: Store,
     pub driver: Handle,
+    pub refused_sites: RefusedSites,
     /// Whether this replica could vouch at some time in the last [`STREAM_GRACE`].
     pub in_touch: watch::Sender<bool>,
 }
@@ -41,18 +43,16 @@ pub struct Vouched<'a> {
     pub copy: &'a LocalCopy,
 }
 
-impl<'a> Vouched<'a> {
-    /// A rule's last change. One from an earlier term is not covered: the store may have gone backward since.
-    pub fn status(&self, rule: &str) -> Option<(&'a Arc<Published>, &'a RuleView)> {
-        let live = self.view.rules.iter().find(|live| live.name == rule)?;
-        let last = self.copy.statuses.get(rule).filter(|last| last.stamp.term == self.view.term)?;
-        Some((last, live))
-    }
-}
-
 impl Replica {
     pub fn new(id: CoordinatorId, peers: Vec<Peer>, store: Store, driver: Handle) -> Self {
-        Self { id, peers: peers.into(), store, driver, in_touch: watch::Sender::new(false) }
+        Self {
+            id,
+            peers: peers.into(),
+            store,
+            driver,
+            refused_sites: RefusedSites::default(),
+            in_touch: watch::Sender::new(false),
+        }
     }
 
     pub fn me(&self) -> &Peer {

@@ -1,6 +1,6 @@
 //! Each rule's value over time, and the traffic, as this replica has seen them. None of it is durable.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -92,12 +92,11 @@ impl Trends {
 
 impl Samples {
     fn take_values(&mut self, vouched: &Vouched, tick: Tick) {
-        let rules = vouched.copy.stored.rules.set.rules();
-        self.lines.retain(|&fingerprint, _| rules.iter().any(|rule| rule.fingerprint == fingerprint));
-        for rule in rules {
-            if let Some((_, live)) = vouched.status(&rule.name) {
-                self.lines.entry(rule.fingerprint).or_default().take(live, tick);
-            }
+        let running: HashSet<_> =
+            vouched.copy.stored.rules.set.rules().iter().map(|rule| rule.fingerprint).collect();
+        self.lines.retain(|fingerprint, _| running.contains(fingerprint));
+        for served in vouched.rules() {
+            self.lines.entry(served.rule.fingerprint).or_default().take(served.live, tick);
         }
     }
 }

@@ -12,4 +12,4 @@ mod socket;
 
 pub use client::{Client, ClientArgs, ClientError};
 pub use process::{init_logging, now, shutdown_signal};
-pub use security::{Scope, Security, SecurityArgs};
+pub use security::{Scope, Security, SecurityArgs, TokenName};

@@ -6,6 +6,7 @@
 
 mod alert;
 mod alertmanager;
+mod categories;
 mod damper;
 mod destination;
 mod fence;
@@ -16,6 +17,7 @@ mod webhook;
 use std::sync::Arc;
 
 pub use alert::{Alert, Evidence, Kind};
+pub use categories::{CategoryShare, category_shares};
 pub use ledger::{Ledger, Page};
 pub use notifier::{Notifier, NotifyArgs};
 use safezone_protocol::store::Fleet;

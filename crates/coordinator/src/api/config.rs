@@ -6,12 +6,12 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
-use safezone_rules::RuleSet;
+use safezone_rules::{Difference, RuleSet};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{Answer, Api, Shared};
-use crate::json::{Applied, Config};
+use crate::json::{Applied, Author, Config, Subject};
 
 /// The running configuration.
 #[utoipa::path(get, path = "/v1/config", operation_id = "running_config", responses(
@@ -34,7 +34,7 @@ pub async fn running(State(api): Shared) -> Answer<Config> {
 )]
 pub async fn version(State(api): Shared, Path(version): Path<u64>) -> Answer<Config> {
     api.replica.confirm().await?;
-    let config = api.replica.store.copy().history.config(version).cloned();
+    let config = api.replica.store.copy().config(version).cloned();
     config.map(Json).ok_or_else(|| ApiError::not_found(format!("configuration {version} is not retained")))
 }
 
@@ -56,17 +56,23 @@ pub struct ApplyQuery {
         (status = 503, description = "The outcome is unknown; make the call again"),
     ),
 )]
-pub async fn apply(State(api): Shared, Query(query): Query<ApplyQuery>, source: String) -> Answer<Applied> {
+pub async fn apply(
+    State(api): Shared,
+    Query(query): Query<ApplyQuery>,
+    author: Author,
+    source: String,
+) -> Answer<Applied> {
     let parsed = tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await;
     let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
     let rules = Arc::new(parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?);
-    api.administer(move |api, stored| replace(api, stored, rules, query.dry_run)).await
+    api.administer(move |api, stored| replace(api, stored, rules, author, query.dry_run)).await
 }
 
 async fn replace(
     api: Arc<Api>,
     before: Stored,
     rules: Arc<RuleSet>,
+    author: Author,
     dry_run: bool,
 ) -> Result<Applied, ApiError> {
     let running = &before.rules;
@@ -74,6 +80,8 @@ async fn replace(
     let differences = running.set.diff(&rules);
     let mut version = running.version;
     if !dry_run && !already_running {
+        let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
+        api.announce(Subject::Rules, version + 1, author, clauses);
         let wanted = rules.clone();
         version = api.lead(|machine, now| machine.apply_rules(now, wanted)).await?;
         let done =
@@ -81,4 +89,17 @@ async fn replace(
         api.stored(&before, done).await?;
     }
     Ok(Applied { version, already_running, differences })
+}
+
+fn describe(difference: &Difference) -> String {
+    let verb = match (difference.before, difference.after) {
+        (false, _) => "added",
+        (true, false) => "removed",
+        (true, true) => "changed",
+    };
+    match &difference.subject {
+        safezone_rules::Subject::Fleet => format!("{verb} the settings"),
+        safezone_rules::Subject::Field(name) => format!("{verb} the field {name}"),
+        safezone_rules::Subject::Rule(name) => format!("{verb} the rule {name}"),
+    }
 }

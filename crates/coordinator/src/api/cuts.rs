@@ -1,12 +1,17 @@
 //! The cut behind a change.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
-use safezone_protocol::Epoch;
+use safezone_notify::category_shares;
+use safezone_protocol::{Change, Epoch};
+use safezone_rules::RuleSet;
 
 use super::{Answer, Shared};
+use crate::store::Store;
 use crate::{json, render};
 
 /// The inputs that a change, or its partial finding, was computed from.
@@ -17,7 +22,7 @@ use crate::{json, render};
 ))]
 pub async fn cut(State(api): Shared, Path(epoch): Path<u64>) -> Answer<json::Cut> {
     let store = &api.replica.store;
-    let find = || store.copy().history.change(Epoch(epoch));
+    let find = || store.copy().change(Epoch(epoch)).cloned();
     // A change never changes, so only its absence needs confirming.
     if find().is_none() {
         api.replica.confirm().await?;
@@ -28,5 +33,25 @@ pub async fn cut(State(api): Shared, Path(epoch): Path<u64>) -> Answer<json::Cut
     let inputs =
         inputs.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
     let cut = render::cut(&published.change, &inputs, &store.stored().fleet);
-    cut.map(Json).ok_or_else(|| ApiError::not_found(format!("the change with the epoch {epoch} has no cut")))
+    let cut =
+        cut.ok_or_else(|| ApiError::not_found(format!("the change with the epoch {epoch} has no cut")))?;
+    let categories = categories(store, &published.change).await.unwrap_or_default();
+    Ok(Json(json::Cut { categories, ..cut }))
+}
+
+async fn categories(store: &Store, change: &Change) -> Option<Vec<json::Category>> {
+    let running = store.stored().rules;
+    let rules = if running.version == change.rules_version {
+        running.set
+    } else {
+        let source = store.copy().config(change.rules_version)?.source.clone();
+        Arc::new(tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await.ok()?.ok()?)
+    };
+    let rule = rules.rules().iter().find(|rule| rule.name == change.rule)?;
+    let shares = category_shares(rule, change.status.decision()?).into_iter();
+    Some(
+        shares
+            .map(|it| json::Category { name: it.name, share: it.share, earlier_share: it.earlier_share })
+            .collect(),
+    )
 }

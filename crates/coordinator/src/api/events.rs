@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use safezone_net::http::ApiError;
 use safezone_protocol::Epoch;
+use serde::Deserialize;
 use tokio::sync::watch;
+use utoipa::IntoParams;
 
 use super::{Api, Shared};
 use crate::replica::Vouched;
@@ -26,28 +28,41 @@ use crate::{json, render};
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const COMMENT: &[u8] = b":\n";
 
-const CHANGES_PER_LOOK: usize = 64;
+/// A burst leaves in writes of this many events, and no look at the history holds its lock for longer.
+const CHANGES_PER_WRITE: usize = 256;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EventsQuery {
+    /// With `false`, the changes of groups are left out.
+    groups: Option<bool>,
+}
 
 /// Each change of status, with its epoch as the event's id.
 ///
-/// Without `Last-Event-ID`, the stream begins with each rule's current status. It ends when this replica has
-/// been unable to vouch for 2 s.
+/// Without `Last-Event-ID`, the stream begins with the current status of each rule, and of each group that is across
+/// or is one of site labels. It ends when this replica has been unable to vouch for 2 s.
 #[utoipa::path(get, path = "/v1/events",
-    params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch")),
+    params(EventsQuery, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch")),
     responses(
         (status = 200, content_type = "text/event-stream", body = json::RuleStatus),
         (status = 410, description = "Some change after that epoch is no longer retained"),
         (status = 503, description = "This replica cannot vouch"),
     ),
 )]
-pub async fn stream(State(api): Shared, headers: HeaderMap) -> Result<Response, ApiError> {
+pub async fn stream(
+    State(api): Shared,
+    Query(query): Query<EventsQuery>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
     let (backlog, cursor) = match last_event_id(&headers)? {
         Some(cursor) => (Vec::new(), resume(&api, cursor).await?),
         None => api.replica.vouch(|vouched| Some(current(vouched))).await?,
     };
-    let stream = futures::stream::unfold(Stream::new(api, backlog, cursor), |mut stream| async move {
-        Some((Ok::<_, Infallible>(stream.next().await?), stream))
-    });
+    let stream = futures::stream::unfold(
+        Stream::new(api, backlog, cursor, query.groups.unwrap_or(true)),
+        |mut stream| async move { Some((Ok::<_, Infallible>(stream.next().await?), stream)) },
+    );
     let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     // nginx would hold events back in its buffer.
     Ok((headers, [("x-accel-buffering", "no")], Body::from_stream(stream)).into_response())
@@ -60,7 +75,7 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
 }
 
 fn current(vouched: &Vouched) -> (Vec<Arc<Published>>, Epoch) {
-    let of_this_term = vouched.copy.statuses.values().filter(|last| last.stamp.term == vouched.view.term);
+    let of_this_term = vouched.copy.statuses.all().filter(|last| last.stamp.term == vouched.view.term);
     let mut statuses: Vec<_> = of_this_term.cloned().collect();
     statuses.sort_by_key(|last| last.change.epoch);
     (statuses, vouched.copy.stored.epoch)
@@ -86,26 +101,31 @@ struct Stream {
     /// What comes before the changes after `cursor`.
     backlog: std::vec::IntoIter<Arc<Published>>,
     cursor: Epoch,
+    wants_groups: bool,
     copy: watch::Receiver<LocalCopy>,
     heartbeats: tokio::time::Interval,
 }
 
 impl Stream {
-    fn new(api: Arc<Api>, backlog: Vec<Arc<Published>>, cursor: Epoch) -> Self {
+    fn new(api: Arc<Api>, backlog: Vec<Arc<Published>>, cursor: Epoch, wants_groups: bool) -> Self {
         api.metrics.streams.inc();
         let copy = api.replica.store.watch_copy();
         let mut heartbeats = tokio::time::interval(HEARTBEAT);
         heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        Self { api, backlog: backlog.into_iter(), cursor, copy, heartbeats }
+        Self { api, backlog: backlog.into_iter(), cursor, wants_groups, copy, heartbeats }
     }
 
     /// The next bytes to send. None if the replica lost touch, or the client fell out of the history.
     async fn next(&mut self) -> Option<Bytes> {
         loop {
-            if let Some(published) = self.backlog.next() {
-                return Some(published.event.get_or_init(|| self.event(&published)).clone());
+            let wanted =
+                self.backlog.by_ref().filter(|next| self.wants_groups || next.change.group.is_empty());
+            let batch: Vec<_> = wanted.take(CHANGES_PER_WRITE).collect();
+            if !batch.is_empty() {
+                let events = batch.iter().map(|next| &next.event.get_or_init(|| self.event(next))[..]);
+                return Some(events.collect::<Vec<_>>().concat().into());
             }
-            let changes = self.copy.borrow_and_update().history.after(self.cursor, CHANGES_PER_LOOK).ok()?;
+            let changes = self.copy.borrow_and_update().history.after(self.cursor, CHANGES_PER_WRITE).ok()?;
             if let Some(last) = changes.last() {
                 self.cursor = last.change.epoch;
                 self.backlog = changes.into_iter();

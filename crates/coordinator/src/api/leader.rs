@@ -63,7 +63,7 @@ fn changing() -> ApiError {
     ApiError::unavailable("the leader is changing; ask again")
 }
 
-fn pick(headers: &HeaderMap, names: [HeaderName; 2]) -> HeaderMap {
+fn pick(headers: &HeaderMap, names: impl IntoIterator<Item = HeaderName>) -> HeaderMap {
     names.into_iter().filter_map(|name| headers.get(&name).map(|value| (name, value.clone()))).collect()
 }
 
@@ -124,6 +124,7 @@ impl Api {
             .to_leader
             .request(request.method().clone(), format!("{}{path}", peer.url))
             .headers(pick(request.headers(), [AUTHORIZATION, CONTENT_TYPE]))
+            .headers(pick(request.headers(), self.user_header.clone()))
             .header(FORWARDED, "1")
             .timeout(FORWARD_TIMEOUT);
         let body = Bytes::from_request(request, &()).await;

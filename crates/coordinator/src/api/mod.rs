@@ -3,14 +3,17 @@
 mod config;
 mod cuts;
 mod dashboard;
+mod edits;
 mod events;
 mod exact;
+mod groups;
 mod leader;
 mod rules;
 mod sites;
 
 use std::sync::Arc;
 
+use axum::http::HeaderName;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
@@ -32,6 +35,8 @@ pub struct Api {
     site_urls: SiteUrls,
     metrics: Metrics,
     to_leader: reqwest::Client,
+    /// Where a proxy names its user.
+    user_header: Option<HeaderName>,
     /// Held from the check of a change of rules or fleet until its outcome is known.
     administering: tokio::sync::Mutex<()>,
     last_ask: tokio::sync::Mutex<Option<exact::Ask>>,
@@ -47,7 +52,7 @@ type Answer<T> = Result<Json<T>, ApiError>;
     paths(
         rules::list, rules::status, rules::series, rules::history, exact::ask, events::stream, cuts::cut,
         leader::name, config::running, config::version, config::apply, sites::list, sites::change,
-        sites::traffic, rules::sparklines,
+        sites::traffic, rules::sparklines, sites::one, groups::list, groups::one, groups::history, edits::list,
     )
 )]
 struct Document;
@@ -59,9 +64,10 @@ impl Api {
         site_urls: SiteUrls,
         metrics: Metrics,
         to_leader: reqwest::Client,
+        user_header: Option<HeaderName>,
     ) -> Self {
         let (administering, last_ask) = Default::default();
-        Self { replica, trends, site_urls, metrics, to_leader, administering, last_ask }
+        Self { replica, trends, site_urls, metrics, to_leader, user_header, administering, last_ask }
     }
 
     pub fn router(self, security: &Security) -> Router {
@@ -73,6 +79,11 @@ impl Api {
             .route("/v1/rules/{name}/series", get(rules::series))
             .route("/v1/rules/{name}/history", get(rules::history))
             .route("/v1/rules/{name}/exact", post(exact::ask).route_layer(on_leader()))
+            .route("/v1/rules/{name}/groups", get(groups::list))
+            .route("/v1/rules/{name}/group", get(groups::one))
+            .route("/v1/rules/{name}/group/history", get(groups::history))
+            .route("/v1/edits", get(edits::list))
+            .route("/v1/sites/{name}", get(sites::one).route_layer(on_leader()))
             .route("/v1/sparklines", get(rules::sparklines))
             .route("/v1/events", get(events::stream))
             .route("/v1/cuts/{epoch}", get(cuts::cut))

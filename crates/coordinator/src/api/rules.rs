@@ -1,18 +1,21 @@
 //! Rules: their statuses, their values over time, and their past changes.
 
+use std::collections::HashMap;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
 use safezone_net::now;
 use safezone_protocol::store::Stored;
-use safezone_protocol::{Mode, TICK_MS, Tick};
+use safezone_protocol::{Change, Mode, TICK_MS, Tick};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{Answer, Shared};
+use super::{Answer, Api, Shared};
 use crate::replica::Vouched;
+use crate::served_rule::ServedRule;
 use crate::{json, render};
 
 const HISTORY_DEFAULT: usize = 100;
@@ -27,11 +30,12 @@ const SPARKLINE_POINTS: usize = 40;
 pub async fn list(State(api): Shared) -> Answer<json::Rules> {
     let list = |vouched: &Vouched| {
         let running = &vouched.copy.stored.rules;
+        let served: HashMap<_, _> = vouched.rules().map(|served| (&served.rule.name, served)).collect();
         Some(json::Rules {
             version: running.version,
             lease_ms: running.set.lease_ms(),
             now_unix_ms: now().unix_ms,
-            rules: running.set.rules().iter().map(|rule| describe(rule, vouched)).collect(),
+            rules: running.set.rules().iter().map(|rule| describe(rule, served.get(&rule.name))).collect(),
         })
     };
     api.replica.vouch(list).await.map(Json)
@@ -44,11 +48,7 @@ pub async fn list(State(api): Shared) -> Answer<json::Rules> {
     (status = 503, description = "This replica cannot vouch"),
 ))]
 pub async fn status(State(api): Shared, Path(name): Path<String>) -> Answer<json::RuleStatus> {
-    let status = |vouched: &Vouched| match find(&vouched.copy.stored, &name) {
-        Ok(_) => current(&name, vouched).map(Ok),
-        Err(unknown) => Some(Err(unknown)),
-    };
-    api.replica.vouch(status).await?.map(Json)
+    api.read_rule(&name, |served| Ok(served.status())).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -97,6 +97,8 @@ pub struct HistoryQuery {
     limit: Option<usize>,
     /// Only the changes before this epoch.
     before: Option<u64>,
+    /// With `false`, the changes of groups are left out.
+    groups: Option<bool>,
 }
 
 /// A rule's retained changes, newest first. The rule need not be running any more.
@@ -108,15 +110,40 @@ pub async fn history(
     Path(name): Path<String>,
     Query(query): Query<HistoryQuery>,
 ) -> Answer<Vec<json::RuleStatus>> {
-    let before = query.before.unwrap_or(u64::MAX);
-    let limit = query.limit.unwrap_or(HISTORY_DEFAULT).min(HISTORY_MAX);
-    let select = |vouched: &Vouched| {
-        let all = vouched.copy.history.newest_first();
-        let wanted = all.filter(|past| past.change.epoch.0 < before && past.change.rule == name);
-        Some((wanted.take(limit).cloned().collect::<Vec<_>>(), vouched.copy.stored.fleet.clone()))
-    };
-    let (changes, fleet) = api.replica.vouch(select).await?;
-    Ok(Json(changes.iter().map(|past| render::change(&past.change, &fleet)).collect()))
+    let (before, groups) = (query.before.unwrap_or(u64::MAX), query.groups.unwrap_or(true));
+    let is_wanted =
+        |past: &Change| past.epoch.0 < before && past.rule == name && (groups || past.group.is_empty());
+    api.past_changes(query.limit, is_wanted).await.map(Json)
+}
+
+impl Api {
+    /// Answers a question about one rule, once this replica may serve its status.
+    pub(super) async fn read_rule<T>(
+        &self,
+        name: &str,
+        read: impl Fn(&ServedRule) -> Result<T, ApiError>,
+    ) -> Answer<T> {
+        let answer = |vouched: &Vouched| match find(&vouched.copy.stored, name) {
+            Ok(rule) => vouched.rule(rule).as_ref().map(&read),
+            Err(unknown) => Some(Err(unknown)),
+        };
+        self.replica.vouch(answer).await?.map(Json)
+    }
+
+    /// The latest retained changes that are wanted, newest first.
+    pub(super) async fn past_changes(
+        &self,
+        limit: Option<usize>,
+        is_wanted: impl Fn(&Change) -> bool,
+    ) -> Result<Vec<json::RuleStatus>, ApiError> {
+        let limit = limit.unwrap_or(HISTORY_DEFAULT).min(HISTORY_MAX);
+        let select = |vouched: &Vouched| {
+            let wanted = vouched.copy.newest_first().filter(|past| is_wanted(&past.change));
+            Some((wanted.take(limit).cloned().collect::<Vec<_>>(), vouched.copy.stored.fleet.clone()))
+        };
+        let (changes, fleet) = self.replica.vouch(select).await?;
+        Ok(changes.iter().map(|past| render::change(&past.change, &fleet)).collect())
+    }
 }
 
 pub fn find<'a>(stored: &'a Stored, name: &str) -> Result<&'a Rule, ApiError> {
@@ -124,13 +151,8 @@ pub fn find<'a>(stored: &'a Stored, name: &str) -> Result<&'a Rule, ApiError> {
     rule.ok_or_else(|| ApiError::not_found(format!("no rule is named {name:?}; GET /v1/rules lists them")))
 }
 
-fn current(name: &str, vouched: &Vouched) -> Option<json::RuleStatus> {
-    let (last, live) = vouched.status(name)?;
-    Some(render::status(&last.change, live, vouched.view, &vouched.copy.stored.fleet))
-}
-
-fn describe(rule: &Rule, vouched: &Vouched) -> json::Rule {
-    let live = vouched.status(&rule.name).map(|(_, live)| live);
+fn describe(rule: &Rule, served: Option<&ServedRule>) -> json::Rule {
+    let live = served.map(|served| served.live);
     let (above, below) = match rule.condition.limit {
         Limit::Above(limit) => (Some(limit), None),
         Limit::Below(limit) => (None, Some(limit)),
@@ -138,12 +160,19 @@ fn describe(rule: &Rule, vouched: &Vouched) -> json::Rule {
     json::Rule {
         name: rule.name.clone(),
         expression: rule.value.clone(),
+        filter: rule.filter.clone(),
+        by: rule.by_names.clone(),
+        sites: rule.sites.as_ref().map(|selector| selector.as_str().to_owned()),
+        recover_at: rule.recover_at,
+        for_ms: rule.for_ms,
+        keep_firing_for_ms: rule.keep_firing_for_ms,
         above,
         below,
         window_ms: rule.window_ticks * TICK_MS,
         labels: rule.labels.clone(),
         annotations: rule.annotations.clone(),
-        current: current(&rule.name, vouched),
+        current: served.map(ServedRule::status),
+        groups: served.filter(|_| rule.is_grouped()).map(ServedRule::group_counts),
         mode: live.map(|live| match live.mode {
             Mode::Zone => json::Mode::Zone,
             Mode::Paced => json::Mode::Paced,

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use safezone_net::http::ApiError;
-use safezone_protocol::store::Stored;
-use safezone_protocol::{SiteView, TICK_MS};
+use safezone_protocol::store::{Fleet, Stored};
+use safezone_protocol::{SiteId, SiteView, Status, TICK_MS};
+use safezone_rules::Rule;
 
 use super::{Answer, Api, Shared};
-use crate::json::{FleetChange, FleetVersion, Site, Sites, Traffic};
-use crate::{membership, render};
+use crate::json::{
+    Author, FleetChange, FleetVersion, Input, Maintenance, Site, SiteDetail, Sites, Subject, Traffic,
+};
+use crate::membership;
 
 /// About the slowest pace at which pushing sums leaves time for a failover.
 const PUSH_EVERY_S: f64 = 1.5;
@@ -20,42 +23,99 @@ const PUSH_EVERY_S: f64 = 1.5;
     (status = 200, body = Sites), (status = 503, description = "The leader cannot be asked"),
 ))]
 pub async fn list(State(api): Shared) -> Answer<Sites> {
-    let views = api.lead(|machine, now| machine.sites(now)).await?;
-    let fleet = api.replica.store.stored().fleet;
-    let urls = api.site_urls.lock().expect("nothing panics with the URLs locked").clone();
-    let describe = |view: &SiteView| Site {
-        name: render::name(view.site, &fleet),
-        url: urls.get(&view.site).cloned(),
-        present: view.present,
-        silent_ms: view.silent_ms,
-        lag_ms: view.lag_ms,
-        via: view.via.map(|standby| api.replica.name_of(standby)),
-        log: view.log.map(|log| log.to_string()),
-        position: view.position,
-        records: view.records,
-    };
-    let is_member =
-        |view: &&SiteView| fleet.sites.get(view.site.0 as usize).is_some_and(|site| !site.retired);
-    Ok(Json(Sites {
-        fleet_version: fleet.version,
-        sites: views.iter().filter(is_member).map(describe).collect(),
-    }))
+    let (fleet, sites) = api.sites().await?;
+    Ok(Json(Sites { fleet_version: fleet.version, sites, refused: api.replica.refused_sites.list(&fleet) }))
 }
 
-/// Adds and retires sites. Needs an admin token.
+/// One site, with the rules that it counts for and what has happened to it.
+#[utoipa::path(get, path = "/v1/sites/{name}", operation_id = "site", params(("name" = String, Path)), responses(
+    (status = 200, body = SiteDetail),
+    (status = 404, description = "The fleet has no such member"),
+    (status = 503, description = "The leader cannot be asked"),
+))]
+pub async fn one(State(api): Shared, Path(name): Path<String>) -> Answer<SiteDetail> {
+    let (fleet, sites) = api.sites().await?;
+    let id = fleet.members().find_map(|(id, member)| (member == name).then_some(id));
+    let unknown = || ApiError::not_found(format!("no site is named {name:?}; GET /v1/sites lists them"));
+    let (id, site) = id.zip(sites.into_iter().find(|site| site.name == name)).ok_or_else(unknown)?;
+    let changes = api.past_changes(None, |change| names_site(&change.status, id)).await?;
+    let copy = api.replica.store.copy();
+    let counts = |rule: &&Rule| rule.sites.as_ref().is_none_or(|selector| selector.matches(&site.labels));
+    let rules = copy.stored.rules.set.rules().iter().filter(counts).map(|rule| rule.name.clone()).collect();
+    let edits = copy.edits().into_iter().filter(|edit| edit.sites.contains(&name)).cloned().collect();
+    Ok(Json(SiteDetail { site, rules, changes, edits }))
+}
+
+fn names_site(status: &Status, site: SiteId) -> bool {
+    let is_missing = matches!(status, Status::Uncertain { missing, .. } if missing.contains(&site));
+    is_missing
+        || status.decision().is_some_and(|decision| {
+            decision.cut.excluded.contains(&site) || decision.movers.iter().any(|mover| mover.site == site)
+        })
+}
+
+impl Api {
+    async fn sites(&self) -> Result<(Arc<Fleet>, Vec<Site>), ApiError> {
+        let (views, now) = self.lead(|machine, now| Ok((machine.sites(now)?, now))).await?;
+        let fleet = self.replica.store.stored().fleet;
+        let urls = self.site_urls.lock().expect("nothing panics with the URLs locked").clone();
+        let describe = |view: &SiteView| {
+            let member = fleet.sites.get(view.site.index()).filter(|member| !member.retired)?;
+            Some(Site {
+                name: member.name.clone(),
+                url: urls.get(&view.site).cloned(),
+                present: view.present,
+                silent_ms: view.silent_ms,
+                lag_ms: view.lag_ms,
+                via: view.via.map(|standby| self.replica.name_of(standby)),
+                log: view.log.map(|log| log.to_string()),
+                position: view.position,
+                records: view.records,
+                labels: member.labels.clone(),
+                maintenance: member.maintenance_at(now.unix_ms).map(|maintenance| Maintenance {
+                    until_unix_ms: maintenance.until_unix_ms,
+                    reason: maintenance.reason.clone(),
+                }),
+                input: view.input.map(|input| Input {
+                    rejected: input.rejected,
+                    late: input.late,
+                    unreadable: input.unreadable,
+                    idle_ms: input.idle_ticks.saturating_mul(TICK_MS),
+                }),
+            })
+        };
+        let sites = views.iter().filter_map(describe).collect();
+        Ok((fleet, sites))
+    }
+}
+
+/// Adds, retires and labels sites, and begins or ends their maintenance. Needs an admin token.
 #[utoipa::path(post, path = "/v1/sites", operation_id = "change_sites", request_body = FleetChange, responses(
     (status = 200, body = FleetVersion),
     (status = 400, description = "The change has a mistake, and nothing changed"),
     (status = 503, description = "The outcome is unknown; make the call again"),
 ))]
-pub async fn change(State(api): Shared, Json(change): Json<FleetChange>) -> Answer<FleetVersion> {
-    api.administer(|api, stored| replace(api, stored, change)).await
+pub async fn change(
+    State(api): Shared,
+    author: Author,
+    Json(change): Json<FleetChange>,
+) -> Answer<FleetVersion> {
+    api.administer(|api, stored| replace(api, stored, change, author)).await
 }
 
-async fn replace(api: Arc<Api>, before: Stored, change: FleetChange) -> Result<FleetVersion, ApiError> {
-    let fleet = membership::changed(&before.fleet, &change);
+async fn replace(
+    api: Arc<Api>,
+    before: Stored,
+    change: FleetChange,
+    author: Author,
+) -> Result<FleetVersion, ApiError> {
+    let now = api.lead(|_, now| Ok(now)).await?;
+    let fleet = membership::changed(&before.fleet, &change, now.unix_ms);
     let fleet = Arc::new(fleet.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?);
     if fleet != before.fleet {
+        let clauses =
+            membership::describe(&change).into_iter().map(|(site, text)| (Some(site.clone()), text));
+        api.announce(Subject::Fleet, fleet.version, author, clauses.collect());
         let wanted = fleet.clone();
         api.lead(|machine, now| machine.apply_fleet(now, wanted)).await?;
         api.stored(&before, |stored| stored.fleet == fleet).await?;

@@ -1,4 +1,4 @@
-//! The leader, the configuration and the fleet.
+//! The leader, the configuration, and who changed what.
 
 use safezone_rules::Difference;
 use serde::{Deserialize, Serialize};
@@ -34,53 +34,38 @@ pub struct Applied {
     pub differences: Vec<Difference>,
 }
 
-/// The fleet, as the leader sees it.
+/// One change of the rules or of the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Sites {
-    /// Rises with each change of membership.
-    pub fleet_version: u64,
-    /// The members.
-    pub sites: Vec<Site>,
+pub struct Edit {
+    /// Which of the two.
+    pub subject: Subject,
+    /// The version that it made.
+    pub version: u64,
+    /// When the leader took it.
+    pub at_unix_ms: u64,
+    /// Who made it.
+    pub author: Author,
+    /// What it did, for people.
+    pub summary: String,
+    /// The sites that it named.
+    pub sites: Vec<String>,
 }
 
-/// One member of the fleet.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Site {
-    /// Its name.
-    pub name: String,
-    /// Where its own API is, if it has told the leader.
-    pub url: Option<String>,
-    /// Whether cuts and proofs cover it.
-    pub present: bool,
-    /// The time since its last valid message, if this leader has had one.
-    pub silent_ms: Option<u64>,
-    /// How far its last message's tick was behind the leader's clock; negative if ahead.
-    pub lag_ms: Option<i64>,
-    /// The standby that relays for it, if the leader cannot reach it.
-    pub via: Option<String>,
-    /// Its log, in hex.
-    pub log: Option<String>,
-    /// Its last known position in that log.
-    pub position: u64,
-    /// The records in its window at its last known sums.
-    pub records: u64,
+/// What an [`Edit`] changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    /// The configuration.
+    Rules,
+    /// The members, their labels or their maintenance.
+    Fleet,
 }
 
-/// A change of membership. Making it twice is the same as making it once.
+/// Who made a change, as far as the coordinator can tell.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct FleetChange {
-    /// The sites that join.
-    pub add: Vec<String>,
-    /// The sites that leave.
-    pub retire: Vec<String>,
-}
-
-/// The outcome of a [`FleetChange`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct FleetVersion {
-    /// The version that is running now.
-    pub fleet_version: u64,
-    /// How many members it has.
-    pub sites: usize,
+pub struct Author {
+    /// The name of the token that was shown. Null if the coordinator asks for none.
+    pub token: Option<String>,
+    /// The user that the holder of that token named in the `--user-header`.
+    pub user: Option<String>,
 }

@@ -1,5 +1,6 @@
 //! Statuses, and the cuts behind them.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -60,16 +61,19 @@ pub enum ReasonCode {
     Unrecognized,
 }
 
-/// A rule's status: the answer to `GET /v1/rules/NAME`, and each event of `GET /v1/events`.
+/// The status of a rule or of a group: the answer to `GET /v1/rules/NAME`, and each event of `GET /v1/events`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RuleStatus {
     /// The rule's name.
     pub rule: String,
+    /// The group, by the names in the rule's `by`. It is left out for the rule itself.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub group: BTreeMap<String, String>,
     /// Its status.
     pub status: State,
     /// The epoch of its last change.
     pub epoch: u64,
-    /// The value at that change's cut. Null while UNCERTAIN.
+    /// The value at that change's cut. Null while UNCERTAIN, and for a grouped rule itself.
     pub value: Option<f64>,
     /// The age of the evidence: every site that is present has been checked through this tick.
     pub checked_through_tick: u64,
@@ -79,6 +83,12 @@ pub struct RuleStatus {
     pub reason_code: Option<ReasonCode>,
     /// The sites that are missing.
     pub missing_sites: Vec<String>,
+    /// The sites that it leaves out because they are away for maintenance.
+    #[serde(default)]
+    pub excluded_sites: Vec<String>,
+    /// Since when the value has been seen across the limit, while it waits out `for`. For a grouped rule, it is the
+    /// earliest among its groups. A wait is not a change, so this is null in events.
+    pub pending_since_tick: Option<u64>,
     /// While UNCERTAIN, the finding over the data at hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,
@@ -90,6 +100,15 @@ pub struct RuleStatus {
     pub changed_at_unix_ms: u64,
 }
 
+/// Some of a rule's groups.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Groups {
+    /// Their statuses, in the order of their values.
+    pub groups: Vec<RuleStatus>,
+    /// How many there would be with no `limit`.
+    pub total: usize,
+}
+
 /// A finding that leaves some input out.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Partial {
@@ -97,6 +116,9 @@ pub struct Partial {
     pub across: bool,
     /// The value over the data at hand. A grouped rule has none of its own.
     pub value: Option<f64>,
+    /// Since when that value has been seen across the limit, while it waits out `for`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pending_since_tick: Option<u64>,
 }
 
 /// The inputs that a change, or its partial finding, was computed from.
@@ -104,6 +126,9 @@ pub struct Partial {
 pub struct Cut {
     /// The rule's name.
     pub rule: String,
+    /// The group, by the names in the rule's `by`. It is left out for the rule itself.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub group: BTreeMap<String, String>,
     /// The change's epoch.
     pub epoch: u64,
     /// The last tick of the window.
@@ -120,8 +145,17 @@ pub struct Cut {
     pub fleet_version: u64,
     /// Each covered site's inputs.
     pub sites: Vec<CutSite>,
+    /// The sites that it leaves out because they are away for maintenance.
+    #[serde(default)]
+    pub excluded_sites: Vec<String>,
     /// The sites that moved the value most, the strongest first.
     pub movers: Vec<Mover>,
+    /// The same for regions: the values of the sites' `region` label.
+    #[serde(default)]
+    pub regions: Vec<Region>,
+    /// For a statistic over categories, those whose shares moved most.
+    #[serde(default)]
+    pub categories: Vec<Category>,
     /// The earlier cut that movers are measured from. If null, a site is compared with its absence.
     pub moved_since_tick: Option<u64>,
 }
@@ -146,4 +180,28 @@ pub struct Mover {
     pub site: String,
     /// The value, less what it would be had this site's sums stayed as they were.
     pub moved_by: f64,
+    /// The value over this site's records alone.
+    pub own_value: Option<f64>,
+}
+
+/// How far one region moved a value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Region {
+    /// Its name.
+    pub region: String,
+    /// The value, less what it would be had this region's sums stayed as they were.
+    pub moved_by: f64,
+    /// The value over this region's records alone.
+    pub own_value: Option<f64>,
+}
+
+/// One category's share of the records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Category {
+    /// Its name.
+    pub name: String,
+    /// Its share at the cut, from 0 to 1.
+    pub share: f64,
+    /// Its share at `moved_since_tick`.
+    pub earlier_share: Option<f64>,
 }

@@ -27,10 +27,23 @@ pub struct Rule {
     pub name: String,
     /// Its `value`, as written.
     pub expression: String,
+    /// Its `where`, as written.
+    #[serde(rename = "where")]
+    pub filter: Option<String>,
+    /// Its `by`, as written.
+    pub by: Vec<String>,
+    /// Its `sites`, as written.
+    pub sites: Option<String>,
     /// It fires above this value, if set.
     pub above: Option<f64>,
     /// It fires below this value, if set.
     pub below: Option<f64>,
+    /// Once it fires, it stays firing while the value is beyond this.
+    pub recover_at: Option<f64>,
+    /// How long the value must be across before it fires.
+    pub for_ms: u64,
+    /// How long the value must be back before it recovers.
+    pub keep_firing_for_ms: u64,
     /// The length of its window.
     pub window_ms: u64,
     /// Passed on to pages.
@@ -45,6 +58,19 @@ pub struct Rule {
     pub exact: Option<Point>,
     /// The value over each site's newest known sums, which may be a lease old.
     pub estimate: Option<f64>,
+    /// How its groups stand, if it has a `by`.
+    pub groups: Option<GroupCounts>,
+}
+
+/// How many of a rule's groups need attention.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GroupCounts {
+    /// Those that are FIRING.
+    pub firing: usize,
+    /// Those that are UNCERTAIN, with a partial finding that is across.
+    pub partial: usize,
+    /// Those that are waiting out `for`.
+    pub pending: usize,
 }
 
 /// How a rule is being watched.

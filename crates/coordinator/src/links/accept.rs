@@ -12,6 +12,7 @@ use tokio::task::AbortHandle;
 
 use super::{LinkId, SiteUrls, peers, site};
 use crate::driver::Input;
+use crate::refused_sites::RefusedSites;
 use crate::replica::Replica;
 use crate::store::Store;
 
@@ -19,6 +20,7 @@ pub struct Acceptor {
     store: Store,
     inputs: mpsc::Sender<Input>,
     urls: SiteUrls,
+    refused: RefusedSites,
     peers_runtime: Handle,
     peer_ids: HashMap<String, CoordinatorId>,
     peer_links: HashMap<CoordinatorId, AbortHandle>,
@@ -33,7 +35,18 @@ impl Acceptor {
         let (store, inputs) = (replica.store.clone(), replica.driver.inputs.clone());
         let peer_ids = replica.others().map(|(id, peer)| (peer.name.clone(), id)).collect();
         let (peer_links, fleet, site_ids) = Default::default();
-        Self { store, inputs, urls, peers_runtime, peer_ids, peer_links, fleet, site_ids, links_made: 0 }
+        Self {
+            store,
+            inputs,
+            urls,
+            refused: replica.refused_sites.clone(),
+            peers_runtime,
+            peer_ids,
+            peer_links,
+            fleet,
+            site_ids,
+            links_made: 0,
+        }
     }
 
     pub async fn run(mut self, mut listener: Listener) {
@@ -49,6 +62,7 @@ impl Acceptor {
     fn greet_site(&mut self, incoming: Incoming) {
         let name = &incoming.hello.name;
         let Some(site) = self.site_id(name) else {
+            self.refused.note(name);
             let why = format!("{name} is not in the fleet; add it with `safezone sites add {name}`");
             tokio::spawn(incoming.refuse(why));
             return;

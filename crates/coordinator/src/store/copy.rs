@@ -1,16 +1,22 @@
 //! A replica's copy of the store. It only ever moves forward, whatever the store does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use anyhow::Context;
 use safezone_protocol::store::{Rules, Stored};
+use safezone_protocol::{Epoch, Term};
 use safezone_rules::RuleSet;
 use tokio::sync::watch;
 
+use super::checkpoints::Checkpoints;
 use super::history::{History, Published, Retention};
-use super::record::{Packed, Record, Stamp};
-use crate::json::Config;
+use super::record::{CheckpointPart, Packed, Record, Stamp};
+use super::statuses::Statuses;
+use crate::json::{Config, Edit, Subject};
+
+/// How many edits of the rules are kept, and how many of the fleet.
+const EDITS_MAX: usize = 1000;
 
 /// The copy, for its readers and for those who feed it.
 #[derive(Clone)]
@@ -26,9 +32,13 @@ impl SharedCopy {
         let whole = LocalCopy {
             stamp: Stamp::default(),
             stored: seed.clone(),
-            statuses: BTreeMap::new(),
+            statuses: Statuses::default(),
             history: History::default(),
-            sources: Sources::default(),
+            configs: BTreeMap::new(),
+            edits: BTreeMap::new(),
+            checkpoints: Checkpoints::default(),
+            fleet_record: Stamp::default(),
+            marks_record: Stamp::default(),
             retention,
         };
         Self { whole: watch::Sender::new(whole), stored: watch::Sender::new(seed) }
@@ -40,36 +50,35 @@ impl SharedCopy {
 
     /// Takes in all of the store's records from the copy's last up to the store's head, or fails and takes none.
     pub fn take_in(&self, records: Vec<Packed>) -> anyhow::Result<()> {
-        let unpack =
-            |packed: Packed| packed.unpack().map(|(record, bytes)| Arrival { record, packed, bytes });
-        let arrivals = records.into_iter().map(unpack).collect::<Result<_, _>>()?;
-        let mut outcome = Ok(());
+        let mut records: Vec<_> = records.iter().map(Packed::unpack).collect::<Result<_, _>>()?;
+        // Compiling can take long, so it is done before the copy is locked. Only the last rules will ever run.
+        let config = records.iter().rev().find_map(|record| record.config.as_ref());
+        let rules = config.map(|config| self.compile(config)).transpose()?;
         self.whole.send_if_modified(|copy| {
-            let before = copy.stamp;
-            outcome = copy.apply(arrivals);
-            if copy.stamp != before {
-                self.stored.send_replace(copy.stored.clone());
+            records.retain(|record| record.stamp > copy.stamp);
+            if records.is_empty() {
+                return false;
             }
-            copy.stamp != before
+            if let Some(rules) = rules.filter(|_| records.iter().any(|record| record.config.is_some())) {
+                copy.stored.rules = rules;
+            }
+            records.into_iter().for_each(|record| copy.apply(record));
+            self.stored.send_replace(copy.stored.clone());
+            true
         });
-        outcome
+        Ok(())
     }
-}
 
-/// A record, unpacked before the copy is locked.
-struct Arrival {
-    record: Record,
-    packed: Packed,
-    bytes: usize,
-}
-
-/// The records that hold what is in force.
-#[derive(Debug, Default)]
-struct Sources {
-    rules: Stamp,
-    fleet: Stamp,
-    marks: Stamp,
-    alerts: Vec<Stamp>,
+    fn compile(&self, config: &Config) -> anyhow::Result<Rules> {
+        let running = self.stored.borrow().rules.set.clone();
+        if running.source() == config.source {
+            return Ok(Rules { version: config.version, set: running });
+        }
+        let set = RuleSet::parse(&config.source).with_context(|| {
+            format!("this release cannot read stored configuration {}; upgrade it", config.version)
+        })?;
+        Ok(Rules { version: config.version, set: Arc::new(set) })
+    }
 }
 
 /// What the records add up to.
@@ -78,80 +87,96 @@ pub struct LocalCopy {
     /// The last record.
     pub stamp: Stamp,
     pub stored: Stored,
-    /// Each running rule's last change.
-    pub statuses: BTreeMap<String, Arc<Published>>,
+    pub statuses: Statuses,
     pub history: History,
-    sources: Sources,
+    /// By version: the running configuration and those that retained changes name, each with its record.
+    configs: BTreeMap<u64, (Stamp, Config)>,
+    /// Oldest first, each with its record.
+    edits: BTreeMap<Subject, VecDeque<(Stamp, Edit)>>,
+    checkpoints: Checkpoints,
+    fleet_record: Stamp,
+    marks_record: Stamp,
     retention: Retention,
 }
 
 impl LocalCopy {
-    fn apply(&mut self, mut arrivals: Vec<Arrival>) -> anyhow::Result<()> {
-        arrivals.retain(|arrival| arrival.record.stamp > self.stamp);
-        if arrivals.is_empty() {
-            return Ok(());
-        }
-        let config = arrivals.iter().rev().find_map(|arrival| arrival.record.config.as_ref());
-        if let Some(config) = config {
-            let rules = self.compile(config)?;
-            self.forget_redefined(&rules.set);
-            self.stored.rules = rules;
-        }
-        arrivals.into_iter().for_each(|arrival| self.push(arrival));
-        let running = self.stored.rules.set.rules();
-        self.statuses.retain(|name, _| running.iter().any(|rule| rule.name == *name));
-        let in_force = [self.stamp, self.sources.rules, self.sources.fleet, self.sources.marks];
-        let statuses = self.statuses.values().map(|published| published.stamp);
-        self.history.trim(
-            self.retention,
-            statuses.chain(in_force).chain(self.sources.alerts.iter().copied()).collect(),
-        );
-        Ok(())
+    /// The change with this epoch, if it is recent or still in force.
+    pub fn change(&self, epoch: Epoch) -> Option<&Arc<Published>> {
+        self.history.change(epoch).or_else(|| self.statuses.all().find(|last| last.change.epoch == epoch))
     }
 
-    fn compile(&self, config: &Config) -> anyhow::Result<Rules> {
-        let running = &self.stored.rules.set;
-        if running.source() == config.source {
-            return Ok(Rules { version: config.version, set: running.clone() });
-        }
-        let set = RuleSet::parse(&config.source).with_context(|| {
-            format!("this release cannot read stored configuration {}; upgrade it", config.version)
-        })?;
-        Ok(Rules { version: config.version, set: Arc::new(set) })
+    /// The recent changes, and then the older ones that are still in force.
+    pub fn newest_first(&self) -> impl Iterator<Item = &Arc<Published>> {
+        let mut older: Vec<_> =
+            self.statuses.all().filter(|last| self.history.change(last.change.epoch).is_none()).collect();
+        older.sort_by_key(|last| std::cmp::Reverse(last.change.epoch));
+        self.history.newest_first().chain(older)
     }
 
-    /// A status says nothing about a rule that has since been given another meaning.
-    fn forget_redefined(&mut self, next: &RuleSet) {
-        for rule in self.stored.rules.set.rules() {
-            if next.rules().iter().all(|next| next.fingerprint != rule.fingerprint) {
-                self.statuses.remove(&rule.name);
-            }
-        }
+    pub fn config(&self, version: u64) -> Option<&Config> {
+        self.configs.get(&version).map(|(_, config)| config)
     }
 
-    fn push(&mut self, Arrival { mut record, packed, bytes }: Arrival) {
+    /// The retained edits of the rules and of the fleet, newest first.
+    pub fn edits(&self) -> Vec<&Edit> {
+        let mut edits: Vec<_> = self.edits.values().flatten().collect();
+        edits.sort_by_key(|(stamp, _)| std::cmp::Reverse(*stamp));
+        edits.into_iter().map(|(_, edit)| edit).collect()
+    }
+
+    /// The records from which a replica that starts would get this same copy.
+    pub(super) fn needed_records(&self) -> BTreeSet<Stamp> {
+        let mut needed = BTreeSet::from([self.stamp, self.fleet_record, self.marks_record]);
+        needed.extend(self.retained().map(|published| published.stamp));
+        needed.extend(self.configs.values().map(|(stamp, _)| stamp));
+        needed.extend(self.edits.values().flatten().map(|(stamp, _)| stamp));
+        needed.extend(self.checkpoints.needed());
+        needed
+    }
+
+    /// The part of a checkpoint that the next record of `term` should carry, if any.
+    pub(super) fn next_checkpoint_part(&self, term: Term) -> Option<CheckpointPart> {
+        let in_force = || {
+            let of_this_term = self.statuses.all().filter(|last| last.stamp.term == term);
+            of_this_term.map(|last| last.change.epoch).collect()
+        };
+        self.checkpoints.next_part(term, &self.stored.alerts, in_force)
+    }
+
+    fn retained(&self) -> impl Iterator<Item = &Arc<Published>> {
+        self.history.newest_first().chain(self.statuses.all())
+    }
+
+    fn apply(&mut self, mut record: Record) {
         let stamp = record.stamp;
-        if record.config.is_some() {
-            self.sources.rules = stamp;
+        if let Some(in_force) = self.checkpoints.apply(&mut record, &mut self.stored) {
+            self.statuses.keep_only(&in_force);
         }
-        if let Some(fleet) = record.fleet.take() {
-            (self.stored.fleet, self.sources.fleet) = (fleet, stamp);
+        if let Some(config) = &record.config {
+            self.statuses.end(config.version, std::mem::take(&mut record.ended_rules));
         }
-        if let Some(marks) = record.marks.take() {
-            (self.stored.marks, self.sources.marks) = (marks, stamp);
+        self.history.push(&mut record).for_each(|published| self.statuses.update(published));
+        if self.history.epoch() > self.stored.epoch {
+            self.history.trim(self.retention, self.stored.epoch);
         }
-        if stamp.term != self.stamp.term {
-            self.stored.alerts = Arc::default();
-            self.sources.alerts.clear();
+        if let Some(config) = record.config {
+            // The outgoing version stays too: the rest of a commit that took several records may still name it.
+            let mut named: BTreeSet<_> =
+                self.retained().map(|published| published.change.rules_version).collect();
+            named.insert(config.version.saturating_sub(1));
+            self.configs.retain(|version, _| named.contains(version));
+            self.configs.insert(config.version, (stamp, config));
         }
-        if !record.alerts.is_empty() {
-            self.sources.alerts.push(stamp);
+        if let Some(fleet) = record.fleet {
+            (self.stored.fleet, self.fleet_record) = (fleet, stamp);
         }
-        self.stored.update_alerts(std::mem::take(&mut record.alerts));
-        for published in self.history.push(record, &packed, bytes) {
-            if published.change.group.is_empty() {
-                self.statuses.insert(published.change.rule.clone(), published.clone());
-            }
+        if let Some(marks) = record.marks {
+            (self.stored.marks, self.marks_record) = (marks, stamp);
+        }
+        if let Some(edit) = record.edit {
+            let edits = self.edits.entry(edit.subject).or_default();
+            edits.push_back((stamp, edit));
+            edits.drain(..edits.len().saturating_sub(EDITS_MAX));
         }
         self.stamp = stamp;
         self.stored.term = stamp.term;

@@ -1,15 +1,12 @@
-//! The records that are worth keeping, and the changes in them.
+//! The most recent changes.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::Context;
 use bytes::Bytes;
 use safezone_protocol::{Change, Epoch, Inputs};
 
-use super::record::{Packed, Record, Stamp};
-use crate::json::Config;
+use super::record::{PackedInputs, Record, Stamp};
 
 /// How much history to keep. What is still in force is kept whatever its age.
 #[derive(Clone, Copy, Debug)]
@@ -30,14 +27,15 @@ pub struct Published {
     /// The record that holds it.
     pub stamp: Stamp,
     previous: Epoch,
-    inputs: Option<(Packed, usize)>,
+    inputs: Option<PackedInputs>,
+    /// Its share of that record's size.
+    bytes: usize,
 }
 
 impl Published {
     /// The inputs of the change's cut; none if it has no cut.
     pub fn inputs(&self) -> anyhow::Result<Vec<Inputs>> {
-        let Some((packed, index)) = &self.inputs else { return Ok(Vec::new()) };
-        packed.unpack()?.0.inputs(*index).context("a stored change names a cut that its record lacks")
+        self.inputs.as_ref().map_or(Ok(Vec::new()), PackedInputs::unpack)
     }
 
     /// Whether a client that has seen everything up to `cursor` misses nothing if this comes next.
@@ -53,17 +51,11 @@ impl Published {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gone;
 
-#[derive(Debug)]
-struct Entry {
-    bytes: usize,
-    changes: Vec<Arc<Published>>,
-    config: Option<Config>,
-}
-
 #[derive(Debug, Default)]
 pub struct History {
-    records: BTreeMap<Stamp, Entry>,
-    changes: BTreeMap<Epoch, Arc<Published>>,
+    /// In the order of their epochs.
+    changes: VecDeque<Arc<Published>>,
+    bytes: usize,
     /// The last epoch, whether or not its change is held.
     epoch: Epoch,
 }
@@ -73,25 +65,17 @@ impl History {
         self.epoch
     }
 
-    pub fn holds(&self, stamp: Stamp) -> bool {
-        self.records.contains_key(&stamp)
-    }
-
-    pub fn change(&self, epoch: Epoch) -> Option<Arc<Published>> {
-        self.changes.get(&epoch).cloned()
+    pub fn change(&self, epoch: Epoch) -> Option<&Arc<Published>> {
+        self.changes.get(self.changes.binary_search_by_key(&epoch, |held| held.change.epoch).ok()?)
     }
 
     pub fn newest_first(&self) -> impl Iterator<Item = &Arc<Published>> {
-        self.changes.values().rev()
+        self.changes.iter().rev()
     }
 
     /// The changes after `cursor` that are still held, oldest first.
     pub fn held_after(&self, cursor: Epoch) -> impl Iterator<Item = &Arc<Published>> {
-        self.changes.range((Bound::Excluded(cursor), Bound::Unbounded)).map(|(_, change)| change)
-    }
-
-    pub fn config(&self, version: u64) -> Option<&Config> {
-        self.records.values().rev().filter_map(|entry| entry.config.as_ref()).find(|c| c.version == version)
+        self.changes.range(self.changes.partition_point(|held| held.change.epoch <= cursor)..)
     }
 
     /// The first `limit` changes after `cursor`, with none left out.
@@ -107,49 +91,31 @@ impl History {
         if found.len() < limit && cursor < self.epoch { Err(Gone) } else { Ok(found) }
     }
 
-    /// Adds a record, and gives its changes. None of them takes the epoch back.
-    pub(super) fn push(&mut self, record: Record, packed: &Packed, bytes: usize) -> &[Arc<Published>] {
-        let Record { stamp, mut previous, config, .. } = record;
+    /// Takes a record's changes, and gives them back as they are published. None of them takes the epoch back.
+    pub(super) fn push(&mut self, record: &mut Record) -> impl Iterator<Item = &Arc<Published>> {
+        let (stamp, mut previous) = (record.stamp, record.previous);
+        let bytes = record.bytes / record.changes.len().max(1);
+        let held = self.changes.len();
         self.epoch = self.epoch.max(previous);
-        let mut changes = Vec::new();
-        for (change, index) in record.changes {
+        for (change, inputs) in record.changes.drain(..) {
             let epoch = change.epoch;
             if epoch > self.epoch {
-                let change = Arc::new(change);
-                let inputs = index.map(|index| (packed.clone(), index));
-                let published =
-                    Arc::new(Published { change, event: OnceLock::new(), stamp, previous, inputs });
-                self.changes.insert(epoch, published.clone());
-                changes.push(published);
+                let (change, event) = (Arc::new(change), OnceLock::new());
+                self.changes.push_back(Arc::new(Published { change, event, stamp, previous, inputs, bytes }));
+                self.bytes += bytes;
                 self.epoch = epoch;
             }
             previous = epoch;
         }
-        &self.records.entry(stamp).or_insert(Entry { bytes, changes, config }).changes
+        self.changes.range(held..)
     }
 
-    /// Keeps the records `in_force`, the newest changes, and the configurations that kept changes name.
-    pub(super) fn trim(&mut self, retention: Retention, in_force: BTreeSet<Stamp>) {
-        let mut kept = in_force;
-        let (mut changes, mut bytes) = (0, 0);
-        let mut versions = BTreeSet::new();
-        for (stamp, entry) in self.records.iter().rev().filter(|(_, entry)| !entry.changes.is_empty()) {
-            changes += entry.changes.len();
-            bytes += entry.bytes;
-            if (changes <= retention.changes && bytes <= retention.bytes) || kept.contains(stamp) {
-                kept.insert(*stamp);
-                versions.extend(entry.changes.iter().map(|published| published.change.rules_version));
-            }
-        }
-        for (stamp, entry) in self.records.iter().rev() {
-            if entry.config.as_ref().is_some_and(|config| versions.remove(&config.version)) {
-                kept.insert(*stamp);
-            }
-        }
-        for (_, entry) in self.records.extract_if(.., |stamp, _| !kept.contains(stamp)) {
-            for published in entry.changes {
-                self.changes.remove(&published.change.epoch);
-            }
+    /// Forgets the oldest changes, but none after `spared`: no client has had the chance to read those.
+    pub(super) fn trim(&mut self, retention: Retention, spared: Epoch) {
+        while (self.changes.len() > retention.changes || self.bytes > retention.bytes)
+            && let Some(oldest) = self.changes.pop_front_if(|oldest| oldest.change.epoch <= spared)
+        {
+            self.bytes -= oldest.bytes;
         }
     }
 }

@@ -3,12 +3,15 @@
 //! Safety rests on one transaction: append a record if the head is still the one that I know.
 
 mod backend;
+mod checkpoints;
+mod compose;
 mod copy;
 mod embedded;
 mod etcd;
 mod history;
 mod notes;
 mod record;
+mod statuses;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -29,6 +32,7 @@ pub use self::etcd::Etcd;
 pub use self::history::{Gone, Published, Retention};
 use self::record::Stamp;
 pub use self::writer::Writer;
+use crate::json::Edit;
 
 /// The most callers that wait for one read of the head.
 const CONFIRMATIONS_MAX: usize = 4096;
@@ -42,6 +46,7 @@ pub struct Store {
     backend: Arc<dyn Backend>,
     copy: SharedCopy,
     confirmations: mpsc::Sender<oneshot::Sender<Stamp>>,
+    coming_edit: watch::Sender<Option<Edit>>,
 }
 
 impl Store {
@@ -61,7 +66,7 @@ impl Store {
     fn new(backend: Arc<dyn Backend>, copy: SharedCopy) -> Self {
         let (confirmations, waiting) = mpsc::channel(CONFIRMATIONS_MAX);
         tokio::spawn(read_heads(backend.clone(), waiting));
-        Self { backend, copy, confirmations }
+        Self { backend, copy, confirmations, coming_edit: watch::Sender::new(None) }
     }
 
     /// The copy, locked for reading. Let go of it soon.
@@ -97,6 +102,11 @@ impl Store {
         }
     }
 
+    /// Says who is behind the next change of rules or fleet. The record that makes that change will carry this.
+    pub fn announce(&self, edit: Edit) {
+        self.coming_edit.send_replace(Some(edit));
+    }
+
     /// Deletes the records that the copy has let go of. Gives their number.
     pub async fn sweep(&self) -> usize {
         let mut stamps = self.backend.stamps().await;
@@ -106,7 +116,8 @@ impl Store {
             if !stamps.contains(&copy.stamp) {
                 return 0;
             }
-            stamps.retain(|&stamp| stamp < copy.stamp && !copy.history.holds(stamp));
+            let needed = copy.needed_records();
+            stamps.retain(|stamp| *stamp < copy.stamp && !needed.contains(stamp));
         }
         self.backend.remove(&stamps).await;
         stamps.len()

@@ -1,13 +1,11 @@
 //! Turns the protocol's claims and commits into records.
 
-use safezone_protocol::store::{Commit, Reply, Request, Stored};
-use safezone_protocol::{CoordinatorId, Epoch, Term};
+use safezone_protocol::store::{Commit, Reply, Request};
+use safezone_protocol::{CoordinatorId, Term};
 
 use super::Store;
-use super::record::{Packed, Record, Stamp};
-
-/// Under etcd's default limit of 1.5 MiB for a request.
-const RECORD_BYTES_MAX: usize = 1 << 20;
+use super::compose::Base;
+use super::record::{Packed, Stamp};
 
 /// One coordinator's way of writing to the store.
 pub struct Writer {
@@ -37,26 +35,16 @@ impl Writer {
     async fn claim(&mut self, expected: Term, term: Term, only_if_idle: bool) -> Reply {
         let (seen, mut lost_back_to) = (self.store.copy.stamp(), None);
         loop {
-            let (known, stored) = self.look();
+            let base = self.base(term);
+            let known = base.head;
             if self.owns(known, term) {
-                return Reply::Claimed(stored);
+                return Reply::Claimed(base.stored);
             }
             if known.term > expected || known.term >= term || (only_if_idle && known > seen) {
-                return Reply::Refused(stored);
+                return Reply::Refused(base.stored);
             }
-            // A claim restates all that is in force. That seeds an empty store, mends one that went
-            // backward, and brings every copy to agree with the new leader's.
-            let Stored { rules, fleet, marks, alerts, epoch, .. } = stored;
-            let restated = Commit {
-                term,
-                changes: Vec::new(),
-                rules: Some(rules),
-                fleet: Some(fleet),
-                marks: Some(marks),
-                alerts: alerts.iter().map(|(id, state)| (id.clone(), Some(*state))).collect(),
-            };
             let stamp = self.next_stamp(term);
-            let record = Record::new(stamp, epoch, &restated).pack();
+            let record = base.claim(stamp).expect("a record is plain data");
             let head = self.append(lost_back_to.unwrap_or(known), stamp, record).await.err();
             lost_back_to = head.filter(|&head| head <= known);
         }
@@ -64,12 +52,14 @@ impl Writer {
 
     async fn commit(&mut self, commit: &Commit) -> Reply {
         loop {
-            let (known, stored) = self.look();
+            let base = self.base(commit.term);
+            let known = base.head;
             if !self.owns(known, commit.term) {
-                return Reply::Refused(stored);
+                return Reply::Refused(base.stored);
             }
             let stamp = self.next_stamp(commit.term);
-            let (record, whole) = pack_what_fits(stamp, stored.epoch, commit);
+            let edit = self.store.coming_edit.borrow().clone();
+            let (record, whole) = base.commit(stamp, commit, edit).expect("a record is plain data");
             match self.append(known, stamp, record).await {
                 Ok(()) if whole => return Reply::Committed,
                 Ok(()) => {}
@@ -81,9 +71,9 @@ impl Writer {
         }
     }
 
-    fn look(&self) -> (Stamp, Stored) {
+    fn base(&self, term: Term) -> Base {
         let copy = self.store.copy();
-        (copy.stamp, copy.stored.clone())
+        Base { head: copy.stamp, stored: copy.stored.clone(), checkpoint: copy.next_checkpoint_part(term) }
     }
 
     fn owns(&self, head: Stamp, term: Term) -> bool {
@@ -104,23 +94,5 @@ impl Writer {
         }
         self.store.catch_up(head).await;
         Err(head)
-    }
-}
-
-/// A record of the changes after `previous`, and whether it has them all.
-///
-/// The backlog of a long outage can be too large for one. Then it goes in pieces, each of them a commit that
-/// the leader could have made by itself: all of the rules, fleet and marks, and the oldest changes.
-fn pack_what_fits(stamp: Stamp, previous: Epoch, commit: &Commit) -> (Packed, bool) {
-    let mut piece = commit.clone();
-    piece.changes.retain(|change| change.epoch > previous);
-    let all = piece.changes.len();
-    loop {
-        let record = Record::new(stamp, previous, &piece).pack();
-        let changes = piece.changes.len();
-        if record.0.len() <= RECORD_BYTES_MAX || changes <= 1 {
-            return (record, changes == all);
-        }
-        piece.changes.truncate((changes / record.0.len().div_ceil(RECORD_BYTES_MAX)).max(1));
     }
 }

@@ -224,7 +224,7 @@ fn new_token() -> String {
     BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()) + "\n"
 }
 
-/// The lines for every `SCOPE*.token` in a directory. There are two while one takes over from the other.
+/// The lines for every `SCOPE*.token` in a directory. A file's name, such as `admin-alice`, names its token.
 fn hashes(dir: &Path, scope: Scope) -> anyhow::Result<String> {
     let mut lines = String::new();
     for entry in fs::read_dir(dir)? {
@@ -236,7 +236,7 @@ fn hashes(dir: &Path, scope: Scope) -> anyhow::Result<String> {
                 token.trim().len() >= 32,
                 "{name} is too easy to guess: use at least 32 random characters"
             );
-            lines += &token_line(scope, token.trim());
+            lines += &token_line(scope, token.trim(), name.trim_end_matches(".token"));
         }
     }
     Ok(lines)

@@ -18,8 +18,8 @@ pub(crate) use credentials::files;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 pub(crate) use tls::{COORDINATOR_DNS_NAME, Certified, identity};
-pub use tokens::Scope;
 pub(crate) use tokens::token_line;
+pub use tokens::{Scope, TokenName};
 use tokio::sync::watch;
 
 /// The flags that every node shares.
@@ -59,11 +59,14 @@ impl Security {
     /// Makes every route of `router` ask for a token of this scope, if the node has credentials.
     pub fn require<S: Clone + Send + Sync + 'static>(&self, scope: Scope, router: Router<S>) -> Router<S> {
         let Some(credentials) = self.credentials.clone() else { return router };
-        router.route_layer(middleware::from_fn(move |request: Request, next: Next| {
+        router.route_layer(middleware::from_fn(move |mut request: Request, next: Next| {
             let verdict = credentials.borrow().tokens.check(scope, request.headers());
             async move {
                 match verdict {
-                    Ok(()) => next.run(request).await,
+                    Ok(name) => {
+                        request.extensions_mut().insert(name);
+                        next.run(request).await
+                    }
                     Err(denial) => denial.into_response(),
                 }
             }

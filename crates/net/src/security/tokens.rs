@@ -41,8 +41,8 @@ impl fmt::Display for Scope {
 }
 
 /// The line that makes a node accept a token.
-pub(crate) fn token_line(scope: Scope, token: &str) -> String {
-    format!("{scope} {}\n", hash(token))
+pub(crate) fn token_line(scope: Scope, token: &str, name: &str) -> String {
+    format!("{scope} {} {name}\n", hash(token))
 }
 
 fn hash(token: &str) -> String {
@@ -50,7 +50,11 @@ fn hash(token: &str) -> String {
 }
 
 /// The tokens that a node accepts.
-pub(super) struct Tokens(Vec<(Scope, String)>);
+pub(super) struct Tokens(Vec<(Scope, String, TokenName)>);
+
+/// The name of the token that a request showed. A request that needed one has this among its extensions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TokenName(pub String);
 
 /// Why a request was not served.
 #[derive(Debug, PartialEq)]
@@ -62,10 +66,12 @@ pub(super) enum Denial {
 impl Tokens {
     pub fn parse(text: &str) -> anyhow::Result<Self> {
         let parse_line = |line: &str| {
-            let (scope, hash) = line.trim().split_once(' ').filter(|(_, hash)| hash.len() == 64)?;
+            let mut words = line.trim().splitn(3, ' ');
+            let (scope, hash) = (words.next()?, words.next().filter(|hash| hash.len() == 64)?);
+            let name = TokenName(words.next().unwrap_or(scope).to_owned());
             let scope =
                 [Scope::Ingest, Scope::Read, Scope::Admin].into_iter().find(|it| it.to_string() == scope)?;
-            Some((scope, hash.to_ascii_lowercase()))
+            Some((scope, hash.to_ascii_lowercase(), name))
         };
         let tokens =
             (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()).map(|(number, line)| {
@@ -77,12 +83,13 @@ impl Tokens {
         Ok(Self(tokens))
     }
 
-    pub fn check(&self, needed: Scope, headers: &HeaderMap) -> Result<(), Denial> {
+    pub fn check(&self, needed: Scope, headers: &HeaderMap) -> Result<TokenName, Denial> {
         let shown = hash(&shown_token(needed, headers).ok_or(Denial::Unknown { needed })?);
         let mut verdict = Err(Denial::Unknown { needed });
-        for (scope, hash) in &self.0 {
+        for (scope, hash, name) in &self.0 {
             if bool::from(hash.as_bytes().ct_eq(shown.as_bytes())) && verdict.is_err() {
-                verdict = if scope.covers(needed) { Ok(()) } else { Err(Denial::WrongScope { needed }) };
+                verdict =
+                    if scope.covers(needed) { Ok(name.clone()) } else { Err(Denial::WrongScope { needed }) };
             }
         }
         verdict
@@ -129,9 +136,9 @@ mod tests {
     use super::*;
 
     fn check(needed: Scope, authorization: &str) -> Result<(), Denial> {
-        let lines = [Ingest, Read, Admin].map(|scope| token_line(scope, &format!("{scope}-secret")));
+        let lines = [Ingest, Read, Admin].map(|scope| token_line(scope, &format!("{scope}-secret"), "name"));
         let headers = HeaderMap::from_iter([(AUTHORIZATION, authorization.parse().unwrap())]);
-        Tokens::parse(&lines.concat()).unwrap().check(needed, &headers)
+        Tokens::parse(&lines.concat()).unwrap().check(needed, &headers).map(drop)
     }
 
     #[test]

@@ -1,14 +1,17 @@
 //! `safezone sites`.
 
 use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
 
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{FleetChange, Site, Sites};
+use safezone_coordinator::json::{FleetChange, Leave, Site, Sites};
 use safezone_net::ClientArgs;
 
 use crate::print::{self, or_dash};
 
-/// List, add and retire sites while the fleet runs
+const IDLE_WORTH_A_REMARK_MS: u64 = 10_000;
+
+/// List, add, label and retire sites while the fleet runs
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -23,6 +26,41 @@ enum Action {
     Add(Named),
     /// Take sites out of the fleet. Their records stop counting at once
     Retire(Named),
+    /// Set labels of a site, by which rules select and group sites
+    Label(Labels),
+    /// Let sites be away for a time without making any rule UNCERTAIN. They still count whenever they can be reached
+    Maintenance(Maintenance),
+}
+
+#[derive(clap::Args)]
+struct Labels {
+    /// The site's name
+    name: String,
+    /// Such as region=eu. An empty value removes the label, and labels that are not named stay
+    #[arg(required = true, value_name = "LABEL=VALUE", value_parser = parse_label)]
+    labels: Vec<(String, Option<String>)>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Maintenance {
+    /// How long from now, such as 2h. It then expires by itself
+    #[arg(long = "for", value_name = "DURATION", required_unless_present = "end")]
+    length: Option<humantime::Duration>,
+    /// Why, for whoever sees the fleet meanwhile
+    #[arg(long, value_name = "TEXT", requires = "length")]
+    reason: Option<String>,
+    /// End the maintenance now
+    #[arg(long, conflicts_with = "length")]
+    end: bool,
+    #[command(flatten)]
+    sites: Named,
+}
+
+fn parse_label(text: &str) -> Result<(String, Option<String>), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write a label as NAME=VALUE, such as region=eu")?;
+    Ok((name.to_owned(), (!value.is_empty()).then(|| value.to_owned())))
 }
 
 #[derive(clap::Args)]
@@ -48,10 +86,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         match args.action {
             Action::List(common) => list(&common).await,
             Action::Add(Named { names, common }) => {
-                change(&common, FleetChange { add: names, retire: vec![] }).await
+                change(&common, FleetChange { add: names, ..FleetChange::default() }).await
             }
             Action::Retire(Named { names, common }) => {
-                change(&common, FleetChange { add: vec![], retire: names }).await
+                change(&common, FleetChange { retire: names, ..FleetChange::default() }).await
+            }
+            Action::Label(Labels { name, labels, common }) => {
+                let label = [(name, labels.into_iter().collect())].into();
+                change(&common, FleetChange { label, ..FleetChange::default() }).await
+            }
+            Action::Maintenance(Maintenance { length, reason, sites, .. }) => {
+                let leave = length.map(|length| Leave {
+                    for_ms: u64::try_from(length.as_millis()).unwrap_or(u64::MAX),
+                    reason: reason.unwrap_or_default(),
+                });
+                let maintenance = sites.names.into_iter().map(|name| (name, leave.clone())).collect();
+                change(&sites.common, FleetChange { maintenance, ..FleetChange::default() }).await
             }
         }
     })
@@ -64,13 +114,19 @@ async fn list(common: &Common) -> anyhow::Result<()> {
     }
     fleet.sites.sort_by_key(|site| site.present);
     print::table(
-        ["SITE", "STATE", "SILENT", "RECORDS", "LOG", "POSITION", "URL"],
+        ["SITE", "STATE", "SILENT", "RECORDS", "LOG", "POSITION", "URL", "LABELS", ""],
         fleet.sites.iter().map(row),
-    )
+    )?;
+    for site in &fleet.refused {
+        let standing = if site.retired { "is retired" } else { "is not a member" };
+        eprintln!("{} {standing} but is running, and its records do not count", site.name.escape_debug());
+    }
+    Ok(())
 }
 
-fn row(site: &Site) -> [String; 7] {
+fn row(site: &Site) -> [String; 9] {
     let state = match (site.present, &site.via) {
+        (false, _) if site.maintenance.is_some() => "excluded".into(),
         (false, _) => "MISSING".into(),
         (true, None) => "present".into(),
         (true, Some(standby)) => format!("present via {standby}"),
@@ -82,8 +138,28 @@ fn row(site: &Site) -> [String; 7] {
         site.records.to_string(),
         or_dash(site.log.clone()),
         site.position.to_string(),
-        or_dash(site.url.clone()),
+        or_dash(site.url.as_ref().map(|url| url.escape_debug().to_string())),
+        site.labels.iter().map(|(name, value)| format!("{name}={value}")).collect::<Vec<_>>().join(","),
+        remarks(site).join("; "),
     ]
+}
+
+fn remarks(site: &Site) -> Vec<String> {
+    let mut remarks = Vec::new();
+    if let Some(maintenance) = &site.maintenance {
+        let until =
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(maintenance.until_unix_ms));
+        remarks.push(format!("maintenance until {until} {}", maintenance.reason).trim_end().to_owned());
+    }
+    let Some(input) = site.input else { return remarks };
+    if input.idle_ms >= IDLE_WORTH_A_REMARK_MS {
+        remarks.push(format!("no input for {} s", input.idle_ms / 1000));
+    }
+    let counts =
+        [(input.rejected, "rejected"), (input.late, "late"), (input.unreadable, "unreadable fields")];
+    remarks
+        .extend(counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")));
+    remarks
 }
 
 async fn change(common: &Common, change: FleetChange) -> anyhow::Result<()> {

@@ -2,16 +2,19 @@
 
 use anyhow::{Context, ensure};
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{Rule, RuleStatus, Rules, State};
+use safezone_coordinator::json::{GroupCounts, Groups, Rule, RuleStatus, Rules, State};
 use safezone_net::ClientArgs;
-use safezone_protocol::Tick;
+use safezone_protocol::{Group, Tick};
 
 use crate::print;
 
-/// Show each rule's status. Give --url several coordinators, with commas, to ask whichever can answer
+/// How many groups are shown under each rule, unless one rule is asked for.
+const GROUPS_SHOWN: usize = 10;
+
+/// Show each rule's status, and the groups that fire or are pending. Give --url several coordinators, with commas, to ask whichever can answer
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only this rule
+    /// Only this rule, with all such groups
     rule: Option<String>,
     /// Fail unless every rule that is shown is SAFE
     #[arg(long)]
@@ -24,8 +27,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut running: Rules =
-        crate::runtime::block_on(async { Ok(Client::new(&args.client)?.get("/v1/rules").await?) })?;
+    crate::runtime::block_on(show(args))
+}
+
+async fn show(args: Args) -> anyhow::Result<()> {
+    let client = Client::new(&args.client)?;
+    let mut running: Rules = client.get("/v1/rules").await?;
     if let Some(name) = &args.rule {
         running.rules.retain(|rule| rule.name == *name);
         running.rules.first().with_context(|| format!("no rule is named {name:?}"))?;
@@ -33,8 +40,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         print::json(&running)?;
     } else {
-        let rows = running.rules.iter().map(|rule| row(rule, running.now_unix_ms));
-        print::table(["RULE", "STATUS", "LAST EXACT", "LIMIT", "EVIDENCE", "EPOCH", ""], rows)?;
+        let limit = if args.rule.is_some() { usize::MAX } else { GROUPS_SHOWN };
+        let mut rows = Vec::new();
+        for rule in &running.rules {
+            rows.push(row(rule, running.now_unix_ms));
+            if rule.groups.is_some_and(|counts| counts != GroupCounts::default()) {
+                let path = format!("/v1/rules/{}/groups?show=active&limit={limit}", rule.name);
+                rows.extend(group_rows(rule, &client.get(&path).await?, running.now_unix_ms));
+            }
+        }
+        print::table(["RULE", "STATUS", "LAST EXACT", "LIMIT", "EVIDENCE", "EPOCH", ""], rows.into_iter())?;
     }
     let is_safe = |rule: &Rule| rule.current.as_ref().is_some_and(|current| current.status == State::Safe);
     ensure!(!args.check || running.rules.iter().all(is_safe), "not every rule is SAFE");
@@ -53,15 +68,69 @@ fn row(rule: &Rule, now_unix_ms: u64) -> [String; 7] {
         print::or_dash(limit),
         of_current(&|status| format!("{:.1} s old", age_ms(status) as f64 / 1000.0)),
         of_current(&|status| status.epoch.to_string()),
-        rule.current.as_ref().map_or_else(|| "waiting for its first cut".into(), doubts),
+        match &rule.current {
+            Some(status) => join([rule.groups.and_then(count_groups), remarks(status, now_unix_ms)]),
+            None => "waiting for its first cut".into(),
+        },
     ]
 }
 
-/// Why a status is UNCERTAIN, and what is known all the same.
-pub fn doubts(status: &RuleStatus) -> String {
+fn count_groups(GroupCounts { firing, partial, pending }: GroupCounts) -> Option<String> {
+    let counts = [(firing, "firing"), (partial, "across in the data at hand"), (pending, "pending")];
+    let counts: Vec<_> = counts
+        .iter()
+        .filter(|(count, _)| *count > 0)
+        .map(|(count, what)| format!("{count} {what}"))
+        .collect();
+    (!counts.is_empty()).then(|| format!("groups: {}", counts.join(", ")))
+}
+
+fn group_rows(rule: &Rule, Groups { groups, total }: &Groups, now_unix_ms: u64) -> Vec<[String; 7]> {
+    let row = |status: &RuleStatus| {
+        [
+            format!("  {}", group(status)),
+            status.status.to_string(),
+            print::or_dash(status.value.map(|value| format!("{value:.4}"))),
+            String::new(),
+            String::new(),
+            status.epoch.to_string(),
+            remarks(status, now_unix_ms).unwrap_or_default(),
+        ]
+    };
+    let mut rows: Vec<_> = groups.iter().map(row).collect();
+    if *total > groups.len() {
+        let mut more: [String; 7] = Default::default();
+        more[0] = format!("  and {} more", total - groups.len());
+        more[6] = format!("`safezone status {}` shows them all", rule.name);
+        rows.push(more);
+    }
+    rows
+}
+
+/// A status's group as `{customer="acme"}`, escaped for a terminal. It is empty for a rule itself.
+pub fn group(status: &RuleStatus) -> Group {
+    Group(status.group.clone().into_iter().collect())
+}
+
+/// What else there is to say of a status: its wait, why it is UNCERTAIN, and whom it leaves out.
+pub fn remarks(status: &RuleStatus, now_unix_ms: u64) -> Option<String> {
+    let pending_since =
+        status.pending_since_tick.or(status.partial.and_then(|partial| partial.pending_since_tick));
+    let pending = pending_since
+        .map(|tick| format!("pending for {} s", now_unix_ms.saturating_sub(Tick(tick).end_ms()) / 1000));
     let partial = status.partial.map(|partial| {
         let side = if partial.across { "ACROSS" } else { "not across" };
-        format!("; the data at hand give {:.4}, {side} the limit", partial.value.unwrap_or(f64::NAN))
+        match partial.value {
+            Some(value) => format!("the data at hand give {value:.4}, {side} the limit"),
+            None => format!("the data at hand are {side} the limit"),
+        }
     });
-    status.reason.clone().unwrap_or_default() + &partial.unwrap_or_default()
+    let excluded = &status.excluded_sites;
+    let excluded = (!excluded.is_empty()).then(|| format!("away for maintenance: {}", excluded.join(", ")));
+    Some(join([pending, status.reason.clone(), partial, excluded])).filter(|remarks| !remarks.is_empty())
+}
+
+/// The parts that there are, with semicolons between.
+pub fn join(parts: impl IntoIterator<Item = Option<String>>) -> String {
+    parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
 }

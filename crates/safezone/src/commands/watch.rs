@@ -7,6 +7,7 @@ use safezone_coordinator::client::{Client, Event};
 use safezone_coordinator::json::RuleStatus;
 use safezone_net::ClientArgs;
 
+use super::status::{group, join, remarks};
 use crate::print;
 
 /// Print each change of status. Give --url several coordinators, with commas, to outlive the loss of one
@@ -33,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 Event::Change(change) if args.rule.as_ref().is_some_and(|rule| *rule != change.rule) => {}
                 Event::Change(change) if args.json => print::json(&change)?,
                 Event::Change(change) => writeln!(std::io::stdout(), "{}", line(&change))?,
-                Event::ContactLost => eprintln!("no coordinator can vouch for the statuses; still trying"),
+                Event::ContactLost => eprintln!("no coordinator can confirm the statuses; still trying"),
                 Event::ContactRegained => eprintln!("in contact again"),
                 Event::HistoryGone => {
                     eprintln!("some changes are no longer retained; the current statuses follow")
@@ -45,6 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn line(change: &RuleStatus) -> String {
     let at = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(change.changed_at_unix_ms));
-    let detail = change.value.map_or_else(|| super::status::doubts(change), |value| format!("{value:.4}"));
-    format!("{at}  epoch {}  {:<9}  {}  {detail}", change.epoch, change.status, change.rule)
+    let value = change.value.map(|value| format!("{value:.4}"));
+    let detail = join([value, remarks(change, change.changed_at_unix_ms)]);
+    format!("{at}  epoch {}  {:<9}  {}{}  {detail}", change.epoch, change.status, change.rule, group(change))
 }

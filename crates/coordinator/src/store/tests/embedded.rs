@@ -6,10 +6,9 @@ use std::time::Duration;
 use safezone_local::cluster::wait_until;
 
 use super::*;
-use crate::store::record::{Packed, Record, Stamp};
 
 /// Waits for an earlier handle's task to let go of the file.
-async fn open(directory: &Path, retention: Retention) -> Author {
+pub async fn open(directory: &Path, retention: Retention) -> Author {
     let open = async || Store::embedded(directory, seed(4), retention).ok();
     Author::new(wait_until("the file is free", Duration::from_secs(10), open).await.unwrap(), 0)
 }
@@ -28,7 +27,7 @@ async fn everything_committed_is_there_after_a_restart() {
     let stored = after.store.stored();
     assert_eq!((stored.term, stored.epoch, stored.rules.version), (Term(5), epoch(5, 1), 2));
     assert_eq!((stored.fleet, stored.marks), (fleet, marks));
-    assert_eq!(after.store.copy().statuses["b"].inputs().unwrap(), cut(4, 0).inputs);
+    assert_eq!(after.store.copy().statuses.of_rule("b").unwrap().inputs().unwrap(), cut(4, 0).inputs);
 }
 
 #[tokio::test]
@@ -69,7 +68,7 @@ async fn retention_keeps_what_is_in_force_and_admits_the_gap() {
 
     let author = open(directory.path(), AMPLE).await;
     assert_eq!(author.status("b"), Some(epoch(5, 1)));
-    assert!(author.store.copy().history.config(1).is_some(), "b's status names version 1");
+    assert!(author.store.copy().config(1).is_some(), "b's status names version 1");
     assert_eq!(author.changes_after(epoch(5, 7)), Ok(vec![epoch(5, 8), epoch(5, 9), epoch(5, 10)]));
     assert_eq!(author.changes_after(epoch(5, 6)), Err(Gone));
     assert_eq!(author.changes_after(Epoch(0)), Err(Gone));
@@ -98,12 +97,12 @@ async fn a_rule_that_is_redefined_has_no_status_until_it_gets_a_new_one() {
 
 #[test]
 fn a_record_with_a_flipped_bit_is_never_read_as_another() {
-    let packed = Record::new(Stamp::default(), Epoch(0), &commit(5, &[("a", 1)])).pack();
+    let packed = record(Stamp::default(), &commit(5, &[("a", 1)]));
     for bit in 0..packed.0.len() * 8 {
         let mut damaged = packed.0.to_vec();
         damaged[bit / 8] ^= 1 << (bit % 8);
-        if let Ok((record, _)) = Packed(damaged.into()).unpack() {
-            assert_eq!(record.pack().0, packed.0, "bit {bit}");
+        if let Ok(record) = Packed(damaged.into()).unpack() {
+            assert_eq!(format!("{record:?}"), format!("{:?}", packed.unpack().unwrap()), "bit {bit}");
         }
     }
 }

@@ -7,7 +7,6 @@ use tokio::time::timeout;
 
 use super::*;
 use crate::store::Etcd;
-use crate::store::record::{Record, Stamp};
 
 /// Less than the time after which a hung call is given up, so a test fails if anything waits for one.
 const SOON: Duration = Duration::from_secs(4);
@@ -101,7 +100,7 @@ async fn a_late_duplicate_changes_nothing() {
     let head = leader.store.copy().stamp;
 
     for (expected, stamp) in [(Stamp::default(), claim), (claim, first)] {
-        let duplicate = Record::new(stamp, Epoch(0), &commit(5, &[("a", 1)])).pack();
+        let duplicate = record(stamp, &commit(5, &[("a", 1)]));
         assert_eq!(leader.store.backend.append(expected, stamp, duplicate).await, head);
     }
 }
@@ -130,7 +129,7 @@ async fn sixty_four_different_cuts_of_ten_thousand_sites_are_committed() {
 
     let newcomer = replica(&cluster, 2, seed(4)).await;
     assert_eq!(newcomer.changes_after(Epoch(0)).unwrap().len(), 64);
-    assert_eq!(newcomer.store.copy().statuses["a"].inputs().unwrap(), cut(10_000, 0).inputs);
+    assert_eq!(newcomer.store.copy().statuses.of_rule("a").unwrap().inputs().unwrap(), cut(10_000, 0).inputs);
 }
 
 #[tokio::test]
@@ -154,7 +153,9 @@ async fn a_newcomer_reads_a_store_that_was_swept_and_compacted() {
 async fn a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it() {
     let (mut cluster, mut leader, standby) = two_replicas().await;
     assert!(leader.claims(0, 5).await);
-    assert!(leader.commits(Commit { rules: Some(rules(2)), ..commit(5, &[("a", 1)]) }).await);
+    let mut redefinition = Commit { rules: Some(rules(2)), ..commit(5, &[("a", 1)]) };
+    redefinition.changes[0].rules_version = 2;
+    assert!(leader.commits(redefinition).await);
     learns(&standby, epoch(5, 1)).await;
     (0..3).for_each(|member| cluster.wipe(Node::Etcd(member)).unwrap());
     start(&mut cluster).await;

@@ -7,7 +7,6 @@ use safezone_local::cluster::{Cluster, Node};
 
 use super::etcd::{lay_out, learns, replica, start};
 use super::*;
-use crate::store::record::{Record, Stamp};
 
 const ROUNDS: u64 = 20;
 
@@ -82,7 +81,7 @@ async fn claims_and_restatements_of_sixty_four_rules() {
         let restatement = restatement(term, 0, sites, windows);
         let json = serde_json::to_vec(&restatement.changes).unwrap().len();
         let plain = postcard::to_stdvec(&restatement.changes).unwrap().len();
-        let packed = Record::new(Stamp::default(), Epoch(0), &restatement).pack().0.len();
+        let packed = record(Stamp::default(), &restatement).0.len();
         println!(
             "{sites} sites, {windows} windows: {json} B as JSON, {plain} B as postcard, {packed} B packed"
         );

@@ -2,6 +2,7 @@
 
 mod embedded;
 mod etcd;
+mod groups;
 mod measure;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,8 @@ use safezone_protocol::{
 };
 use safezone_rules::RuleSet;
 
+use super::compose::Base;
+use super::record::{Packed, Stamp};
 use super::{Gone, Retention, Store, Writer};
 
 const AMPLE: Retention = Retention { changes: 10_000, bytes: 1 << 30 };
@@ -95,6 +98,11 @@ fn restatement(term: u64, after: u64, sites: u32, windows: u64) -> Commit {
     Commit { term: Term(term), changes: changes.collect(), ..Commit::default() }
 }
 
+/// The record that a commit begins with in an empty store.
+fn record(stamp: Stamp, commit: &Commit) -> Packed {
+    Base { head: Stamp::default(), stored: seed(0), checkpoint: None }.commit(stamp, commit, None).unwrap().0
+}
+
 /// A coordinator, as the store sees it.
 struct Author {
     store: Store,
@@ -121,6 +129,6 @@ impl Author {
     }
 
     fn status(&self, rule: &str) -> Option<Epoch> {
-        self.store.copy().statuses.get(rule).map(|published| published.change.epoch)
+        self.store.copy().statuses.of_rule(rule).map(|published| published.change.epoch)
     }
 }

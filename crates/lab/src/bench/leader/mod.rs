@@ -112,7 +112,7 @@ async fn watch(client: &Client, seen: &mut Vec<(u64, RuleStatus)>) -> anyhow::Re
     let mut events = client.events(None);
     loop {
         if let Event::Change(change) = events.next().await? {
-            seen.push((clock::unix_ms(), change));
+            seen.push((clock::unix_ms(), *change));
         }
     }
 }

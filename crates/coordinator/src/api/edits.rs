@@ -1,0 +1,69 @@
+//! Who changed the rules and the fleet.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
+use safezone_net::{TokenName, now};
+
+use super::{Answer, Api, Shared};
+use crate::json::{Author, Edit, Subject};
+
+/// A summary spells out this many parts of a change, and counts the rest.
+const CLAUSES_MAX: usize = 10;
+
+const USER_CHARS_MAX: usize = 128;
+
+/// The last 1,000 changes of the rules and the last 1,000 of the fleet, newest first, with who made them.
+#[utoipa::path(get, path = "/v1/edits", operation_id = "list_edits", responses(
+    (status = 200, body = Vec<Edit>), (status = 503, description = "This replica cannot read the store"),
+))]
+pub async fn list(State(api): Shared) -> Answer<Vec<Edit>> {
+    api.replica.confirm().await?;
+    Ok(Json(api.replica.store.copy().edits().into_iter().cloned().collect()))
+}
+
+impl FromRequestParts<Arc<Api>> for Author {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
+        let user = api.user_header.as_ref().and_then(|name| request.headers.get(name));
+        Ok(Self {
+            token: request.extensions.get::<TokenName>().map(|name| name.0.clone()),
+            user: user
+                .map(|user| String::from_utf8_lossy(user.as_bytes()).chars().take(USER_CHARS_MAX).collect()),
+        })
+    }
+}
+
+impl Api {
+    /// Has the store record who made a version. Each clause says one thing that was done, and to which site, if any.
+    pub(super) fn announce(
+        &self,
+        subject: Subject,
+        version: u64,
+        author: Author,
+        clauses: Vec<(Option<String>, String)>,
+    ) {
+        let (sites, mut clauses): (BTreeSet<_>, Vec<_>) = clauses.into_iter().unzip();
+        let left_out = clauses.split_off(clauses.len().min(CLAUSES_MAX)).len();
+        if left_out > 0 {
+            clauses.push(format!("and {left_out} more"));
+        }
+        let summary =
+            if clauses.is_empty() { "changed only comments or layout".into() } else { clauses.join("; ") };
+        tracing::info!(token = author.token, user = author.user, summary, "an operator asked for a change");
+        let sites = sites.into_iter().flatten().collect();
+        self.replica.store.announce(Edit {
+            subject,
+            version,
+            at_unix_ms: now().unix_ms,
+            author,
+            summary,
+            sites,
+        });
+    }
+}

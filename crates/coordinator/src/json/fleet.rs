@@ -1,0 +1,128 @@
+//! The fleet, and changes to it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Edit, RuleStatus};
+
+/// The fleet, as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Sites {
+    /// Rises with each change of membership, labels or maintenance.
+    pub fleet_version: u64,
+    /// The members.
+    pub sites: Vec<Site>,
+    /// The sites that have tried to connect in the last minute, and are not members.
+    pub refused: Vec<RefusedSite>,
+}
+
+/// A site that is running, and whose records do not count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RefusedSite {
+    /// The name that it gave.
+    pub name: String,
+    /// Whether it was once a member.
+    pub retired: bool,
+}
+
+/// One member of the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Site {
+    /// Its name.
+    pub name: String,
+    /// Where its own API is, if it has told the leader.
+    pub url: Option<String>,
+    /// Whether cuts and proofs cover it.
+    pub present: bool,
+    /// The time since its last valid message, if this leader has had one.
+    pub silent_ms: Option<u64>,
+    /// How far its last message's tick was behind the leader's clock; negative if ahead.
+    pub lag_ms: Option<i64>,
+    /// The standby that relays for it, if the leader cannot reach it.
+    pub via: Option<String>,
+    /// Its log, in hex.
+    pub log: Option<String>,
+    /// Its last known position in that log.
+    pub position: u64,
+    /// The records in its window at its last known sums.
+    pub records: u64,
+    /// What rules select and group it by.
+    pub labels: BTreeMap<String, String>,
+    /// Its leave to be away. Null once that has expired.
+    pub maintenance: Option<Maintenance>,
+    /// How its input was faring at its last report, if this leader has had one.
+    pub input: Option<Input>,
+}
+
+/// A site's leave to be away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Maintenance {
+    /// When it expires.
+    pub until_unix_ms: u64,
+    /// Why the site may be away. It may be empty.
+    pub reason: String,
+}
+
+/// How a site's input is faring. The counts start from zero when the site restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Input {
+    /// Records that were turned away because they were malformed.
+    pub rejected: u64,
+    /// Records that were turned away because they were too old.
+    pub late: u64,
+    /// Fields of accepted records that could not be read, and were taken as absent.
+    pub unreadable: u64,
+    /// How long the site had gone without accepting a record.
+    pub idle_ms: u64,
+}
+
+/// All that the coordinators know of one site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteDetail {
+    /// The site, as in the list of sites.
+    #[serde(flatten)]
+    pub site: Site,
+    /// The rules that its records count for.
+    pub rules: Vec<String>,
+    /// The latest changes of status that name it as a mover, as missing or as excluded, newest first.
+    pub changes: Vec<RuleStatus>,
+    /// The edits of the fleet that named it, newest first.
+    pub edits: Vec<Edit>,
+}
+
+/// A change of the fleet. It is safe to repeat, though maintenance then counts from the repeat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct FleetChange {
+    /// The sites that join.
+    pub add: Vec<String>,
+    /// The sites that leave.
+    pub retire: Vec<String>,
+    /// For each site, the labels to set. Null removes a label.
+    pub label: BTreeMap<String, BTreeMap<String, Option<String>>>,
+    /// For each site, the maintenance that begins now. Null ends it.
+    #[schema(value_type = BTreeMap<String, Leave>)]
+    pub maintenance: BTreeMap<String, Option<Leave>>,
+}
+
+/// A request for maintenance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Leave {
+    /// How long the site may be away, from now.
+    pub for_ms: u64,
+    /// Why.
+    #[serde(default)]
+    pub reason: String,
+}
+
+/// The outcome of a [`FleetChange`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FleetVersion {
+    /// The version that is running now.
+    pub fleet_version: u64,
+    /// How many members it has.
+    pub sites: usize,
+}

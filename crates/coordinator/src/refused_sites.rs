@@ -1,0 +1,43 @@
+//! The sites that try to connect and are not members. Their shippers are sending records that count for nothing.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use safezone_protocol::store::Fleet;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::json::RefusedSite;
+
+/// Longer than a refused site waits before it tries again.
+const REMEMBERED: Duration = Duration::from_secs(60);
+
+/// Names come from outside, so they are bounded.
+const NAMES_MAX: usize = 1000;
+
+/// When each was last refused.
+#[derive(Clone, Default)]
+pub struct RefusedSites(watch::Sender<BTreeMap<String, Instant>>);
+
+impl RefusedSites {
+    pub fn note(&self, name: &str) {
+        self.0.send_modify(|refused| {
+            refused.retain(|_, at| at.elapsed() < REMEMBERED);
+            if refused.len() < NAMES_MAX {
+                refused.insert(name.to_owned(), Instant::now());
+            }
+        });
+    }
+
+    /// Those that were refused lately, and have not been added to the fleet since.
+    pub fn list(&self, fleet: &Fleet) -> Vec<RefusedSite> {
+        let members: HashSet<_> = fleet.members().map(|(_, name)| name).collect();
+        let ever_members: HashSet<_> = fleet.sites.iter().map(|site| &site.name).collect();
+        let refused = self.0.borrow();
+        let lately =
+            refused.iter().filter(|(name, at)| at.elapsed() < REMEMBERED && !members.contains(name.as_str()));
+        lately
+            .map(|(name, _)| RefusedSite { name: name.clone(), retired: ever_members.contains(name) })
+            .collect()
+    }
+}

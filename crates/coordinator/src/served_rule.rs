@@ -1,0 +1,147 @@
+//! A rule and its groups as this replica may serve them: the stored changes and waits, with the leader's view on top.
+
+use std::collections::{BTreeSet, HashMap};
+
+use safezone_protocol::store::AlertState;
+use safezone_protocol::{AlertId, Change, Decision, Group, RuleView, Status, View};
+use safezone_rules::Rule;
+
+use crate::json::{GroupCounts, RuleStatus, State};
+use crate::render;
+use crate::replica::Vouched;
+use crate::store::{LocalCopy, Published};
+
+/// A rule that has a status in the leader's term.
+pub struct ServedRule<'a> {
+    pub rule: &'a Rule,
+    pub live: &'a RuleView,
+    last: &'a Change,
+    view: &'a View,
+    copy: &'a LocalCopy,
+}
+
+impl<'a> Vouched<'a> {
+    /// One rule, if it has a status yet.
+    pub fn rule(&self, rule: &'a Rule) -> Option<ServedRule<'a>> {
+        self.serve(rule, self.view.rules.iter().find(|live| live.name == rule.name)?)
+    }
+
+    /// All the rules that have a status, in the file's order.
+    pub fn rules(&self) -> impl Iterator<Item = ServedRule<'a>> {
+        let live: HashMap<_, _> = self.view.rules.iter().map(|live| (&live.name, live)).collect();
+        let rules = self.copy.stored.rules.set.rules().iter();
+        rules.filter_map(move |rule| self.serve(rule, live.get(&rule.name)?))
+    }
+
+    fn serve(&self, rule: &'a Rule, live: &'a RuleView) -> Option<ServedRule<'a>> {
+        let last = covered(self.copy.statuses.of_rule(&rule.name)?, self.view)?;
+        Some(ServedRule { rule, live, last, view: self.view, copy: self.copy })
+    }
+}
+
+/// The leader's view does not cover a change from an earlier term: the store may have gone backward since.
+fn covered<'a>(last: &'a Published, view: &View) -> Option<&'a Change> {
+    (last.stamp.term == view.term).then_some(&last.change)
+}
+
+impl<'a> ServedRule<'a> {
+    /// The rule's own status.
+    pub fn status(&self) -> RuleStatus {
+        let mut status = self.render(self.last);
+        if self.rule.is_grouped() && status.status != State::Firing {
+            let earliest = self.states().filter_map(|(_, state)| state.pending_since()).min();
+            status.pending_since_tick = earliest.map(|tick| tick.0);
+        }
+        status
+    }
+
+    /// The status of any group, whether or not the leader has ever mentioned it.
+    pub fn group_status(&self, group: &Group) -> RuleStatus {
+        self.last_of(group).map_or_else(|| self.render(&self.implied_change(group)), |last| self.render(last))
+    }
+
+    /// The groups that fire, or whose partial finding is across.
+    pub fn groups_across(&self) -> BTreeSet<&'a Group> {
+        let across =
+            self.group_changes().filter(|last| last.status.decision().is_some_and(|found| found.across));
+        across.map(|last| &last.group).collect()
+    }
+
+    /// The groups that are waiting out `for`, over all their sites or over those at hand.
+    pub fn groups_pending(&self) -> BTreeSet<&'a Group> {
+        let is_pending = |group, state: &AlertState| {
+            let is_across =
+                self.last_of(group).and_then(|last| last.status.decision()).is_some_and(|it| it.across);
+            !is_across && state.pending_since().or(state.partial.pending_since()).is_some()
+        };
+        let pending = self.states().filter(|(group, state)| !group.is_empty() && is_pending(group, state));
+        pending.map(|(group, _)| group).collect()
+    }
+
+    /// The groups that have a status of their own: those that are across, and every group of site labels alone.
+    pub fn groups_with_a_status(&self) -> BTreeSet<&'a Group> {
+        self.group_changes().map(|last| &last.group).collect()
+    }
+
+    pub fn group_counts(&self) -> GroupCounts {
+        let mut counts = GroupCounts { pending: self.groups_pending().len(), ..GroupCounts::default() };
+        for last in self.group_changes() {
+            match &last.status {
+                Status::Firing(_) => counts.firing += 1,
+                Status::Uncertain { partial: Some(found), .. } if found.across => counts.partial += 1,
+                Status::Safe(_) | Status::Uncertain { .. } => {}
+            }
+        }
+        counts
+    }
+
+    fn last_of(&self, group: &Group) -> Option<&'a Change> {
+        covered(self.copy.statuses.of_group(&self.rule.name, group)?, self.view)
+    }
+
+    fn group_changes(&self) -> impl Iterator<Item = &'a Change> {
+        self.copy.statuses.of_groups(&self.rule.name).filter_map(|last| covered(last, self.view))
+    }
+
+    /// The stored states of the rule and its groups, leaving out any that an earlier definition left behind.
+    fn states(&self) -> impl Iterator<Item = (&'a Group, &'a AlertState)> {
+        let from_first = self.copy.stored.alerts.range(AlertId::of_rule(&self.rule.name)..);
+        let own = from_first.take_while(|(id, _)| id.rule == self.rule.name);
+        own.filter(|(_, state)| state.fingerprint == self.rule.fingerprint)
+            .map(|(id, state)| (&id.group, state))
+    }
+
+    /// A group with no status of its own is UNCERTAIN while its rule is, and otherwise SAFE. It has no value, since
+    /// the sites never had to speak of it.
+    fn implied_change(&self, group: &Group) -> Change {
+        let mut change = Change { group: group.clone(), ..self.last.clone() };
+        let calm = |found: Decision| Decision { cut: found.cut, ..Decision::default() };
+        change.status = match change.status {
+            Status::Safe(found) | Status::Firing(found) => Status::Safe(calm(found)),
+            Status::Uncertain { reason, missing, partial } => {
+                Status::Uncertain { reason, missing, partial: partial.map(calm) }
+            }
+        };
+        change
+    }
+
+    fn render(&self, last: &Change) -> RuleStatus {
+        let mut status = render::status(last, self.live, self.view, &self.copy.stored.fleet);
+        let state = self.copy.stored.alerts.get(&last.alert());
+        if let Some(state) = state.filter(|state| state.fingerprint == self.rule.fingerprint) {
+            render::add_waits(&mut status, state);
+        }
+        status
+    }
+
+    /// The same as [`Self::group_status`], but a group that has recovered shows that change, with its epoch and value.
+    /// This searches the history, so it is for one group at a time.
+    pub fn look_up(&self, group: &Group) -> RuleStatus {
+        let status = self.group_status(group);
+        let of_this_term = self.copy.history.newest_first().map_while(|past| covered(past, self.view));
+        let mut of_group = of_this_term.filter(|past| past.group == *group && past.rule == self.rule.name);
+        let Some(past) = of_group.next().filter(|past| past.epoch.0 > status.epoch) else { return status };
+        let own = self.render(past);
+        if own.status == status.status { own } else { RuleStatus { epoch: own.epoch, ..status } }
+    }
+}

@@ -1,0 +1,106 @@
+//! What goes into the record of a claim, and into those of a commit.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use safezone_protocol::store::{Commit, Stored};
+use safezone_rules::RuleSet;
+
+use super::record::{CheckpointPart, Draft, Packed, Stamp};
+use crate::json::{Edit, Subject};
+
+/// A record takes no further change once it is this large before compression. etcd's default limit is 1.5 MiB.
+const FULL_BYTES: usize = 768 << 10;
+
+/// What the next record follows.
+pub struct Base {
+    /// The last record.
+    pub head: Stamp,
+    pub stored: Stored,
+    pub checkpoint: Option<CheckpointPart>,
+}
+
+impl Base {
+    /// A claim restates all that is in force. That seeds an empty store, mends one that went backward, and brings
+    /// every copy to agree with the new leader's.
+    pub fn claim(&self, stamp: Stamp) -> anyhow::Result<Packed> {
+        let mut draft = self.draft(stamp);
+        draft.set_rules(&self.stored.rules, Vec::new());
+        draft.set_fleet(&self.stored.fleet);
+        draft.set_marks(&self.stored.marks);
+        draft.pack()
+    }
+
+    /// A record of what the store still lacks of a commit, and whether it has all of that.
+    ///
+    /// When thousands of groups change at once, one record cannot hold them. Each is then a commit that the leader
+    /// could have made by itself: the oldest changes, each together with its alert's new state.
+    pub fn commit(
+        &self,
+        stamp: Stamp,
+        commit: &Commit,
+        edit: Option<Edit>,
+    ) -> anyhow::Result<(Packed, bool)> {
+        let mut draft = self.draft(stamp);
+        self.add_settings(&mut draft, commit, edit);
+
+        let changes =
+            &commit.changes[commit.changes.partition_point(|change| change.epoch <= self.stored.epoch)..];
+        let last_changes: HashMap<_, _> =
+            changes.iter().map(|change| ((&change.rule, &change.group), change.epoch)).collect();
+        let mut states: BTreeMap<_, _> = BTreeMap::new();
+        states.extend(commit.alerts.iter().map(|(id, state)| (id, *state)));
+        states.retain(|id, state| self.stored.alerts.get(id) != state.as_ref());
+
+        for change in changes {
+            draft.push_change(change)?;
+            let is_last = last_changes.get(&(&change.rule, &change.group)) == Some(&change.epoch);
+            if is_last && let Some((id, state)) = states.remove_entry(&change.alert()) {
+                draft.push_alert(id, state);
+            }
+            if draft.bytes() >= FULL_BYTES {
+                return Ok((draft.pack()?, false));
+            }
+        }
+        for (id, state) in states {
+            draft.push_alert(id, state);
+            if draft.bytes() >= FULL_BYTES {
+                return Ok((draft.pack()?, false));
+            }
+        }
+        Ok((draft.pack()?, true))
+    }
+
+    fn draft(&self, stamp: Stamp) -> Draft {
+        let mut draft = Draft::new(stamp, self.stored.epoch);
+        if let Some(part) = &self.checkpoint {
+            draft.set_checkpoint(part);
+        }
+        draft
+    }
+
+    fn add_settings(&self, draft: &mut Draft, commit: &Commit, mut edit: Option<Edit>) {
+        let mut credit = |draft: &mut Draft, subject, version| {
+            if let Some(edit) = edit.take_if(|edit| (edit.subject, edit.version) == (subject, version)) {
+                draft.set_edit(edit);
+            }
+        };
+        if let Some(rules) = commit.rules.as_ref().filter(|rules| rules.version != self.stored.rules.version)
+        {
+            draft.set_rules(rules, ended_rules(&self.stored.rules.set, &rules.set));
+            credit(draft, Subject::Rules, rules.version);
+        }
+        if let Some(fleet) = commit.fleet.as_ref().filter(|fleet| **fleet != self.stored.fleet) {
+            draft.set_fleet(fleet);
+            credit(draft, Subject::Fleet, fleet.version);
+        }
+        if let Some(marks) = commit.marks.as_ref().filter(|marks| **marks != self.stored.marks) {
+            draft.set_marks(marks);
+        }
+    }
+}
+
+fn ended_rules(before: &RuleSet, after: &RuleSet) -> Vec<String> {
+    let continuing: HashSet<_> = after.rules().iter().map(|rule| rule.fingerprint).collect();
+    let ended = before.rules().iter().filter(|rule| !continuing.contains(&rule.fingerprint));
+    ended.map(|rule| rule.name.clone()).collect()
+}

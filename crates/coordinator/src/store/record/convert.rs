@@ -1,0 +1,289 @@
+//! Between the protocol's types and their stored form.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Context;
+use safezone_protocol::store::{AlertState, Fleet, Maintenance, Mark, Member, Track, Wait};
+use safezone_protocol::{
+    AlertId, Caveat, Change, Cut, Decision, Epoch, Group, LogId, Mover, Reason, RegionMover, SiteId, Status,
+    Tick,
+};
+use safezone_zones::Undefined;
+
+use super::{CheckpointPart, PackedInputs, Record, schema};
+use crate::json::{Author, Config, Edit, Subject};
+
+pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
+    let shared = Shared { cuts: stored.cuts.into_iter().map(cut).collect(), site_lists: stored.site_lists };
+    let changes = stored.changes.into_iter().map(|change| shared.change(change));
+    let ended_rules = stored.config.iter().flat_map(|config| config.ended_rules.clone()).collect();
+    Ok(Record {
+        stamp: stored.stamp.parse()?,
+        previous: Epoch(stored.previous_epoch),
+        changes: changes.collect::<Result<_, _>>()?,
+        config: stored.config.map(|config| Config { version: config.version, source: config.source }),
+        ended_rules,
+        fleet: stored.fleet.map(|fleet| Arc::new(fleet.into())),
+        marks: stored.marks.map(|marks| Arc::new(marks.into())),
+        alerts: stored.alerts.into_iter().map(read_alert).collect(),
+        checkpoint: stored.checkpoint.map(Into::into),
+        edit: stored.edit.map(Into::into),
+        bytes,
+    })
+}
+
+/// What the changes of one record refer to by index.
+struct Shared {
+    cuts: Vec<(Arc<Cut>, PackedInputs)>,
+    site_lists: Vec<schema::SiteList>,
+}
+
+impl Shared {
+    fn change(&self, stored: schema::Change) -> anyhow::Result<(Change, Option<PackedInputs>)> {
+        let (decision, inputs) = stored.decision.map(|decision| self.decision(decision)).transpose()?.unzip();
+        let status = match (stored.reason, decision) {
+            (Some(reason), partial) => {
+                let list = stored.missing_list.and_then(|index| self.site_lists.get(index as usize));
+                let missing = sites(&list.context("a change names a list that its record lacks")?.sites);
+                Status::Uncertain { reason: reason.into(), missing, partial }
+            }
+            (None, Some(decision)) if stored.is_firing => Status::Firing(decision),
+            (None, decision) => Status::Safe(decision.context("a change has no reason and no decision")?),
+        };
+        let change = Change {
+            epoch: Epoch(stored.epoch),
+            rule: stored.rule,
+            group: read_group(stored.group),
+            rules_version: stored.rules_version,
+            at_unix_ms: stored.at_unix_ms,
+            status,
+        };
+        Ok((change, inputs))
+    }
+
+    fn decision(&self, stored: schema::Decision) -> anyhow::Result<(Decision, PackedInputs)> {
+        let (cut, inputs) =
+            self.cuts.get(stored.cut as usize).context("a change names a cut that its record lacks")?;
+        let site = |schema::Mover { site, moved_by, own_value, .. }| Mover {
+            site: SiteId(site),
+            moved_by,
+            own_value,
+        };
+        let region =
+            |schema::Mover { region, moved_by, own_value, .. }| RegionMover { region, moved_by, own_value };
+        let decision = Decision {
+            value: stored.value,
+            across: stored.across,
+            cut: cut.clone(),
+            movers: stored.movers.into_iter().map(site).collect(),
+            regions: stored.regions.into_iter().map(region).collect(),
+            moved_since: stored.moved_since.map(Tick),
+            sums: postcard::from_bytes(&stored.sums)?,
+            earlier_sums: stored.earlier_sums.as_deref().map(postcard::from_bytes).transpose()?,
+        };
+        Ok((decision, inputs.clone()))
+    }
+}
+
+fn cut(stored: schema::Cut) -> (Arc<Cut>, PackedInputs) {
+    let (tick, fleet_version, excluded) = (Tick(stored.tick), stored.fleet_version, sites(&stored.excluded));
+    (Arc::new(Cut { tick, fleet_version, inputs: Vec::new(), excluded }), PackedInputs(stored.inputs))
+}
+
+fn sites(ids: &[u32]) -> Vec<SiteId> {
+    ids.iter().copied().map(SiteId).collect()
+}
+
+fn label((name, value): (&String, &String)) -> schema::Label {
+    schema::Label { name: name.clone(), value: value.clone() }
+}
+
+pub fn group(group: &Group) -> Vec<schema::Label> {
+    group.0.iter().map(|(name, value)| label((name, value))).collect()
+}
+
+fn read_group(labels: Vec<schema::Label>) -> Group {
+    Group(labels.into_iter().map(|label| (label.name, label.value)).collect())
+}
+
+pub fn alert(id: &AlertId, state: Option<AlertState>) -> schema::Alert {
+    let track = |track: Track| schema::Track {
+        firing: track.firing,
+        wait_since: track.wait.map(|wait| wait.since.0),
+        wait_seen: track.wait.map_or(0, |wait| wait.seen.0),
+    };
+    let state = state.map(|AlertState { fingerprint, whole, partial }| schema::AlertState {
+        fingerprint,
+        whole: track(whole),
+        partial: track(partial),
+    });
+    schema::Alert { rule: id.rule.clone(), group: group(&id.group), state }
+}
+
+fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
+    let track = |track: schema::Track| Track {
+        firing: track.firing,
+        wait: track.wait_since.map(|since| Wait { since: Tick(since), seen: Tick(track.wait_seen) }),
+    };
+    let state = stored.state.map(|schema::AlertState { fingerprint, whole, partial }| AlertState {
+        fingerprint,
+        whole: track(whole),
+        partial: track(partial),
+    });
+    (AlertId { rule: stored.rule, group: read_group(stored.group) }, state)
+}
+
+impl From<&Mover> for schema::Mover {
+    fn from(&Mover { site, moved_by, own_value }: &Mover) -> Self {
+        Self { site: site.0, region: String::new(), moved_by, own_value }
+    }
+}
+
+impl From<&RegionMover> for schema::Mover {
+    fn from(mover: &RegionMover) -> Self {
+        Self { site: 0, region: mover.region.clone(), moved_by: mover.moved_by, own_value: mover.own_value }
+    }
+}
+
+/// A code that is added here must be added to the conversion below as well.
+impl From<&Reason> for schema::Reason {
+    fn from(reason: &Reason) -> Self {
+        let of_site =
+            |code: &str, site: &SiteId| Self { code: code.into(), site: site.0, field: String::new() };
+        let plain = |code| of_site(code, &SiteId(0));
+        match reason {
+            Reason::MissingSites => plain("missing_sites"),
+            Reason::DuplicateSite(site) => of_site("duplicate_site", site),
+            Reason::Flapping(site) => of_site("flapping", site),
+            Reason::Incomplete(site, Caveat::Filling) => of_site("filling", site),
+            Reason::Incomplete(site, Caveat::LacksField(field)) => {
+                Self { field: field.clone(), ..of_site("lacks_field", site) }
+            }
+            Reason::Incomplete(site, Caveat::ShortLog) => of_site("short_log", site),
+            Reason::Incomplete(site, Caveat::LostInput) => of_site("lost_input", site),
+            Reason::Incomplete(site, Caveat::InputBlocked) => of_site("input_blocked", site),
+            Reason::Incomplete(site, Caveat::TooManyGroups) => of_site("too_many_groups", site),
+            Reason::Undefined(Undefined::TooFewRecords) => plain("too_few_records"),
+            Reason::Undefined(Undefined::NoVariance) => plain("no_variance"),
+            Reason::Undefined(Undefined::OutOfDomain) => plain("out_of_domain"),
+            Reason::Unrecognized => plain("unrecognized"),
+        }
+    }
+}
+
+impl From<schema::Reason> for Reason {
+    fn from(stored: schema::Reason) -> Self {
+        let site = SiteId(stored.site);
+        match stored.code.as_str() {
+            "missing_sites" => Self::MissingSites,
+            "duplicate_site" => Self::DuplicateSite(site),
+            "flapping" => Self::Flapping(site),
+            "filling" => Self::Incomplete(site, Caveat::Filling),
+            "lacks_field" => Self::Incomplete(site, Caveat::LacksField(stored.field)),
+            "short_log" => Self::Incomplete(site, Caveat::ShortLog),
+            "lost_input" => Self::Incomplete(site, Caveat::LostInput),
+            "input_blocked" => Self::Incomplete(site, Caveat::InputBlocked),
+            "too_many_groups" => Self::Incomplete(site, Caveat::TooManyGroups),
+            "too_few_records" => Self::Undefined(Undefined::TooFewRecords),
+            "no_variance" => Self::Undefined(Undefined::NoVariance),
+            "out_of_domain" => Self::Undefined(Undefined::OutOfDomain),
+            _ => Self::Unrecognized,
+        }
+    }
+}
+
+impl From<&Fleet> for schema::Fleet {
+    fn from(fleet: &Fleet) -> Self {
+        let member = |Member { name, retired, labels, maintenance }: &Member| schema::Member {
+            name: name.clone(),
+            retired: *retired,
+            labels: labels.iter().map(label).collect(),
+            maintenance_until_unix_ms: maintenance.as_ref().map(|it| it.until_unix_ms),
+            maintenance_reason: maintenance.as_ref().map(|it| it.reason.clone()).unwrap_or_default(),
+        };
+        Self { version: fleet.version, sites: fleet.sites.iter().map(member).collect() }
+    }
+}
+
+impl From<schema::Fleet> for Fleet {
+    fn from(stored: schema::Fleet) -> Self {
+        let member = |stored: schema::Member| Member {
+            name: stored.name,
+            retired: stored.retired,
+            labels: stored.labels.into_iter().map(|label| (label.name, label.value)).collect(),
+            maintenance: stored
+                .maintenance_until_unix_ms
+                .map(|until_unix_ms| Maintenance { until_unix_ms, reason: stored.maintenance_reason }),
+        };
+        Self { version: stored.version, sites: stored.sites.into_iter().map(member).collect() }
+    }
+}
+
+impl From<&BTreeMap<SiteId, Mark>> for schema::Marks {
+    fn from(marks: &BTreeMap<SiteId, Mark>) -> Self {
+        let mark = |(site, &Mark { log, position, tick, lost_through, incarnation }): (&SiteId, &Mark)| {
+            schema::Mark {
+                site: site.0,
+                log: log.0,
+                position,
+                tick: tick.0,
+                lost_through: lost_through.map(|tick| tick.0),
+                incarnation,
+            }
+        };
+        Self { marks: marks.iter().map(mark).collect() }
+    }
+}
+
+impl From<schema::Marks> for BTreeMap<SiteId, Mark> {
+    fn from(stored: schema::Marks) -> Self {
+        let mark = |schema::Mark { site, log, position, tick, lost_through, incarnation }| {
+            let lost_through = lost_through.map(Tick);
+            (SiteId(site), Mark { log: LogId(log), position, tick: Tick(tick), lost_through, incarnation })
+        };
+        stored.marks.into_iter().map(mark).collect()
+    }
+}
+
+impl From<&CheckpointPart> for schema::CheckpointPart {
+    fn from(part: &CheckpointPart) -> Self {
+        let step = |last: &mut u64, epoch: &Epoch| Some(epoch.0 - std::mem::replace(last, epoch.0));
+        Self {
+            is_first: part.is_first,
+            is_last: part.in_force.is_some(),
+            states: part.states.iter().map(|(id, state)| alert(id, Some(*state))).collect(),
+            in_force_steps: part.in_force.iter().flatten().scan(0, step).collect(),
+        }
+    }
+}
+
+impl From<schema::CheckpointPart> for CheckpointPart {
+    fn from(stored: schema::CheckpointPart) -> Self {
+        let add = |epoch: &mut u64, step: &u64| {
+            *epoch = epoch.saturating_add(*step);
+            Some(Epoch(*epoch))
+        };
+        let states = stored.states.into_iter().map(read_alert);
+        Self {
+            is_first: stored.is_first,
+            states: states.filter_map(|(id, state)| Some((id, state?))).collect(),
+            in_force: stored.is_last.then(|| stored.in_force_steps.iter().scan(0, add).collect()),
+        }
+    }
+}
+
+impl From<Edit> for schema::Edit {
+    fn from(Edit { subject, version, at_unix_ms, author, summary, sites }: Edit) -> Self {
+        let is_of_fleet = subject == Subject::Fleet;
+        Self { is_of_fleet, version, at_unix_ms, token: author.token, user: author.user, summary, sites }
+    }
+}
+
+impl From<schema::Edit> for Edit {
+    fn from(stored: schema::Edit) -> Self {
+        let schema::Edit { is_of_fleet, version, at_unix_ms, token, user, summary, sites } = stored;
+        let subject = if is_of_fleet { Subject::Fleet } else { Subject::Rules };
+        Self { subject, version, at_unix_ms, author: Author { token, user }, summary, sites }
+    }
+}

@@ -1,0 +1,151 @@
+//! Builds a record out of the protocol's types, and keeps count of its size.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::Hash;
+use std::sync::Arc;
+
+use prost::Message;
+use safezone_protocol::store::{AlertState, Fleet, Mark, Rules};
+use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, SiteId, Status};
+
+use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
+use crate::json::Edit;
+
+/// What a field's tag and length add to its message, at most.
+const FRAMING_BYTES: usize = 5;
+
+/// A record that is being written.
+pub struct Draft {
+    record: schema::Record,
+    cuts: Table<schema::Cut>,
+    /// Thousands of groups may share one `Arc`, and its inputs are packed only once. Holding the `Arc` keeps its
+    /// address from being reused.
+    cuts_by_address: HashMap<usize, (u32, Arc<Cut>)>,
+    site_lists: Table<schema::SiteList>,
+    bytes: usize,
+}
+
+impl Draft {
+    /// An empty record that follows the change with the epoch `previous`.
+    pub fn new(stamp: Stamp, previous: Epoch) -> Self {
+        let record =
+            schema::Record { stamp: stamp.to_string(), previous_epoch: previous.0, ..Default::default() };
+        let (cuts, cuts_by_address, site_lists) = Default::default();
+        Self { record, cuts, cuts_by_address, site_lists, bytes: 0 }
+    }
+
+    /// Its size so far, before compression.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.cuts.bytes + self.site_lists.bytes
+    }
+
+    pub fn set_rules(&mut self, rules: &Rules, ended_rules: Vec<String>) {
+        let config =
+            schema::Config { version: rules.version, source: rules.set.source().into(), ended_rules };
+        self.record.config = Some(self.count(config));
+    }
+
+    pub fn set_fleet(&mut self, fleet: &Fleet) {
+        self.record.fleet = Some(self.count(fleet.into()));
+    }
+
+    pub fn set_marks(&mut self, marks: &BTreeMap<SiteId, Mark>) {
+        self.record.marks = Some(self.count(marks.into()));
+    }
+
+    pub fn set_checkpoint(&mut self, part: &CheckpointPart) {
+        self.record.checkpoint = Some(self.count(part.into()));
+    }
+
+    pub fn set_edit(&mut self, edit: Edit) {
+        self.record.edit = Some(self.count(edit.into()));
+    }
+
+    pub fn push_alert(&mut self, id: &AlertId, state: Option<AlertState>) {
+        let alert = self.count(convert::alert(id, state));
+        self.record.alerts.push(alert);
+    }
+
+    pub fn push_change(&mut self, change: &Change) -> anyhow::Result<()> {
+        let mut stored = schema::Change {
+            epoch: change.epoch.0,
+            rule: change.rule.clone(),
+            group: convert::group(&change.group),
+            rules_version: change.rules_version,
+            at_unix_ms: change.at_unix_ms,
+            is_firing: matches!(change.status, Status::Firing(_)),
+            decision: change.status.decision().map(|decision| self.decision(decision)).transpose()?,
+            reason: None,
+            missing_list: None,
+        };
+        if let Status::Uncertain { reason, missing, .. } = &change.status {
+            let sites = missing.iter().map(|site| site.0).collect();
+            stored.reason = Some(reason.into());
+            stored.missing_list = Some(self.site_lists.index_of(schema::SiteList { sites })?);
+        }
+        let stored = self.count(stored);
+        self.record.changes.push(stored);
+        Ok(())
+    }
+
+    pub fn pack(self) -> anyhow::Result<Packed> {
+        let (cuts, site_lists) = (self.cuts.into_rows(), self.site_lists.into_rows());
+        Packed::of(&schema::Record { cuts, site_lists, ..self.record })
+    }
+
+    fn decision(&mut self, decision: &Decision) -> anyhow::Result<schema::Decision> {
+        Ok(schema::Decision {
+            value: decision.value,
+            across: decision.across,
+            cut: self.cut_index(&decision.cut)?,
+            movers: decision.movers.iter().map(Into::into).collect(),
+            regions: decision.regions.iter().map(Into::into).collect(),
+            moved_since: decision.moved_since.map(|tick| tick.0),
+            sums: postcard::to_stdvec(&decision.sums)?,
+            earlier_sums: decision.earlier_sums.as_ref().map(postcard::to_stdvec).transpose()?,
+        })
+    }
+
+    fn cut_index(&mut self, cut: &Arc<Cut>) -> anyhow::Result<u32> {
+        let address = Arc::as_ptr(cut).addr();
+        if let Some((index, _)) = self.cuts_by_address.get(&address) {
+            return Ok(*index);
+        }
+        let index = self.cuts.index_of(schema::Cut {
+            tick: cut.tick.0,
+            fleet_version: cut.fleet_version,
+            inputs: PackedInputs::of(&cut.inputs)?.0,
+            excluded: cut.excluded.iter().map(|site| site.0).collect(),
+        })?;
+        self.cuts_by_address.insert(address, (index, cut.clone()));
+        Ok(index)
+    }
+
+    fn count<M: Message>(&mut self, message: M) -> M {
+        self.bytes += message.encoded_len() + FRAMING_BYTES;
+        message
+    }
+}
+
+/// Messages that are stored once each, and referred to by index.
+#[derive(Default)]
+struct Table<M> {
+    indexes: HashMap<M, u32>,
+    bytes: usize,
+}
+
+impl<M: Message + Eq + Hash> Table<M> {
+    fn index_of(&mut self, message: M) -> anyhow::Result<u32> {
+        let next = u32::try_from(self.indexes.len())?;
+        Ok(*self.indexes.entry(message).or_insert_with_key(|message| {
+            self.bytes += message.encoded_len() + FRAMING_BYTES;
+            next
+        }))
+    }
+
+    fn into_rows(self) -> Vec<M> {
+        let mut rows: Vec<_> = self.indexes.into_iter().collect();
+        rows.sort_by_key(|(_, index)| *index);
+        rows.into_iter().map(|(message, _)| message).collect()
+    }
+}

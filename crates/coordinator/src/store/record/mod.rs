@@ -1,0 +1,104 @@
+//! The store is a log of records: one for each claim, and one or more for each commit.
+//!
+//! A record is one byte that names its format, and then a compressed Protocol Buffers message. The messages in
+//! `schema` are apart from the protocol's types, so those can change without changing what is stored.
+
+mod convert;
+mod draft;
+mod inputs;
+mod schema;
+mod stamp;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use prost::Message;
+use safezone_protocol::store::{AlertState, Fleet, Mark};
+use safezone_protocol::{AlertId, Change, Epoch, SiteId};
+
+pub use self::draft::Draft;
+pub use self::inputs::PackedInputs;
+pub use self::stamp::Stamp;
+use crate::json::{Config, Edit};
+
+/// The first byte of every record. A new field does not raise it, since older releases skip fields that they do
+/// not know. Only a change that they would misread does.
+const FORMAT: u8 = 2;
+
+/// The most that a record or a note may unpack to.
+const UNPACKED_BYTES_MAX: usize = 256 << 20;
+
+/// What one transaction wrote.
+#[derive(Debug)]
+pub struct Record {
+    pub stamp: Stamp,
+    /// The last epoch before this record. It shows a reader where history has a hole.
+    pub previous: Epoch,
+    /// The changes. Each one's cut has its inputs taken out, and left packed beside it.
+    pub changes: Vec<(Change, Option<PackedInputs>)>,
+    pub config: Option<Config>,
+    /// The rules that `config` removes or gives another meaning.
+    pub ended_rules: BTreeSet<String>,
+    pub fleet: Option<Arc<Fleet>>,
+    pub marks: Option<Arc<BTreeMap<SiteId, Mark>>>,
+    pub alerts: Vec<(AlertId, Option<AlertState>)>,
+    pub checkpoint: Option<CheckpointPart>,
+    /// Who changed the rules or the fleet.
+    pub edit: Option<Edit>,
+    /// Its size before compression.
+    pub bytes: usize,
+}
+
+/// One record's share of a checkpoint. It describes the store as it was just before that record.
+#[derive(Debug)]
+pub struct CheckpointPart {
+    pub is_first: bool,
+    /// The next states, in the order of their ids.
+    pub states: Vec<(AlertId, AlertState)>,
+    /// In the last part only: the epochs of all the changes that are still in force.
+    pub in_force: Option<BTreeSet<Epoch>>,
+}
+
+/// A record in its binary form.
+#[derive(Clone, Debug)]
+pub struct Packed(pub Bytes);
+
+impl Packed {
+    fn of(record: &schema::Record) -> anyhow::Result<Self> {
+        Ok(Self([&[FORMAT], &compress(&record.encode_to_vec())?[..]].concat().into()))
+    }
+
+    pub fn unpack(&self) -> anyhow::Result<Record> {
+        let compressed = match self.0.split_first() {
+            Some((&FORMAT, compressed)) => compressed,
+            Some((&format, _)) if format > FORMAT => {
+                bail!(
+                    "the store has format {format}, and this release reads {FORMAT}; upgrade this coordinator"
+                )
+            }
+            _ => bail!(
+                "the store was written before formats had versions; start with an empty --data or a new \
+                 --etcd-prefix, and give the running rules and fleet as flags"
+            ),
+        };
+        let read = || {
+            let plain = decompress(compressed)?;
+            convert::record(schema::Record::decode(&plain[..])?, plain.len())
+        };
+        read().context("a stored record is damaged")
+    }
+}
+
+/// Compresses with a checksum, because redb verifies its own only after a crash.
+pub fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.include_checksum(true)?;
+    compressor.compress(plain)
+}
+
+pub fn decompress(compressed: &[u8]) -> std::io::Result<Vec<u8>> {
+    let size = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten().unwrap_or(0);
+    zstd::bulk::decompress(compressed, usize::try_from(size).unwrap_or(usize::MAX).min(UNPACKED_BYTES_MAX))
+}

@@ -1,0 +1,244 @@
+//! The stored form of a record, as Protocol Buffers messages.
+//!
+//! Coordinators of two releases share one store during an upgrade. So a field may be added under a new tag, provided
+//! that an older release is still right to ignore it. A tag is never reused, and its meaning never changes.
+
+use prost::Message;
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Record {
+    #[prost(string, tag = "1")]
+    pub stamp: String,
+    #[prost(uint64, tag = "2")]
+    pub previous_epoch: u64,
+    #[prost(message, repeated, tag = "3")]
+    pub changes: Vec<Change>,
+    /// Changes refer to these by index, so that any number of groups store a cut once.
+    #[prost(message, repeated, tag = "4")]
+    pub cuts: Vec<Cut>,
+    /// The same for lists of missing sites.
+    #[prost(message, repeated, tag = "5")]
+    pub site_lists: Vec<SiteList>,
+    #[prost(message, optional, tag = "6")]
+    pub config: Option<Config>,
+    #[prost(message, optional, tag = "7")]
+    pub fleet: Option<Fleet>,
+    #[prost(message, optional, tag = "8")]
+    pub marks: Option<Marks>,
+    #[prost(message, repeated, tag = "9")]
+    pub alerts: Vec<Alert>,
+    #[prost(message, optional, tag = "10")]
+    pub checkpoint: Option<CheckpointPart>,
+    #[prost(message, optional, tag = "11")]
+    pub edit: Option<Edit>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Label {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(string, tag = "2")]
+    pub value: String,
+}
+
+/// With a `reason` it is UNCERTAIN, and its decision is the partial finding.
+#[derive(Clone, PartialEq, Message)]
+pub struct Change {
+    #[prost(uint64, tag = "1")]
+    pub epoch: u64,
+    #[prost(string, tag = "2")]
+    pub rule: String,
+    #[prost(message, repeated, tag = "3")]
+    pub group: Vec<Label>,
+    #[prost(uint64, tag = "4")]
+    pub rules_version: u64,
+    #[prost(uint64, tag = "5")]
+    pub at_unix_ms: u64,
+    #[prost(bool, tag = "6")]
+    pub is_firing: bool,
+    #[prost(message, optional, tag = "7")]
+    pub decision: Option<Decision>,
+    #[prost(message, optional, tag = "8")]
+    pub reason: Option<Reason>,
+    #[prost(uint32, optional, tag = "9")]
+    pub missing_list: Option<u32>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Reason {
+    #[prost(string, tag = "1")]
+    pub code: String,
+    #[prost(uint32, tag = "2")]
+    pub site: u32,
+    #[prost(string, tag = "3")]
+    pub field: String,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Decision {
+    #[prost(double, optional, tag = "1")]
+    pub value: Option<f64>,
+    #[prost(bool, tag = "2")]
+    pub across: bool,
+    #[prost(uint32, tag = "3")]
+    pub cut: u32,
+    #[prost(message, repeated, tag = "4")]
+    pub movers: Vec<Mover>,
+    #[prost(message, repeated, tag = "5")]
+    pub regions: Vec<Mover>,
+    #[prost(uint64, optional, tag = "6")]
+    pub moved_since: Option<u64>,
+    /// Protocol Buffers has no 128-bit integer, so sums are a list of zigzag varints in postcard's encoding.
+    #[prost(bytes, tag = "7")]
+    pub sums: Vec<u8>,
+    #[prost(bytes, optional, tag = "8")]
+    pub earlier_sums: Option<Vec<u8>>,
+}
+
+/// A site or a region.
+#[derive(Clone, PartialEq, Message)]
+pub struct Mover {
+    #[prost(uint32, tag = "1")]
+    pub site: u32,
+    #[prost(string, tag = "2")]
+    pub region: String,
+    #[prost(double, tag = "3")]
+    pub moved_by: f64,
+    #[prost(double, optional, tag = "4")]
+    pub own_value: Option<f64>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, Message)]
+pub struct Cut {
+    #[prost(uint64, tag = "1")]
+    pub tick: u64,
+    #[prost(uint64, tag = "2")]
+    pub fleet_version: u64,
+    /// See [`super::PackedInputs`].
+    #[prost(bytes = "bytes", tag = "3")]
+    pub inputs: bytes::Bytes,
+    #[prost(uint32, repeated, tag = "4")]
+    pub excluded: Vec<u32>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, Message)]
+pub struct SiteList {
+    #[prost(uint32, repeated, tag = "1")]
+    pub sites: Vec<u32>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Config {
+    #[prost(uint64, tag = "1")]
+    pub version: u64,
+    #[prost(string, tag = "2")]
+    pub source: String,
+    #[prost(string, repeated, tag = "3")]
+    pub ended_rules: Vec<String>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Fleet {
+    #[prost(uint64, tag = "1")]
+    pub version: u64,
+    #[prost(message, repeated, tag = "2")]
+    pub sites: Vec<Member>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Member {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(bool, tag = "2")]
+    pub retired: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub labels: Vec<Label>,
+    #[prost(uint64, optional, tag = "4")]
+    pub maintenance_until_unix_ms: Option<u64>,
+    #[prost(string, tag = "5")]
+    pub maintenance_reason: String,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Marks {
+    #[prost(message, repeated, tag = "1")]
+    pub marks: Vec<Mark>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Mark {
+    #[prost(uint32, tag = "1")]
+    pub site: u32,
+    #[prost(fixed64, tag = "2")]
+    pub log: u64,
+    #[prost(uint64, tag = "3")]
+    pub position: u64,
+    #[prost(uint64, tag = "4")]
+    pub tick: u64,
+    #[prost(uint64, optional, tag = "5")]
+    pub lost_through: Option<u64>,
+    #[prost(fixed64, tag = "6")]
+    pub incarnation: u64,
+}
+
+/// With no `state`, it removes the alert's state.
+#[derive(Clone, PartialEq, Message)]
+pub struct Alert {
+    #[prost(string, tag = "1")]
+    pub rule: String,
+    #[prost(message, repeated, tag = "2")]
+    pub group: Vec<Label>,
+    #[prost(message, optional, tag = "3")]
+    pub state: Option<AlertState>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct AlertState {
+    #[prost(fixed64, tag = "1")]
+    pub fingerprint: u64,
+    #[prost(message, required, tag = "2")]
+    pub whole: Track,
+    #[prost(message, required, tag = "3")]
+    pub partial: Track,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Track {
+    #[prost(bool, tag = "1")]
+    pub firing: bool,
+    #[prost(uint64, optional, tag = "2")]
+    pub wait_since: Option<u64>,
+    #[prost(uint64, tag = "3")]
+    pub wait_seen: u64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct CheckpointPart {
+    #[prost(bool, tag = "1")]
+    pub is_first: bool,
+    #[prost(bool, tag = "2")]
+    pub is_last: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub states: Vec<Alert>,
+    /// Rising epochs, each as its distance from the one before.
+    #[prost(uint64, repeated, tag = "4")]
+    pub in_force_steps: Vec<u64>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Edit {
+    #[prost(bool, tag = "1")]
+    pub is_of_fleet: bool,
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
+    #[prost(uint64, tag = "3")]
+    pub at_unix_ms: u64,
+    #[prost(string, optional, tag = "4")]
+    pub token: Option<String>,
+    #[prost(string, optional, tag = "5")]
+    pub user: Option<String>,
+    #[prost(string, tag = "6")]
+    pub summary: String,
+    #[prost(string, repeated, tag = "7")]
+    pub sites: Vec<String>,
+}

@@ -1,0 +1,72 @@
+//! The changes that are still in force. They are kept whatever their age.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use safezone_protocol::{Change, Epoch, Group};
+
+use super::Published;
+
+/// The last change of each rule, and of each group that has more to say than its rule does.
+#[derive(Debug, Default)]
+pub struct Statuses {
+    rules: BTreeMap<String, BTreeMap<Group, Arc<Published>>>,
+    /// The version of the last change of rules, and the rules that it removed or redefined.
+    ended: (u64, BTreeSet<String>),
+}
+
+impl Statuses {
+    /// A rule's own last change.
+    pub fn of_rule(&self, rule: &str) -> Option<&Arc<Published>> {
+        self.of_group(rule, &Group::default())
+    }
+
+    pub fn of_group(&self, rule: &str, group: &Group) -> Option<&Arc<Published>> {
+        self.rules.get(rule)?.get(group)
+    }
+
+    /// Those of a rule's groups, in the order of their values.
+    pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Arc<Published>> {
+        let all = self.rules.get(rule).into_iter().flat_map(BTreeMap::values);
+        all.filter(|last| !last.change.group.is_empty())
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Published>> {
+        self.rules.values().flat_map(BTreeMap::values)
+    }
+
+    pub(super) fn update(&mut self, published: &Arc<Published>) {
+        let change = &published.change;
+        // One commit can hold both a new definition and the last changes under the old one.
+        if change.rules_version < self.ended.0 && self.ended.1.contains(&change.rule) {
+            return;
+        }
+        let statuses = self.rules.entry(change.rule.clone()).or_default();
+        if stays_in_force(change) {
+            statuses.insert(change.group.clone(), published.clone());
+        } else {
+            statuses.remove(&change.group);
+        }
+    }
+
+    /// A status says nothing about a rule that has since been removed, or given another meaning.
+    pub(super) fn end(&mut self, version: u64, rules: BTreeSet<String>) {
+        self.rules.retain(|name, _| !rules.contains(name));
+        self.ended = (version, rules);
+    }
+
+    /// Drops the changes that a checkpoint does not list: whatever replaced them may have been deleted.
+    pub(super) fn keep_only(&mut self, in_force: &BTreeSet<Epoch>) {
+        self.rules.retain(|_, statuses| {
+            statuses.retain(|_, last| in_force.contains(&last.change.epoch));
+            !statuses.is_empty()
+        });
+    }
+}
+
+/// Keys come from outside, so a group with a key is kept only while it is across. After that its status follows from
+/// its rule's. Groups of site labels alone are few, and each has a status of its own.
+fn stays_in_force(change: &Change) -> bool {
+    change.group.0.iter().all(|(name, _)| name.starts_with("site."))
+        || change.status.decision().is_some_and(|decision| decision.across)
+}

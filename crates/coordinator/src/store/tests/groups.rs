@@ -1,0 +1,172 @@
+//! Thousands of groups, and the states of their alerts.
+
+use std::time::Instant;
+
+use safezone_protocol::store::{AlertState, Maintenance, Track, Wait};
+use safezone_protocol::{AlertId, Caveat, Group, Mover, Reason, RegionMover};
+
+use super::embedded::open;
+use super::*;
+
+fn customer(number: u64) -> AlertId {
+    AlertId { rule: "a".into(), group: Group(vec![("customer".into(), format!("customer-{number}"))]) }
+}
+
+/// These customers start or stop firing, on one cut of 800 sites. `after` counts the term's earlier changes.
+pub fn turn(term: u64, after: u64, customers: impl IntoIterator<Item = u64>, firing: bool) -> Commit {
+    let (mut commit, cut) = (commit(term, &[]), cut(800, 0));
+    for (count, number) in (after + 1..).zip(customers) {
+        let real = |salt| noise((number, count, salt)) as f64 / u64::MAX as f64;
+        let mover =
+            |nth| Mover { site: SiteId(nth), moved_by: real(2 * nth), own_value: Some(real(2 * nth + 1)) };
+        let decision = Decision {
+            value: Some(real(99)),
+            across: firing,
+            cut: cut.clone(),
+            movers: (0..5).map(mover).collect(),
+            sums: vec![(noise(number) % 1_000_000).into(), (noise(count) % 50_000).into()],
+            ..Decision::default()
+        };
+        let status = if firing { Status::Firing(decision) } else { Status::Safe(decision) };
+        let id = customer(number);
+        commit.changes.push(Change {
+            group: id.group.clone(),
+            status,
+            ..change("a", epoch(term, count), cut.clone())
+        });
+        let state = AlertState { whole: Track { firing, wait: None }, ..AlertState::default() };
+        commit.alerts.push((id, firing.then_some(state)));
+    }
+    commit
+}
+
+/// The groups that have a status, and the alerts that have a state.
+fn in_force(author: &Author) -> (Vec<AlertId>, Vec<AlertId>) {
+    let copy = author.store.copy();
+    (
+        copy.statuses.of_groups("a").map(|last| last.change.alert()).collect(),
+        copy.stored.alerts.keys().cloned().collect(),
+    )
+}
+
+#[test]
+fn a_thousand_groups_store_their_cut_once() {
+    let bytes = record(Stamp::default(), &turn(5, 0, 0..1000, true)).0.len();
+    let cut_bytes = record(Stamp::default(), &turn(5, 0, 0..1, true)).0.len();
+    assert!(bytes < cut_bytes + 1000 * 130, "{bytes} bytes, where the cut alone takes {cut_bytes}");
+}
+
+#[tokio::test]
+async fn a_group_that_recovered_does_not_fire_again_in_a_replica_that_starts_after_a_sweep() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), Retention { changes: 10, ..AMPLE }).await;
+    assert!(author.claims(0, 5).await);
+    // Customer 0 goes on firing, and so keeps the record alive in which all the others fired too.
+    assert!(author.commits(turn(5, 0, 0..600, true)).await);
+    assert!(author.commits(turn(5, 600, 1..600, false)).await);
+    assert!(author.commits(turn(5, 1200, 7000..7020, true)).await);
+    assert!(author.commits(turn(5, 1300, 7000..7020, false)).await);
+    assert_eq!(author.store.sweep().await, 1, "the record of the first recovery");
+    drop(author);
+
+    let author = open(directory.path(), AMPLE).await;
+    assert_eq!(in_force(&author), (vec![customer(0)], vec![customer(0)]));
+}
+
+#[tokio::test]
+async fn a_new_leader_gets_every_state_whenever_the_last_one_stopped() {
+    let directory = tempfile::tempdir().unwrap();
+    let retention = Retention { changes: 10, ..AMPLE };
+    let mut author = open(directory.path(), retention).await;
+    assert!(author.claims(0, 1).await && author.commits(turn(1, 0, 0..10_000, true)).await);
+    // These states take six parts of a checkpoint, so the first few leaders stop in the middle of one.
+    for term in 2..10 {
+        assert!(author.claims(term - 1, term).await);
+        for count in 2..term {
+            assert!(author.commits(turn(term, count, [term * 1000 + count], false)).await);
+        }
+        let states = author.store.stored().alerts;
+        author.store.sweep().await;
+        drop(author);
+        author = open(directory.path(), retention).await;
+        assert!(author.store.stored().alerts == states, "term {term}");
+    }
+    assert_eq!(author.store.stored().alerts.len(), 10_000 - 28);
+}
+
+#[tokio::test]
+async fn the_groups_of_a_redefined_rule_lose_their_statuses() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await && author.commits(turn(5, 0, 0..3, true)).await);
+    assert!(author.commits(Commit { rules: Some(rules(2)), ..turn(5, 3, 3..4, true) }).await);
+    assert_eq!(in_force(&author).0, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ten_thousand_groups_fire_at_once_on_etcd_and_a_stream_misses_none() {
+    let mut cluster = etcd::lay_out();
+    etcd::start(&mut cluster).await;
+    let (mut leader, standby) =
+        (etcd::replica(&cluster, 0, seed(4)).await, etcd::replica(&cluster, 1, seed(4)).await);
+    assert!(leader.claims(0, 5).await);
+    let mut after = 0;
+    for groups in [1000, 10_000] {
+        let (commit, began) = (turn(5, after, after..after + groups, true), Instant::now());
+        assert!(leader.commits(commit).await);
+        etcd::learns(&standby, epoch(5, after + groups)).await;
+        println!("{groups} groups were committed and copied in {:.0?}", began.elapsed());
+        let expected = (after + 1..=after + groups).map(|count| epoch(5, count)).collect();
+        assert!(standby.changes_after(if after == 0 { Epoch(0) } else { epoch(5, after) }) == Ok(expected));
+        after += groups;
+    }
+    let (statuses, states) = in_force(&standby);
+    assert!(statuses.len() == 11_000 && statuses == states);
+}
+
+/// A commit with something in every field.
+fn specimen() -> Commit {
+    let mut commit = turn(5, 0, 0..1, true);
+    let cut = Arc::new(Cut { excluded: vec![SiteId(2)], ..Cut::clone(&cut(0, 0)) });
+    let partial = Decision {
+        value: Some(0.25),
+        across: true,
+        cut,
+        movers: vec![Mover { site: SiteId(1), moved_by: -0.5, own_value: Some(2.0) }],
+        regions: vec![RegionMover { region: "eu".into(), moved_by: 0.125, own_value: None }],
+        moved_since: Some(Tick(9)),
+        sums: vec![i128::MAX, -1],
+        earlier_sums: Some(vec![0, 7]),
+    };
+    let reason = Reason::Incomplete(SiteId(3), Caveat::LacksField("x".into()));
+    commit.changes[0].status = Status::Uncertain { reason, missing: vec![SiteId(0)], partial: Some(partial) };
+    let waiting = Track { firing: false, wait: Some(Wait { since: Tick(5), seen: Tick(8) }) };
+    let state = AlertState { fingerprint: 77, whole: Track { firing: true, wait: None }, partial: waiting };
+    commit.alerts[0].1 = Some(state);
+    let mut fleet = Fleet::of(["oslo".to_owned()]);
+    fleet.sites[0].labels.insert("region".into(), "eu".into());
+    fleet.sites[0].maintenance = Some(Maintenance { until_unix_ms: 12, reason: "disks".into() });
+    Commit { fleet: Some(Arc::new(fleet)), ..commit }
+}
+
+/// The bytes were written by the first release of this format. Do not replace them: every later one must read them.
+#[test]
+fn a_record_of_an_earlier_release_still_reads_the_same() {
+    let commit = specimen();
+    for packed in [record(Stamp::default(), &commit), Packed(include_bytes!("format-2.bin")[..].into())] {
+        let read = packed.unpack().unwrap();
+        assert_eq!((&read.changes[0].0, read.alerts), (&commit.changes[0], commit.alerts.clone()));
+        assert_eq!(read.fleet, commit.fleet);
+    }
+}
+
+#[test]
+fn a_field_that_a_newer_release_added_is_skipped() {
+    use crate::store::record::{compress, decompress};
+
+    let packed = record(Stamp::default(), &specimen());
+    let field_99 = [0x98, 0x06, 0x01];
+    let newer = [decompress(&packed.0[1..]).unwrap(), field_99.into()].concat();
+    let newer = Packed([&packed.0[..1], &compress(&newer).unwrap()].concat().into());
+    assert_eq!(newer.unpack().unwrap().changes[0].0, specimen().changes[0]);
+}
