@@ -10,13 +10,14 @@ use std::hash::{BuildHasher, RandomState};
 
 use hashbrown::HashTable;
 use safezone_protocol::Tick;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 /// Entries that newer batches of their streams have replaced are cleared away once they outnumber the rest by this.
 const REPLACED_SLACK: usize = 1024;
 
 /// A 96-bit hash of a stream's name, and then a batch's number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Key(pub [u8; 16]);
 
 impl Key {
@@ -40,7 +41,7 @@ impl Key {
 }
 
 /// How much of a batch could not be used.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlawCounts {
     pub rejected: u32,
     pub late: u32,
@@ -48,7 +49,7 @@ pub struct FlawCounts {
 }
 
 /// What became of a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub accepted: u32,
     pub flaws: FlawCounts,
@@ -83,6 +84,11 @@ pub struct Keys {
 impl Keys {
     pub fn count(&self) -> usize {
         self.index.len()
+    }
+
+    /// In the order of the log.
+    pub fn iter(&self) -> impl Iterator<Item = (Key, Receipt)> {
+        self.entries.iter().copied()
     }
 
     pub fn look_up(&self, key: Key) -> Seen {

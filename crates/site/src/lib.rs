@@ -4,7 +4,7 @@
 //!
 //! - `http` turns request bodies into packed columns and sums.
 //! - `writer` stamps those in groups, appends them to the `log`, and answers once they are durable.
-//!   It alone writes to the disk.
+//!   It alone writes to the disk, but for a `checkpoint` now and then.
 //! - `uplink` seals each tick and runs the protocol.
 //!
 //! They meet in the [`ledger`], which holds the [`window`]. Those two have no I/O, and the simulator drives them too.
@@ -12,6 +12,7 @@
 #![cfg_attr(fuzzing, allow(missing_docs))]
 
 pub mod audit;
+mod checkpoint;
 mod clock;
 mod daemon;
 mod files;
@@ -33,6 +34,8 @@ mod writer;
 
 use std::sync::{Mutex, MutexGuard};
 
+#[cfg(fuzzing)]
+pub use checkpoint::Checkpoint;
 pub use daemon::{SiteArgs, run};
 pub use http::ingest::Answer;
 #[cfg(fuzzing)]

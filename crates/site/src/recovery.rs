@@ -8,6 +8,7 @@ use safezone_protocol::site::Boot;
 use safezone_protocol::{Now, Tick};
 use safezone_rules::{Batch, RuleSet};
 
+use crate::checkpoint::Checkpoint;
 use crate::clock::Clock;
 use crate::keys::{Keys, Receipt};
 use crate::ledger::Ledger;
@@ -22,16 +23,31 @@ pub struct Recovered {
     pub core: Core,
     pub keys: Keys,
     pub catalog: Catalog,
+    /// The segments that the checkpoint made it needless to read.
+    pub unread: Vec<Segment>,
 }
 
-/// Reads and checks the whole log, and trims what a crash tore. Any other loss is saved in `state` first.
+/// The checkpoint that a start can go on from, and its size. Without one it reads the whole log.
+pub fn usable_checkpoint(data: &Path, rules: &Arc<RuleSet>, state: &State) -> Option<(Checkpoint, u64)> {
+    let found = Checkpoint::read(data, rules).inspect_err(|error| {
+        tracing::error!(reason = format!("{error:#}"), "cannot use the checkpoint, so the whole log is read");
+    });
+    let removed = state.removed.unwrap_or_default().position;
+    found.ok()?.filter(|(found, _)| found.window.log() == state.log && found.window.position() >= removed)
+}
+
+/// Reads and checks the log from the checkpoint on, and trims what a crash tore. Any other loss is saved in `state`
+/// first.
 pub fn recover(
     dir: &Path,
+    checkpoint: Option<Checkpoint>,
     rules: &Arc<RuleSet>,
     state: &mut StateFile,
     machine: Machine,
 ) -> anyhow::Result<Recovered> {
     let mut replay = Replay::new(rules, state.get());
+    checkpoint.into_iter().for_each(|checkpoint| replay.skip_to(checkpoint, dir));
+    let unread = replay.catalog.segments.iter().cloned().collect();
     let mut buffer = Vec::new();
     for segment in Segment::list(dir)? {
         let path = segment.path.clone();
@@ -54,9 +70,10 @@ pub fn recover(
 
     let Replay { mut ledger, keys, catalog, last, .. } = replay;
     let state = state.get();
-    if ledger.rules(at(last.tick)).source() != rules.source() {
+    let reached = last.tick.max(ledger.window().tick());
+    if ledger.rules(at(reached)).source() != rules.source() {
         ledger.install(Arc::clone(rules));
-        ledger.rules(at(last.tick + 1));
+        ledger.rules(at(reached + 1));
     }
     ledger.resume(sealed, last.position.max(state.position));
     ledger.window().renew_log(state.log);
@@ -70,7 +87,7 @@ pub fn recover(
         term: state.term,
         rules: Arc::clone(ledger.rules(now)),
     });
-    Ok(Recovered { core: Core { machine, ledger, clock, boot }, keys, catalog })
+    Ok(Recovered { core: Core { machine, ledger, clock, boot }, keys, catalog, unread })
 }
 
 /// The last tick that an earlier process can have sealed, and a clock that goes on from that process's.
@@ -94,7 +111,9 @@ struct Replay {
     ledger: Ledger,
     keys: Keys,
     catalog: Catalog,
-    /// The last batch that has been read or was removed.
+    /// The position of the last batch that the checkpoint has counted.
+    counted: u64,
+    /// The last batch that has been read, skipped or removed.
     last: Place,
     /// The last batch that is missing before it. Its tick is the latest that it can have had.
     gap: Option<Place>,
@@ -115,9 +134,25 @@ impl Replay {
             keys: Keys::default(),
             catalog: Catalog { removed: state.removed, ..Catalog::default() },
             last: state.removed.unwrap_or_default(),
+            counted: 0,
             gap: None,
             tails: Vec::new(),
             last_frame: Vec::new(),
+        }
+    }
+
+    fn skip_to(&mut self, Checkpoint { window, keys, segments }: Checkpoint, dir: &Path) {
+        self.counted = window.position();
+        self.ledger = Ledger::new(window);
+        keys.into_iter().for_each(|(key, receipt)| self.keys.insert(key, receipt));
+        let removed = self.last.position;
+        for extent in
+            segments.into_iter().filter(|extent| extent.first.position > removed && extent.bytes > 0)
+        {
+            let segment =
+                Segment { last: extent.last, bytes: extent.bytes, ..Segment::new(dir, extent.first) };
+            self.catalog.segments.push_back(segment);
+            self.last = extent.last;
         }
     }
 
@@ -125,12 +160,23 @@ impl Replay {
         if self.catalog.removed.is_some_and(|removed| segment.first.position <= removed.position) {
             return Ok(segment.remove()?);
         }
+        if segment.first.position <= self.last.position.min(self.counted) {
+            return Ok(());
+        }
         segment.read(buffer)?;
         let contents = Contents::parse(buffer);
-        if let (Some(header), Some(first)) = (contents.header, contents.groups.first()) {
+        if let Some(header) = contents.header.filter(|_| !contents.groups.is_empty()) {
             self.check_order(&contents.groups)?;
-            let rules = self.follow_rules(&segment, header, first.tick)?;
-            self.sum_up(&contents.groups, &rules)?;
+            let new =
+                &contents.groups[contents.groups.partition_point(|group| group.first <= self.counted)..];
+            if let Some(first) = new.first() {
+                ensure!(
+                    first.tick >= self.ledger.open_tick(),
+                    "it does not go with the checkpoint; remove that"
+                );
+                let rules = self.follow_rules(&segment, header, first.tick)?;
+                self.sum_up(new, &rules)?;
+            }
             (segment.last, segment.bytes) = (self.last, contents.intact_bytes as u64);
             self.tails.clear();
             self.last_frame = buffer[contents.last_group_at..contents.intact_bytes].to_vec();
@@ -159,7 +205,7 @@ impl Replay {
             }
             for (batch, position) in group.batches.iter().zip(group.first..) {
                 let (accepted, flaws, tick) = (batch.accepted, batch.flaws, group.tick);
-                if let Some(key) = batch.key {
+                if let Some(key) = batch.key.filter(|_| position > self.counted) {
                     self.keys.insert(key, Receipt { accepted, flaws, tick, position });
                 }
                 self.last = Place { tick, position };
@@ -199,12 +245,13 @@ impl Replay {
     /// The loss that the log shows and the state does not yet. A lost end can have had ticks up to `open`.
     fn news_of_loss(&self, state: &State, open: Tick) -> Option<Place> {
         let known = state.lost.map_or(0, |lost| lost.position);
-        let end = Place { tick: open.max(self.last.tick), position: self.last.position.max(state.position) };
+        let reached = state.position.max(self.counted);
+        let end = Place { tick: open.max(self.last.tick), position: self.last.position.max(reached) };
         // A segment is begun only when the one before is whole, so a crash tears the very last alone.
         let tail_is_damaged = self.tails.split_last().is_some_and(|(last, earlier)| {
             *last == Tail::Damaged || earlier.iter().any(|tail| *tail != Tail::Clean)
         });
-        if tail_is_damaged || state.position > self.last.position.max(known) {
+        if tail_is_damaged || reached > self.last.position.max(known) {
             return Some(end);
         }
         self.gap.filter(|gap| gap.position > known)

@@ -63,21 +63,21 @@ enum Entry {
 }
 
 impl Ledger {
-    /// A ledger over a window that is still empty. Call [`Self::replay`] for what the log holds, and then
-    /// [`Self::resume`].
+    /// Goes on from a window that is empty or comes from a checkpoint. Call [`Self::replay`] for the rest of what
+    /// the log holds, and then [`Self::resume`].
     pub fn new(window: Window) -> Self {
         Self {
             rules: Arc::clone(window.rules()),
-            window,
             next_rules: None,
             unsynced: VecDeque::new(),
             durable: VecDeque::new(),
             acks: VecDeque::new(),
             horizon: Horizon::default(),
-            unsealed: Tick(0),
-            open: Tick(0),
-            stamped: None,
-            position: 0,
+            unsealed: window.tick(),
+            open: window.tick(),
+            stamped: (window.position() > 0).then(|| window.tick()),
+            position: window.position(),
+            window,
         }
     }
 

@@ -4,6 +4,7 @@ pub mod columns;
 pub mod format;
 pub mod frame;
 pub mod reread;
+pub mod scrub;
 mod segment;
 mod translate;
 
@@ -21,6 +22,8 @@ pub use segment::{Place, Segment};
 use crate::ledger::Unsynced;
 use crate::lock;
 
+/// The log keeps the records of a window, but for no longer than this. Beyond it, checkpoints keep their sums.
+pub const RECORD_TICKS: u64 = 6000;
 /// A segment is read whole, so this is also the memory that a restart or an audit takes.
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// A quiet site closes its segments too, so that old records are removed.
@@ -41,13 +44,19 @@ impl Catalog {
     }
 
     /// The last batch of the segments that should go: those that end before `keep_from`, and, while the log is
-    /// larger than `max_bytes`, those that end before `need_from`.
-    pub fn removable(&self, keep_from: Tick, need_from: Tick, max_bytes: u64) -> Option<Place> {
+    /// larger than `max_bytes`, those that end before `need_from`. None goes that has a batch after `position`.
+    pub fn removable(
+        &self,
+        keep_from: Tick,
+        need_from: Tick,
+        max_bytes: u64,
+        position: u64,
+    ) -> Option<Place> {
         let mut bytes = self.bytes();
         let old = self.segments.iter().take_while(|segment| {
             let limit = if bytes > max_bytes { need_from } else { keep_from };
             bytes -= segment.bytes;
-            segment.last.tick < limit
+            segment.last.tick < limit && segment.last.position <= position
         });
         old.last().map(|segment| segment.last)
     }

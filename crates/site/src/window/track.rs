@@ -1,5 +1,6 @@
 //! The panes of one length, and their running totals over each lookback that slides in steps of that length.
 
+use bytes::Bytes;
 use safezone_protocol::Tick;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +34,7 @@ struct Total {
 pub(super) struct SavedPane {
     until: Tick,
     first: u64,
-    sums: Vec<u8>,
+    sums: Bytes,
 }
 
 impl Track {
@@ -96,7 +97,7 @@ impl Track {
         let saved = |head: Head, pane: &[i128]| {
             let mut sums = Vec::new();
             pane.iter().for_each(|&sum| varint::put_signed(&mut sums, sum));
-            SavedPane { until: head.tick, first: head.position, sums }
+            SavedPane { until: head.tick, first: head.position, sums: sums.into() }
         };
         let (mut panes, mut pane, mut next) = (Vec::new(), self.totals[0].sums.clone(), self.oldest());
         while let Some((cursor, head)) = next {
@@ -114,7 +115,7 @@ impl Track {
         (in_order && panes.iter().all(|pane| pane.until <= newest && pane.first <= position)).then_some(())?;
         let mut sums = self.totals[0].sums.clone();
         for pane in panes {
-            let mut bytes = pane.sums.as_slice();
+            let mut bytes = &pane.sums[..];
             sums.iter_mut().try_for_each(|sum| varint::take_signed(&mut bytes).map(|read| *sum = read))?;
             self.push(pane.until, pane.first, &sums);
         }

@@ -3,17 +3,20 @@
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::Context;
 use safezone_protocol::{Now, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 
 use super::Writer;
+use super::checkpoints::{Checkpoints, Saved};
 use super::inbox::Wishes;
 use crate::clock::Clock;
 use crate::ledger::horizon::offset_ms;
 use crate::ledger::{CATCH_UP_TICKS, Horizon};
-use crate::log::{Log, Place};
+use crate::log::{Log, Place, RECORD_TICKS, scrub};
 use crate::metrics::Metrics;
 use crate::recovery::{self, Recovered};
 use crate::shared::{Machine, Shared};
@@ -51,13 +54,32 @@ impl Writer {
         files::create_dir(&data.join(LOG_DIR))?;
         let rules = Arc::new(saved_rules(data)?.unwrap_or(configured));
         let mut state = StateFile::open(&data.join(STATE_FILE))?;
-        let Recovered { core, keys, catalog } =
-            recovery::recover(&data.join(LOG_DIR), &rules, &mut state, machine)?;
+        let checkpoint = recovery::usable_checkpoint(data, &rules, state.get());
+        let saved = checkpoint.as_ref().map(|(checkpoint, bytes)| Saved::of(checkpoint, *bytes));
+        let checkpoints = Checkpoints::new(saved.unwrap_or_default());
+        let Recovered { core, keys, catalog, unread } = recovery::recover(
+            &data.join(LOG_DIR),
+            checkpoint.map(|(checkpoint, _)| checkpoint),
+            &rules,
+            &mut state,
+            machine,
+        )?;
         let catalog = Arc::new(Mutex::new(catalog));
         let log = Log::new(data.join(LOG_DIR), Arc::clone(&catalog));
         let shared = Arc::new(Shared::new(core, catalog, metrics));
         let data = data.to_owned();
-        let mut writer = Self { shared, data, retention, state, log, keys, rules, rules_are_saved: true };
+        let mut writer = Self {
+            shared,
+            data,
+            retention,
+            state,
+            log,
+            keys,
+            checkpoints,
+            unread,
+            rules,
+            rules_are_saved: true,
+        };
         writer.renew_horizon(Horizon::default())?;
         writer.complain("note the rules for audits", known_rules::note(&writer.data, &writer.rules));
         Ok(writer)
@@ -96,13 +118,31 @@ impl Writer {
         }
         self.save_rules();
         self.follow_clock().context("cannot follow a step of the clock")?;
-        self.remove_old_segments(self.retention.max_log_bytes);
+        self.advance_checkpoint();
+        self.remove_old_segments(self.retention.max_log_bytes, self.last_removable_position());
 
         let crowded = self.keys.count() >= self.retention.max_keys / 2;
-        self.keys.forget_before(self.oldest_needed() - if crowded { 0 } else { self.retention.audit_ticks });
+        self.keys
+            .forget_before(self.oldest_key_needed() - if crowded { 0 } else { self.retention.audit_ticks });
         self.shared.metrics.keys.set(self.keys.count() as i64);
         self.shared.metrics.log_bytes.set(lock(&self.shared.catalog).bytes() as i64);
         Ok(())
+    }
+
+    /// Looks for damage in the segments that the start did not read, on a thread that leaves the disk mostly idle.
+    /// Their sums came from the checkpoint, so no status depends on them; audits and new rules do.
+    pub(super) fn start_scrub(&mut self) -> io::Result<thread::JoinHandle<()>> {
+        let (shared, unread) = (Arc::clone(&self.shared), std::mem::take(&mut self.unread));
+        thread::Builder::new().name("scrub".into()).spawn(move || {
+            let rest = |reading: Duration| thread::sleep(4 * reading);
+            for segment in scrub::scrub(&unread, &shared.catalog, rest) {
+                shared.metrics.damaged_segments.inc();
+                tracing::error!(
+                    segment = %segment.path.display(),
+                    "a segment is damaged or gone; its records still count, but cannot be audited or fill a new rule"
+                );
+            }
+        })
     }
 
     pub(super) fn save_position(&mut self) -> io::Result<()> {
@@ -110,10 +150,14 @@ impl Writer {
         self.state.save(|state| state.position = position)
     }
 
-    pub(super) fn remove_old_segments(&mut self, max_bytes: u64) {
-        let needed = self.oldest_needed();
-        let last =
-            lock(&self.shared.catalog).removable(needed - self.retention.audit_ticks, needed, max_bytes);
+    pub(super) fn remove_old_segments(&mut self, max_bytes: u64, through_position: u64) {
+        let needed = self.oldest_tick(|rule| rule.span_ticks().min(RECORD_TICKS));
+        let last = lock(&self.shared.catalog).removable(
+            needed - self.retention.audit_ticks,
+            needed,
+            max_bytes,
+            through_position,
+        );
         if let Some(last) = last {
             let saved = self.state.save(|state| state.removed = Some(last));
             let removed = saved.and_then(|()| self.log.remove_through(last));
@@ -121,9 +165,17 @@ impl Writer {
         }
     }
 
-    /// The first tick of any window that may yet be sealed, here or after a restart.
-    pub(super) fn oldest_needed(&self) -> Tick {
-        let longest = self.rules.longest_window_ticks().max(self.shared.rules().longest_window_ticks());
+    /// Idempotency keys are kept as long as the log, and for the length of the longest window.
+    pub(super) fn oldest_key_needed(&self) -> Tick {
+        self.oldest_tick(|rule| {
+            rule.windows.iter().map(|window| window.ticks).fold(rule.span_ticks().min(RECORD_TICKS), u64::max)
+        })
+    }
+
+    /// The first tick within any rule's `reach` of a tick that may yet be sealed, here or after a restart.
+    fn oldest_tick(&self, reach: impl Fn(&Rule) -> u64) -> Tick {
+        let running = self.shared.rules();
+        let longest = self.rules.rules().iter().chain(running.rules()).map(reach).max().unwrap_or(0);
         lock(&self.shared.core).now().tick() - longest - 2 * CATCH_UP_TICKS
     }
 
@@ -197,15 +249,15 @@ impl Writer {
             state.renew_log();
         })?;
         let (dir, machine) = (self.data.join(LOG_DIR), Arc::clone(&lock(&self.shared.core).machine));
-        let Recovered { core, keys, catalog } =
-            recovery::recover(&dir, &self.rules, &mut self.state, machine)?;
+        let Recovered { core, keys, catalog, .. } =
+            recovery::recover(&dir, None, &self.rules, &mut self.state, machine)?;
         (*lock(&self.shared.catalog), self.keys) = (catalog, keys);
         self.log = Log::new(dir, Arc::clone(&self.shared.catalog));
         *lock(&self.shared.core) = core;
         Ok(self.renew_horizon(Horizon::default())?)
     }
 
-    fn complain(&self, task: &str, outcome: io::Result<()>) {
+    pub(super) fn complain(&self, task: &str, outcome: io::Result<()>) {
         if let Err(error) = outcome {
             self.shared.metrics.disk_errors.inc();
             tracing::error!(%error, data = %self.data.display(), "cannot {task}");

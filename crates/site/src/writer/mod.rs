@@ -1,5 +1,6 @@
 //! The thread that writes to the disk: group commit here, and everything else in `chores`.
 
+mod checkpoints;
 mod chores;
 mod inbox;
 #[cfg(test)]
@@ -15,11 +16,12 @@ pub use chores::Retention;
 pub use inbox::{Inbox, Outcome, Refusal, Submission};
 use safezone_rules::RuleSet;
 
+use self::checkpoints::Checkpoints;
 use crate::keys::{Keys, Receipt, Seen};
 use crate::ledger::{Ack, Unsynced};
 use crate::lock;
-use crate::log::Log;
 use crate::log::format::Logged;
+use crate::log::{Log, Segment};
 use crate::shared::Shared;
 use crate::state::StateFile;
 
@@ -33,6 +35,9 @@ pub struct Writer {
     state: StateFile,
     log: Log,
     keys: Keys,
+    checkpoints: Checkpoints,
+    /// The segments that the start did not read, until they are handed over to be checked.
+    unread: Vec<Segment>,
     /// The newest rules, which may not be running yet.
     rules: Arc<RuleSet>,
     rules_are_saved: bool,
@@ -47,6 +52,7 @@ struct Group {
 impl Writer {
     /// Runs until it is told to stop, or its log has to be begun again and cannot be.
     pub fn run(mut self) -> anyhow::Result<()> {
+        self.start_scrub()?;
         let mut tidied = Instant::now();
         loop {
             let wishes = self.shared.inbox.take(CHORE_INTERVAL);
@@ -82,7 +88,7 @@ impl Writer {
                         batch.answer(Ok((self.state.get().log, receipt)));
                     }
                     Seen::Overtaken => batch.answer(Err(Refusal::Overtaken)),
-                    Seen::Unknown if batch.first_sent.is_some_and(|tick| tick < self.oldest_needed()) => {
+                    Seen::Unknown if batch.first_sent.is_some_and(|tick| tick < self.oldest_key_needed()) => {
                         batch.answer(Err(Refusal::Forgotten));
                     }
                     Seen::Unknown if self.keys.count() + seen.len() >= self.retention.max_keys => {
@@ -167,8 +173,8 @@ impl Writer {
     fn refuse(&mut self, batches: Vec<Submission>, error: &io::Error) {
         let refusal = match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                // Records that only an audit could need give way to new ones.
-                self.remove_old_segments(0);
+                // Records that only an audit could need give way to new ones, even if no checkpoint has them.
+                self.remove_old_segments(0, u64::MAX);
                 Refusal::DiskFull
             }
             _ => Refusal::Disk(error.to_string()),

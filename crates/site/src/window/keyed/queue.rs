@@ -1,8 +1,8 @@
 //! The panes of those sums of a keyed rule that share a window and an offset, and their totals by slot.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
+use bytes::Bytes;
 use safezone_protocol::Tick;
 
 use crate::window::lookback::{Edges, round_up};
@@ -18,7 +18,7 @@ pub(super) struct Queue {
     open: Vec<i128>,
     open_until: Option<Tick>,
     /// Oldest first, each with the tick that it ends with.
-    panes: VecDeque<(Tick, Arc<[u8]>)>,
+    panes: VecDeque<(Tick, Bytes)>,
     /// How many of the oldest panes are in `totals`. The others wait for the offset to pass.
     entered: usize,
     totals: Vec<i128>,
@@ -106,7 +106,7 @@ impl Queue {
     }
 
     /// Every pane, the growing one included, oldest first.
-    pub fn panes(&self) -> impl Iterator<Item = (Tick, Arc<[u8]>)> {
+    pub fn panes(&self) -> impl Iterator<Item = (Tick, Bytes)> {
         let open = self.open_until.map(|until| (until, pack(&self.open)));
         self.panes.iter().cloned().chain(open)
     }
@@ -115,7 +115,7 @@ impl Queue {
     /// that is not `kept_until` they leave. It counts from the next slide on.
     pub fn restore(
         &mut self,
-        panes: Vec<(Tick, Arc<[u8]>)>,
+        panes: Vec<(Tick, Bytes)>,
         tick: Tick,
         kept_until: impl Fn(usize) -> Tick,
     ) -> Option<()> {
@@ -136,10 +136,10 @@ impl Queue {
     }
 }
 
-fn pack(sums: &[i128]) -> Arc<[u8]> {
+fn pack(sums: &[i128]) -> Bytes {
     let mut bytes = Vec::with_capacity(sums.len());
     cells::pack(sums, &mut bytes);
-    bytes.into()
+    Bytes::copy_from_slice(&bytes)
 }
 
 #[inline]

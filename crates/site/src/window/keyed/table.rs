@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use safezone_protocol::{GroupSlots, GroupSums, Tick};
 use safezone_rules::GroupKey;
 use serde::{Deserialize, Serialize};
@@ -50,7 +51,7 @@ struct Dropped {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct SavedTable {
     slots: Vec<Option<(GroupKey, Stay)>>,
-    queues: Vec<Vec<(Tick, Arc<[u8]>)>>,
+    queues: Vec<Vec<(Tick, Bytes)>>,
     dropped: Dropped,
 }
 

@@ -1,5 +1,6 @@
 //! The writer, the log and recovery together, on a real directory and a clock that the test sets.
 
+mod checkpoints;
 mod clocks;
 mod damage;
 mod keys;
@@ -56,6 +57,7 @@ impl Site {
         *lock(&self.now) = Now { unix_ms: now.unix_ms + ms, steady_ms: now.steady_ms + ms };
         self.writer.keep_state(&Wishes::default());
         self.writer.tidy().unwrap();
+        self.writer.checkpoints.wait();
         self.writer.keep_state(&Wishes::default());
     }
 

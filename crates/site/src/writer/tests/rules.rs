@@ -11,7 +11,7 @@ fn config(field: &str, value: &str) -> String {
     format!("window = '5m'\n[fields]\n{field}\n[[rule]]\nname = 'r'\nvalue = '{value}'\nabove = 0.5\n")
 }
 
-fn install(site: &mut Site, config: &str) {
+pub fn install(site: &mut Site, config: &str) {
     let rules = Arc::new(RuleSet::parse(config).unwrap());
     lock(&site.writer.shared.core).ledger.install(Arc::clone(&rules));
     site.writer.keep_state(&Wishes { rules: Some(rules), ..Wishes::default() });

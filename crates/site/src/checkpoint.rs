@@ -1,0 +1,138 @@
+//! A checkpoint: the window and the idempotency keys as of one batch, saved beside the log.
+//!
+//! With one, a start reads only the log's newest segments, and a window may reach back further than the log does.
+//! It never holds a batch that the log has not made durable, and nothing is acknowledged on its word. So losing it
+//! costs a slow start, and the part of a long window that the log no longer has.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use safezone_protocol::LogId;
+use safezone_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::keys::{Key, Receipt};
+use crate::log::Place;
+use crate::window::{SavedWindow, Window};
+
+const FILE: &str = "checkpoint";
+/// A mark and the format's version. Change the version with any type that [`Body`] holds.
+const MAGIC: &[u8] = b"\xf5SZC\x01";
+/// The file is synced as it grows, so that the log's next fsync never queues behind all of it.
+const SYNC_BYTES: usize = 4 << 20;
+
+/// What a start would have found, had it read the log up to the window's last batch.
+#[derive(Debug)]
+pub struct Checkpoint {
+    pub window: Window,
+    /// In the order of the log.
+    pub keys: Vec<(Key, Receipt)>,
+    /// The segments that a start need not read, oldest first.
+    pub segments: Vec<Extent>,
+}
+
+/// A closed segment's first and last batch, and its size.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub first: Place,
+    pub last: Place,
+    pub bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Body {
+    log: LogId,
+    segments: Vec<Extent>,
+    keys: Vec<(Key, Receipt)>,
+    window: SavedWindow,
+}
+
+impl Checkpoint {
+    /// Durably replaces the checkpoint in a data directory, and gives its size. A crash leaves the old or the new.
+    pub fn write(self, data: &Path) -> io::Result<u64> {
+        let (path, draft) = (data.join(FILE), data.join(FILE).with_added_extension("new"));
+        let write = || {
+            let file = File::create(&draft)?;
+            self.encode(SyncedAsItGrows { file: &file, unsynced_bytes: 0 })?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            files::sync_parent(&path)?;
+            Ok(file.metadata()?.len())
+        };
+        // The disk may be full, and the log needs the room more.
+        write().inspect_err(|_| _ = fs::remove_file(&draft))
+    }
+
+    /// The checkpoint in a data directory and its size, if there is one. `known` rules are not compiled again.
+    pub fn read(data: &Path, known: &Arc<RuleSet>) -> anyhow::Result<Option<(Self, u64)>> {
+        let Some(bytes) = files::read_if_present(&data.join(FILE))? else { return Ok(None) };
+        Ok(Some((Self::decode(&bytes, known)?, bytes.len() as u64)))
+    }
+
+    /// Writes the magic, the body in postcard's encoding, and a CRC-32 of both.
+    pub fn encode(self, out: impl Write) -> io::Result<()> {
+        let Self { window, keys, segments } = self;
+        let body = Body { log: window.log(), segments, keys, window: window.save() };
+        let mut out = BufWriter::with_capacity(
+            1 << 16,
+            Checksummed { out, crc: crc32fast::Hasher::new(), error: None },
+        );
+        out.write_all(MAGIC)?;
+        let encoded = postcard::to_io(&body, &mut out).map(drop);
+        // Postcard does not pass on why a write failed.
+        encoded.map_err(|error| out.get_mut().error.take().unwrap_or_else(|| io::Error::other(error)))?;
+        let Checksummed { mut out, crc, .. } = out.into_inner()?;
+        out.write_all(&crc.finalize().to_le_bytes())
+    }
+
+    pub fn decode(bytes: &[u8], known: &Arc<RuleSet>) -> anyhow::Result<Self> {
+        let (content, crc) = bytes.split_last_chunk().context("it is cut short")?;
+        ensure!(crc32fast::hash(content) == u32::from_le_bytes(*crc), "it is damaged");
+        let body = content.strip_prefix(MAGIC).context("another release wrote it in another format")?;
+        let Body { log, segments, keys, window } = postcard::from_bytes(body).context("it is malformed")?;
+        let window =
+            Window::restore(window, known, log).context("this release keeps other sums for its rules")?;
+        Ok(Self { window, keys, segments })
+    }
+}
+
+struct Checksummed<W> {
+    out: W,
+    crc: crc32fast::Hasher,
+    error: Option<io::Error>,
+}
+
+impl<W: Write> Write for Checksummed<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.out.write(bytes).inspect_err(|error| self.error = Some(error.kind().into()))?;
+        self.crc.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+struct SyncedAsItGrows<'a> {
+    file: &'a File,
+    unsynced_bytes: usize,
+}
+
+impl Write for SyncedAsItGrows<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsynced_bytes >= SYNC_BYTES {
+            self.file.sync_data()?;
+            self.unsynced_bytes = 0;
+        }
+        self.file.write(bytes).inspect(|written| self.unsynced_bytes += written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

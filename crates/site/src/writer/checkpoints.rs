@@ -1,0 +1,152 @@
+//! When to save a [`Checkpoint`]. Another thread writes it, so no batch waits for one.
+
+use std::io;
+use std::thread::{self, JoinHandle};
+
+use safezone_protocol::{LogId, Tick};
+use safezone_rules::RuleSet;
+
+use super::Writer;
+use crate::checkpoint::{Checkpoint, Extent};
+use crate::ledger::CATCH_UP_TICKS;
+use crate::lock;
+use crate::log::RECORD_TICKS;
+
+/// A checkpoint is due when a start would read this much of the log, or half a checkpoint's size if that is more.
+const REPLAY_BYTES: u64 = 8 << 20;
+/// Where the rules remember more than the log does, one is also due this often.
+const INTERVAL_TICKS: u64 = RECORD_TICKS / 2;
+/// How long to wait after a write has failed.
+const RETRY_TICKS: u64 = 300;
+
+#[derive(Debug, Default)]
+pub(super) struct Checkpoints {
+    saved: Saved,
+    progress: Progress,
+}
+
+/// The checkpoint on the disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Saved {
+    log: LogId,
+    tick: Tick,
+    position: u64,
+    bytes: u64,
+}
+
+#[derive(Debug, Default)]
+enum Progress {
+    #[default]
+    Idle,
+    /// A restart seals the last few ticks again, which it cannot do from a checkpoint of a later one. So a checkpoint
+    /// is held back until it is older than those.
+    Held(Box<Checkpoint>),
+    Writing(JoinHandle<io::Result<Saved>>),
+    Failed {
+        retry_at: Tick,
+    },
+}
+
+impl Saved {
+    pub fn of(checkpoint: &Checkpoint, bytes: u64) -> Self {
+        let window = &checkpoint.window;
+        Self { log: window.log(), tick: window.tick(), position: window.position(), bytes }
+    }
+}
+
+impl Checkpoints {
+    pub fn new(saved: Saved) -> Self {
+        Self { saved, progress: Progress::Idle }
+    }
+
+    /// Waits for a write that has begun.
+    #[cfg(test)]
+    pub fn wait(&self) {
+        while matches!(&self.progress, Progress::Writing(thread) if !thread.is_finished()) {
+            thread::yield_now();
+        }
+    }
+}
+
+impl Writer {
+    /// Takes the next step towards a checkpoint, if one is due.
+    pub(super) fn advance_checkpoint(&mut self) {
+        let now = lock(&self.shared.core).now().tick();
+        self.checkpoints.progress = match std::mem::take(&mut self.checkpoints.progress) {
+            Progress::Idle if self.is_checkpoint_due() => Progress::Held(Box::new(self.take_checkpoint())),
+            Progress::Held(checkpoint) if now > checkpoint.window.tick() + CATCH_UP_TICKS => {
+                let (data, saved) = (self.data.clone(), Saved::of(&checkpoint, 0));
+                let write = move || checkpoint.write(&data).map(|bytes| Saved { bytes, ..saved });
+                let started = thread::Builder::new().name("checkpoint".into()).spawn(write);
+                started.map_or_else(|error| self.finish_checkpoint(Err(error), now), Progress::Writing)
+            }
+            Progress::Writing(thread) if thread.is_finished() => {
+                self.finish_checkpoint(thread.join().expect("writing a checkpoint does not panic"), now)
+            }
+            Progress::Failed { retry_at } if now >= retry_at => Progress::Idle,
+            unchanged => unchanged,
+        };
+        self.shared.metrics.checkpoint_bytes.set(self.saved_checkpoint().bytes.cast_signed());
+    }
+
+    /// The last batch that may be removed for its age. One that the rules still count must be in a checkpoint first.
+    pub(super) fn last_removable_position(&self) -> u64 {
+        if self.rules_outlast_the_log() { self.saved_checkpoint().position } else { u64::MAX }
+    }
+
+    /// A checkpoint of another log is of no use.
+    fn saved_checkpoint(&self) -> Saved {
+        Some(self.checkpoints.saved).filter(|saved| saved.log == self.state.get().log).unwrap_or_default()
+    }
+
+    fn rules_outlast_the_log(&self) -> bool {
+        let outlast = |rules: &RuleSet| {
+            rules
+                .rules()
+                .iter()
+                .any(|rule| rule.span_ticks() > RECORD_TICKS || rule.key_limits.forget_after_ticks > 0)
+        };
+        outlast(&self.rules) || outlast(&self.shared.rules())
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        let saved = self.saved_checkpoint();
+        let (tick, position) = {
+            let mut core = lock(&self.shared.core);
+            (core.ledger.window().tick(), core.ledger.window().position())
+        };
+        let new_bytes: u64 = {
+            let catalog = lock(&self.shared.catalog);
+            let newer = catalog.segments.iter().filter(|segment| segment.first.position > saved.position);
+            newer.map(|segment| segment.bytes).sum()
+        };
+        let is_slow_to_replay = position > saved.position && new_bytes >= REPLAY_BYTES.max(saved.bytes / 2);
+        is_slow_to_replay
+            || position > 0 && tick >= saved.tick + INTERVAL_TICKS && self.rules_outlast_the_log()
+    }
+
+    /// The window holds only durable batches, and this thread has noted the keys of all those.
+    fn take_checkpoint(&self) -> Checkpoint {
+        let window = lock(&self.shared.core).ledger.window().clone();
+        let keys = self.keys.iter().filter(|(_, receipt)| receipt.position <= window.position()).collect();
+        let catalog = lock(&self.shared.catalog);
+        // The newest segment may still grow, and a start must look at its end.
+        let closed = catalog.segments.iter().take(catalog.segments.len().saturating_sub(1));
+        let covered = closed.take_while(|segment| segment.last.position <= window.position());
+        let segments = covered.map(|it| Extent { first: it.first, last: it.last, bytes: it.bytes }).collect();
+        Checkpoint { window, keys, segments }
+    }
+
+    fn finish_checkpoint(&mut self, outcome: io::Result<Saved>, now: Tick) -> Progress {
+        match outcome {
+            Ok(saved) => {
+                self.checkpoints.saved = saved;
+                Progress::Idle
+            }
+            Err(error) => {
+                self.complain("save a checkpoint, so the next start will be slower", Err(error));
+                Progress::Failed { retry_at: now + RETRY_TICKS }
+            }
+        }
+    }
+}
