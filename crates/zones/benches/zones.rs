@@ -58,6 +58,12 @@ fn cases() -> Vec<Case> {
             Limit::Above(4.8),
             &counts,
         ),
+        case(
+            "divergence of 200, near 0",
+            Statistic::Divergence { mix: vec![1.0; 200] },
+            Limit::Above(0.1),
+            &(0..200).map(|index| 120_000 + index * 37 % 701).collect::<Vec<_>>(),
+        ),
         case("correlation", Statistic::Correlation, Limit::Above(0.6), &moments),
         case("sum of 30 p log p", expression(total(p_log_p)), Limit::Above(-1.0), &means),
         case("30 products over a norm", expression(dense.binary(Div, norm)), Limit::Above(9.0), &means),

@@ -1,7 +1,7 @@
 //! Interval arithmetic, rounded outward: every result encloses the exact one.
 //!
-//! IEEE 754 rounds `+ − × ÷ √` to the nearest number, so one step outward covers them. `libm`'s `log`
-//! and `exp` are within one step, and give the same bits on every machine; we take two.
+//! IEEE 754 rounds `+ − × ÷ √` to the nearest number, so one step outward covers them. `libm`'s `log`,
+//! `log1p` and `exp` are within one step, and give the same bits on every machine; we take two.
 
 use std::iter::Sum;
 use std::ops::{Add, Div, Mul, Neg, Sub};
@@ -71,6 +71,11 @@ impl Interval {
 
     pub fn ln(self) -> Self {
         Self::outward(libm::log(self.lo).next_down(), libm::log(self.hi).next_up())
+    }
+
+    /// `ln(1 + x)`.
+    pub fn ln_1p(self) -> Self {
+        Self::outward(libm::log1p(self.lo).next_down(), libm::log1p(self.hi).next_up())
     }
 
     pub fn exp(self) -> Self {

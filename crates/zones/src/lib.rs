@@ -58,7 +58,8 @@ pub enum Undefined {
     TooFewRecords,
     /// A field that must vary is constant.
     NoVariance,
-    /// A denominator is zero, or a root or logarithm is outside its domain.
+    /// A denominator is zero, or a root or logarithm is outside its domain. A formula that is beyond the
+    /// limits of the arithmetic, which `docs/rules.md` gives, ends here too.
     OutOfDomain,
 }
 

@@ -24,7 +24,7 @@ const MIN_LEASE_MS: u64 = 1000;
 const MAX_FILE_BYTES: usize = 512 << 10;
 /// Each rule has its own status, cut and part in every report. Groups share theirs.
 const MAX_RULES: usize = 2500;
-const USE_BY: &str = r#"write rules that differ only in a field's value as one, with by = ["customer"]"#;
+const USE_BY: &str = "one rule with `by` can replace all that differ only in a field's value";
 
 type Text = Spanned<String>;
 

@@ -87,7 +87,7 @@ fn a_file_with_too_many_rules_is_refused_with_a_pointer_to_by() {
     let rule = value("mean(x)");
     assert!(parse(&vec![rule.as_str(); 2000]).is_ok());
     for rules in [3000, 20_000] {
-        assert!(told(parse(&vec![rule.as_str(); rules])).contains("by = ["));
+        assert!(told(parse(&vec![rule.as_str(); rules])).contains("with `by`"));
     }
 }
 

@@ -3,34 +3,55 @@
 //! It is the exact value, rounded once to the nearest `f64`. So a mean of exactly three fifths equals the
 //! limit `0.6`, and is not across it. Only logarithms take a shortcut, away from the limit.
 
+mod enclosure;
 mod real;
 mod shortcut;
+
+use std::collections::BTreeMap;
 
 use self::real::Real;
 use crate::statistic::buckets;
 use crate::{Binary, Expr, Statistic, Unary, Undefined};
+
+/// The precisions that roots and logarithms are tried in, until the value's nearest `f64` is known. The last
+/// lets a difference cancel beyond the smallest `f64`, and bounds the time that any formula can take.
+const BITS: [usize; 3] = [128, 512, 2048];
 
 /// The value at `sums`, which are as many as the statistic needs and count enough records.
 pub(crate) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Result<f64, Undefined> {
     if sums[..statistic.counted_dims()].iter().any(|count| *count < 0) {
         return Err(Undefined::OutOfDomain);
     }
-    if let Some(value) = shortcut::value(statistic, sums, limit) {
-        return Ok(value);
-    }
-    let window =
-        Window { sums, n: sums[..statistic.counted_dims()].iter().map(|count| Real::from(*count)).sum() };
+    shortcut::value(statistic, sums, limit).map_or_else(|| exact_value(statistic, sums), Ok)
+}
+
+fn exact_value(statistic: &Statistic, sums: &[i128]) -> Result<f64, Undefined> {
+    let n = sums[..statistic.counted_dims()].iter().map(|count| Real::from(*count)).sum();
+    let mut window = Window { sums, n, bits: BITS[0] };
     let varies = |x, xx| window.covariance(x, x, xx).is_some_and(|variance| variance.is_positive());
     match statistic {
-        Statistic::Correlation if !(varies(1, 3) && varies(2, 4)) => Err(Undefined::NoVariance),
-        Statistic::Slope { .. } if !varies(1, 3) => Err(Undefined::NoVariance),
-        _ => window.exact(statistic).map(|value| value.to_f64()).ok_or(Undefined::OutOfDomain),
+        Statistic::Correlation if !(varies(1, 3) && varies(2, 4)) => return Err(Undefined::NoVariance),
+        Statistic::Slope { .. } if !varies(1, 3) => return Err(Undefined::NoVariance),
+        _ => {}
     }
+    let mut ends = None;
+    for bits in BITS {
+        window.bits = bits;
+        ends = window.exact(statistic).map(|value| value.ends());
+        if ends.is_some_and(|[least, most]| least == most) {
+            break;
+        }
+    }
+    // Ends that are still neighbours enclose a tie between them, and either is as near.
+    ends.filter(|[least, most]| *most <= least.next_up())
+        .map(|[least, _]| least)
+        .ok_or(Undefined::OutOfDomain)
 }
 
 struct Window<'a> {
     sums: &'a [i128],
     n: Real,
+    bits: usize,
 }
 
 /// `10^-decimals`.
@@ -46,7 +67,9 @@ impl Window<'_> {
                 (self.mean(1)? * unit(*x)).over(self.mean(2)? * unit(*y))
             }
             Statistic::Variance { decimals: x } => Some(self.covariance(1, 1, 2)? * unit(*x) * unit(*x)),
-            Statistic::StdDev { decimals } => Some(self.covariance(1, 1, 2)?.sqrt()? * unit(*decimals)),
+            Statistic::StdDev { decimals } => {
+                Some(self.covariance(1, 1, 2)?.sqrt(self.bits)? * unit(*decimals))
+            }
             Statistic::Covariance { decimals: [x, y] } => {
                 Some(self.covariance(1, 2, 3)? * unit(*x) * unit(*y))
             }
@@ -55,12 +78,15 @@ impl Window<'_> {
             }
             Statistic::Correlation => self
                 .covariance(1, 2, 5)?
-                .over((self.covariance(1, 1, 3)? * self.covariance(2, 2, 4)?).sqrt()?),
-            Statistic::Cosine => self.mean(3)?.over((self.mean(1)? * self.mean(2)?).sqrt()?),
-            Statistic::Entropy { categories } => Some(-self.relative_entropy(vec![1.into(); *categories])?),
-            Statistic::Divergence { mix } => self.relative_entropy(proportions(mix)?),
+                .over((self.covariance(1, 1, 3)? * self.covariance(2, 2, 4)?).sqrt(self.bits)?),
+            Statistic::Cosine => self.mean(3)?.over((self.mean(1)? * self.mean(2)?).sqrt(self.bits)?),
+            Statistic::Entropy { categories } => {
+                Some(-self.relative_entropy(&vec![1.0; *categories], 1.into())?)
+            }
+            Statistic::Divergence { mix } => self
+                .relative_entropy(mix, mix.iter().map(|weight| Real::decimal(*weight)).sum::<Option<_>>()?),
             Statistic::Herfindahl { categories } => {
-                (0..*categories).map(|index| self.mean(index)?.pow(2.0)).sum()
+                (0..*categories).map(|index| self.mean(index)?.pow(2.0, self.bits)).sum()
             }
             Statistic::Quantile { fraction, bounds } => self.quantile(*fraction, bounds),
             Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. } => {
@@ -77,12 +103,21 @@ impl Window<'_> {
         Some(self.mean(xy)? - self.mean(x)? * self.mean(y)?)
     }
 
-    /// `Σ p log₂(p / m)`.
-    fn relative_entropy(&self, mix: Vec<Real>) -> Option<Real> {
-        let present = mix.into_iter().enumerate().filter(|(index, _)| self.sums[*index] > 0);
-        let nats: Option<Real> =
-            present.map(|(index, m)| Some(self.mean(index)? * self.mean(index)?.over(m)?.ln()?)).sum();
-        nats?.over(Real::from(2).ln()?)
+    /// `Σ p log₂(p / m)`, where m is a weight over `total`.
+    ///
+    /// Only a near tie with the limit comes here. Those mostly have many equal categories, as an even mix
+    /// does, and so the logarithm is taken once for each kind.
+    fn relative_entropy(&self, weights: &[f64], total: Real) -> Option<Real> {
+        let mut kinds = BTreeMap::new();
+        for (&count, weight) in self.sums.iter().zip(weights).filter(|(count, _)| **count > 0) {
+            *kinds.entry((count, weight.to_bits())).or_insert(0) += 1;
+        }
+        let term = |((count, weight), categories): ((i128, u64), i128)| {
+            let p = Real::from(count).over(self.n.clone())?;
+            let m = Real::decimal(f64::from_bits(weight))?.over(total.clone())?;
+            Some(Real::from(categories) * p.clone() * p.over(m)?.ln(self.bits)?)
+        };
+        kinds.into_iter().map(term).sum::<Option<Real>>()?.over(Real::from(2).ln(self.bits)?)
     }
 
     fn quantile(&self, fraction: f64, bounds: &[f64]) -> Option<Real> {
@@ -103,7 +138,7 @@ impl Window<'_> {
             Expr::Constant(value) => Real::decimal(*value),
             Expr::Mean(term) => Some(unit(*decimals.get(*term)?) * self.mean(term + 1)?),
             Expr::Total(index) => Some(unit(*decimals.get(*index)?) * Real::from(*self.sums.get(*index)?)),
-            Expr::Unary(function, a) => unary(*function, self.evaluate(a, decimals)?),
+            Expr::Unary(function, a) => unary(*function, self.evaluate(a, decimals)?, self.bits),
             Expr::Binary(function, a, b) => {
                 binary(*function, self.evaluate(a, decimals)?, self.evaluate(b, decimals)?)
             }
@@ -111,20 +146,14 @@ impl Window<'_> {
     }
 }
 
-fn proportions(weights: &[f64]) -> Option<Vec<Real>> {
-    let weights: Vec<Real> = weights.iter().map(|weight| Real::decimal(*weight)).collect::<Option<_>>()?;
-    let total: Real = weights.iter().cloned().sum();
-    weights.into_iter().map(|weight| weight.over(total.clone())).collect()
-}
-
-fn unary(function: Unary, a: Real) -> Option<Real> {
+fn unary(function: Unary, a: Real, bits: usize) -> Option<Real> {
     match function {
         Unary::Neg => Some(-a),
         Unary::Abs => Some(a.abs()),
-        Unary::Sqrt => a.sqrt(),
-        Unary::Log => a.ln(),
-        Unary::Exp => a.exp(),
-        Unary::Pow(exponent) => a.pow(exponent),
+        Unary::Sqrt => a.sqrt(bits),
+        Unary::Log => a.ln(bits),
+        Unary::Exp => a.exp(bits),
+        Unary::Pow(exponent) => a.pow(exponent, bits),
     }
 }
 

@@ -1,133 +1,179 @@
-//! Numbers of any size: exact fractions, except that roots and logarithms keep 384 bits.
+//! Real numbers: exact fractions while they can be, and enclosures after a root or a logarithm.
 
 use std::iter::Sum;
 use std::ops::{Add, Mul, Neg, Sub};
 
-use dashu_float::FBig;
-use dashu_float::round::mode::HalfEven;
-use dashu_int::ops::{Abs, BitTest, SquareRoot, UnsignedAbs};
+use dashu_int::ops::{BitTest, SquareRoot, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 use dashu_ratio::RBig;
 
-/// Enough that cancelling products of 128-bit sums leaves more than an `f64` holds.
-const PRECISION_BITS: usize = 384;
-/// When inexact numbers cancel in this many bits, only rounding is left, and the result is 0.
-const NOISE_BITS: usize = 340;
-/// `exp` overflows beyond this, and is 0 below its negative. That bounds the size of every number.
-const MAX_EXPONENT: i128 = 2000;
+use super::enclosure::Enclosure;
+
 /// A whole power is exact while it has at most this many bits.
 const MAX_EXACT_BITS: f64 = 2800.0;
 
-/// A real number. Operations that can leave their domain give `None` there.
+/// A real number. An operation gives `None` if its operand is outside its domain, or might be.
+///
+/// The operations that can turn a fraction into an enclosure are told how many bits to keep.
 #[derive(Clone, Debug)]
-pub(super) struct Real {
-    value: RBig,
-    exact: bool,
+pub(super) enum Real {
+    Exact(RBig),
+    Within(Box<Enclosure>),
+}
+
+/// `(digits, exponent)` of the shortest decimal that prints as `value`, which is what the operator wrote.
+pub(super) fn shortest_decimal(value: f64) -> Option<(i128, i64)> {
+    const EXACT_INTEGERS: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+    if value.fract() == 0.0 && value.abs() < EXACT_INTEGERS {
+        return Some((value as i128, 0));
+    }
+    let text = format!("{value:e}");
+    let (mantissa, exponent) = text.split_once('e')?;
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = format!("{whole}{fraction}").parse().ok()?;
+    Some((digits, exponent.parse::<i64>().ok()? - fraction.len() as i64))
 }
 
 impl Real {
-    /// The shortest decimal that prints as `value`: what the operator wrote.
+    /// The shortest decimal that prints as `value`.
     pub fn decimal(value: f64) -> Option<Self> {
-        let text = format!("{value:e}");
-        let (mantissa, exponent) = text.split_once('e')?;
-        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-        let digits: i128 = format!("{whole}{fraction}").parse().ok()?;
-        Some(Self::from(digits) * Self::power_of_ten(exponent.parse::<i64>().ok()? - fraction.len() as i64))
+        shortest_decimal(value).map(|(digits, exponent)| Self::from(digits) * Self::power_of_ten(exponent))
     }
 
     pub fn power_of_ten(exponent: i64) -> Self {
         let power = UBig::from(10u8).pow(exponent.unsigned_abs() as usize);
-        let value = if exponent < 0 { RBig::from_parts(IBig::ONE, power) } else { power.into() };
-        Self { value, exact: true }
+        Self::Exact(if exponent < 0 { RBig::from_parts(IBig::ONE, power) } else { power.into() })
     }
 
-    /// The nearest finite `f64`.
-    pub fn to_f64(&self) -> f64 {
-        self.value.to_f64().value().clamp(f64::MIN, f64::MAX)
+    /// The nearest finite `f64` to the least and to the most that it can be.
+    pub fn ends(&self) -> [f64; 2] {
+        let ends = match self {
+            Self::Exact(value) => [value.to_f64().value(); 2],
+            Self::Within(enclosure) => enclosure.ends(),
+        };
+        // Adding 0 turns −0 into 0.
+        ends.map(|end| end.clamp(f64::MIN, f64::MAX) + 0.0)
     }
 
-    pub fn is_zero(&self) -> bool {
-        self.value.is_zero()
-    }
-
+    /// Whether it is known to be above 0.
     pub fn is_positive(&self) -> bool {
-        self.value > RBig::ZERO
+        match self {
+            Self::Exact(value) => *value > RBig::ZERO,
+            Self::Within(enclosure) => enclosure.is_positive(),
+        }
     }
 
     pub fn max(self, other: Self) -> Self {
-        if self.value < other.value { other } else { self }
+        self.combine(other, RBig::max, Enclosure::max)
     }
 
     pub fn abs(self) -> Self {
-        Self { value: self.value.abs(), ..self }
+        self.clone().max(-self).max(0.into())
     }
 
     pub fn over(self, divisor: Self) -> Option<Self> {
-        (!divisor.is_zero())
-            .then(|| Self { value: self.value / divisor.value, exact: self.exact && divisor.exact })
-    }
-
-    /// `√(a / b) = √(ab) / b`, which is exact for the square of a fraction.
-    pub fn sqrt(self) -> Option<Self> {
-        let (numerator, denominator) = self.value.into_parts();
-        let square = (UBig::try_from(numerator).ok()? * &denominator) << (2 * PRECISION_BITS);
-        let root = square.sqrt();
-        let exact = self.exact && root.sqr() == square;
-        Some(Self { value: RBig::from_parts(root.into(), denominator << PRECISION_BITS), exact })
-    }
-
-    pub fn ln(self) -> Option<Self> {
-        if !self.is_positive() {
-            return None;
-        }
-        if (self.clone() - 1.into()).is_zero() {
-            return Some(0.into());
-        }
-        Self::rounded(self.to_float().ln())
-    }
-
-    pub fn exp(self) -> Option<Self> {
-        if self.value > MAX_EXPONENT.into() {
-            None
-        } else if self.value < (-MAX_EXPONENT).into() {
-            Some(0.into())
-        } else if self.is_zero() {
-            Some(1.into())
-        } else {
-            Self::rounded(self.to_float().exp())
+        match divisor {
+            Self::Exact(value) => (!value.is_zero()).then(|| self * Self::Exact(RBig::ONE / value)),
+            Self::Within(enclosure) => Some(self * enclosure.reciprocal()?.into()),
         }
     }
 
-    pub fn pow(self, exponent: f64) -> Option<Self> {
+    /// It is exact for the square of a fraction, as `√(a / b) = √(ab) / b`.
+    pub fn sqrt(self, bits: usize) -> Option<Self> {
+        if let Self::Exact(value) = &self {
+            let square = UBig::try_from(value.numerator().clone()).ok()? * value.denominator();
+            let root = square.sqrt();
+            if root.sqr() == square {
+                return Some(Self::Exact(RBig::from_parts(root.into(), value.denominator().clone())));
+            }
+        }
+        self.enclosed(bits).sqrt().map(Self::from)
+    }
+
+    pub fn ln(self, bits: usize) -> Option<Self> {
+        if self.is(&RBig::ONE) { Some(0.into()) } else { self.enclosed(bits).ln().map(Self::from) }
+    }
+
+    pub fn exp(self, bits: usize) -> Option<Self> {
+        if self.is(&RBig::ZERO) { Some(1.into()) } else { self.enclosed(bits).exp().map(Self::from) }
+    }
+
+    pub fn pow(self, exponent: f64, bits: usize) -> Option<Self> {
         let whole = exponent.fract() == 0.0;
-        let bits = self.value.numerator().unsigned_abs().bit_len().max(self.value.denominator().bit_len());
-        if whole && bits as f64 * exponent.abs() <= MAX_EXACT_BITS {
-            let power = Self { value: self.value.pow(exponent.abs() as _), ..self };
+        if let Some(power) = whole.then(|| self.by_multiplying(exponent.abs())).flatten() {
             return if exponent < 0.0 { Self::from(1).over(power) } else { Some(power) };
         }
-        if self.is_zero() {
+        if self.is(&RBig::ZERO) {
             return (exponent > 0.0).then_some(self);
         }
         let negative = !self.is_positive();
         if negative && !whole {
             return None;
         }
-        let size = (self.abs().ln()? * Self::decimal(exponent)?).exp()?;
+        let size = (self.abs().ln(bits)? * Self::decimal(exponent)?).exp(bits)?;
         Some(if negative && exponent % 2.0 != 0.0 { -size } else { size })
     }
 
-    fn to_float(&self) -> FBig<HalfEven> {
-        self.value.to_float(PRECISION_BITS).value()
+    /// A whole power, unless that would be too large. It needs no logarithm, so the base may be near 0.
+    fn by_multiplying(&self, exponent: f64) -> Option<Self> {
+        const MAX_FACTORS: f64 = 16.0;
+        match self {
+            Self::Exact(value) => {
+                let bits = value.numerator().unsigned_abs().bit_len().max(value.denominator().bit_len());
+                (bits as f64 * exponent <= MAX_EXACT_BITS).then(|| Self::Exact(value.pow(exponent as _)))
+            }
+            // Only a base that may be 0 needs this. Powers of powers of it could outgrow any exponent, so
+            // one that is too small for an `f64` is first widened to that size.
+            Self::Within(enclosure) => {
+                let size = enclosure.ends().map(f64::abs).into_iter().fold(f64::MIN_POSITIVE, f64::max);
+                let may_be_zero = !self.clone().abs().is_positive();
+                if !may_be_zero || exponent > MAX_FACTORS || size.is_infinite() {
+                    return None;
+                }
+                let base = Self::from(Enclosure::around_zero(size, enclosure.bits)?);
+                let power = (0..exponent as u8).fold(Self::from(1), |power, _| power * base.clone());
+                Some(if exponent % 2.0 == 0.0 { power.abs() } else { power })
+            }
+        }
     }
 
-    fn rounded(float: FBig<HalfEven>) -> Option<Self> {
-        Some(Self { value: float.try_into().ok()?, exact: false })
+    fn is(&self, exactly: &RBig) -> bool {
+        matches!(self, Self::Exact(value) if value == exactly)
+    }
+
+    fn enclosed(self, bits: usize) -> Enclosure {
+        match self {
+            Self::Exact(value) => Enclosure::of(&value, bits),
+            Self::Within(enclosure) => *enclosure,
+        }
+    }
+
+    fn combine(
+        self,
+        other: Self,
+        exact: fn(RBig, RBig) -> RBig,
+        enclosed: fn(Enclosure, Enclosure) -> Enclosure,
+    ) -> Self {
+        match (self, other) {
+            (Self::Exact(a), Self::Exact(b)) => Self::Exact(exact(a, b)),
+            // Every operation that comes here commutes.
+            (Self::Within(a), b) | (b, Self::Within(a)) => {
+                let b = b.enclosed(a.bits);
+                enclosed(*a, b).into()
+            }
+        }
     }
 }
 
 impl From<i128> for Real {
     fn from(value: i128) -> Self {
-        Self { value: value.into(), exact: true }
+        Self::Exact(value.into())
+    }
+}
+
+impl From<Enclosure> for Real {
+    fn from(enclosure: Enclosure) -> Self {
+        Self::Within(Box::new(enclosure))
     }
 }
 
@@ -135,7 +181,10 @@ impl Neg for Real {
     type Output = Self;
 
     fn neg(self) -> Self {
-        Self { value: -self.value, ..self }
+        match self {
+            Self::Exact(value) => Self::Exact(-value),
+            Self::Within(enclosure) => enclosure.negated().into(),
+        }
     }
 }
 
@@ -143,9 +192,7 @@ impl Add for Real {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        let (value, exact) = (&self.value + other.value, self.exact && other.exact);
-        let is_noise = !exact && value.clone().abs() * (UBig::ONE << NOISE_BITS) < self.value.abs();
-        Self { value: if is_noise { RBig::ZERO } else { value }, exact }
+        self.combine(other, RBig::add, Enclosure::plus)
     }
 }
 
@@ -161,7 +208,7 @@ impl Mul for Real {
     type Output = Self;
 
     fn mul(self, other: Self) -> Self {
-        Self { value: self.value * other.value, exact: self.exact && other.exact }
+        self.combine(other, RBig::mul, Enclosure::times)
     }
 }
 

@@ -55,6 +55,27 @@ fn entropy_near_zero_keeps_its_relative_accuracy() {
 }
 
 #[test]
+fn exp_has_no_cut_off_that_could_change_a_finding() {
+    use Binary::{Add, Div, Mul, Sub};
+    let exp_over = |divisor: f64| Expr::Mean(0).binary(Div, Expr::Constant(divisor)).unary(Unary::Exp);
+    let judge = |formula, mean| condition(&of_one_mean(formula), Limit::Above(0.5)).judge(&[1, mean]);
+    for mean in [3000, 1 << 39] {
+        assert_eq!(judge(exp_over(1.0), mean), Finding::Across(f64::MAX));
+        assert_eq!(
+            judge(exp_over(-1.0).binary(Mul, exp_over(2.0).unary(Unary::Pow(2.0))), mean),
+            Finding::Across(1.0)
+        );
+        assert_eq!(judge(exp_over(-1.0).unary(Unary::Exp), mean), Finding::Across(1.0));
+        assert_eq!(judge(exp_over(-0.001).binary(Add, Expr::Constant(0.25)), mean), Finding::Safe(0.25));
+    }
+    let one = || exp_over(12.0).binary(Add, Expr::Constant(1.0)).binary(Sub, exp_over(12.0));
+    assert_eq!(judge(one(), 3000), Finding::Across(1.0));
+    assert_eq!(judge(one(), 1 << 39), Finding::Undefined(Undefined::OutOfDomain), "it must not guess");
+    let zero_squared = exp_over(1.0).binary(Sub, exp_over(1.0)).unary(Unary::Pow(2.0));
+    assert_eq!(judge(zero_squared, 3), Finding::Safe(0.0));
+}
+
+#[test]
 fn an_undefined_value_says_why() {
     let reason = |statistic: Statistic, min_records, sums: &[i128]| match (Condition {
         statistic,
@@ -69,7 +90,8 @@ fn an_undefined_value_says_why() {
     assert_eq!(reason(Statistic::Entropy { categories: 2 }, 10, &[4, 5]), Undefined::TooFewRecords);
     assert_eq!(reason(Statistic::Correlation, 1, &[2, 6, 0, 18, 2, 0]), Undefined::NoVariance);
     assert_eq!(reason(Statistic::Ratio { decimals: [0, 0] }, 1, &[2, 6, 0]), Undefined::OutOfDomain);
-    for (function, sum) in [(Unary::Log, 0), (Unary::Sqrt, -1), (Unary::Pow(0.5), -1), (Unary::Exp, 5000)] {
+    for (function, sum) in [(Unary::Log, 0), (Unary::Sqrt, -1), (Unary::Pow(0.5), -1), (Unary::Exp, 1 << 41)]
+    {
         assert_eq!(reason(of_one_mean(Expr::Mean(0).unary(function)), 1, &[1, sum]), Undefined::OutOfDomain);
     }
 }

@@ -177,7 +177,7 @@ mod tests {
 
     #[test]
     fn rules_that_share_a_sum_share_a_group() {
-        let rules = rules(&["mean(x)", "mean(y)", "variance(x)"]);
+        let rules = rules(&["stddev(x)", "mean(y)", "variance(x)"]);
         let names = |group: &Group| group.rules.iter().map(|one| one.rule.name.clone()).collect::<Vec<_>>();
         assert_eq!(groups(&rules).iter().map(names).collect::<Vec<_>>(), [vec!["r1"], vec!["r0", "r2"]]);
     }
