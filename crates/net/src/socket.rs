@@ -87,11 +87,11 @@ pub(crate) fn tune(tcp: &TcpStream, patience: Duration) -> io::Result<()> {
     tcp.set_nodelay(true)
 }
 
-/// Has the kernel check an idle connection every second, so that a machine that lost power is noticed.
-pub(crate) fn probe_when_idle(tcp: &TcpStream) -> io::Result<()> {
+/// Has the kernel check a connection once it has been idle for `idle`, so that a machine that lost power is noticed.
+pub(crate) fn probe_when_idle(tcp: &TcpStream, idle: Duration) -> io::Result<()> {
     let second = Duration::from_secs(1);
     socket2::SockRef::from(tcp)
-        .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(second).with_interval(second))
+        .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(idle).with_interval(second))
 }
 
 /// Asks the kernel whether the other end has closed. The runtime learns of that only on its next turn.

@@ -18,6 +18,13 @@ const REDIAL_MS: Range<u64> = 250..500;
 /// A fresh attempt beats TCP's own retries, which back off to many seconds.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A calm site's heartbeats go through the standbys, so its link to the leader is idle. This keeps that link known
+/// to firewalls and NAT gateways, the least patient of which forget a connection after four minutes.
+const SITE_IDLE: Duration = Duration::from_secs(230);
+
+/// A coordinator's links carry pings, and fall idle only while it is paused.
+const PEER_IDLE: Duration = Duration::from_secs(1);
+
 /// Makes links to one coordinator.
 #[derive(Debug)]
 pub struct Dialer {
@@ -68,10 +75,7 @@ impl Dialer {
     pub async fn try_connect<Out: Message, In: Message>(&self) -> Result<Link<Out, In>, LinkError> {
         let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
         socket::tune(&tcp, WRITE_PATIENCE)?;
-        if self.hello.role == Role::Peer {
-            // A standby's links are idle until a failover, which is too late to learn that one is dead.
-            socket::probe_when_idle(&tcp)?;
-        }
+        socket::probe_when_idle(&tcp, if self.hello.role == Role::Site { SITE_IDLE } else { PEER_IDLE })?;
         timeout(GREETING_TIMEOUT, self.greet(tcp)).await?
     }
 

@@ -78,7 +78,9 @@ pub struct Site {
 enum Occasion {
     /// The leader is waiting for it.
     Due,
-    /// The leader is not: a floor broke between heartbeats.
+    /// The same, and nothing in it is urgent: no floor broke, and no cut was ordered.
+    Routine,
+    /// The leader is not waiting: a floor broke between heartbeats.
     News,
     /// The leader asked for everything.
     Probed,
@@ -191,9 +193,9 @@ impl Site {
         self.checked = beat;
         let sealed = self.history.at(beat).or(self.history.latest())?;
         let news = self.duties.check(&self.history, sealed) | self.duties.anchor(&self.history, sealed);
+        let is_asked = self.asks.iter().any(|&(tick, _, to)| tick <= beat && to.is_none());
         self.asks.extend(self.duties.paced.iter().map(|&rule| (beat, rule, None)));
-        let due =
-            beat >= self.next_due || self.asks.iter().any(|&(tick, _, to)| tick <= beat && to.is_none());
+        let due = beat >= self.next_due || is_asked || !self.duties.paced.is_empty();
         if !due && !news && self.caveats() == self.reported_caveats {
             return None;
         }
@@ -201,7 +203,11 @@ impl Site {
         let next_report =
             if self.duties.paced.is_empty() { self.next_due } else { beat + self.duties.schedule.beat_ticks };
         self.duties.renew(&self.history, sealed, next_report);
-        Some(if due { Occasion::Due } else { Occasion::News })
+        Some(match (due, news || is_asked) {
+            (false, _) => Occasion::News,
+            (true, true) => Occasion::Due,
+            (true, false) => Occasion::Routine,
+        })
     }
 
     fn follow(&mut self, now: Now, from: CoordinatorId, order: &Order) {
@@ -225,6 +231,7 @@ impl Site {
             self.note_asks(now, order, None);
         }
         if order.probe || self.duties.version < order.version {
+            self.uplink.probed(now);
             self.report(now, Occasion::Probed, &[from]);
         }
         self.answer(now, None);
@@ -266,7 +273,17 @@ impl Site {
             self.aside(candidate, samples);
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
-            self.report(now, occasion, &self.uplink.usual_links());
+            let links = if occasion == Occasion::Routine {
+                self.uplink.routine_links(
+                    now,
+                    self.checked,
+                    self.duties.schedule,
+                    self.duties.rules.lease_ms(),
+                )
+            } else {
+                self.uplink.usual_links()
+            };
+            self.report(now, occasion, &links);
         }
     }
 

@@ -1,13 +1,25 @@
 //! Getting a site's reports to the leader, whichever links work.
+//!
+//! The leader does not acknowledge the reports that it expects, as that would double the traffic. So a site cannot
+//! tell that the leader has been paused, and its idle links to the standbys may be half open, in which case no new
+//! leader can reach it. It therefore sends one such report in each heartbeat interval through a standby, taking them
+//! in turn. That costs no message, and a dead link fails and is dialed again.
+//! See `sites_find_the_new_leader_when_their_idle_links_died_and_the_old_one_is_paused`.
 
 use std::collections::BTreeSet;
 
 use crate::route::Route;
-use crate::timing::PATIENCE_MS;
-use crate::{CoordinatorId, Now};
+use crate::timing::{PATIENCE_MS, Schedule};
+use crate::{CoordinatorId, Now, TICK_MS, Tick};
 
 /// Retries slow down to this. A leader that appears later speaks first.
 const MAX_WAIT_MS: u64 = 16 * PATIENCE_MS;
+
+/// A report that a standby does not pass on is asked for again within this long. A short lease has no room for that.
+const PROBE_WITHIN_MS: u64 = 1_000;
+
+/// Such a standby is left out of this many turns, since each report that it loses costs several messages.
+const TURNS_LEFT_OUT: u32 = 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Uplink {
@@ -15,6 +27,17 @@ pub(super) struct Uplink {
     pub leader: Option<CoordinatorId>,
     route: Route,
     unacked: Option<Unacked>,
+    last_test: Option<LinkTest>,
+    /// The standby that last lost a report, and for how many more turns it is left out.
+    suspect: Option<(CoordinatorId, u32)>,
+}
+
+/// A report that was sent through a standby in order to test that link.
+#[derive(Clone, Copy, Debug)]
+struct LinkTest {
+    standby: CoordinatorId,
+    beat: Tick,
+    sent_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +54,7 @@ impl Uplink {
             return;
         }
         self.links.insert(coordinator);
+        self.suspect.take_if(|(suspect, _)| *suspect == coordinator);
         if self.leader == Some(coordinator) {
             self.route.heard(now, None);
         }
@@ -50,6 +74,35 @@ impl Uplink {
                 self.links.iter().copied().filter(|link| *link == way || Some(*link) == self.leader).collect()
             }
             None => self.all_links(),
+        }
+    }
+
+    /// The links for a report that the leader expects at `beat`, and that holds nothing urgent.
+    pub fn routine_links(
+        &mut self,
+        now: Now,
+        beat: Tick,
+        schedule: Schedule,
+        lease_ms: u64,
+    ) -> Vec<CoordinatorId> {
+        let usual = self.usual_links();
+        let is_direct = self.leader.is_some_and(|leader| usual == [leader]);
+        let is_due = self.last_test.is_none_or(|test| beat >= test.beat + schedule.heartbeat_ticks);
+        let has_room = schedule.heartbeat_ticks * TICK_MS + PROBE_WITHIN_MS <= lease_ms;
+        let last = self.last_test.map(|test| test.standby);
+        let suspect = self.suspect.map(|(suspect, _)| suspect);
+        let standbys = self.links.iter().copied().filter(|link| Some(*link) != self.leader);
+        let next = standbys.min_by_key(|link| (Some(*link) == suspect, Some(*link) <= last));
+        let Some(standby) = next.filter(|_| is_direct && is_due && has_room) else { return usual };
+        self.last_test = Some(LinkTest { standby, beat, sent_ms: now.steady_ms });
+        self.suspect = self.suspect.and_then(|(suspect, turns)| Some((suspect, turns.checked_sub(1)?)));
+        vec![standby]
+    }
+
+    /// The leader has asked where this site stands, perhaps because a standby has lost a report.
+    pub fn probed(&mut self, now: Now) {
+        if let Some(test) = self.last_test.filter(|test| now.steady_ms < test.sent_ms + PROBE_WITHIN_MS) {
+            self.suspect = Some((test.standby, TURNS_LEFT_OUT));
         }
     }
 
