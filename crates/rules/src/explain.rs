@@ -100,7 +100,7 @@ impl RuleSet {
 fn fires(rule: &Rule) -> String {
     let (side, limit) = side_and_limit(rule.condition.limit);
     let mut text = format!("when {} is {side} {limit}", rule.value);
-    if rule.windows.iter().any(|window| window.ticks == rule.window_ticks) {
+    if rule.windows.iter().all(|window| window.ticks == rule.window_ticks) {
         text += &format!(" over {}", in_words(rule.window_ticks * TICK_MS));
     }
     text + &wait(rule.for_ms)

@@ -21,8 +21,12 @@ fn on_text(subcommand: &str, text: &str) -> (bool, String) {
 
 #[test]
 fn the_examples_pass_their_own_cases() {
-    let (passed, said) =
-        rules(&["test", &format!("{EXAMPLES}/cdn.test.toml"), &format!("{EXAMPLES}/kestrel.test.toml")]);
+    let (passed, said) = rules(&[
+        "test",
+        &format!("{EXAMPLES}/cdn.test.toml"),
+        &format!("{EXAMPLES}/kestrel.test.toml"),
+        &format!("{EXAMPLES}/traffic.test.toml"),
+    ]);
     assert!(passed, "{said}");
 }
 

@@ -149,7 +149,7 @@ pub(crate) fn kind(statistic: &Statistic, limit: Limit) -> &'static str {
         (Statistic::Expression { formula, .. } | Statistic::Totals { formula, .. }, _)
             if is_linear(formula) =>
         {
-            "linear, exact"
+            "linear"
         }
         (Statistic::Expression { .. } | Statistic::Totals { .. }, _) => {
             "automatic, with curvature bounded by interval arithmetic"
@@ -157,11 +157,15 @@ pub(crate) fn kind(statistic: &Statistic, limit: Limit) -> &'static str {
     }
 }
 
-/// Whether a formula is one sum or a ratio of two, apart from constants.
+/// Whether a formula is one sum, a ratio of two, or the least or greatest of such, apart from constants.
 fn is_linear(formula: &Expr) -> bool {
     fn core(formula: &Expr) -> &Expr {
         formula.as_rescaled().map_or(formula, |(inner, ..)| inner)
     }
     let is_sum = |formula| matches!(core(formula), Expr::Mean(_) | Expr::Total(_));
-    is_sum(formula) || matches!(core(formula), Expr::Binary(Binary::Div, a, b) if is_sum(a) && is_sum(b))
+    match core(formula) {
+        Expr::Binary(Binary::Div, a, b) => is_sum(a) && is_sum(b),
+        Expr::Binary(Binary::Min | Binary::Max, a, b) => is_linear(a) && is_linear(b),
+        other => is_sum(other),
+    }
 }

@@ -25,9 +25,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         writeln!(out, "{explanation}\n")?;
     }
     let (count, sums) = (rules.rules().len(), rules.pane_keys().len());
-    Ok(writeln!(
-        out,
-        "{} is valid. Rules: {count}. Distinct sums at each site: {sums}.",
-        args.file.display()
-    )?)
+    write!(out, "{} is valid. Rules: {count}. Distinct sums at each site: {sums}", args.file.display())?;
+    let keyed = rules.rules().iter().filter(|rule| rule.is_keyed());
+    match keyed.map(|rule| rule.condition.dims()).sum() {
+        0 => Ok(writeln!(out, ".")?),
+        for_each_key => Ok(writeln!(out, ", and up to {for_each_key} for each key.")?),
+    }
 }

@@ -1,0 +1,97 @@
+//! One alert's inputs over time, and the state that they put it in.
+//!
+//! The alert is judged at every tick, so this is the earliest that a running fleet could reach each state.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_protocol::TICK_MS;
+use safezone_rules::{Rule, Window};
+use safezone_zones::Finding;
+
+/// What the records of each tick add to the sums of a rule, or of one of its groups.
+pub(super) type Inputs = BTreeMap<u64, Vec<i128>>;
+
+/// An alert at one tick.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct State {
+    pub firing: bool,
+    /// Since when the value has been on the side that would start or stop its firing.
+    waiting_since: Option<u64>,
+    /// `None` for a key that is not known, or no longer remembered.
+    pub finding: Option<Finding>,
+}
+
+impl State {
+    /// Whether it is across its limit, and waiting for `for` to pass.
+    pub fn is_pending(&self) -> bool {
+        !self.firing && self.waiting_since.is_some()
+    }
+}
+
+pub(super) struct History<'a> {
+    rule: &'a Rule,
+    /// For each tick with input, the sums of all inputs up to and including it.
+    totals: Inputs,
+}
+
+impl<'a> History<'a> {
+    pub fn new(rule: &'a Rule, mut inputs: Inputs) -> Self {
+        let mut total = vec![0; rule.condition.dims()];
+        for sums in inputs.values_mut() {
+            total.iter_mut().zip(&*sums).for_each(|(total, sum)| *total += sum);
+            sums.clone_from(&total);
+        }
+        Self { rule, totals: inputs }
+    }
+
+    pub fn state_at(&self, now: u64) -> State {
+        let (rule, recovery) = (self.rule, self.rule.recovery());
+        let changes: Vec<u64> = self.changes().into_iter().take_while(|tick| *tick <= now).collect();
+        let mut state = State::default();
+        for (index, &first) in changes.iter().enumerate() {
+            // The sums stay the same from `first` to `last`.
+            let last = changes.get(index + 1).map_or(now, |next| next - 1);
+            let (condition, wait_ms) = if state.firing {
+                (&recovery, rule.keep_firing_for_ms)
+            } else {
+                (&rule.condition, rule.for_ms)
+            };
+            state.finding = self.is_known(first).then(|| condition.judge(&self.sums_at(first)));
+            let across = matches!(state.finding, Some(Finding::Across(_)));
+            state.waiting_since = (across != state.firing).then(|| state.waiting_since.unwrap_or(first));
+            if state.waiting_since.is_some_and(|since| since + wait_ms.div_ceil(TICK_MS) <= last) {
+                (state.firing, state.waiting_since) = (across, None);
+            }
+        }
+        state
+    }
+
+    /// Every tick at which the finding may change: an input enters or leaves a window, or its key is forgotten.
+    fn changes(&self) -> BTreeSet<u64> {
+        let windows: BTreeSet<Window> = self.rule.windows.iter().copied().collect();
+        let mut changes = BTreeSet::from([0]);
+        for &input in self.totals.keys() {
+            for window in &windows {
+                let step_end = input.next_multiple_of(window.step_ticks) + window.offset_ticks;
+                let leaves = step_end + window.ticks;
+                changes.extend([input, step_end, leaves, leaves + self.rule.key_limits.forget_after_ticks]);
+            }
+        }
+        changes
+    }
+
+    fn is_known(&self, tick: u64) -> bool {
+        let remembered_from =
+            self.rule.span_at(tick.saturating_sub(self.rule.key_limits.forget_after_ticks)).start;
+        !self.rule.is_keyed() || self.totals.range(remembered_from..tick + 1).next().is_some()
+    }
+
+    fn sums_at(&self, tick: u64) -> Vec<i128> {
+        let sum = |(index, window): (usize, &Window)| {
+            let before = |end: u64| self.totals.range(..end).next_back().map_or(0, |(_, sums)| sums[index]);
+            let ticks = window.ticks_at(tick);
+            before(ticks.end) - before(ticks.start)
+        };
+        self.rule.windows.iter().enumerate().map(sum).collect()
+    }
+}

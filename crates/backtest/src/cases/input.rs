@@ -1,0 +1,121 @@
+//! The records of a case, and what they add to each alert of a rule.
+
+use std::collections::BTreeMap;
+
+use anyhow::{bail, ensure};
+use safezone_ingest::{Decoder, Encoding, Format};
+use safezone_rules::{Batch, GroupBy, GroupKey, Rule, RuleSet};
+use serde::Deserialize;
+
+use super::history::Inputs;
+use super::tick;
+
+/// Keeps a slip such as `every = "100ms", until = "30d"` from filling the memory.
+const MAX_REPEATS: u64 = 100_000;
+
+/// A group's value for each name in its rule's `by`, in order. It is empty for a rule that has none.
+pub(super) type GroupValues = Vec<String>;
+
+/// Copies of one record, which arrive once or at regular times.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Input {
+    at: Option<String>,
+    every: Option<String>,
+    until: Option<String>,
+    times: Option<u32>,
+    /// The labels of the site that takes it.
+    #[serde(default)]
+    site: BTreeMap<String, String>,
+    record: toml::Table,
+}
+
+/// An [`Input`] as a site would take it.
+pub(super) struct Arrivals<'a> {
+    input: &'a Input,
+    ticks: Vec<u64>,
+    batch: Batch,
+    pane: Vec<i128>,
+}
+
+impl Input {
+    pub fn decode(&self, rules: &RuleSet, decoder: &Decoder) -> anyhow::Result<Arrivals<'_>> {
+        let json = serde_json::to_string(&self.record)?;
+        let decoded = decoder.decode(Format::Json, Encoding::Identity, json.as_bytes())?;
+        if let Some(problem) = decoded.flaws.problems.first() {
+            bail!("a site would not take all of {json}: {}", problem.reason);
+        }
+        let mut pane = vec![0; rules.pane_keys().len()];
+        rules.accumulate(&decoded.batch, &mut pane);
+        Ok(Arrivals { input: self, ticks: self.ticks()?, batch: decoded.batch, pane })
+    }
+
+    fn ticks(&self) -> anyhow::Result<Vec<u64>> {
+        let first = tick(&self.at)?;
+        if self.every.is_none() && self.until.is_none() {
+            return Ok(vec![first]);
+        }
+        let (gap, end) = (tick(&self.every)?, tick(&self.until)?);
+        ensure!(
+            gap > 0 && end > first,
+            "a repeated input needs an `every` of 100ms or more, and an `until` after its `at`"
+        );
+        let repeats = (end - first).div_ceil(gap);
+        ensure!(
+            repeats <= MAX_REPEATS,
+            "an input repeats more than {MAX_REPEATS} times: use a longer `every`"
+        );
+        Ok((0..repeats).map(|repeat| first + repeat * gap).collect())
+    }
+}
+
+/// The inputs of each of a rule's groups, or of the rule itself if it has no `by`.
+pub(super) fn by_group(rule: &Rule, all: &[Arrivals]) -> anyhow::Result<BTreeMap<GroupValues, Inputs>> {
+    let mut groups: BTreeMap<GroupValues, Inputs> = BTreeMap::new();
+    if !rule.is_grouped() {
+        groups.insert(Vec::new(), Inputs::new());
+    }
+    for arrivals in
+        all.iter().filter(|one| rule.sites.as_ref().is_none_or(|sites| sites.matches(&one.input.site)))
+    {
+        let Some((key, sums)) = arrivals.sums(rule) else { continue };
+        ensure!(
+            key.as_bytes().len() <= rule.key_limits.max_key_bytes,
+            "`{}` would not watch the key {key:?}, which is longer than its `max_key_bytes`",
+            rule.name
+        );
+        let inputs = groups.entry(arrivals.group(rule, &key)).or_default();
+        let times = i128::from(arrivals.input.times.unwrap_or(1));
+        for &tick in &arrivals.ticks {
+            let totals = inputs.entry(tick).or_insert_with(|| vec![0; sums.len()]);
+            totals.iter_mut().zip(&sums).for_each(|(total, sum)| *total += times * sum);
+        }
+    }
+    let within_bound = !rule.is_keyed() || groups.len() <= rule.key_limits.max_groups;
+    ensure!(within_bound, "`{}` has more groups here than its `max_groups`", rule.name);
+    Ok(groups)
+}
+
+impl Arrivals<'_> {
+    /// The record's key, and what it adds. `None` if the rule is keyed and the record does not count for it.
+    fn sums(&self, rule: &Rule) -> Option<(GroupKey, Vec<i128>)> {
+        if !rule.is_keyed() {
+            return Some((
+                GroupKey::new([""]),
+                rule.pane_indexes.iter().map(|&index| self.pane[index]).collect(),
+            ));
+        }
+        let mut found = None;
+        rule.accumulate_groups(&self.batch, |key, sums| found = Some((key.to_key(), sums.to_vec())));
+        found
+    }
+
+    fn group(&self, rule: &Rule, key: &GroupKey) -> GroupValues {
+        let mut fields = key.values();
+        let value = |entry: &GroupBy| match entry {
+            GroupBy::Field(_) => fields.next().unwrap_or_default().to_owned(),
+            GroupBy::SiteLabel(name) => self.input.site.get(name).cloned().unwrap_or_default(),
+        };
+        rule.by.iter().map(value).collect()
+    }
+}

@@ -1,0 +1,47 @@
+use super::*;
+
+const RULES: &str = r#"
+window = "10s"
+fields.customer = { type = "string" }
+fields.x = { type = "number" }
+rule = [
+    { name = "damped", value = "mean(x)", above = 10, recover_at = 5, for = "20s", keep_firing_for = "30s" },
+    { name = "silent", value = "count()", below = 1, by = ["customer"], forget_after = "1m" },
+]"#;
+
+fn failures(input: &str, expect: &str) -> anyhow::Result<Vec<String>> {
+    let source = format!("rules = 'r'\n[[test]]\nname = 't'\ninput = [{input}]\nexpect = [{expect}]");
+    Ok(Cases::parse(&source)?.run(&RuleSet::parse(RULES)?)?.remove(0).failures)
+}
+
+#[test]
+fn waits_and_the_recovery_limit_apply_to_the_tick() {
+    let input = "{ every = '10s', until = '1m', record.x = 11 },
+        { at = '1m', every = '10s', until = '2m', record.x = 6 },
+        { at = '2m', every = '10s', until = '3m', record.x = 5 }";
+    let expect = "{ at = '19900ms', rule = 'damped', status = 'SAFE', pending = true },
+        { at = '20s', rule = 'damped', status = 'FIRING' },
+        { at = '149900ms', rule = 'damped', status = 'FIRING', value = 5 },
+        { at = '150s', rule = 'damped', status = 'SAFE', pending = false }";
+    assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_silent_key_fires_until_it_is_forgotten_and_a_wrong_expectation_says_what_was_found() {
+    let expect = "{ at = '4s', rule = 'silent', status = 'SAFE' },
+        { at = '15s', rule = 'silent', group.customer = 'a', status = 'SAFE' },
+        { at = '74900ms', rule = 'silent', status = 'FIRING' },
+        { at = '75s', rule = 'silent', status = 'SAFE' }";
+    assert_eq!(
+        failures("{ at = '5s', record.customer = 'a' }", expect).unwrap(),
+        [r#"silent {"customer": "a"} at 15s: expected SAFE, found FIRING (0)"#]
+    );
+}
+
+#[test]
+fn a_misspelt_group_is_an_error_and_not_safe() {
+    for group in ["customer = 'b'", "client = 'a'"] {
+        let expect = format!("{{ rule = 'silent', group.{group}, status = 'SAFE' }}");
+        assert!(failures("{ record.customer = 'a' }", &expect).is_err());
+    }
+}
