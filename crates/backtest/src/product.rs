@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use safezone_protocol::clock::{Clock, SiteClock};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
@@ -35,40 +36,63 @@ impl<Out: Message, In: Message> End<Out, In> {
 
 pub(super) struct ProductEdge {
     site: Site,
+    clock: SiteClock,
+    /// What the clock wants to send back.
+    answer: Option<(CoordinatorId, FromSite)>,
+    /// The instant of the last input.
+    now: Now,
     ends: Vec<End<FromSite, ToSite>>,
 }
 
 impl ProductEdge {
     pub fn new(id: SiteId, rules: Arc<RuleSet>, coordinators: u8) -> Self {
         let boot = Boot { incarnation: id.0.into(), tick: Tick(0), position: 0, term: Term(0), rules };
-        Self { site: Site::new(boot), ends: (0..coordinators).map(|_| End::new()).collect() }
+        let (clock, now) = (SiteClock::set(Clock::new(0)), Now { unix_ms: 0, steady_ms: 0 });
+        Self {
+            site: Site::new(boot),
+            clock,
+            answer: None,
+            now,
+            ends: (0..coordinators).map(|_| End::new()).collect(),
+        }
     }
 }
 
 impl Edge for ProductEdge {
     fn handle_sealed(&mut self, now: Now, sealed: &SealedTick) {
+        self.now = now;
         self.site.handle_sealed(now, sealed.clone());
     }
 
     fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool) {
         self.ends[usize::from(coordinator.0)] = End::new();
+        self.now = now;
+        self.clock.handle_link(coordinator);
         self.site.handle_link(now, coordinator, up);
     }
 
     fn handle_bytes(&mut self, now: Now, from: CoordinatorId, bytes: &[u8]) {
         let message = self.ends[usize::from(from.0)].decode(bytes);
+        self.now = now;
+        self.answer = self.clock.handle_message(now, from, &message).map(|answer| (from, answer));
         self.site.handle_message(now, from, message);
     }
 
     /// No site restarts or changes its rules here, so nothing else that it asks for matters.
     fn poll_send(&mut self) -> Option<(CoordinatorId, Vec<u8>)> {
+        if let Some((to, answer)) = self.answer.take() {
+            return Some((to, self.ends[usize::from(to.0)].encode(&answer)));
+        }
         std::iter::from_fn(|| self.site.poll_output()).find_map(|output| match output {
-            site::Output::Send(to, message) => Some((to, self.ends[usize::from(to.0)].encode(&message))),
+            site::Output::Send(to, report) => {
+                Some((to, self.ends[usize::from(to.0)].encode(&self.clock.wrap(self.now, to, report))))
+            }
             _ => None,
         })
     }
 
     fn handle_timeout(&mut self, now: Now) {
+        self.now = now;
         self.site.handle_timeout(now);
     }
 
@@ -104,7 +128,8 @@ impl ProductHub {
             alerts: Arc::default(),
         };
         let replica = |id| Replica {
-            coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone()),
+            coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone())
+                .trusting_its_clock(),
             ends: (0..sites).map(|_| End::new()).collect(),
             request: None,
         };

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use safezone_net::now;
+use safezone_net::{machine_now, share_fleet_time};
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage};
 use safezone_protocol::store::{Fleet, Reply, Request, Stored};
@@ -97,7 +97,7 @@ impl Driver {
         let mut stored = store.watch_stored();
         let first = stored.borrow_and_update().clone();
         let fleet = first.fleet.clone();
-        let machine = Coordinator::new(now(), id, peers.coordinators(), first);
+        let machine = Coordinator::new(machine_now(), id, peers.coordinators(), first);
         let (requests, pending) = watch::channel((0, Arc::new(Request::Abandon)));
         let writer = Writer::new(store.clone(), id);
         tokio::spawn(write(writer, pending, mailbox.handle.inputs.clone(), metrics.clone()));
@@ -132,10 +132,11 @@ impl Driver {
             self.take(input);
         }
         self.take_stored();
-        self.machine.handle_step(now());
+        self.machine.handle_step(machine_now());
+        share_fleet_time(self.machine.now(machine_now()));
         self.carry_out();
         self.metrics.links.set(self.links.len() as i64);
-        let standing = Standing { leader: self.machine.leader(), view: self.machine.view(now()) };
+        let standing = Standing { leader: self.machine.leader(), view: self.machine.view(machine_now()) };
         self.mailbox.standing.send_if_modified(|last| {
             let changed = *last != standing;
             *last = standing;
@@ -147,17 +148,17 @@ impl Driver {
         match input {
             Input::LinkUp(site, link) if link.belongs_to(site, &self.fleet) => {
                 self.links.insert(site, link);
-                self.machine.handle_link(now(), site, true);
+                self.machine.handle_link(machine_now(), site, true);
             }
             Input::LinkDown(site, link) if self.is_current(site, link) => self.close(site),
             Input::Site(site, link, message) if self.is_current(site, link) => {
-                self.machine.handle_message(now(), site, message);
+                self.machine.handle_message(machine_now(), site, message);
             }
-            Input::Peer(peer, message) => self.machine.handle_peer(now(), peer, message),
+            Input::Peer(peer, message) => self.machine.handle_peer(machine_now(), peer, message),
             Input::Reply(serial, reply) if serial == self.requests.borrow().0 => {
-                self.machine.handle_reply(now(), reply);
+                self.machine.handle_reply(machine_now(), reply);
             }
-            Input::Call(call) => call(&mut self.machine, now()),
+            Input::Call(call) => call(&mut self.machine, machine_now()),
             // These speak of a link or a request that has been replaced.
             Input::LinkUp(..) | Input::LinkDown(..) | Input::Site(..) | Input::Reply(..) => {}
         }
@@ -174,7 +175,7 @@ impl Driver {
         for site in strangers.map(|(site, _)| *site).collect::<Vec<_>>() {
             self.close(site);
         }
-        self.machine.handle_stored(now(), stored);
+        self.machine.handle_stored(machine_now(), stored);
         self.carry_out();
     }
 
@@ -201,7 +202,7 @@ impl Driver {
 
     fn close(&mut self, site: SiteId) {
         self.links.remove(&site);
-        self.machine.handle_link(now(), site, false);
+        self.machine.handle_link(machine_now(), site, false);
     }
 }
 

@@ -11,5 +11,5 @@ mod security;
 mod socket;
 
 pub use client::{Client, ClientArgs, ClientError};
-pub use process::{init_logging, now, shutdown_signal};
+pub use process::{init_logging, machine_now, now, share_fleet_time, shutdown_signal};
 pub use security::{Scope, Security, SecurityArgs, TokenName};

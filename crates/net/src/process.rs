@@ -1,6 +1,7 @@
 //! What a daemon needs of its process: clocks, logs and signals.
 
 use std::io::IsTerminal;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -20,8 +21,26 @@ const STEADY: ClockId = ClockId::Monotonic;
 
 const MAX_QUEUED_LINES: usize = 2048;
 
-/// Reads both clocks.
+/// How far the fleet's time is ahead of the steady clock, or [`UNKNOWN`].
+static FLEET_OFFSET_MS: AtomicI64 = AtomicI64::new(UNKNOWN);
+const UNKNOWN: i64 = i64::MIN;
+
+/// The fleet's time in a process that has called [`share_fleet_time`], and else the machine's.
 pub fn now() -> Now {
+    let machine = machine_now();
+    match FLEET_OFFSET_MS.load(Ordering::Relaxed) {
+        UNKNOWN => machine,
+        offset_ms => Now { unix_ms: machine.steady_ms.saturating_add_signed(offset_ms), ..machine },
+    }
+}
+
+/// Makes [`now`] go on from this reading on every thread, so that no step of the wall clock reaches an API or a page.
+pub fn share_fleet_time(now: Now) {
+    FLEET_OFFSET_MS.store(now.offset_ms(), Ordering::Relaxed);
+}
+
+/// Reads the machine's wall clock and its steady clock.
+pub fn machine_now() -> Now {
     let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let steady = clock_gettime(STEADY);
     Now {

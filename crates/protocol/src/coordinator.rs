@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
+use crate::clock::CoordinatorClock;
 use crate::election::{Action, Election, Input};
 use crate::leader::Leader;
 use crate::link_probes::LinkProbes;
-use crate::message::{FromSite, PeerMessage};
+use crate::message::{FromSite, PeerMessage, Report, ToSite};
 use crate::outbox::Outbox;
 pub use crate::outbox::Output;
 use crate::publish::HeldLease;
 use crate::sites::Screen;
 use crate::store::{self, Fleet, Reply, Request, Stored};
-use crate::timing::Distance;
-use crate::{CoordinatorId, Now, SiteId, SiteView, Term, View};
+use crate::timing::{Distance, MAX_SKEW_MS};
+use crate::{CoordinatorId, Event, Now, SiteId, SiteView, Term, View};
 
 /// How often to call [`Coordinator::handle_step`].
 pub const STEP_MS: u64 = 10;
@@ -26,6 +27,8 @@ pub const STEP_MS: u64 = 10;
 pub struct NotLeader;
 
 /// One coordinator: a standby, a candidate or the leader.
+///
+/// Its methods take a reading of the machine's clocks. All that lies below them sees only the fleet's time.
 #[derive(Debug)]
 pub struct Coordinator {
     outbox: Outbox,
@@ -36,6 +39,7 @@ pub struct Coordinator {
     lease: Option<HeldLease>,
     link_probes: LinkProbes,
     screen: Screen,
+    clock: CoordinatorClock,
 }
 
 impl Coordinator {
@@ -49,11 +53,25 @@ impl Coordinator {
             lease: None,
             link_probes: LinkProbes::new(now),
             screen: Screen::default(),
+            clock: CoordinatorClock::new(now),
         }
     }
 
+    /// Takes the wall clock for the fleet's time, without asking. For a driver in which all clocks are one.
+    #[must_use]
+    pub fn trusting_its_clock(mut self) -> Self {
+        self.clock.trust();
+        self
+    }
+
+    /// The fleet's time.
+    pub fn now(&self, machine: Now) -> Now {
+        self.clock.clock().read(machine)
+    }
+
     /// The link to a site has come up, or gone down. A new link replaces the old one.
-    pub fn handle_link(&mut self, now: Now, site: SiteId, up: bool) {
+    pub fn handle_link(&mut self, machine: Now, site: SiteId, up: bool) {
+        let now = self.now(machine);
         self.screen.handle_link(site, up);
         if up {
             self.outbox.links.insert(site);
@@ -67,7 +85,16 @@ impl Coordinator {
     }
 
     /// A site's message has arrived.
-    pub fn handle_message(&mut self, now: Now, from: SiteId, message: FromSite) {
+    pub fn handle_message(&mut self, machine: Now, from: SiteId, message: FromSite) {
+        let now = self.now(machine);
+        let (reading, report) = match message {
+            FromSite::Report(report) => (None, Some(report)),
+            FromSite::Clock(reading, report) => (Some(reading), report),
+        };
+        if let Some(reply) = reading.and_then(|reading| self.clock.handle_site(machine, from, reading)) {
+            self.outbox.outputs.push_back(Output::Site(from, ToSite::Clock(reply)));
+        }
+        let Some(message) = report else { return };
         if !Screen::is_well_formed(now, &message) {
             return;
         }
@@ -78,8 +105,14 @@ impl Coordinator {
     }
 
     /// Another coordinator's message has arrived.
-    pub fn handle_peer(&mut self, now: Now, from: CoordinatorId, message: PeerMessage) {
+    pub fn handle_peer(&mut self, machine: Now, from: CoordinatorId, message: PeerMessage) {
+        let now = self.now(machine);
         match message {
+            PeerMessage::Clock(reading) => {
+                let reply = self.clock.handle_peer(machine, from, self.leader() == Some(from), reading);
+                self.outbox.outputs.extend(reply.map(|reply| Output::Peer(from, PeerMessage::Clock(reply))));
+                self.survive_step(now, self.now(machine));
+            }
             PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), report),
             PeerMessage::Down(site, message) if self.outbox.links.contains(&site) => {
                 self.outbox.send(site, None, message);
@@ -99,7 +132,8 @@ impl Coordinator {
     }
 
     /// The latest store request has its outcome.
-    pub fn handle_reply(&mut self, now: Now, reply: store::Reply) {
+    pub fn handle_reply(&mut self, machine: Now, reply: store::Reply) {
+        let now = self.now(machine);
         let Some(leader) = &mut self.leader else { return };
         match reply {
             Reply::Committed => {
@@ -120,13 +154,15 @@ impl Coordinator {
     }
 
     /// This replica's copy of the store has a new record.
-    pub fn handle_stored(&mut self, now: Now, stored: Stored) {
+    pub fn handle_stored(&mut self, machine: Now, stored: Stored) {
+        let now = self.now(machine);
         self.stored = stored;
         self.elect(now, Input::Stored((self.stored.term, self.stored.leader)));
     }
 
     /// Time has passed. Call it every [`STEP_MS`], after the messages that are waiting.
-    pub fn handle_step(&mut self, now: Now) {
+    pub fn handle_step(&mut self, machine: Now) {
+        let Some(now) = self.keep_time(machine) else { return };
         if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs()) {
             self.elect(now, Input::OutOfEpochs);
         }
@@ -146,17 +182,18 @@ impl Coordinator {
     }
 
     /// Starts to make these the running rules. They are, once the store holds them at the returned version.
-    pub fn apply_rules(&mut self, _now: Now, rules: Arc<RuleSet>) -> Result<u64, NotLeader> {
+    pub fn apply_rules(&mut self, _machine: Now, rules: Arc<RuleSet>) -> Result<u64, NotLeader> {
         Ok(self.leading_mut()?.apply_rules(rules))
     }
 
     /// Starts to make this the fleet. It is, once the store holds it. Its version must be the next one.
-    pub fn apply_fleet(&mut self, _now: Now, fleet: Arc<Fleet>) -> Result<(), NotLeader> {
+    pub fn apply_fleet(&mut self, _machine: Now, fleet: Arc<Fleet>) -> Result<(), NotLeader> {
         self.leading_mut().map(|leader| leader.apply_fleet(fleet))
     }
 
     /// Asks for an exact value of a rule, which appears in the view. False if it cannot be afforded now.
-    pub fn request_cut(&mut self, now: Now, rule: &str) -> Result<bool, NotLeader> {
+    pub fn request_cut(&mut self, machine: Now, rule: &str) -> Result<bool, NotLeader> {
+        let now = self.now(machine);
         Ok(self.leading_mut()?.request_cut(now, rule))
     }
 
@@ -171,7 +208,8 @@ impl Coordinator {
     }
 
     /// The leader's read lease. Without one that still holds, this coordinator may not serve a status.
-    pub fn view(&self, now: Now) -> Option<Arc<View>> {
+    pub fn view(&self, machine: Now) -> Option<Arc<View>> {
+        let now = self.now(machine);
         match self.leading() {
             Some(leader) => leader.view(now),
             None => self.lease.as_ref()?.view(now, self.election.term()),
@@ -184,8 +222,35 @@ impl Coordinator {
     }
 
     /// The fleet, site by site.
-    pub fn sites(&self, now: Now) -> Result<Vec<SiteView>, NotLeader> {
+    pub fn sites(&self, machine: Now) -> Result<Vec<SiteView>, NotLeader> {
+        let now = self.now(machine);
         Ok(self.leading().ok_or(NotLeader)?.sites(now))
+    }
+
+    /// Runs the clock, and gives the fleet's time once it is known well enough to lead by.
+    fn keep_time(&mut self, machine: Now) -> Option<Now> {
+        let before = self.now(machine);
+        let nodes = || self.stored.fleet.members().count() + usize::from(self.outbox.coordinators);
+        for (peer, reading) in self.clock.step(machine, nodes, self.outbox.peers()) {
+            self.outbox.outputs.push_back(Output::Peer(peer, PeerMessage::Clock(reading)));
+        }
+        self.survive_step(before, self.now(machine));
+        self.clock.is_ready(machine).then(|| self.now(machine))
+    }
+
+    /// A leader may rely on time that flows evenly. One whose time was wrong starts again as if it had restarted.
+    fn survive_step(&mut self, before: Now, now: Now) {
+        let by_ms = now.offset_ms() - before.offset_ms();
+        if by_ms.unsigned_abs() <= MAX_SKEW_MS {
+            return;
+        }
+        self.outbox.event(Event::ClockCorrected { by_ms });
+        if self.leader.is_some() {
+            let fresh = Self::new(now, self.outbox.me, self.outbox.coordinators, self.stored.clone());
+            let old = std::mem::replace(self, fresh);
+            (self.outbox, self.screen, self.clock) = (old.outbox, old.screen, old.clock);
+            self.outbox.store(Request::Abandon);
+        }
     }
 
     fn leading(&self) -> Option<&Leader> {
@@ -196,7 +261,7 @@ impl Coordinator {
         self.leader.as_deref_mut().filter(|leader| leader.is_claimed()).ok_or(NotLeader)
     }
 
-    fn handle_report(&mut self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: FromSite) {
+    fn handle_report(&mut self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: Report) {
         if self.leader.as_mut().is_some_and(|leader| !leader.sites_mut().is_attending(site)) {
             self.screen.handle_missing(site);
         }

@@ -8,6 +8,11 @@ use crate::{CoordinatorId, TICK_MS, Term};
 /// Something that an operator may want explained. It displays as one sentence.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
+    /// This coordinator's idea of the time was not that of most nodes.
+    ClockCorrected {
+        /// How far it moved its clock forward.
+        by_ms: i64,
+    },
     /// This coordinator has asked the store for a new term.
     Claiming {
         /// The term that it asks for.
@@ -103,6 +108,9 @@ impl fmt::Display for Event {
                     )?;
                 }
                 Ok(())
+            }
+            Self::ClockCorrected { by_ms } => {
+                write!(f, "this coordinator's time was not the fleet's, and has been moved by {by_ms} ms")
             }
             Self::Leading { term } => write!(f, "this coordinator now leads term {term}"),
         }

@@ -107,10 +107,10 @@ impl Epoch {
     }
 }
 
-/// A reading of both clocks. Ticks follow the wall clock; leases and timeouts follow the steady one.
+/// A reading of both clocks. Ticks follow the first; leases and timeouts follow the steady one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
-    /// The wall clock, which may step.
+    /// The fleet's time, which does not go back. Only in a reading that is called `machine` is it the wall clock.
     pub unix_ms: u64,
     /// A clock that never steps, and runs on while the process is paused.
     pub steady_ms: u64,
@@ -120,5 +120,10 @@ impl Now {
     /// The tick that is running.
     pub fn tick(self) -> Tick {
         Tick::at(self.unix_ms)
+    }
+
+    /// How far the first clock is ahead of the steady one.
+    pub fn offset_ms(self) -> i64 {
+        self.unix_ms.cast_signed() - self.steady_ms.cast_signed()
     }
 }

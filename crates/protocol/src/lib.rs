@@ -3,6 +3,7 @@
 //! There is no socket, clock, disk or runtime here. Inputs are `handle_*(now, …)`; outputs come from
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
+pub mod clock;
 pub mod coordinator;
 mod election;
 mod event;

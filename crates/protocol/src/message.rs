@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use safezone_zones::{Condition, Zone};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Reading;
 use crate::timing::Distance;
 use crate::{Caveat, CoordinatorId, InputHealth, LogId, SiteId, Span, Term, Tick, View};
 
@@ -28,6 +29,8 @@ pub enum ToSite {
     },
     /// This coordinator has no link to the site. The site may not know, as a dead link shows only when it is used.
     ProbeLink(CoordinatorId),
+    /// A reading of this coordinator's clocks. It is never relayed.
+    Clock(Reading),
 }
 
 /// Brings a site up to the leader's plan.
@@ -124,7 +127,13 @@ impl PartialEq for Reference {
 }
 
 /// From a site to a coordinator.
-pub type FromSite = Report;
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromSite {
+    /// Nearly always this.
+    Report(Report),
+    /// A reading of its clocks for the coordinator at the other end of the link, and perhaps a report.
+    Clock(Reading, Option<Report>),
+}
 
 /// Everything that a site says. A heartbeat is a report with no samples and no floors.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -273,4 +282,6 @@ pub enum PeerMessage {
     Up(SiteId, Report),
     /// A standby is to pass this on to a site.
     Down(SiteId, ToSite),
+    /// A reading of its clocks.
+    Clock(Reading),
 }

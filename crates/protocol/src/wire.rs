@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::message::{PeerMessage, Report, RuleIndex, ToSite};
+use crate::message::{FromSite, PeerMessage, Report, RuleIndex, ToSite};
 
 /// The version of the wire format.
 pub const VERSION: u16 = 2;
@@ -108,6 +108,8 @@ enum Place {
     Late,
     Unreadable,
     First,
+    Steady,
+    Offset,
     Number,
 }
 
@@ -159,7 +161,22 @@ impl Message for ToSite {
                 memory.number(Place::Incarnation, incarnation);
                 memory.number(Place::Number, number);
             }
-            Self::ProbeLink(_) => {}
+            Self::ProbeLink(_) | Self::Clock(_) => {}
+        }
+    }
+}
+
+impl Message for FromSite {
+    fn walk(&mut self, memory: &mut Memory) {
+        match self {
+            Self::Report(report) => report.walk(memory),
+            Self::Clock(reading, report) => {
+                let mut offset_ms = reading.offset_ms.cast_unsigned();
+                memory.number(Place::Steady, &mut reading.steady_ms);
+                memory.number(Place::Offset, &mut offset_ms);
+                reading.offset_ms = offset_ms.cast_signed();
+                report.iter_mut().for_each(|report| report.walk(memory));
+            }
         }
     }
 }

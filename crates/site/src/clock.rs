@@ -1,45 +1,108 @@
-//! The site's time: the wall clock, but slow to believe a large step.
-//!
-//! Following a wrong step forward would empty the window and seal ticks that lie in the future. So through a
-//! large step the site keeps time by the steady clock, and follows only if the step is not soon taken back.
+//! Where a site gets the fleet's time when it starts, and what it does if it had to guess and guessed wrong.
 
-use safezone_protocol::Now;
+use std::path::Path;
+use std::time::Duration;
 
-use crate::ledger::horizon::offset_ms;
+use safezone_net::link::{Dialer, Link};
+use safezone_net::machine_now;
+use safezone_protocol::clock::{ASK_AGAIN_MS, ASK_FOR_MS, Clock, SiteClock};
+use safezone_protocol::message::{FromSite, ToSite};
+use safezone_protocol::{CoordinatorId, Now, Tick};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
-/// Steps up to this are followed at once. Taking one back costs no more than a lease.
-const SMALL_STEP_MS: u64 = 10_000;
-/// How long a larger step must last.
-const DOUBT_MS: u64 = 60_000;
+use crate::ledger::horizon::AHEAD_TICKS;
+use crate::shared::Core;
+use crate::state::{self, State, StateFile};
 
-#[derive(Debug)]
-pub struct Clock {
-    /// How far the site's time is ahead of the steady clock.
-    offset_ms: i64,
-    /// Since when, on the steady clock, the wall clock has been far from it.
-    doubted_since_ms: Option<u64>,
+/// A site that restarts within one boot asks nobody if its wall clock is this close to the time that it kept.
+const AGREEMENT_MS: u64 = 1_000;
+
+/// Batches that were stamped more than this too early leave the window so soon that they count as lost.
+const HARMLESS_STEP_MS: i64 = 10_000;
+
+/// Finds the time before anything is stamped or sealed. With nobody to ask, that is a guess.
+pub async fn find_time(state_file: &Path, dialers: Vec<Dialer>) -> std::io::Result<SiteClock> {
+    let (guess, is_sure) = guess(StateFile::open(state_file)?.get(), machine_now());
+    if dialers.is_empty() {
+        return Ok(SiteClock::set(guess));
+    }
+    if is_sure {
+        return Ok(SiteClock::guess(guess));
+    }
+    let coordinators = (0..).map(CoordinatorId).zip(dialers);
+    let mut questions: JoinSet<_> = coordinators.map(|(id, dialer)| ask(id, dialer, guess)).collect();
+    let Ok(Some(Ok(clock))) = timeout(Duration::from_millis(ASK_FOR_MS), questions.join_next()).await else {
+        tracing::warn!("no coordinator has confirmed the time, so this site goes by its own until one does");
+        return Ok(SiteClock::guess(guess));
+    };
+    let wall_lead_ms = machine_now().offset_ms() - clock.clock().offset_ms(machine_now());
+    if wall_lead_ms.unsigned_abs() > AGREEMENT_MS {
+        tracing::warn!(
+            wall_lead_ms,
+            "this machine's wall clock is off, so the site goes by the fleet's time"
+        );
+    }
+    Ok(clock)
 }
 
-impl Clock {
-    pub fn new(offset_ms: i64) -> Self {
-        Self { offset_ms, doubted_since_ms: None }
+/// The site's own idea of the time, and whether two sources agree on it.
+pub fn guess(state: &State, machine: Now) -> (Clock, bool) {
+    if state.boot.is_some() && state.boot == state::boot_id() {
+        let kept_ms = state.horizon.offset_ms;
+        return (Clock::new(kept_ms), kept_ms.abs_diff(machine.offset_ms()) <= AGREEMENT_MS);
     }
+    // Whatever the wall clock says, the reboot came after the horizon was saved.
+    let unix_ms = machine.unix_ms.max((state.horizon.through - AHEAD_TICKS - 1).end_ms());
+    (Clock::from_wall(Now { unix_ms, ..machine }), false)
+}
 
-    /// The site's time, given the machine's.
-    pub fn read(&mut self, machine: Now) -> Now {
-        if offset_ms(machine).abs_diff(self.offset_ms) <= SMALL_STEP_MS {
-            *self = Self::new(offset_ms(machine));
-        } else if self.doubted_since_ms.is_none() {
-            let step_ms = offset_ms(machine) - self.offset_ms;
-            tracing::warn!(step_ms, "the clock has stepped; keeping the old time unless that lasts a minute");
-            self.doubted_since_ms = Some(machine.steady_ms);
+/// Asks one coordinator until it has confirmed the guess or corrected it.
+async fn ask(coordinator: CoordinatorId, mut dialer: Dialer, guess: Clock) -> SiteClock {
+    let mut clock = SiteClock::guess(guess);
+    while !clock.is_confirmed() {
+        let link: Link<FromSite, ToSite> = dialer.connect().await;
+        let (mut sender, mut receiver) = link.split();
+        let mut to_send = Some(clock.ask(machine_now()));
+        while !clock.is_confirmed() {
+            if let Some(message) = to_send.take()
+                && sender.send(&message).await.is_err()
+            {
+                break;
+            }
+            to_send = match timeout(Duration::from_millis(ASK_AGAIN_MS), receiver.recv()).await {
+                Ok(Ok(message)) => clock.handle_message(machine_now(), coordinator, &message),
+                Ok(Err(_)) => break,
+                Err(_) => Some(clock.ask(machine_now())),
+            };
         }
-        Now { unix_ms: machine.steady_ms.saturating_add_signed(self.offset_ms), ..machine }
     }
+    clock
+}
 
-    /// Whether a step has lasted so long that the site must follow it, with a new `Clock`.
-    pub fn must_follow(&mut self, machine: Now) -> bool {
-        self.read(machine);
-        self.doubted_since_ms.is_some_and(|since_ms| machine.steady_ms >= since_ms + DOUBT_MS)
+impl Core {
+    /// Shows a coordinator's message to the clock. Gives the answer to send, and the tick through which input now
+    /// counts as lost, which the caller must save.
+    pub fn correct_clock(
+        &mut self,
+        from: CoordinatorId,
+        message: &ToSite,
+    ) -> (Option<FromSite>, Option<Tick>) {
+        let (machine, was_guess) = ((self.machine)(), !self.clock.is_set());
+        let before = self.clock.clock().read(machine);
+        let answer = self.clock.handle_message(machine, from, message);
+        let now = self.clock.clock().read(machine);
+        let step_ms = now.offset_ms() - before.offset_ms();
+        if step_ms.unsigned_abs() > AGREEMENT_MS {
+            tracing::warn!(
+                step_ms,
+                was_guess,
+                "this site's time was not the fleet's, and has been put right"
+            );
+        }
+        let has_stamped = self.ledger.position() > self.boot_position;
+        let lost_through = (was_guess && has_stamped && step_ms > HARMLESS_STEP_MS).then_some(now.tick());
+        lost_through.into_iter().for_each(|tick| self.ledger.window().note_loss(tick));
+        (answer, lost_through)
     }
 }

@@ -20,8 +20,8 @@ use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Metrics;
-use crate::writer::{Retention, Writer};
-use crate::{files, http, uplink};
+use crate::writer::{Retention, STATE_FILE, Writer};
+use crate::{clock, files, http, uplink};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -79,9 +79,21 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     files::create_dir(&args.data).with_context(cannot_open)?;
     let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
     let metrics = Metrics::register(&mut registry);
-    let writer =
-        Writer::open(&args.data, args.rules()?, args.retention(), metrics, Arc::new(safezone_net::now))
-            .with_context(cannot_open)?;
+    let dialers = |url: &str| -> Vec<Dialer> {
+        let dialer = |address| Dialer::new(&security, address, Hello::site(&args.name, url), &traffic);
+        args.coordinators.iter().map(dialer).collect()
+    };
+    let (rules, state_file) = (args.rules()?, args.data.join(STATE_FILE));
+    let clock = runtime.block_on(clock::find_time(&state_file, dialers(""))).with_context(cannot_open)?;
+    let writer = Writer::open(
+        &args.data,
+        rules,
+        args.retention(),
+        metrics,
+        Arc::new(safezone_net::machine_now),
+        clock,
+    )
+    .with_context(cannot_open)?;
     let shared = Arc::clone(&writer.shared);
 
     let server = Server::bind(args.listen, &security)?;
@@ -89,10 +101,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     tracing::info!(site = args.name, url, recovery_ms = started.elapsed().as_millis() as u64, "serving");
     let limits = Limits { max_bytes: args.max_body_size.as_u64() as usize, ..Limits::default() };
     let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
-    let dialers = || {
-        let dialer = |address| Dialer::new(&security, address, Hello::site(&args.name, &url), &traffic);
-        args.coordinators.iter().map(dialer).collect()
-    };
+    let dialers = || dialers(&url);
 
     let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
     thread::scope(|scope| {

@@ -4,15 +4,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use safezone_protocol::clock::SiteClock;
 use safezone_protocol::site::Boot;
 use safezone_protocol::{Now, Tick};
 use safezone_rules::{Batch, RuleSet};
 
 use crate::checkpoint::Checkpoint;
-use crate::clock::Clock;
 use crate::keys::{Keys, Receipt};
 use crate::ledger::Ledger;
-use crate::ledger::horizon::{AHEAD_TICKS, offset_ms};
 use crate::log::format::{Contents, Group, Header, Tail};
 use crate::log::{Catalog, Place, Segment, columns};
 use crate::shared::{Core, Machine};
@@ -44,6 +43,7 @@ pub fn recover(
     rules: &Arc<RuleSet>,
     state: &mut StateFile,
     machine: Machine,
+    clock: SiteClock,
 ) -> anyhow::Result<Recovered> {
     let mut replay = Replay::new(rules, state.get());
     checkpoint.into_iter().for_each(|checkpoint| replay.skip_to(checkpoint, dir));
@@ -53,8 +53,7 @@ pub fn recover(
         let path = segment.path.clone();
         replay.read(segment, &mut buffer).with_context(|| format!("cannot recover {}", path.display()))?;
     }
-    let (sealed, mut clock) = time_of(state.get(), machine());
-    let now = clock.read(machine());
+    let (sealed, now) = (last_sealed(state.get(), machine()), clock.clock().read(machine()));
 
     if let Some(loss) = replay.news_of_loss(state.get(), sealed + 1) {
         let in_window = loss.tick + rules.longest_window_ticks() > now.tick();
@@ -87,18 +86,15 @@ pub fn recover(
         term: state.term,
         rules: Arc::clone(ledger.rules(now)),
     });
-    Ok(Recovered { core: Core { machine, ledger, clock, boot }, keys, catalog, unread })
+    let boot_position = ledger.position();
+    Ok(Recovered { core: Core { machine, ledger, clock, boot_position, boot }, keys, catalog, unread })
 }
 
-/// The last tick that an earlier process can have sealed, and a clock that goes on from that process's.
-fn time_of(state: &State, machine: Now) -> (Tick, Clock) {
-    let (sealed, offset_ms) = if state.boot.is_some() && state.boot == state::boot_id() {
-        (state.horizon.sealable(machine.steady_ms), state.horizon.offset_ms)
-    } else {
-        let unix_ms = machine.unix_ms.max((state.horizon.through - AHEAD_TICKS - 1).end_ms());
-        (state.horizon.through, offset_ms(Now { unix_ms, ..machine }))
-    };
-    (sealed.max(state.open - 1), Clock::new(offset_ms))
+/// The last tick that an earlier process can have sealed.
+fn last_sealed(state: &State, machine: Now) -> Tick {
+    let is_same_boot = state.boot.is_some() && state.boot == state::boot_id();
+    let sealed = if is_same_boot { state.horizon.sealable(machine.steady_ms) } else { state.horizon.through };
+    sealed.max(state.open - 1)
 }
 
 /// An instant in a tick of the past.

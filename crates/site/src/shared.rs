@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, Mutex};
 
+use safezone_protocol::clock::SiteClock;
 use safezone_protocol::site::Boot;
 use safezone_protocol::{Now, SealedTick};
 use safezone_rules::RuleSet;
 use tokio::sync::Notify;
 
-use crate::clock::Clock;
 use crate::intake::Intake;
 use crate::ledger::Ledger;
 use crate::lock;
@@ -36,14 +36,17 @@ pub type Machine = Arc<dyn Fn() -> Now + Send + Sync>;
 pub struct Core {
     pub machine: Machine,
     pub ledger: Ledger,
-    pub clock: Clock,
+    pub clock: SiteClock,
+    /// The last position that the log held when the ledger was made.
+    pub boot_position: u64,
     /// Set whenever the ledger is a new one. The uplink takes it, and starts the protocol afresh.
     pub boot: Option<Boot>,
 }
 
 impl Core {
-    pub fn now(&mut self) -> Now {
-        self.clock.read((self.machine)())
+    /// The fleet's time.
+    pub fn now(&self) -> Now {
+        self.clock.clock().read((self.machine)())
     }
 }
 

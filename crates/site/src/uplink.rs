@@ -125,9 +125,19 @@ impl Uplink {
     }
 
     fn handle_event(&mut self, now: Now, from: CoordinatorId, event: Event) {
+        if !matches!(event, Event::Message(_)) {
+            lock(&self.shared.core).clock.handle_link(from);
+        }
         let outbox = &mut self.outboxes[usize::from(from.0)];
         match event {
-            Event::Message(message) => self.site.handle_message(now, from, message),
+            Event::Message(message) => {
+                let (answer, lost_through) = lock(&self.shared.core).correct_clock(from, &message);
+                outbox.take_if(|link| answer.is_some_and(|answer| link.try_send(answer).is_err()));
+                if lost_through.is_some() {
+                    self.shared.inbox.ask(|wishes| wishes.lost_through = lost_through);
+                }
+                self.site.handle_message(now, from, message);
+            }
             Event::Up(sender) => {
                 *outbox = Some(sender);
                 self.site.handle_link(now, from, true);
@@ -145,7 +155,12 @@ impl Uplink {
     fn flush(&mut self) {
         while let Some(output) = self.site.poll_output() {
             match output {
-                Output::Send(to, message) => {
+                Output::Send(to, report) => {
+                    let message = {
+                        let mut core = lock(&self.shared.core);
+                        let machine = (core.machine)();
+                        core.clock.wrap(machine, to, report)
+                    };
                     let Some(outbox) = self.outboxes.get_mut(usize::from(to.0)) else { continue };
                     outbox.take_if(|link| link.try_send(message).is_err());
                 }

@@ -5,6 +5,7 @@ use rand::seq::{IndexedRandom, index};
 use rand::{Rng, SeedableRng};
 use safezone_protocol::TICK_MS;
 
+use super::Lie;
 use super::plan::{Cue, Disk, Episode, Mishap, Plan, Target, Way};
 use super::world::BOOT_MS;
 use crate::oracle::Truth;
@@ -83,6 +84,9 @@ impl Plan {
             for_ms: 0,
             mishap,
         }));
+        // These have dice of their own, so that a seed keeps the story that it had before they were added.
+        Dice { rng: SmallRng::seed_from_u64(seed ^ 0x7157), ..dice }
+            .add_time_and_lies(&mut plan, &crossings_ms);
         plan
     }
 }
@@ -170,6 +174,23 @@ impl Dice {
             vec![self.site()]
         } else {
             index::sample(&mut self.rng, self.sites, count).into_vec()
+        }
+    }
+
+    /// Makes some clock steps far larger, up to decades, and now and then turns one site hostile.
+    fn add_time_and_lies(&mut self, plan: &mut Plan, crossings_ms: &[u64]) {
+        for episode in &mut plan.episodes {
+            if let Mishap::ClockStep(_, by_ms) = &mut episode.mishap {
+                *by_ms *= self.pick(&[1, 1, 100, 100_000, 40_000_000]);
+            }
+        }
+        // In a fleet of one, the hostile site would be most of the fleet.
+        if self.members > 2 && self.one_in(8) {
+            let at_ms =
+                self.instant(crossings_ms, plan.traffic.ticks() * TICK_MS).max(plan.boot_ms + BOOT_MS);
+            let (for_ms, mishap) =
+                (self.span(2000, 40_000), Mishap::Hostile(self.site(), self.pick(&Lie::ALL)));
+            plan.episodes.push(Episode { at_ms, cue: None, for_ms, mishap });
         }
     }
 

@@ -68,6 +68,13 @@ impl World<'_> {
             (Mishap::Jam(..), Some(node)) => drop(self.outside.network.jams_ms.remove(&node)),
             (Mishap::ClockStep(_, by_ms), Some(node)) => self.clock_of(node).offset_ms -= by_ms,
             (Mishap::FullDisk(site), _) => self.sites[*site].is_disk_full = false,
+            (Mishap::Hostile(site, _), _) => {
+                self.sites[*site].lie = None;
+                if !self.stopped.contains(&Node::Site(*site)) {
+                    self.stop(Node::Site(*site));
+                    self.start(Node::Site(*site));
+                }
+            }
             (Mishap::Drought(sites), _) => sites.iter().for_each(|site| self.droughts[*site] -= 1),
             (Mishap::StoreStall, _) => self.outside.store.stalls -= 1,
             _ => {}
@@ -101,8 +108,8 @@ impl World<'_> {
     }
 
     fn unfits_coordinator(&self, mishap: &Mishap, node: Option<Node>) -> bool {
-        let is_partial = matches!(mishap, Mishap::CutSites(..) | Mishap::Reset(..));
-        matches!(node, Some(Node::Coordinator(_))) && !is_partial
+        let is_harmless = matches!(mishap, Mishap::CutSites(..) | Mishap::Reset(..) | Mishap::ClockStep(..));
+        matches!(node, Some(Node::Coordinator(_))) && !is_harmless
     }
 
     fn hit_node(&mut self, index: usize, mishap: &Mishap, node: Node, when: Range<u64>) -> Node {
@@ -116,6 +123,9 @@ impl World<'_> {
                     .unpowered
                     .extend(matches!(mishap, Mishap::PowerLoss(..)).then_some(node));
                 self.stop(node);
+                if let (Mishap::PowerLoss(..), Node::Site(site)) = (mishap, node) {
+                    self.sites[site].kept = None;
+                }
                 self.swap_disk(node, *disk, when);
             }
             Mishap::Pause(_) => self.pause(node),
@@ -145,9 +155,6 @@ impl World<'_> {
             }
             Mishap::ClockStep(_, by_ms) => {
                 self.clock_of(node).offset_ms += by_ms;
-                // What was stamped or sealed in the future stands until the clock gets there again.
-                let ahead_ms = self.clock_of(node).offset_ms.max(*by_ms).max(0).unsigned_abs();
-                self.note_fault(when.start..when.end + ahead_ms, impaired);
             }
             _ => unreachable!("{mishap:?} has no target"),
         }
@@ -169,6 +176,7 @@ impl World<'_> {
                 self.note_fault(when, FaultKind::Impaired(*site));
             }
             Mishap::FullDisk(site) => self.sites[*site].is_disk_full = true,
+            Mishap::Hostile(site, lie) => self.sites[*site].lie = Some(*lie),
             Mishap::Twin(site) => return Some(self.start_twin(*site, when)),
             Mishap::Drought(sites) => sites.iter().for_each(|site| self.droughts[*site] += 1),
             Mishap::StoreStall => self.stall_store(when),

@@ -6,6 +6,7 @@
 mod agenda;
 mod clients;
 mod draw;
+mod lies;
 mod mishaps;
 mod network;
 mod operator;
@@ -22,6 +23,7 @@ use std::io::Write;
 
 pub use self::agenda::Detail;
 use self::agenda::Trace;
+pub use self::lies::Lie;
 pub use self::plan::{Cue, Disk, Episode, Mishap, Plan, Target, Way};
 use self::world::World;
 use crate::promises::{self, Record, Verdict};

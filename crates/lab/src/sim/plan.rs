@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use super::Lie;
 use crate::scenario::Traffic;
 
 /// One run. Times count from its start.
@@ -130,6 +131,8 @@ pub enum Mishap {
     Jam(Target, u64),
     /// A node's wall clock is off by this many milliseconds.
     ClockStep(Target, i64),
+    /// A site falsifies its reports, until its process is replaced.
+    Hostile(usize, Lie),
     /// A site's fsyncs hang.
     SlowDisk(usize),
     /// A site's writes fail.

@@ -50,7 +50,8 @@ impl World<'_> {
         let (node, network) = (Node::Site(site), &self.outside.network);
         let running =
             || (0..self.replicas.len()).map(Node::Coordinator).filter(|other| !self.stopped.contains(other));
-        if self.stopped.contains(&node) || !running().any(|other| network.passes(node, other)) {
+        let is_mute = self.stopped.contains(&node) || self.sites[site].lie.is_some();
+        if is_mute || !running().any(|other| network.passes(node, other)) {
             // A twin can renew the lease that is in its name.
             let has_twin = (self.reach.len()..self.sites.len()).any(|host| self.sites[host].site == site);
             return Some(if has_twin { FaultKind::Impaired(site) } else { FaultKind::Unreachable(site) });

@@ -238,7 +238,8 @@ impl Process {
     }
 
     /// The leader's word, if it covers the copy and still holds.
-    pub fn word(&self, now: Now) -> Option<&View> {
+    pub fn word(&self, machine: Now) -> Option<&View> {
+        let now = self.machine.now(machine);
         let Stored { term, epoch, .. } = self.copy.stored;
         self.view
             .as_deref()

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use rand::Rng;
+use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, LogId, Now, Span, Term, Tick};
@@ -12,6 +13,7 @@ use safezone_rules::{Batch, RuleSet};
 use safezone_site::ledger::{Horizon, Ledger, Unsynced};
 use safezone_site::window::{Pane, Window};
 
+use super::Lie;
 use super::agenda::{Clock, Detail};
 use super::network::{Link, Network, Node, Segment, Socket};
 use super::plan::Disk;
@@ -19,9 +21,13 @@ use super::world::{Input, Outside};
 use crate::oracle::Ack;
 use crate::promises::{Fault, FaultKind};
 
+/// The daemon takes the time that it kept for right, without asking, if its wall clock is this close to it.
+const AGREEMENT_MS: u64 = 1000;
+
 /// What a site's process waits for.
 #[derive(Debug)]
 pub enum SiteTimer {
+    AskTime,
     Seal,
     Sync,
     Timeout,
@@ -36,8 +42,16 @@ pub struct SiteHost {
     /// Its fsyncs hang until then.
     pub disk_busy_until_ms: u64,
     pub is_disk_full: bool,
+    pub lie: Option<Lie>,
+    /// The fleet's time as its last process knew it, unless the machine has rebooted since.
+    pub kept: Option<clock::Clock>,
     node: Node,
     log: Log,
+    time: SiteClock,
+    /// Since when it has been asking for the time. It has no process until it stops.
+    asking_since_ms: Option<u64>,
+    /// By coordinator, with whether it is up. A link is here from when it is dialed.
+    links: BTreeMap<usize, (Link<FromSite, ToSite>, bool)>,
     process: Option<Process>,
 }
 
@@ -64,8 +78,6 @@ struct Process {
     unsynced: VecDeque<(Unsynced, Entry)>,
     /// The batches whose clients are waiting, by position.
     unanswered: BTreeMap<u64, Entry>,
-    /// By coordinator. A link is here from when it is dialed.
-    links: BTreeMap<usize, (Link<FromSite, ToSite>, bool)>,
     timeout_ms: Option<u64>,
     is_filling: bool,
 }
@@ -73,11 +85,66 @@ struct Process {
 impl SiteHost {
     pub fn new(outside: &mut Outside, node: Node, site: usize) -> Self {
         let (clock, log) = (Clock::new(&mut outside.agenda, outside.plan.skew_ms), Log::new(outside));
-        Self { site, clock, disk_busy_until_ms: 0, is_disk_full: false, node, log, process: None }
+        Self {
+            site,
+            clock,
+            disk_busy_until_ms: 0,
+            is_disk_full: false,
+            lie: None,
+            kept: None,
+            node,
+            log,
+            time: SiteClock::guess(clock::Clock::new(0)),
+            asking_since_ms: None,
+            links: BTreeMap::new(),
+            process: None,
+        }
     }
 
+    /// Starts the daemon, which first finds out the time.
     pub fn start(&mut self, outside: &mut Outside) {
-        let (now, log) = (self.clock.read(&outside.agenda), &self.log);
+        let machine = self.clock.read(&outside.agenda);
+        self.time = SiteClock::guess(self.kept.unwrap_or(clock::Clock::from_wall(machine)));
+        // The fleet's first processes have been running since before the story began.
+        let is_first = outside.agenda.now_ms == outside.agenda.start_ms;
+        let agrees =
+            |kept: clock::Clock| kept.offset_ms(machine).abs_diff(machine.offset_ms()) <= AGREEMENT_MS;
+        if is_first || self.kept.is_some_and(agrees) {
+            self.recover(outside);
+        } else {
+            self.asking_since_ms = Some(outside.agenda.now_ms);
+            outside.wake(self.node, ASK_AGAIN_MS..=ASK_AGAIN_MS, Input::Site(SiteTimer::AskTime));
+        }
+        for coordinator in 0..outside.plan.coordinators {
+            outside.wake(self.node, 0..=20, Input::Site(SiteTimer::Dial(coordinator)));
+        }
+    }
+
+    /// Asks again, or gives up and goes by the guess.
+    ///
+    /// A daemon gives up even if its guess is wrong. What follows from that needs the real log, and is tested with
+    /// it. Here such a site goes on asking, and takes no input meanwhile.
+    fn ask_time(&mut self, outside: &mut Outside) {
+        let Some(since_ms) = self.asking_since_ms else { return };
+        let is_right = self.now(outside).unix_ms.abs_diff(outside.agenda.now_ms) <= outside.plan.skew_ms;
+        if is_right && outside.agenda.now_ms >= since_ms + ASK_FOR_MS {
+            return self.recover(outside);
+        }
+        let question = self.time.ask(self.clock.read(&outside.agenda));
+        for (link, _) in self.links.values_mut().filter(|(_, is_up)| *is_up) {
+            link.send(&mut outside.network, &mut outside.agenda, &question);
+        }
+        outside.wake(self.node, ASK_AGAIN_MS..=ASK_AGAIN_MS, Input::Site(SiteTimer::AskTime));
+    }
+
+    /// The fleet's time, as the site knows it.
+    fn now(&self, outside: &Outside) -> Now {
+        self.time.clock().read(self.clock.read(&outside.agenda))
+    }
+
+    fn recover(&mut self, outside: &mut Outside) {
+        self.asking_since_ms = None;
+        let (now, log) = (self.now(outside), &self.log);
         let mut ledger = Ledger::new(Window::new(log.rules.clone(), log.id));
         log.entries.iter().for_each(|entry| ledger.replay(entry.tick, entry.span(), entry.pane(&log.rules)));
         ledger.resume(log.sealed, 0);
@@ -86,26 +153,25 @@ impl SiteHost {
         let rules = ledger.rules(now).clone();
         let (incarnation, tick, position) =
             (outside.agenda.rng.random(), ledger.open_tick(), ledger.position());
-        let machine = Site::new(Boot { incarnation, tick, position, term: log.term, rules });
-        let (unsynced, unanswered, links) = Default::default();
-        self.process = Some(Process {
-            machine,
-            ledger,
-            unsynced,
-            unanswered,
-            links,
-            timeout_ms: None,
-            is_filling: false,
-        });
-        outside.wake(self.node, 0..=0, Input::Site(SiteTimer::Seal));
-        for coordinator in 0..outside.plan.coordinators {
-            outside.wake(self.node, 0..=20, Input::Site(SiteTimer::Dial(coordinator)));
+        let mut machine = Site::new(Boot { incarnation, tick, position, term: log.term, rules });
+        while let Some(sealed) = ledger.poll_sealed(now) {
+            self.log.sealed = sealed.tick;
+            machine.handle_sealed(now, sealed);
         }
+        for (coordinator, _) in self.links.iter().filter(|(_, (_, is_up))| *is_up) {
+            machine.handle_link(now, CoordinatorId(*coordinator as u8), true);
+        }
+        let (unsynced, unanswered) = Default::default();
+        self.process =
+            Some(Process { machine, ledger, unsynced, unanswered, timeout_ms: None, is_filling: false });
+        outside.wake(self.node, 0..=0, Input::Site(SiteTimer::Seal));
     }
 
     /// Ends the process. Some of what it had not synced survives, and a client that asks again is told so.
     pub fn stop(&mut self, outside: &mut Outside) {
+        (self.links, self.asking_since_ms) = Default::default();
         let Some(mut process) = self.process.take() else { return };
+        self.kept = Some(self.time.clock());
         let survivors = outside.agenda.rng.random_range(0..=process.unsynced.len());
         self.log.entries.extend(process.unsynced.drain(..survivors).map(|(_, entry)| entry));
         let last = self.log.entries.last().map_or(0, |entry| entry.position);
@@ -117,6 +183,7 @@ impl SiteHost {
 
     /// Swaps the disk of a site that is down. Gives the first and last tick of the input that this loses.
     pub fn swap_disk(&mut self, outside: &mut Outside, disk: Disk) -> Option<(Tick, Tick)> {
+        self.kept.take_if(|_| disk != Disk::Intact);
         let lost = match disk {
             Disk::Intact => Vec::new(),
             Disk::Empty => std::mem::replace(&mut self.log, Log::new(outside)).entries,
@@ -134,12 +201,11 @@ impl SiteHost {
 
     /// Whether it is counting on its connection to a coordinator, though the other end has given up or lost power.
     pub fn is_deceived_about(&self, coordinator: usize, network: &Network) -> bool {
-        let link = self.process.as_ref().and_then(|process| process.links.get(&coordinator));
-        link.is_some_and(|(link, _)| network.is_half_open(link.socket))
+        self.links.get(&coordinator).is_some_and(|(link, _)| network.is_half_open(link.socket))
     }
 
     pub fn ingest(&mut self, outside: &mut Outside, batch: Batch) {
-        let now = self.clock.read(&outside.agenda);
+        let now = self.now(outside);
         let Some(process) = &mut self.process else { return };
         let mut entry = Entry { tick: Tick(0), position: 0, batch: Arc::new(batch) };
         let pane = entry.pane(process.ledger.rules(now));
@@ -159,7 +225,16 @@ impl SiteHost {
     }
 
     pub fn handle_timer(&mut self, outside: &mut Outside, timer: SiteTimer) {
-        let now = self.clock.read(&outside.agenda);
+        match timer {
+            SiteTimer::AskTime => self.ask_time(outside),
+            SiteTimer::Dial(coordinator) => {
+                let socket =
+                    outside.network.dial(&mut outside.agenda, self.node, Node::Coordinator(coordinator));
+                self.links.insert(coordinator, (Link::new(socket), false));
+            }
+            _ => {}
+        }
+        let now = self.now(outside);
         let Some(process) = &mut self.process else { return };
         match timer {
             SiteTimer::Seal => {
@@ -172,11 +247,7 @@ impl SiteHost {
                 process.machine.handle_timeout(now);
             }
             SiteTimer::Fill => process.fill(&self.log),
-            SiteTimer::Dial(coordinator) => {
-                let socket =
-                    outside.network.dial(&mut outside.agenda, self.node, Node::Coordinator(coordinator));
-                process.links.insert(coordinator, (Link::new(socket), false));
-            }
+            SiteTimer::AskTime | SiteTimer::Dial(_) => {}
         }
         while let Some(sealed) = process.ledger.poll_sealed(now) {
             self.log.sealed = sealed.tick;
@@ -186,30 +257,41 @@ impl SiteHost {
     }
 
     pub fn handle_segment(&mut self, outside: &mut Outside, socket: Socket, segment: Segment) {
-        let now = self.clock.read(&outside.agenda);
-        let Some(Process { links, machine, .. }) = &mut self.process else { return };
-        let Some((&from, (link, is_up))) = links.iter_mut().find(|(_, (link, _))| link.socket == socket)
+        let (now, clocks) = (self.now(outside), self.clock.read(&outside.agenda));
+        let Some((&from, (link, is_up))) = self.links.iter_mut().find(|(_, (link, _))| link.socket == socket)
         else {
             return;
         };
-        let id = CoordinatorId(from as u8);
-        match segment {
-            Segment::Data(bytes) => {
+        let (id, machine) =
+            (CoordinatorId(from as u8), self.process.as_mut().map(|process| &mut process.machine));
+        match (segment, machine) {
+            (Segment::Data(bytes), machine) => {
                 let message = link.read(&bytes);
                 outside.agenda.tell(Detail::Messages, self.node, format_args!("from {from}: {message:?}"));
-                machine.handle_message(now, id, message);
+                if let Some(answer) = self.time.handle_message(clocks, id, &message) {
+                    link.send(&mut outside.network, &mut outside.agenda, &answer);
+                }
+                match machine {
+                    Some(machine) => machine.handle_message(now, id, message),
+                    None if self.time.is_confirmed() => self.recover(outside),
+                    None => {}
+                }
             }
-            Segment::Hello | Segment::Welcome => {
+            (Segment::Hello | Segment::Welcome, machine) => {
                 outside.agenda.tell(Detail::Messages, self.node, format_args!("link to {from} is up"));
                 *is_up = true;
-                machine.handle_link(now, id, true);
-            }
-            Segment::Closed | Segment::TimedOut => {
-                if links.remove(&from).is_some_and(|(_, was_up)| was_up) {
-                    outside.agenda.tell(Detail::Messages, self.node, format_args!("link to {from} is down"));
-                    machine.handle_link(now, id, false);
+                self.time.handle_link(id);
+                match machine {
+                    Some(machine) => machine.handle_link(now, id, true),
+                    None => link.send(&mut outside.network, &mut outside.agenda, &self.time.ask(clocks)),
                 }
-                outside.wake(self.node, segment.redial_ms(), Input::Site(SiteTimer::Dial(from)));
+            }
+            (end @ (Segment::Closed | Segment::TimedOut), machine) => {
+                if self.links.remove(&from).is_some_and(|(_, was_up)| was_up) {
+                    outside.agenda.tell(Detail::Messages, self.node, format_args!("link to {from} is down"));
+                    machine.into_iter().for_each(|machine| machine.handle_link(now, id, false));
+                }
+                outside.wake(self.node, end.redial_ms(), Input::Site(SiteTimer::Dial(from)));
             }
         }
         self.carry_out(outside, now);
@@ -225,14 +307,18 @@ impl SiteHost {
         }
         while let Some(output) = process.machine.poll_output() {
             match output {
-                Output::Send(to, message) => {
+                Output::Send(to, report) => {
                     #[cfg(test)]
                     outside.reports.push((
                         outside.agenda.now_ms - outside.agenda.start_ms,
                         self.site,
-                        message.clone(),
+                        report.clone(),
                     ));
-                    if let Some((link, true)) = process.links.get_mut(&to.0.into()) {
+                    if let Some((link, true)) = self.links.get_mut(&to.0.into()) {
+                        let message = match self.lie {
+                            Some(lie) => lie.tell(now, report),
+                            None => self.time.wrap(self.clock.read(&outside.agenda), to, report),
+                        };
                         link.send(&mut outside.network, &mut outside.agenda, &message);
                     }
                 }

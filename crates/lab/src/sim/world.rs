@@ -67,7 +67,7 @@ pub struct Outside<'a> {
     deaths: BTreeMap<Node, u32>,
     /// Everything that sites have sent, with when and by whom.
     #[cfg(test)]
-    pub reports: Vec<(u64, usize, safezone_protocol::message::FromSite)>,
+    pub reports: Vec<(u64, usize, safezone_protocol::message::Report)>,
 }
 
 impl Outside<'_> {

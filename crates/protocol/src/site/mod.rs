@@ -17,7 +17,7 @@ use safezone_rules::RuleSet;
 use self::duties::Duties;
 use self::history::History;
 use self::uplink::Uplink;
-use crate::message::{FromSite, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
+use crate::message::{Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
 use crate::timing::{Distance, Schedule};
 use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick};
 
@@ -42,8 +42,8 @@ pub struct Boot {
 /// What the caller must do.
 #[derive(Clone, Debug)]
 pub enum Output {
-    /// Send this on the link to a coordinator. It is dropped if the link is down.
-    Send(CoordinatorId, FromSite),
+    /// Send this on the link to a coordinator, through [`crate::clock::SiteClock::wrap`]. It is dropped if the link is down.
+    Send(CoordinatorId, Report),
     /// Save this term for the next [`Boot`]. Nothing waits for it.
     SaveTerm(Term),
     /// Save these rules, and seal ticks with them as soon as can be. Sealing must not pause meanwhile.
@@ -146,7 +146,7 @@ impl Site {
                 self.uplink.heard(now, from);
                 self.uplink.acked(number);
             }
-            ToSite::Ack { .. } => {}
+            ToSite::Ack { .. } | ToSite::Clock(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator, Vec::new()),
             ToSite::Order(order) if order.term < self.term => self.aside(from, Vec::new()),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),

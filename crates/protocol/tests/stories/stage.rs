@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
-use safezone_protocol::message::{PeerMessage, Report, ToSite};
+use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
@@ -73,7 +73,8 @@ impl Stage {
             term: Term(0),
             rules: set.clone(),
         };
-        let coordinator = |id| Coordinator::new(now, CoordinatorId(id), coordinators, store.clone());
+        let coordinator =
+            |id| Coordinator::new(now, CoordinatorId(id), coordinators, store.clone()).trusting_its_clock();
         let mut stage = Self {
             now_ms: START_MS,
             sites: (0..3).map(boot).map(Site::new).collect(),
@@ -158,7 +159,7 @@ impl Stage {
                 self.coordinators[usize::from(to)].handle_message(
                     now,
                     SiteId(site as u32),
-                    over_the_wire(&report),
+                    over_the_wire(&FromSite::Report(report)),
                 );
             }
             Packet::Down(from, site, message) => {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// How far ahead a horizon is put. A site that reboots faster than this waits for the rest of it.
 pub(crate) const AHEAD_TICKS: u64 = 100;
-/// How far the wall clock may gain on the steady one before the horizon is renewed. Seals wait that long.
+/// How far the fleet's time may gain on the steady clock before the horizon is renewed. Seals wait that long.
 const GAIN_MS: i64 = 3;
 
 /// A site's durable word that it will seal no tick beyond these two bounds.
@@ -24,7 +24,7 @@ impl Horizon {
 
     /// The horizon to save next, if this one is about to hold up a seal.
     pub fn renewal(self, now: Now) -> Option<Self> {
-        let offset_ms = offset_ms(now);
+        let offset_ms = now.offset_ms();
         let due =
             now.tick() + AHEAD_TICKS / 2 > self.through || offset_ms > self.offset_ms.saturating_add(GAIN_MS);
         due.then(|| Self { through: now.tick() + AHEAD_TICKS, offset_ms })
@@ -32,7 +32,7 @@ impl Horizon {
 
     /// How long it is until the next tick may be sealed, unless a renewal comes first.
     pub fn next_seal_in_ms(self, now: Now) -> u64 {
-        let behind_ms = offset_ms(now).saturating_sub(self.offset_ms).clamp(0, GAIN_MS);
+        let behind_ms = now.offset_ms().saturating_sub(self.offset_ms).clamp(0, GAIN_MS);
         TICK_MS - now.unix_ms.saturating_sub(behind_ms as u64) % TICK_MS
     }
 
@@ -41,9 +41,4 @@ impl Horizon {
         let running = steady_ms.saturating_add_signed(self.offset_ms) / TICK_MS;
         self.through.min(Tick(running) - 1)
     }
-}
-
-/// How far the wall clock is ahead of the steady one.
-pub(crate) fn offset_ms(now: Now) -> i64 {
-    now.unix_ms as i64 - now.steady_ms as i64
 }

@@ -1,4 +1,4 @@
-//! The writer's other work: opening the data directory, saving state, following the clock, removing what is old.
+//! The writer's other work: opening the data directory, saving state, removing what is old.
 
 use std::io;
 use std::path::Path;
@@ -7,14 +7,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
+use safezone_protocol::clock::SiteClock;
 use safezone_protocol::{Now, Tick};
 use safezone_rules::{Rule, RuleSet};
 
 use super::Writer;
 use super::checkpoints::{Checkpoints, Saved};
 use super::inbox::Wishes;
-use crate::clock::Clock;
-use crate::ledger::horizon::offset_ms;
 use crate::ledger::{CATCH_UP_TICKS, Horizon};
 use crate::log::{Log, Place, RECORD_TICKS, scrub};
 use crate::metrics::Metrics;
@@ -26,7 +25,7 @@ use crate::{files, known_rules, lock};
 const LOG_DIR: &str = "log";
 const SET_ASIDE_DIR: &str = "log.set-aside";
 const RULES_FILE: &str = "rules.toml";
-const STATE_FILE: &str = "state";
+pub const STATE_FILE: &str = "state";
 
 /// If the clock is further behind the last seal than this and a window, waiting costs more than a new log does.
 const MAX_WAIT_TICKS: u64 = 6000;
@@ -50,6 +49,7 @@ impl Writer {
         retention: Retention,
         metrics: Metrics,
         machine: Machine,
+        clock: SiteClock,
     ) -> anyhow::Result<Self> {
         files::create_dir(&data.join(LOG_DIR))?;
         let rules = Arc::new(saved_rules(data)?.unwrap_or(configured));
@@ -63,6 +63,7 @@ impl Writer {
             &rules,
             &mut state,
             machine,
+            clock,
         )?;
         let catalog = Arc::new(Mutex::new(catalog));
         let log = Log::new(data.join(LOG_DIR), Arc::clone(&catalog));
@@ -117,7 +118,7 @@ impl Writer {
             repaired => self.complain("repair the log, so no more ticks are sealed", repaired),
         }
         self.save_rules();
-        self.follow_clock().context("cannot follow a step of the clock")?;
+        self.leave_future_log().context("cannot begin a new log")?;
         self.advance_checkpoint();
         self.remove_old_segments(self.retention.max_log_bytes, self.last_removable_position());
 
@@ -186,7 +187,7 @@ impl Writer {
 
     fn renew_horizon(&mut self, current: Horizon) -> io::Result<()> {
         let (now, open) = {
-            let mut core = lock(&self.shared.core);
+            let core = lock(&self.shared.core);
             (core.now(), core.ledger.open_tick())
         };
         let Some(horizon) = current.renewal(now) else { return Ok(()) };
@@ -206,35 +207,20 @@ impl Writer {
         }
     }
 
-    /// Follows a large step that has lasted. `docs/site.md` has the cases.
-    fn follow_clock(&mut self) -> anyhow::Result<()> {
-        let machine = (lock(&self.shared.core).machine)();
-        let (old, open) = {
-            let mut core = lock(&self.shared.core);
-            if !core.clock.must_follow(machine) {
-                return Ok(());
-            }
-            (core.clock.read(machine), core.ledger.open_tick())
+    /// Begins a new log if the site has sealed ticks on a wrong guess of the time, and cannot wait for them to pass.
+    fn leave_future_log(&mut self) -> anyhow::Result<()> {
+        let (now, open, is_set) = {
+            let core = lock(&self.shared.core);
+            (core.now(), core.ledger.open_tick(), core.clock.is_set())
         };
-        tracing::warn!(step_ms = offset_ms(machine) - offset_ms(old), "following the clock's step");
-        let longest = self.rules.longest_window_ticks();
-        if machine.tick() + longest.max(MAX_WAIT_TICKS) < open {
-            return self.begin_new_log(machine);
-        }
-        // A step forward pushes input out of the window before its time.
-        let newest = lock(&self.shared.catalog).segments.back().map(|segment| segment.last.tick);
-        if machine.unix_ms > old.unix_ms && newest.is_some_and(|tick| tick + longest > old.tick()) {
-            self.state.save(|state| state.note_loss(Place { tick: machine.tick(), position: 0 }))?;
-            lock(&self.shared.core).ledger.window().note_loss(machine.tick());
-        }
-        lock(&self.shared.core).clock = Clock::new(offset_ms(machine));
-        Ok(())
+        let is_far_ahead = now.tick() + self.rules.longest_window_ticks().max(MAX_WAIT_TICKS) < open;
+        if is_set && is_far_ahead { self.begin_new_log(now) } else { Ok(()) }
     }
 
     /// Gives up a log whose ticks lie far in the future. They cannot change, so the ticks to come get a new one.
     ///
     /// The old one is linked aside and not moved, so that a crash before the state is saved finds it whole.
-    fn begin_new_log(&mut self, machine: Now) -> anyhow::Result<()> {
+    fn begin_new_log(&mut self, now: Now) -> anyhow::Result<()> {
         self.repair()?;
         let aside = self.data.join(SET_ASIDE_DIR);
         files::link_all(&self.data.join(LOG_DIR), &aside)
@@ -243,14 +229,15 @@ impl Writer {
             old_log = %aside.display(),
             "the sealed ticks are far ahead of the clock; beginning a new log, and keeping the old one until this happens again"
         );
-        let end = Some(Place { tick: machine.tick(), position: self.durable_position() });
+        let end = Some(Place { tick: now.tick(), position: self.durable_position() });
         self.state.save(|state| {
             *state = State { term: state.term, removed: end, lost: end, ..State::default() };
             state.renew_log();
         })?;
         let (dir, machine) = (self.data.join(LOG_DIR), Arc::clone(&lock(&self.shared.core).machine));
+        let clock = lock(&self.shared.core).clock.clone();
         let Recovered { core, keys, catalog, .. } =
-            recovery::recover(&dir, None, &self.rules, &mut self.state, machine)?;
+            recovery::recover(&dir, None, &self.rules, &mut self.state, machine, clock)?;
         (*lock(&self.shared.catalog), self.keys) = (catalog, keys);
         self.log = Log::new(dir, Arc::clone(&self.shared.catalog));
         *lock(&self.shared.core) = core;

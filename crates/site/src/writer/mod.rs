@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use chores::Retention;
+pub use chores::{Retention, STATE_FILE};
 pub use inbox::{Inbox, Outcome, Refusal, Submission};
 use safezone_rules::RuleSet;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use safezone_net::link::{Dialer, Hello};
 use safezone_net::{Security, now};
+use safezone_protocol::clock::{Clock, SiteClock};
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, LogId, Span, Term, Tick};
@@ -46,6 +47,7 @@ pub async fn run(
     let mut window = Window::new(rules.clone(), LogId(rand::random()));
     let mut site =
         Site::new(Boot { incarnation: rand::random(), tick: start, position: 0, term: Term(0), rules });
+    let mut clock = SiteClock::set(Clock::from_wall(now()));
     let (mut played, mut event) = (0, None);
     loop {
         while let Some(ms) = now().unix_ms.checked_sub((start + played).end_ms()) {
@@ -60,14 +62,16 @@ pub async fn run(
         match event.take() {
             Some((from, Event::Message(message))) => site.handle_message(now(), from, message),
             Some((from, Event::Link(outbox))) => {
+                clock.handle_link(from);
                 site.handle_link(now(), from, outbox.is_some());
                 outboxes[usize::from(from.0)] = outbox;
             }
             None => site.handle_timeout(now()),
         }
         while let Some(output) = site.poll_output() {
-            if let Output::Send(to, message) = output {
-                outboxes[usize::from(to.0)].take_if(|link| link.try_send(message).is_err());
+            if let Output::Send(to, report) = output {
+                outboxes[usize::from(to.0)]
+                    .take_if(|link| link.try_send(clock.wrap(now(), to, report)).is_err());
             }
         }
         let seal_in_ms = (start + played).end_ms().saturating_sub(now().unix_ms);

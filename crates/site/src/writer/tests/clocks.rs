@@ -1,10 +1,13 @@
 use std::path::PathBuf;
 
-use safezone_protocol::{Caveat, Tick};
+use safezone_protocol::clock::{Purpose, Reading};
+use safezone_protocol::message::ToSite;
+use safezone_protocol::{Caveat, CoordinatorId, Tick};
 
 use super::{MEAN_OF_X, MINUTE_MS, Site};
 use crate::lock;
 use crate::log::Segment;
+use crate::writer::inbox::Wishes;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -26,6 +29,18 @@ fn reboot(site: &mut Site) {
     site.writer.state.save(|state| state.boot = Some("another".into())).unwrap();
     lock(&site.now).steady_ms = 5000;
     site.restart();
+}
+
+/// A coordinator says that the fleet's time is `by_ms` ahead of the site's.
+fn correct(site: &mut Site, by_ms: i64) {
+    let now = lock(&site.writer.shared.core).now();
+    let (steady_ms, offset_ms, purpose) = (now.steady_ms, now.offset_ms() + by_ms, Purpose::Answer);
+    let reading =
+        Reading { steady_ms, offset_ms, wall_lead_ms: 0, echo_ms: Some(steady_ms), is_set: true, purpose };
+    let (_, lost_through) =
+        lock(&site.writer.shared.core).correct_clock(CoordinatorId(0), &ToSite::Clock(reading));
+    site.writer.keep_state(&Wishes { lost_through, ..Wishes::default() });
+    site.pass(0);
 }
 
 #[test]
@@ -58,41 +73,39 @@ fn after_a_quick_reboot_nothing_is_sealed_until_stamps_are_in_the_present_again(
     assert_eq!(site.window(), (vec![2, 8], None));
 }
 
+#[cfg(target_os = "linux")]
 #[test]
-fn a_large_step_that_is_taken_back_within_a_minute_changes_nothing() {
+fn a_step_of_the_wall_clock_changes_nothing_even_across_a_restart() {
     for by_ms in [YEAR_MS, -YEAR_MS] {
         let (mut site, sealed) = site();
         step(&site, by_ms);
         assert_eq!(site.try_seal().unwrap().tick, sealed + 1);
-        site.pass(50_000);
+        site.pass(2 * MINUTE_MS);
+        site.restart();
         step(&site, -by_ms);
-        site.pass(MINUTE_MS);
+        site.pass(2 * MINUTE_MS);
         assert_eq!(site.window(), (vec![1, 7], None));
     }
 }
 
 #[test]
-fn a_lasting_step_forward_is_a_loss_and_a_later_step_back_begins_a_new_log() {
-    let (mut site, _) = site();
-    let first_log = site.writer.state.get().log;
-    let follow = |site: &mut Site, by_ms| {
-        step(site, by_ms);
-        site.pass(0);
-        site.pass(MINUTE_MS);
-        assert_eq!(site.take_x(2).tick, lock(&site.now).tick());
+fn input_that_was_stamped_on_a_guess_that_was_far_off_counts_as_lost() {
+    for by_ms in [YEAR_MS, -YEAR_MS] {
+        let (mut site, _) = site();
+        let first_log = site.writer.state.get().log;
+        correct(&mut site, by_ms);
+        assert_eq!(site.writer.state.get().log == first_log, by_ms > 0, "future ticks need a new log");
+        assert_eq!(site.take_x(2).tick, lock(&site.writer.shared.core).now().tick());
         assert_eq!(site.window(), (vec![1, 2], Some(Caveat::LostInput)));
-        site.writer.state.get().log
-    };
-    assert_eq!(follow(&mut site, YEAR_MS), first_log);
-    assert_ne!(follow(&mut site, -YEAR_MS), first_log);
-    site.restart();
-    assert_eq!(site.window(), (vec![1, 2], Some(Caveat::LostInput)));
-    site.pass(5 * MINUTE_MS);
-    assert_eq!(site.window(), (vec![0, 0], None));
+        site.restart();
+        assert_eq!(site.window(), (vec![1, 2], Some(Caveat::LostInput)));
+        site.pass(5 * MINUTE_MS);
+        assert_eq!(site.window(), (vec![0, 0], None));
+    }
 }
 
 #[test]
-fn a_lasting_step_back_sets_the_old_log_aside_and_only_the_last_such_log_is_kept() {
+fn a_log_in_the_future_is_set_aside_and_only_the_last_such_log_is_kept() {
     let contents = |dir: PathBuf| -> Vec<Vec<u8>> {
         Segment::list(&dir).unwrap().iter().map(|segment| std::fs::read(&segment.path).unwrap()).collect()
     };
@@ -101,9 +114,7 @@ fn a_lasting_step_back_sets_the_old_log_aside_and_only_the_last_such_log_is_kept
         site.take_x(x);
         let old = contents(site.dir.path().join("log"));
         assert!(!old.is_empty());
-        step(&site, -YEAR_MS);
-        site.pass(0);
-        site.pass(MINUTE_MS);
+        correct(&mut site, -YEAR_MS);
         assert!(site.segments().is_empty());
         site.restart();
         assert_eq!(contents(site.dir.path().join("log.set-aside")), old);

@@ -10,17 +10,19 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use safezone_ingest::{Decoder, Encoding, Format, Limits};
+use safezone_protocol::clock::SiteClock;
 use safezone_protocol::{Caveat, Now, SealedTick};
 use safezone_rules::RuleSet;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
 use super::inbox::Wishes;
-use super::{Outcome, Retention, Submission, Writer};
+use super::{Outcome, Retention, STATE_FILE, Submission, Writer};
 use crate::keys::{Key, Receipt};
 use crate::lock;
 use crate::log::{Segment, columns, reread};
 use crate::metrics::Metrics;
+use crate::state::StateFile;
 use crate::window::Pane;
 
 const MEAN_OF_X: &str = "window = '5m'\n[fields]\nx = { type = 'number' }\n\
@@ -42,8 +44,11 @@ impl Site {
     fn open(config: &str, dir: Arc<TempDir>, now: Arc<Mutex<Now>>) -> Self {
         let retention = Retention { audit_ticks: 1200, max_log_bytes: u64::MAX, max_keys: 100 };
         let (rules, metrics) = (RuleSet::parse(config).unwrap(), Metrics::register(&mut Default::default()));
+        let state = StateFile::open(&dir.path().join(STATE_FILE)).unwrap();
+        let clock = SiteClock::guess(crate::clock::guess(state.get(), *lock(&now)).0);
         let machine = Arc::clone(&now);
-        let writer = Writer::open(dir.path(), rules, retention, metrics, Arc::new(move || *lock(&machine)));
+        let writer =
+            Writer::open(dir.path(), rules, retention, metrics, Arc::new(move || *lock(&machine)), clock);
         Self { writer: writer.unwrap(), dir, now }
     }
 

@@ -1,0 +1,206 @@
+//! A coordinator's clock: it takes the fleet's time when it starts, and then keeps it.
+//!
+//! Only a majority moves it, and the coordinator itself always has a vote. So no one site can, whatever it says.
+
+use std::collections::BTreeMap;
+
+use super::reading::{Bounds, Heard};
+use super::{Clock, DEADBAND_MS, Purpose, Reading, TOLERANCE_MS};
+use crate::{CoordinatorId, Now, SiteId};
+
+/// A coordinator that starts waits this long for most of the fleet. Then it goes by the nodes that it has heard.
+const WAIT_MS: u64 = 1_000;
+
+/// How often coordinators tell each other the time, and how often one that does not know it asks.
+const TELL_MS: u64 = 1_000;
+const ASK_MS: u64 = 100;
+
+/// A reading counts for this long: three of a site's.
+const VOTE_MS: u64 = 180_000;
+
+/// A coordinator that is set steps forward only if most nodes are this far ahead. They may be up to half as far ahead
+/// just because it is slewing back, and has not corrected them yet.
+const CATCH_UP_MS: i64 = 3 * TOLERANCE_MS;
+
+/// The fleet's time moves toward the wall clocks by this many microseconds in each millisecond. That is ten times a
+/// poor crystal's drift, and slow enough for a site that is corrected once a minute to stay within the tolerance.
+const STEERING_RATE: i64 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Node {
+    Site(SiteId),
+    Peer(CoordinatorId),
+}
+
+/// What another node's last reading said.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Vote {
+    time: Bounds,
+    wall: Bounds,
+    is_set: bool,
+    heard: Heard,
+    until_ms: u64,
+}
+
+/// The fleet's time at one coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct CoordinatorClock {
+    clock: Clock,
+    /// Whether the time is the fleet's. From then on the clock never goes back.
+    is_set: bool,
+    wait_until_ms: u64,
+    votes: BTreeMap<Node, Vote>,
+    has_new_votes: bool,
+    exchange_due_ms: u64,
+    /// Until then it follows the leader, and does not count votes.
+    follows_until_ms: u64,
+}
+
+impl CoordinatorClock {
+    /// A clock that guesses that the wall clock is right.
+    pub fn new(machine: Now) -> Self {
+        Self {
+            clock: Clock::from_wall(machine),
+            is_set: false,
+            wait_until_ms: machine.steady_ms + WAIT_MS,
+            votes: BTreeMap::new(),
+            has_new_votes: true,
+            exchange_due_ms: 0,
+            follows_until_ms: 0,
+        }
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    /// Takes the guess for the fleet's time.
+    pub fn trust(&mut self) {
+        self.is_set = true;
+    }
+
+    /// Whether it may lead. One that finds nobody to agree with does so on its guess, to say that they are missing.
+    pub fn is_ready(&self, machine: Now) -> bool {
+        self.is_set || machine.steady_ms >= self.wait_until_ms
+    }
+
+    /// Takes a site's reading, and gives the one to send back.
+    pub fn handle_site(&mut self, machine: Now, site: SiteId, reading: Reading) -> Option<Reading> {
+        let vote = self.record(machine, Node::Site(site), reading);
+        // The reading may only have been held up. An echo tells both ends which it is.
+        let looks_wrong = !vote.time.agrees_with(self.clock.offset_ms(machine));
+        let purpose = match reading.purpose {
+            Purpose::Tell | Purpose::Ask if looks_wrong => Purpose::Ask,
+            Purpose::Ask => Purpose::Answer,
+            Purpose::Tell | Purpose::Answer => return None,
+        };
+        Some(self.reading(machine, purpose, Some(vote.heard)))
+    }
+
+    /// Takes another coordinator's reading, and gives the one to send back.
+    pub fn handle_peer(
+        &mut self,
+        machine: Now,
+        peer: CoordinatorId,
+        is_leader: bool,
+        reading: Reading,
+    ) -> Option<Reading> {
+        let vote = self.record(machine, Node::Peer(peer), reading);
+        if reading.is_set && (is_leader || !self.is_set) {
+            self.clock.follow(machine, vote.time, self.is_set);
+            self.is_set |= vote.time.agrees_with(self.clock.offset_ms(machine));
+            self.follows_until_ms = machine.steady_ms + 2 * TELL_MS;
+        }
+        (reading.purpose == Purpose::Ask).then(|| self.reading(machine, Purpose::Answer, Some(vote.heard)))
+    }
+
+    /// Counts the votes of a fleet that has `nodes` sites and coordinators, and gives the readings for `peers`.
+    pub fn step(
+        &mut self,
+        machine: Now,
+        nodes: impl FnOnce() -> usize,
+        peers: impl Iterator<Item = CoordinatorId>,
+    ) -> Vec<(CoordinatorId, Reading)> {
+        let is_due = machine.steady_ms >= self.exchange_due_ms;
+        let has_new_votes = std::mem::take(&mut self.has_new_votes);
+        if !self.is_set && (is_due || has_new_votes) {
+            self.take_time(machine, nodes());
+        } else if is_due && machine.steady_ms >= self.follows_until_ms {
+            self.keep_time(machine);
+        }
+        if !is_due {
+            return Vec::new();
+        }
+        self.votes.retain(|_, vote| machine.steady_ms < vote.until_ms);
+        let (purpose, gap_ms) = if self.is_set { (Purpose::Tell, TELL_MS) } else { (Purpose::Ask, ASK_MS) };
+        self.exchange_due_ms = machine.steady_ms + gap_ms;
+        let heard = |peer| self.votes.get(&Node::Peer(peer)).map(|vote| vote.heard);
+        peers.map(|peer| (peer, self.reading(machine, purpose, heard(peer)))).collect()
+    }
+
+    /// Steps to the time that most nodes have, and is set once they agree with it.
+    fn take_time(&mut self, machine: Now, nodes: usize) {
+        let has_waited = self.is_ready(machine);
+        let mut times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
+        // A fleet of two has no majority. A site that has kept the fleet's time knows best, and else the coordinator.
+        let is_pair = nodes == 2 && times.len() == 1;
+        if is_pair && has_waited && self.votes.values().all(|vote| !vote.is_set) {
+            times.clear();
+        }
+        if !is_pair || self.votes.values().all(|vote| !vote.is_set) {
+            times.push(Bounds::exact(machine.offset_ms()));
+        }
+        let voters = if is_pair || has_waited { times.len() } else { nodes };
+        if let Some(target_ms) = majority_beyond(&times, voters, self.clock.offset_ms(machine), TOLERANCE_MS)
+        {
+            self.clock = Clock::new(target_ms);
+        }
+        let agreeing = times.iter().filter(|time| time.agrees_with(self.clock.offset_ms(machine))).count();
+        self.is_set = 2 * agreeing > voters && (agreeing > 1 || is_pair || nodes == 1);
+    }
+
+    /// Catches up with most nodes if this machine's steady clock has stood still, or else steers by the wall clocks.
+    fn keep_time(&mut self, machine: Now) {
+        let (offset_ms, voters) = (self.clock.offset_ms(machine), self.votes.len() + 1);
+        let times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
+        if let Some(target_ms) = majority_beyond(&times, voters, offset_ms, CATCH_UP_MS)
+            && target_ms > offset_ms
+        {
+            self.clock = Clock::new(target_ms);
+            return;
+        }
+        let own_wall = Bounds::exact(machine.offset_ms());
+        let walls: Vec<Bounds> = self.votes.values().map(|vote| vote.wall).chain([own_wall]).collect();
+        let target_ms = majority_beyond(&walls, voters.max(2), offset_ms, DEADBAND_MS);
+        self.clock.slew(machine, target_ms.unwrap_or(offset_ms), STEERING_RATE);
+    }
+
+    fn record(&mut self, machine: Now, node: Node, reading: Reading) -> Vote {
+        let vote = Vote {
+            time: reading.bounds(machine),
+            wall: reading.wall_bounds(machine),
+            is_set: reading.is_set,
+            heard: reading.heard(machine),
+            until_ms: machine.steady_ms + VOTE_MS,
+        };
+        self.votes.insert(node, vote);
+        self.has_new_votes = true;
+        vote
+    }
+
+    fn reading(&self, machine: Now, purpose: Purpose, heard: Option<Heard>) -> Reading {
+        Reading::take(machine, self.clock, self.is_set, purpose, heard)
+    }
+}
+
+/// If most of `voters` are certainly more than `margin_ms` to one side of `offset_ms`: the furthest offset that most
+/// of them have reached.
+fn majority_beyond(clocks: &[Bounds], voters: usize, offset_ms: i64, margin_ms: i64) -> Option<i64> {
+    let mut ahead: Vec<i64> =
+        clocks.iter().filter_map(|clock| clock.ahead_of(offset_ms + margin_ms)).collect();
+    let mut behind: Vec<i64> =
+        clocks.iter().filter_map(|clock| clock.behind(offset_ms - margin_ms)).collect();
+    ahead.sort_unstable_by(|a, b| b.cmp(a));
+    behind.sort_unstable();
+    ahead.get(voters / 2).or(behind.get(voters / 2)).copied()
+}

@@ -1,0 +1,108 @@
+//! A site's clock. It sits between the site's state machine and its links, and follows the coordinators.
+
+use std::collections::BTreeMap;
+
+use super::reading::Heard;
+use super::{Clock, Purpose, Reading};
+use crate::message::{FromSite, Report, ToSite};
+use crate::{CoordinatorId, Now};
+
+/// How long a site that starts without knowing the time asks for it, before it goes by its own guess.
+pub const ASK_FOR_MS: u64 = 2_000;
+
+/// How soon it asks again meanwhile.
+pub const ASK_AGAIN_MS: u64 = 250;
+
+/// A reading rides on a report this often, so that drift is noticed long before it matters.
+const TELL_MS: u64 = 60_000;
+
+/// The fleet's time at one site.
+#[derive(Clone, Debug)]
+pub struct SiteClock {
+    clock: Clock,
+    /// Whether a coordinator that knows the fleet's time has been heard. From then on the clock never goes back.
+    is_set: bool,
+    /// Whether any coordinator has agreed with the guess.
+    is_seconded: bool,
+    /// When the next reading is due on each link. It is due at once on a link that is not here.
+    due_ms: BTreeMap<CoordinatorId, u64>,
+}
+
+impl SiteClock {
+    /// A clock that is only a guess, until a coordinator has confirmed or corrected it.
+    pub fn guess(clock: Clock) -> Self {
+        Self { clock, is_set: false, is_seconded: false, due_ms: BTreeMap::new() }
+    }
+
+    /// A clock that is right by definition, as at a site that has no coordinators.
+    pub fn set(clock: Clock) -> Self {
+        Self { is_set: true, ..Self::guess(clock) }
+    }
+
+    /// The fleet's time, as well as this site knows it.
+    pub fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    /// Whether the time is the fleet's, and will never go back.
+    pub fn is_set(&self) -> bool {
+        self.is_set
+    }
+
+    /// Whether a site that is starting may stop asking, and stamp batches.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_set || self.is_seconded
+    }
+
+    /// A link has come up or gone down.
+    pub fn handle_link(&mut self, coordinator: CoordinatorId) {
+        self.due_ms.remove(&coordinator);
+    }
+
+    /// Asks for the time, for a site that has nothing else to say yet.
+    pub fn ask(&self, machine: Now) -> FromSite {
+        FromSite::Clock(self.reading(machine, Purpose::Ask, None), None)
+    }
+
+    /// The message that carries a report, with a reading if one is due.
+    pub fn wrap(&mut self, machine: Now, to: CoordinatorId, report: Report) -> FromSite {
+        if self.is_set && self.due_ms.get(&to).is_some_and(|ms| machine.steady_ms < *ms) {
+            return FromSite::Report(report);
+        }
+        self.due_ms.insert(to, machine.steady_ms + TELL_MS);
+        let purpose = if self.is_set { Purpose::Tell } else { Purpose::Ask };
+        FromSite::Clock(self.reading(machine, purpose, None), Some(report))
+    }
+
+    /// Sees every message before the site's state machine does. Gives what to send back on the same link.
+    pub fn handle_message(
+        &mut self,
+        machine: Now,
+        from: CoordinatorId,
+        message: &ToSite,
+    ) -> Option<FromSite> {
+        let reading = match message {
+            ToSite::Clock(reading) => reading,
+            // A site is probed when it is late, and its clock may be the reason.
+            ToSite::Order(order) if order.probe => {
+                self.due_ms.remove(&from);
+                return None;
+            }
+            _ => return None,
+        };
+        let bounds = reading.bounds(machine);
+        if reading.is_set {
+            self.clock.follow(machine, bounds, self.is_set);
+        }
+        // An answer that was held up bounds the time only loosely, and the site goes on asking.
+        let agrees = bounds.agrees_with(self.clock.offset_ms(machine));
+        self.is_set |= agrees && reading.is_set;
+        self.is_seconded |= agrees;
+        let answer = self.reading(machine, Purpose::Answer, Some(reading.heard(machine)));
+        (reading.purpose == Purpose::Ask).then_some(FromSite::Clock(answer, None))
+    }
+
+    fn reading(&self, machine: Now, purpose: Purpose, heard: Option<Heard>) -> Reading {
+        Reading::take(machine, self.clock, self.is_set, purpose, heard)
+    }
+}

@@ -1,0 +1,172 @@
+use super::*;
+use crate::message::{FromSite, ToSite};
+use crate::{CoordinatorId, SiteId};
+
+const START_MS: u64 = 1_800_000_000_000;
+const HOUR_MS: i64 = 3_600_000;
+const ONE_WAY_MS: u64 = 40;
+
+/// A machine's clocks, as errors from the true time.
+#[derive(Clone, Copy, Default)]
+struct Machine {
+    wall_error_ms: i64,
+    steady_error_ms: i64,
+    /// How fast both run, in parts per million.
+    drift_ppm: i64,
+}
+
+impl Machine {
+    fn read(self, ms: u64) -> Now {
+        let ms = ms.saturating_add_signed(ms.cast_signed() * self.drift_ppm / 1_000_000);
+        let unix_ms = (START_MS + ms).saturating_add_signed(self.wall_error_ms);
+        Now { unix_ms, steady_ms: (10_000_000 + ms).saturating_add_signed(self.steady_error_ms) }
+    }
+}
+
+/// A lone coordinator on machine 0, and a site on each of the others.
+struct Fleet {
+    ms: u64,
+    machines: Vec<Machine>,
+    coordinator: CoordinatorClock,
+    sites: Vec<SiteClock>,
+    /// The messages that carried nothing but a reading.
+    messages: usize,
+}
+
+impl Fleet {
+    fn start(wall_errors_ms: &[i64]) -> Self {
+        let machine = |&wall_error_ms: &i64| Machine { wall_error_ms, ..Machine::default() };
+        let machines: Vec<Machine> = wall_errors_ms.iter().map(machine).collect();
+        let coordinator = CoordinatorClock::new(machines[0].read(0));
+        let sites =
+            machines[1..].iter().map(|site| SiteClock::guess(Clock::from_wall(site.read(0)))).collect();
+        let mut fleet = Self { ms: 0, machines, coordinator, sites, messages: 0 };
+        (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
+        fleet.messages = 0;
+        fleet
+    }
+
+    /// Every site sends a reading, with `delay_ms` on the way up, and whatever follows from that is exchanged.
+    fn exchange(&mut self, delay_ms: u64) {
+        for (nth, site) in (1..).zip(&mut self.sites) {
+            let (here, there) = (self.machines[nth as usize], self.machines[0]);
+            let (mut ms, mut message) = (self.ms, Some(site.ask(here.read(self.ms))));
+            if let Some(FromSite::Clock(reading, _)) = message.as_mut().filter(|_| site.is_set()) {
+                reading.purpose = Purpose::Tell;
+            }
+            while let Some(FromSite::Clock(reading, _)) = message.take() {
+                ms += delay_ms;
+                let Some(reply) = self.coordinator.handle_site(there.read(ms), SiteId(nth), reading) else {
+                    break;
+                };
+                ms += ONE_WAY_MS;
+                message = site.handle_message(here.read(ms), CoordinatorId(0), &ToSite::Clock(reply));
+                self.messages += 1 + usize::from(message.is_some());
+            }
+        }
+    }
+
+    fn pass(&mut self, ms: u64) {
+        self.exchange(ONE_WAY_MS);
+        self.ms += ms;
+        self.coordinator.step(self.machines[0].read(self.ms), || self.machines.len(), [].into_iter());
+    }
+
+    fn pass_minutes(&mut self, minutes: u64) {
+        (0..minutes).for_each(|_| self.pass(60_000));
+    }
+
+    /// How far the node that is furthest from the true time is.
+    fn worst_error_ms(&self) -> u64 {
+        let clocks = [self.coordinator.clock()].into_iter().chain(self.sites.iter().map(SiteClock::clock));
+        let errors = clocks.zip(&self.machines).map(|(clock, machine)| clock.read(machine.read(self.ms)));
+        errors.map(|now| now.unix_ms.abs_diff(START_MS + self.ms)).max().unwrap()
+    }
+}
+
+#[test]
+fn a_step_of_any_one_wall_clock_moves_no_clock_and_costs_no_message() {
+    for nodes in 2..=4 {
+        for (node, by_ms) in (0..nodes).flat_map(|node| [500, -500, HOUR_MS, -HOUR_MS].map(|ms| (node, ms))) {
+            let mut fleet = Fleet::start(&vec![0; nodes]);
+            fleet.machines[node].wall_error_ms = by_ms;
+            fleet.pass_minutes(60);
+            assert_eq!((fleet.worst_error_ms(), fleet.messages), (0, 0));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_starts_far_off_takes_the_time_of_the_others() {
+    for errors in [[HOUR_MS, 0, 0], [-HOUR_MS, 0, 0], [0, HOUR_MS, 0], [0, 0, -HOUR_MS]] {
+        let fleet = Fleet::start(&errors);
+        assert!(fleet.worst_error_ms() <= 1 && fleet.sites.iter().all(SiteClock::is_set), "{errors:?}");
+    }
+}
+
+#[test]
+fn in_a_fleet_of_two_the_node_that_was_running_knows_the_time() {
+    let mut fleet = Fleet::start(&[0, HOUR_MS]);
+    assert_eq!(fleet.worst_error_ms(), 0);
+    fleet.machines[0].wall_error_ms = HOUR_MS;
+    fleet.coordinator = CoordinatorClock::new(fleet.machines[0].read(fleet.ms));
+    fleet.pass(ASK_AGAIN_MS);
+    assert_eq!(fleet.worst_error_ms(), 0);
+}
+
+#[test]
+fn messages_that_are_held_up_move_no_clock() {
+    let mut fleet = Fleet::start(&[0; 4]);
+    fleet.exchange(30_000);
+    fleet.ms += 61_000;
+    fleet.pass_minutes(2);
+    assert_eq!(fleet.worst_error_ms(), 0);
+}
+
+#[test]
+fn a_machine_whose_steady_clock_stood_still_catches_up() {
+    for node in [0, 1] {
+        let mut fleet = Fleet::start(&[0; 4]);
+        fleet.machines[node].steady_error_ms = -30_000;
+        fleet.ms += 30_000;
+        (0..5).for_each(|_| fleet.pass(1000));
+        assert!(fleet.worst_error_ms() <= 100, "{}", fleet.worst_error_ms());
+    }
+}
+
+#[test]
+fn crystals_that_drift_for_a_day_are_kept_together_by_a_few_messages() {
+    let mut fleet = Fleet::start(&[0; 5]);
+    (fleet.machines[0].drift_ppm, fleet.machines[1].drift_ppm) = (50, -50);
+    for _ in 0..24 * 60 {
+        fleet.pass_minutes(1);
+        assert!(fleet.worst_error_ms() <= 250, "{}", fleet.worst_error_ms());
+    }
+    assert!(fleet.messages < 200, "{}", fleet.messages);
+}
+
+#[test]
+fn the_fleet_slews_to_most_wall_clocks_and_never_goes_back() {
+    let mut fleet = Fleet::start(&[2000; 3]);
+    fleet.machines.iter_mut().for_each(|machine| machine.wall_error_ms = 0);
+    let mut last_ms = 0;
+    for _ in 0..3600 {
+        fleet.pass(1000);
+        let now_ms = fleet.sites[0].clock().read(fleet.machines[1].read(fleet.ms)).unix_ms;
+        assert!(std::mem::replace(&mut last_ms, now_ms) + 900 <= now_ms);
+    }
+    assert!(fleet.worst_error_ms() <= 200, "{}", fleet.worst_error_ms());
+}
+
+#[test]
+fn no_reading_of_one_site_moves_the_coordinator() {
+    let mut fleet = Fleet::start(&[0; 2]);
+    for (steady_ms, offset_ms) in [(u64::MAX, i64::MAX), (0, i64::MIN), (0, 2 * START_MS.cast_signed())] {
+        let (echo_ms, purpose) = (Some(steady_ms), Purpose::Tell);
+        let lie = Reading { steady_ms, offset_ms, wall_lead_ms: offset_ms, echo_ms, is_set: true, purpose };
+        fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), SiteId(1), lie);
+        fleet.ms += 60_000;
+        fleet.coordinator.step(fleet.machines[0].read(fleet.ms), || 2, [].into_iter());
+    }
+    assert_eq!(fleet.worst_error_ms(), 0);
+}
