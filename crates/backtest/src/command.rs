@@ -14,12 +14,12 @@ use indicatif::ProgressBar;
 use safezone_rules::RuleSet;
 use safezone_zones::Limit;
 
-use crate::trace::{Layout, Logs, Npy, Statistic, Trace};
-use crate::{Options, Protocol, plot, replay, text};
+use crate::trace::{ArrayRule, Layout, Logs, Npy, Statistic, Step, Trace};
+use crate::{Options, Protocol, RuleSettings, plot, replay, text};
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
 /// Sites wait for the coordinator at every tick, so more threads than this mostly idle.
-const DEFAULT_THREADS: usize = 8;
+const DEFAULT_THREADS: usize = 16;
 
 /// Replay traffic in simulated time: when would the rules have fired, and at what cost?
 ///
@@ -27,7 +27,7 @@ const DEFAULT_THREADS: usize = 8;
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("input").required(true)), group(ArgGroup::new("limit")))]
 pub struct Replay {
-    /// A .npy array of int64 shaped (ticks, sites, dims), or - for standard input
+    /// A .npy array of integers shaped (steps, sites, dims) or (steps, sites, keys, 2), or - for standard input
     #[arg(long, value_name = "FILE", group = "input", requires = "statistic", requires = "limit")]
     panes: Option<PathBuf>,
     /// What the array's sums are for
@@ -49,6 +49,13 @@ pub struct Replay {
     #[arg(long, value_name = "FILE", conflicts_with = "panes")]
     pub config: Option<PathBuf>,
 
+    /// What to change in every rule.
+    #[command(flatten)]
+    pub settings: RuleSettings,
+    /// The time that each row of the array covers. Its sums arrive in the last tick of it [default: 100ms]
+    #[arg(long, value_name = "DURATION", conflicts_with = "records")]
+    pub step: Option<Step>,
+
     /// The protocol to run
     #[arg(long, value_name = "NAME", default_value_t)]
     protocol: Protocol,
@@ -67,7 +74,7 @@ pub struct Replay {
     /// Seeds the round trips, and the traffic if it is generated
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
-    /// How many threads to use [default: one for each core; up to 8 for one replay]
+    /// How many threads to use [default: one for each core; up to 16 for one replay]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// Draw the value, the limit, the status and the traffic over time
@@ -121,9 +128,13 @@ impl Replay {
             } else {
                 Box::new(File::open(path).with_context(|| cannot_read(path))?)
             };
-            Ok(Box::new(Npy::open(input, statistic, limit, self.lease.unwrap_or(DEFAULT_LEASE))?))
+            let (lease, step) = (self.lease.unwrap_or(DEFAULT_LEASE), self.step.unwrap_or(Step::TICK));
+            Ok(Box::new(Npy::open(
+                input,
+                &ArrayRule { statistic, limit, settings: self.settings, lease, step },
+            )?))
         } else {
-            let rules = RuleSet::parse(&config.context("--records needs --config")?)?;
+            let rules = RuleSet::parse(&self.settings.apply(&config.context("--records needs --config")?)?)?;
             Ok(Box::new(Logs::open(Arc::new(rules), &self.records, &self.layout)?))
         }
     }

@@ -3,20 +3,23 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use anyhow::Result;
 use rayon::prelude::*;
 use safezone_protocol::{LogId, SealedTick, Span, Tick};
 use safezone_rules::RuleSet;
 use safezone_site::window::Window;
 
+use super::trace::Trace;
+use super::truth::{Input, Truth};
+
 /// Sites are handed to threads this many at a time.
-pub(super) const SHARD_SITES: usize = 100;
+pub(super) const SHARD_SITES: usize = 50;
 
 /// For each site, some consecutive ticks.
 pub(super) type Block = Vec<Vec<SealedTick>>;
 
 pub(super) struct Fleet {
     windows: Vec<Window>,
-    pane_len: usize,
 }
 
 impl Fleet {
@@ -27,7 +30,7 @@ impl Fleet {
             (first..sites.min(first + SHARD_SITES)).map(move |site| Window::new(rules.clone(), log_of(site)))
         };
         let windows = (0..sites).step_by(SHARD_SITES).flat_map(shard).collect();
-        Self { windows, pane_len: rules.pane_keys().len() }
+        Self { windows }
     }
 
     /// The rules as each site holds them.
@@ -35,18 +38,77 @@ impl Fleet {
         self.windows.iter().map(Window::rules)
     }
 
-    /// Adds each pane as one batch, and replaces `block` with the ticks that lie in `seen`.
-    pub fn push(&mut self, ticks: Range<u64>, panes: &[i128], seen: &Range<u64>, block: &mut Block) {
+    /// Adds each site's input of each tick as one batch, tells `truth` of it, and replaces `block` with the ticks
+    /// that lie in `seen`.
+    pub fn push(&mut self, source: &Source, truth: &mut Truth, block: &mut Block) -> Result<()> {
         block.resize(self.windows.len(), Vec::new());
-        let panes = panes.par_chunks(panes.len() / self.windows.len());
-        let sites = (&mut self.windows, panes, block).into_par_iter().with_min_len(SHARD_SITES / 2);
-        sites.for_each(|(window, panes, sealed)| {
-            sealed.clear();
-            for (tick, pane) in ticks.clone().zip(panes.chunks(self.pane_len)) {
-                window.push(Tick(tick), Span { first: tick + 1, last: tick + 1 }, pane);
-                sealed.extend(seen.contains(&tick).then(|| window.seal(Tick(tick))));
+        let shards =
+            self.windows.par_chunks_mut(SHARD_SITES).zip(block.par_chunks_mut(SHARD_SITES)).enumerate();
+        let shards = shards.map(|(shard, (windows, block))| {
+            let (mut inputs, mut input) = (Inputs::new(source), Input::default());
+            for ((site, window), sealed) in (shard * SHARD_SITES..).zip(windows).zip(block) {
+                sealed.clear();
+                for (tick, (total, own)) in source.ticks.clone().zip(&mut inputs.0) {
+                    source.read(tick, site, &mut input)?;
+                    source.push(tick, &input, window);
+                    sealed.extend(source.seen.contains(&tick).then(|| window.seal(Tick(tick))));
+                    total.add(&input);
+                    own.extend(truth.fallible.get(&(site as u32)).map(|&site| (site, input.clone())));
+                }
             }
+            anyhow::Ok(inputs)
         });
+        let inputs = shards.try_reduce(|| Inputs::new(source), |some, more| Ok(some.join(more)))?;
+        for (tick, (total, own)) in source.ticks.clone().zip(inputs.0) {
+            truth.push(source.trace, Tick(tick), &total, &own);
+        }
+        Ok(())
+    }
+}
+
+/// Some ticks that a trace has just read.
+pub(super) struct Source<'a> {
+    pub trace: &'a dyn Trace,
+    pub ticks: Range<u64>,
+    pub panes: &'a [i128],
+    /// The ticks that protocols get to see.
+    pub seen: Range<u64>,
+    /// The indexes of the keyed rules.
+    pub keyed: &'a [usize],
+}
+
+impl Source<'_> {
+    fn read(&self, tick: u64, site: usize, input: &mut Input) -> Result<()> {
+        let (pane_len, Range { start, end }) = (self.trace.rules().pane_keys().len(), self.ticks.clone());
+        let pane = site * (end - start) as usize + (tick - start) as usize;
+        self.panes[pane * pane_len..][..pane_len].clone_into(&mut input.pane);
+        input.tables.resize(self.keyed.len(), Vec::new());
+        let mut tables = self.keyed.iter().zip(&mut input.tables);
+        tables.try_for_each(|(&rule, table)| self.trace.read_groups(tick, site, rule, table))
+    }
+
+    fn push(&self, tick: u64, input: &Input, window: &mut Window) {
+        window.push(Tick(tick), Span { first: tick + 1, last: tick + 1 }, &input.pane);
+        for (&rule, table) in self.keyed.iter().zip(&input.tables).filter(|(_, table)| !table.is_empty()) {
+            window.push_groups(rule, self.trace.keys(rule), table);
+        }
+    }
+}
+
+/// For each tick, the input of some sites added up, and that of each fallible one among them.
+struct Inputs(Vec<(Input, Vec<(u32, Input)>)>);
+
+impl Inputs {
+    fn new(source: &Source) -> Self {
+        Self(source.ticks.clone().map(|_| Default::default()).collect())
+    }
+
+    fn join(mut self, other: Self) -> Self {
+        for ((total, own), (more, more_own)) in self.0.iter_mut().zip(other.0) {
+            total.add(&more);
+            own.extend(more_own);
+        }
+        self
     }
 }
 

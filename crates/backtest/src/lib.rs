@@ -2,7 +2,6 @@
 //!
 //! The network here has delays and sites that drop out, and no other fault. That is what makes it fast.
 
-mod audit;
 pub mod cases;
 pub mod command;
 mod fleet;
@@ -13,6 +12,7 @@ pub mod plot;
 mod product;
 mod report;
 mod rivals;
+mod settings;
 #[cfg(test)]
 mod tests;
 pub mod text;
@@ -23,26 +23,27 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
+use safezone_protocol::timing::BEAT_TICKS;
 use safezone_protocol::{SiteId, TICK_MS, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use self::audit::{Audit, Findings};
-use self::fleet::{Block, Fleet};
+use self::fleet::{Block, Fleet, Source};
 use self::machine::{Edge, Hub};
 use self::network::Network;
 use self::product::{ProductEdge, ProductHub};
 pub use self::report::{Change, Report, State, percentile};
 use self::rivals::{Classic, Fgm, Push};
+pub use self::settings::RuleSettings;
 use self::trace::{Shape, Trace};
 use self::truth::Truth;
 
 /// Sites see this many ticks before they have links, as a running site would have.
-const WARM_UP_TICKS: u64 = 400;
+const WARM_UP_TICKS: u64 = 700;
 /// The time from a tick's end until its batches are durable.
 const SEAL_MS: u64 = 3;
 /// Ticks are made in blocks of about this many sums, so that threads seldom wait for each other.
@@ -60,7 +61,7 @@ pub enum Protocol {
     Classic,
     /// Sites count how far their margins fall, and only the sum is kept positive.
     Fgm,
-    /// Every site sends its sums every 1.5 s.
+    /// Every site sends the sums that changed, as seldom as the deadline and the lease allow.
     Push,
 }
 
@@ -110,14 +111,23 @@ pub fn replay(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64) +
 fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64)) -> Result<Outcome> {
     let (rules, shape) = (trace.rules().clone(), trace.shape());
     let mut fleet = Fleet::new(&rules, shape.sites);
-    let mut truth = Truth::new(trace);
+    let down: Vec<_> = (0..shape.ticks).map(|tick| trace.down(tick)).collect();
+    let mut truth = Truth::new(trace, &down)?;
+    let keyed: Vec<_> = (0..rules.rules().len()).filter(|&rule| rules.rules()[rule].is_keyed()).collect();
+    let has_own_sites =
+        |rule: &Rule| rule.sites.is_some() || rule.by.iter().any(|entry| entry.field().is_none());
+    ensure!(
+        options.protocols == [Protocol::Floors] || !rules.rules().iter().any(has_own_sites),
+        "only the protocol that ships can replay a rule that selects or groups sites by their labels"
+    );
     let mut networks = networks(&rules, shape, &fleet, options);
     // The last tick ends with the replay, so no protocol sees it.
     let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
-    let tick_sums = shape.sites * rules.pane_keys().len().max(1);
-    let block_ticks = (BLOCK_SUMS / tick_sums).clamp(1, MAX_BLOCK_TICKS);
+    let tick_sums = shape.sites * rules.pane_keys().len();
+    // Every site's table of groups is held once for each beat of a block.
+    let max_ticks = if keyed.is_empty() { MAX_BLOCK_TICKS } else { BEAT_TICKS as usize };
+    let block_ticks = (BLOCK_SUMS / tick_sums.max(1)).clamp(1, max_ticks);
     let (mut panes, mut ready, mut next) = (Vec::new(), Block::new(), Block::new());
-    let down = truth.down.clone();
     let play = |networks: &mut [Network], block: &Block| {
         networks.par_iter_mut().for_each(|network| play(network, block, shape, &down));
     };
@@ -128,8 +138,8 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
         let make = || -> Result<()> {
             panes.resize(tick_sums * count as usize, 0);
             trace.read(ticks.clone(), &mut panes)?;
-            rayon::join(|| truth.push(&panes), || fleet.push(ticks, &panes, &seen, &mut next));
-            Ok(())
+            let source = Source { trace, ticks, panes: &panes, seen: seen.clone(), keyed: &keyed };
+            fleet.push(&source, &mut truth, &mut next)
         };
         rayon::join(make, || play(&mut networks, &ready)).0?;
         std::mem::swap(&mut ready, &mut next);
@@ -137,7 +147,8 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
     }
     play(&mut networks, &ready);
     let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
-    outcome.reports = outcome.judge(&options.protocols, networks);
+    outcome.reports =
+        options.protocols.iter().zip(networks).map(|(&it, network)| outcome.report(it, network)).collect();
     Ok(outcome)
 }
 
@@ -190,38 +201,24 @@ fn play(network: &mut Network, block: &Block, shape: Shape, down: &[Vec<u32>]) {
 
 impl Outcome {
     /// What these changes would have got wrong, had a protocol made them in this replay.
-    pub fn broken_promises(&self, changes: &[Change]) -> Vec<String> {
-        let Shape { fill_ticks, ticks, .. } = self.shape;
-        let mut findings = Findings::default();
-        findings.broken_promises.extend(audit::check_epochs(changes));
-        for rule in self.rules.rules() {
-            Audit::new(rule, &self.truth, fill_ticks - 1..ticks - 1, self.rules.lease_ms())
-                .check(changes, &mut findings);
-        }
-        findings.broken_promises
+    pub fn broken_promises(&mut self, changes: &[Change]) -> Vec<String> {
+        self.truth.judge(changes).0
     }
 
-    fn judge(&self, protocols: &[Protocol], networks: Vec<Network>) -> Vec<Report> {
+    fn report(&mut self, protocol: Protocol, Network { meter, changes, .. }: Network) -> Report {
         let Shape { sites, fill_ticks, ticks } = self.shape;
-        let audit = |rule| Audit::new(rule, &self.truth, fill_ticks - 1..ticks - 1, self.rules.lease_ms());
-        let audits: Vec<_> = self.rules.rules().par_iter().map(audit).collect();
-        let report = |(&protocol, Network { meter, changes, .. }): (&Protocol, Network)| {
-            let mut findings = Findings::default();
-            findings.broken_promises.extend(audit::check_epochs(&changes));
-            audits.iter().for_each(|audit| audit.check(&changes, &mut findings));
-            Report {
-                protocol,
-                sites,
-                seconds: ((ticks - fill_ticks) * TICK_MS) as f64 / 1e3,
-                messages: meter.messages_per_tick.iter().sum(),
-                worst_10s_messages: meter.worst_10s_messages(),
-                wire_bytes: meter.wire_bytes,
-                alert_delays_ms: findings.alert_delays_ms,
-                broken_promises: findings.broken_promises,
-                changes,
-                messages_per_tick: meter.messages_per_tick,
-            }
-        };
-        protocols.iter().zip(networks).map(report).collect()
+        let (broken_promises, alert_delays_ms) = self.truth.judge(&changes);
+        Report {
+            protocol,
+            sites,
+            seconds: ((ticks - fill_ticks) * TICK_MS) as f64 / 1e3,
+            messages: meter.messages_per_tick.iter().sum(),
+            worst_10s_messages: meter.worst_10s_messages(),
+            wire_bytes: meter.wire_bytes,
+            alert_delays_ms,
+            broken_promises,
+            changes,
+            messages_per_tick: meter.messages_per_tick,
+        }
     }
 }

@@ -30,8 +30,10 @@ pub fn svg(outcome: &Outcome) -> String {
     let changes =
         |rule: &&Rule| outcome.reports[0].changes.iter().filter(|change| change.rule == rule.name).count();
     let mut plot = Plot { outcome, elements: Vec::new() };
-    if let Some(rule) = outcome.rules.rules().iter().rev().max_by_key(changes) {
-        plot.value(rule);
+    if let Some((index, rule)) =
+        outcome.rules.rules().iter().enumerate().rev().max_by_key(|(_, rule)| changes(rule))
+    {
+        plot.value(index, rule);
         plot.statuses(rule);
     }
     let top = STATUS_TOP + STATUS_ROW * outcome.reports.len() as f64 + 44.0;
@@ -51,11 +53,15 @@ struct Plot<'a> {
 }
 
 impl Plot<'_> {
-    fn value(&mut self, rule: &Rule) {
+    /// A keyed rule has no value of its own, so only its limit is drawn.
+    fn value(&mut self, index: usize, rule: &Rule) {
         let ticks = self.outcome.shape.fill_ticks - 1..self.outcome.shape.ticks;
         let stride = (ticks.end - ticks.start).div_ceil(POINTS as u64) as usize;
-        let value = |tick| Some((Tick(tick).end_ms(), self.outcome.truth.reading(rule, tick, &[]).value?));
-        let values: Vec<_> = ticks.step_by(stride).filter_map(value).collect();
+        let oracle = self.outcome.truth.oracle(index).filter(|_| !rule.is_keyed());
+        let truths = oracle.and_then(|oracle| oracle.truths(0, Tick(ticks.start)..=Tick(ticks.end - 1), &[]));
+        let truths = ticks.zip(truths.unwrap_or_default()).step_by(stride);
+        let values: Vec<_> =
+            truths.filter_map(|(tick, truth)| Some((Tick(tick).end_ms(), truth.value?))).collect();
         let limit = rule.condition.limit.threshold();
         let (low, high) =
             values.iter().fold((limit, limit), |(low, high), &(_, it)| (it.min(low), it.max(high)));
@@ -88,7 +94,11 @@ impl Plot<'_> {
             let y = STATUS_TOP + STATUS_ROW * row as f64;
             let style = format!("text-anchor='end' fill='{}'", colour(report.protocol));
             self.text(ACROSS.start - 8.0, y + 10.0, &style, &report.protocol.to_string());
-            let changes: Vec<_> = report.changes.iter().filter(|change| change.rule == rule.name).collect();
+            let changes: Vec<_> = report
+                .changes
+                .iter()
+                .filter(|change| change.rule == rule.name && change.group.is_empty())
+                .collect();
             for (index, change) in changes.iter().enumerate() {
                 let end = changes.get(index + 1).map_or(ACROSS.end, |next| self.x(next.at_ms));
                 let (.., colour) =

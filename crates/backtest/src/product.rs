@@ -185,9 +185,13 @@ impl ProductHub {
         for change in commit.changes {
             self.stored.epoch = change.epoch;
             let decision = change.status.decision();
-            let covered = |site: &u32| {
-                decision.is_none_or(|it| it.cut.inputs.binary_search_by_key(site, |of| of.site.0).is_ok())
-            };
+            let sites = self.stored.fleet.sites.len();
+            let inputs = decision.map(|it| &it.cut.inputs).filter(|inputs| inputs.len() < sites);
+            let left_out = inputs.map_or_else(Vec::new, |inputs| {
+                (0..sites as u32)
+                    .filter(|site| inputs.binary_search_by_key(site, |of| of.site.0).is_err())
+                    .collect()
+            });
             self.outputs.push_back(HubOutput::Publish(Change {
                 epoch: change.epoch.0,
                 status: match change.status {
@@ -199,13 +203,8 @@ impl ProductHub {
                 cut_tick: decision.map(|decision| decision.cut.tick.0),
                 value: decision.and_then(|decision| decision.value),
                 across: decision.map(|decision| decision.across),
-                left_out: self
-                    .stored
-                    .fleet
-                    .members()
-                    .map(|(site, _)| site.0)
-                    .filter(|site| !covered(site))
-                    .collect(),
+                left_out,
+                group: change.group.0.into_iter().collect(),
                 rule: change.rule,
             }));
         }

@@ -1,22 +1,13 @@
 //! What one protocol did in one replay.
 
+use std::collections::BTreeMap;
+
+pub use safezone_coordinator::json::State;
 use serde::{Deserialize, Serialize};
 
 use super::Protocol;
 
-/// A rule's status, without its evidence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "UPPERCASE")]
-pub enum State {
-    /// The value is not across the limit.
-    Safe,
-    /// The value is across the limit.
-    Firing,
-    /// Neither can be said.
-    Uncertain,
-}
-
-/// One change of one rule's status.
+/// One change of the status of a rule, or of one of its groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
     /// Its place among all changes.
@@ -29,9 +20,12 @@ pub struct Change {
     pub cut_tick: Option<u64>,
     /// The rule's name.
     pub rule: String,
+    /// The group, which is empty for the rule itself.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub group: BTreeMap<String, String>,
     /// The value at that cut.
     pub value: Option<f64>,
-    /// Whether that value is across the limit.
+    /// Whether the alert fires over that cut.
     pub across: Option<bool>,
     /// The sites that the cut does not cover.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -53,7 +47,7 @@ pub struct Report {
     pub worst_10s_messages: u64,
     /// Their size, with what packets add.
     pub wire_bytes: u64,
-    /// For each crossing that lasted 3 s and found the rule not yet firing, the time until it did.
+    /// For each crossing that made an alert fire, the time until it did. That includes the rule's `for`.
     pub alert_delays_ms: Vec<u64>,
     /// What the answers got wrong.
     pub broken_promises: Vec<String>,

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use safezone_zones::Limit;
 
-use super::trace::{Logs, Npy, Statistic};
+use super::trace::{ArrayRule, Logs, Npy, Statistic, Step};
 use super::*;
 
 fn options(protocols: &[Protocol]) -> Options {
@@ -27,9 +27,18 @@ fn array(descr: &str, shape: &str, ticks: i64) -> Vec<u8> {
         .collect()
 }
 
+fn rule(statistic: Statistic, limit: Limit) -> ArrayRule {
+    ArrayRule {
+        statistic,
+        limit,
+        settings: RuleSettings::default(),
+        lease: Duration::from_secs(10),
+        step: Step::TICK,
+    }
+}
+
 fn replay_array(bytes: Vec<u8>) -> Result<Outcome> {
-    let mut array =
-        Npy::open(Cursor::new(bytes), Statistic::Entropy, Limit::Below(0.9), Duration::from_secs(10))?;
+    let mut array = Npy::open(Cursor::new(bytes), &rule(Statistic::Entropy, Limit::Below(0.9)))?;
     replay(&mut array, &options(&Protocol::ALL), |_| {})
 }
 
@@ -52,7 +61,7 @@ fn a_bad_array_is_refused_with_the_reason() {
         (array("<i8", "(6400, 4)", 0), "must be (ticks, sites, dims)"),
         (array("<i8", "(6400, 4, 1)", 0), "at least 2 categories"),
         (array("<i8", "(6000, 2, 2)", 0), "only fill the window"),
-        (array("<i8", "(6400, 2, 2)", 6_200), "stops in tick 6200 of 6400"),
+        (array("<i8", "(6400, 2, 2)", 6_200), "stops in row 6200 of 6400"),
         (negative, "[6399, 1, 1] is negative"),
     ] {
         let error = replay_array(bytes).unwrap_err().to_string();
@@ -96,4 +105,18 @@ fn an_unreadable_log_does_not_pass_for_a_quiet_site() {
     open_with(b"").unwrap();
     assert!(open_with(b"\x1f\x8b\x08").unwrap_err().to_string().contains("cannot read"));
     assert!(open_with(b"an error log").unwrap_err().to_string().contains("second is a record with a time"));
+}
+
+#[test]
+fn a_right_answer_is_not_accused_where_floating_point_would_cancel() {
+    let config = "window = '1s'\n[fields]\nx = { type = 'number' }\n[[rule]]\nname = 'r'\nvalue = 'variance(x / 0.7)'\nabove = 0";
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let line =
+        |tick: u32| format!("{{\"time\": {}.{}, \"x\": 1234567}}\n", 1_700_000_000 + tick / 10, tick % 10);
+    std::fs::write(&log, (0..100).map(line).collect::<String>()).unwrap();
+    let mut logs =
+        Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &[log.path().into()], &Default::default())
+            .unwrap();
+    let report = &replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap().reports[0];
+    assert_eq!((statuses(report), &report.broken_promises[..]), (vec![State::Safe], &[][..]));
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use safezone_protocol::{TICK_MS, Tick};
+use safezone_protocol::{Group, TICK_MS, Tick};
 
 use super::report::{Report, percentile};
 use super::{Change, Outcome};
@@ -43,7 +43,7 @@ pub fn describe(outcome: &Outcome) -> String {
 }
 
 fn describe_change(change: &Change, origin: Option<Tick>) -> String {
-    let status = format!("{:?}", change.status).to_uppercase();
+    let status = change.status;
     let finding =
         change.value.zip(change.cut_tick).map(|(value, tick)| format!("  {value:.6} at tick {tick}"));
     let left_out =
@@ -52,8 +52,9 @@ fn describe_change(change: &Change, origin: Option<Tick>) -> String {
     let when = origin.map(|origin| humantime::format_rfc3339_millis(real(origin)).to_string());
     let when = when.unwrap_or_else(|| format!("{:>9.3} s", change.at_ms as f64 / 1e3));
     format!(
-        "{when}  {status:<9}  {}{}{}",
+        "{when}  {status:<9}  {}{}{}{}",
         change.rule,
+        Group(change.group.clone().into_iter().collect()),
         finding.unwrap_or_default(),
         left_out.unwrap_or_default()
     )

@@ -1,86 +1,197 @@
-//! What was really so at each tick. It shares no code with the product: it subtracts running totals, and
-//! asks the oracle.
+//! What was really so in a replay, as the record that the promise checker judges simulated and real runs by.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use rayon::prelude::*;
-use safezone_rules::Rule;
+use anyhow::Result;
+use safezone_checker::oracle::{Ack, Key, Ledger, Oracle, Rows};
+use safezone_checker::promises::{self, Applied, Channel, Fault, FaultKind, Record, Sighting, Verdict};
+use safezone_coordinator::json::{Partial, ReasonCode, RuleStatus};
+use safezone_protocol::{LogId, TICK_MS, Tick};
 
-use super::fleet::SHARD_SITES;
-use super::trace::Trace;
-use safezone_checker::oracle;
+use super::report::{Change, State};
+use super::trace::{Shape, Trace};
 
-/// For each tick, every sum of a pane from the first tick up to that one.
-#[derive(Debug, Default)]
-struct Running(Vec<Vec<i128>>);
+/// One tick's input at one site, or at several.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Input {
+    pub pane: Vec<i128>,
+    /// For each keyed rule, a row for every key, or nothing.
+    pub tables: Vec<Vec<i128>>,
+}
 
-impl Running {
-    fn push(&mut self, pane: &[i128]) {
-        let total = self.0.last().map_or_else(|| pane.to_vec(), |before| added(before.clone(), pane));
-        self.0.push(total);
-    }
-
-    fn window(&self, rule: &Rule, tick: u64, index: usize) -> i128 {
-        let before = tick.checked_sub(rule.window_ticks).map_or(0, |before| self.0[before as usize][index]);
-        self.0[tick as usize][index] - before
+impl Input {
+    pub fn add(&mut self, other: &Self) {
+        self.tables.resize(other.tables.len().max(self.tables.len()), Vec::new());
+        let tables = self.tables.iter_mut().zip(&other.tables);
+        for (totals, sums) in tables.chain([(&mut self.pane, &other.pane)]) {
+            totals.resize(totals.len().max(sums.len()), 0);
+            totals.iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
+        }
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Truth {
-    sites: usize,
-    pane_len: usize,
-    fleet: Running,
-    /// Only a site that goes down may be left out of a cut, so only those need totals of their own.
-    fallible: BTreeMap<u32, Running>,
-    /// For each tick, the sites that were down.
-    pub down: Vec<Vec<u32>>,
+    record: Record,
+    lease_ms: u64,
+    /// For each keyed rule, the ledger's number for each of the trace's keys.
+    numbers: Vec<Vec<u32>>,
+    /// Only a site that goes down may be left out of a cut, so only those need sums of their own.
+    pub fallible: BTreeSet<u32>,
 }
 
 impl Truth {
-    pub fn new(trace: &dyn Trace) -> Self {
-        let down: Vec<_> = (0..trace.shape().ticks).map(|tick| trace.down(tick)).collect();
-        let fallible = down.iter().flatten().map(|&site| (site, Running::default())).collect();
-        Self {
-            sites: trace.shape().sites,
-            pane_len: trace.rules().pane_keys().len(),
-            fleet: Running::default(),
-            fallible,
-            down,
-        }
-    }
-
-    /// Takes the next ticks, as a [`Trace`] lays them out.
-    pub fn push(&mut self, panes: &[i128]) {
-        let site_len = panes.len() / self.sites;
-        let zero = || vec![0; site_len];
-        let shards = panes.par_chunks(site_len * SHARD_SITES);
-        let totals = shards.map(|panes| panes.chunks(site_len).fold(zero(), added));
-        let totals = totals.reduce(zero, |total, more| added(total, &more));
-        totals.chunks(self.pane_len).for_each(|pane| self.fleet.push(pane));
-        for (&site, running) in &mut self.fallible {
-            panes[site as usize * site_len..][..site_len]
-                .chunks(self.pane_len)
-                .for_each(|pane| running.push(pane));
-        }
-    }
-
-    pub fn is_fallible(&self, site: u32) -> bool {
-        self.fallible.contains_key(&site)
-    }
-
-    /// A rule's value over all sites but some fallible ones.
-    pub fn reading(&self, rule: &Rule, tick: u64, left_out: &[u32]) -> oracle::Truth {
-        let sum = |&index: &usize| {
-            let theirs: i128 =
-                left_out.iter().map(|site| self.fallible[site].window(rule, tick, index)).sum();
-            self.fleet.window(rule, tick, index) - theirs
+    /// `down` has the sites that are down after each tick.
+    pub fn new(trace: &dyn Trace, down: &[Vec<u32>]) -> Result<Self> {
+        let Shape { sites, fill_ticks, ticks } = trace.shape();
+        let record = Record {
+            sites,
+            // None is ever lost, and all are close together.
+            coordinators: 1,
+            configs: vec![Applied::FIRST],
+            from_ms: (fill_ticks - 1) * TICK_MS,
+            until_ms: ticks * TICK_MS,
+            ledger: Ledger::new(&[trace.rules().source()])?,
+            sightings: Vec::new(),
+            cuts: Vec::new(),
+            faults: outages(down),
+            labels: Vec::new(),
+            maintenance: Vec::new(),
         };
-        oracle::Truth::at(&rule.condition, &rule.pane_indexes.iter().map(sum).collect::<Vec<_>>())
+        let fallible = down.iter().flatten().copied().collect();
+        Ok(Self { record, lease_ms: trace.rules().lease_ms(), numbers: Vec::new(), fallible })
+    }
+
+    /// Takes one tick's input: that of all sites, and that of each fallible one.
+    pub fn push(&mut self, trace: &dyn Trace, tick: Tick, total: &Input, own: &[(u32, Input)]) {
+        let rows = self.rows(trace, total);
+        self.record.ledger.add_to_total(tick, &total.pane, &rows);
+        for (site, input) in own {
+            let (ack, rows) = (
+                Ack { site: *site as usize, log: LogId(0), position: tick.0, tick },
+                self.rows(trace, input),
+            );
+            self.record.ledger.add_to_site(ack, &input.pane, &rows);
+        }
+    }
+
+    fn rows(&mut self, trace: &dyn Trace, input: &Input) -> Vec<Rows> {
+        self.numbers.resize(input.tables.len().max(self.numbers.len()), Vec::new());
+        let keyed = trace.rules().rules().iter().enumerate().filter(|(_, rule)| rule.is_keyed());
+        let mut all = Vec::new();
+        for (((index, rule), table), numbers) in keyed.zip(&input.tables).zip(&mut self.numbers) {
+            let new_keys = trace.keys(index)[numbers.len()..]
+                .iter()
+                .map(|key| key.values().map(String::from).collect::<Key>());
+            numbers.extend(new_keys.map(|key| self.record.ledger.number(&key)));
+            let mut rows = Rows::default();
+            for (number, sums) in numbers.iter().zip(table.chunks(rule.windows.len())) {
+                if sums.iter().any(|sum| *sum != 0) {
+                    rows.keys.push(*number);
+                    rows.sums.extend(sums);
+                }
+            }
+            all.push(rows);
+        }
+        all
+    }
+
+    /// The truth about the rule with this index.
+    pub fn oracle(&self, rule: usize) -> Option<Oracle<'_>> {
+        Oracle::of_config(&self.record.ledger, 0).nth(rule)
+    }
+
+    /// Judges one protocol's changes. Gives what they got wrong, and the delay of each alert.
+    pub fn judge(&mut self, changes: &[Change]) -> (Vec<String>, Vec<u64>) {
+        let streamed =
+            changes.iter().map(|change| sighting(change, 0, Channel::Stream { resumed: true }, change.at_ms));
+        self.record.sightings = streamed.chain(self.polls(changes)).collect();
+        let left_out: BTreeMap<_, _> =
+            changes.iter().map(|change| (change.epoch, &change.left_out[..])).collect();
+        let Verdict { broken, mut alert_delays_ms, partial_delays_ms, .. } =
+            promises::check_replay(&self.record, &left_out);
+        alert_delays_ms.extend(partial_delays_ms);
+        let dropped = changes.iter().filter_map(|change| {
+            let site = change.left_out.iter().find(|site| !self.fallible.contains(site))?;
+            let has_own_sites =
+                self.oracles().any(|it| it.rule.name == change.rule && it.rule.sites.is_some());
+            (!has_own_sites)
+                .then(|| format!("epoch {} leaves out site {site}, which was never down", change.epoch))
+        });
+        // The checker gives a fleet 3 s to come up. Here every site is up from the start.
+        let first_outage_ms = self.record.faults.first().map_or(u64::MAX, |fault| fault.from_ms);
+        let doubts = changes
+            .iter()
+            .filter(|it| it.status == State::Uncertain && it.across.is_some() && it.at_ms < first_outage_ms);
+        let doubts = doubts
+            .map(|change| format!("UncertainOnlyWithCause: epoch {} is before any outage", change.epoch));
+        (broken.iter().map(ToString::to_string).chain(dropped).chain(doubts).collect(), alert_delays_ms)
+    }
+
+    fn oracles(&self) -> impl Iterator<Item = Oracle<'_>> {
+        Oracle::of_config(&self.record.ledger, 0)
+    }
+
+    /// What a client would get who asked for each rule just as each lease ran out, and at each of its changes.
+    fn polls(&self, changes: &[Change]) -> Vec<Sighting> {
+        let lease_ends_ms =
+            self.record.faults.iter().map(|fault| fault.from_ms + self.lease_ms + promises::SLACK_MS + 1);
+        let lease_ends_ms: BTreeSet<u64> = lease_ends_ms.filter(|ms| *ms < self.record.until_ms).collect();
+        let mut polls = Vec::new();
+        for oracle in self.oracles() {
+            let own: Vec<_> =
+                changes.iter().filter(|it| it.rule == oracle.rule.name && it.group.is_empty()).collect();
+            let instants_ms: BTreeSet<u64> =
+                own.iter().map(|change| change.at_ms).chain(lease_ends_ms.iter().copied()).collect();
+            for asked_ms in instants_ms {
+                let held = own[..own.partition_point(|change| change.at_ms <= asked_ms)].last();
+                polls.extend(held.map(|change| sighting(change, 1, Channel::Poll { asked_ms }, asked_ms)));
+            }
+        }
+        polls
     }
 }
 
-fn added(mut total: Vec<i128>, more: &[i128]) -> Vec<i128> {
-    total.iter_mut().zip(more).for_each(|(total, more)| *total += more);
-    total
+/// What a site sends in the tick before it goes down may be lost, so its outage counts from that tick's start.
+fn outages(down: &[Vec<u32>]) -> Vec<Fault> {
+    let (mut faults, mut open) = (Vec::<Fault>::new(), BTreeMap::<u32, usize>::new());
+    for (tick, sites) in (0..).map(Tick).zip(down) {
+        open.extract_if(.., |site, _| !sites.contains(site))
+            .for_each(|(_, fault)| faults[fault].until_ms = tick.end_ms());
+        for &site in sites {
+            open.entry(site).or_insert_with(|| {
+                let kind = FaultKind::Unreachable(site as usize);
+                faults.push(Fault { from_ms: tick.0 * TICK_MS, until_ms: u64::MAX, kind });
+                faults.len() - 1
+            });
+        }
+    }
+    faults
+}
+
+fn sighting(change: &Change, client: usize, channel: Channel, at_ms: u64) -> Sighting {
+    let is_uncertain = change.status == State::Uncertain;
+    let status = RuleStatus {
+        rule: change.rule.clone(),
+        group: change.group.clone(),
+        status: change.status,
+        epoch: change.epoch,
+        value: change.value.filter(|_| !is_uncertain),
+        // A change does not say why it goes on being UNCERTAIN. The checker allows this reason only after a site flapped.
+        reason_code: is_uncertain.then_some(ReasonCode::Flapping),
+        partial: change.across.filter(|_| is_uncertain).map(|across| Partial {
+            across,
+            value: change.value,
+            pending_since_tick: None,
+        }),
+        cut_tick: change.cut_tick,
+        rules_version: Applied::FIRST.version,
+        changed_at_unix_ms: change.at_ms,
+        checked_through_tick: 0,
+        reason: None,
+        missing_sites: Vec::new(),
+        excluded_sites: Vec::new(),
+        pending_since_tick: None,
+    };
+    Sighting { client, channel, at_ms, status }
 }

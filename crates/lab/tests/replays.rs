@@ -46,9 +46,9 @@ fn the_number_of_threads_changes_nothing() {
 }
 
 #[test]
-fn the_audit_catches_each_kind_of_wrong_answer() {
-    let outcome = play("sites-down-crossing", &options(&[Protocol::Push]));
-    let caught = |spoil: fn(&mut Vec<Change>), reason: &str| {
+fn the_checker_catches_each_kind_of_wrong_answer() {
+    let mut outcome = play("sites-down-crossing", &options(&[Protocol::Push]));
+    let mut caught = |spoil: fn(&mut Vec<Change>), reason: &str| {
         let mut changes = outcome.reports[0].changes.clone();
         spoil(&mut changes);
         let broken = outcome.broken_promises(&changes);
@@ -56,12 +56,12 @@ fn the_audit_catches_each_kind_of_wrong_answer() {
     };
     caught(
         |changes| changes[0].value = changes[0].value.map(|value| value * 1.000_001),
-        "where the truth is",
+        "but the inputs at tick",
     );
-    caught(|changes| changes[0].status = State::Firing, "where the truth is");
-    caught(|changes| changes[0].status = State::Uncertain, "with no cause");
+    caught(|changes| changes[0].status = State::Firing, "other side of the limit");
+    caught(|changes| changes[0].status = State::Uncertain, "UncertainOnlyWithCause");
     caught(|changes| changes[0].left_out = vec![39], "leaves out site 39");
-    caught(|changes| changes[2].at_ms += 3_000, "was not told in that time");
-    caught(|changes| changes[1].epoch = changes[0].epoch, "follows epoch");
-    caught(|changes| changes.truncate(1), "past its lease");
+    caught(|changes| changes[2].at_ms += 3_000, "PartialInTime");
+    caught(|changes| changes[1].epoch = changes[0].epoch, "EpochsRise");
+    caught(|changes| changes.truncate(1), "UncertainPastLease");
 }

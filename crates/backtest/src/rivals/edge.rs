@@ -1,21 +1,20 @@
 //! What every rival's site does: keep recent ticks, answer cuts, and send heartbeats.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use safezone_protocol::{CoordinatorId, Now, SealedTick, Tick};
 use safezone_rules::RuleSet;
 
 use super::reference::{Holding, Part, Zones};
+use super::tables::Sender;
 use super::wire::{Codec, Down, Layout, Message, Up};
-use super::{Check, Method, PACE_TICKS};
+use super::{Check, Method, least_push_ticks, push_ticks};
 use crate::machine::Edge;
 
 const HISTORY_TICKS: usize = 40;
 /// A heartbeat leaves this long before the lease would end.
 const HEARTBEAT_LEAD_MS: u64 = 1_000;
-/// Paced sums alone keep up a lease of this length or more.
-const PACED_LEASE_MS: u64 = 2_000;
 
 pub(super) struct RivalEdge<M: Method> {
     rules: Arc<RuleSet>,
@@ -24,7 +23,10 @@ pub(super) struct RivalEdge<M: Method> {
     link: Option<(Codec, Codec)>,
     stamp: u8,
     history: VecDeque<(Tick, Vec<i128>)>,
-    paced: bool,
+    is_pushing: bool,
+    push_ticks: u64,
+    /// By rule.
+    tables: BTreeMap<usize, Sender>,
     watch: Option<(Holding, M::Check)>,
     checked_through: Tick,
     last_sent_ms: u64,
@@ -34,12 +36,14 @@ pub(super) struct RivalEdge<M: Method> {
 impl<M: Method> RivalEdge<M> {
     pub fn new(rules: Arc<RuleSet>, layout: Arc<Layout>) -> Self {
         Self {
+            push_ticks: least_push_ticks(&rules),
+            tables: BTreeMap::new(),
             rules,
             layout,
             link: None,
             stamp: 0,
             history: VecDeque::with_capacity(HISTORY_TICKS),
-            paced: false,
+            is_pushing: false,
             watch: None,
             checked_through: Tick(0),
             last_sent_ms: 0,
@@ -54,19 +58,37 @@ impl<M: Method> RivalEdge<M> {
         }
     }
 
+    fn push(&mut self, now: Now, sealed: &SealedTick) {
+        let mut updates = Vec::new();
+        for (index, table) in &sealed.groups {
+            let rule = &self.rules.rules()[*index];
+            if sealed.tick.0.is_multiple_of(push_ticks(rule, self.rules.lease_ms())) {
+                updates.push(self.tables.entry(*index).or_default().update(
+                    *index,
+                    rule.windows.len(),
+                    table,
+                ));
+            }
+        }
+        let sums = sealed.sums.clone();
+        let body =
+            if updates.is_empty() { Up::Sums(sums, [0; 2]) } else { Up::Tables(sums, [0; 2], updates) };
+        self.send(now, sealed.tick, body);
+    }
+
     fn obey(&mut self, order: Down, sums: Vec<i128>) -> Option<Up> {
         match order {
             Down::Collect => {
                 self.watch = None;
                 return Some(Up::Sums(sums, [0; 2]));
             }
-            Down::Pace => self.paced = true,
+            Down::Push => self.is_pushing = true,
             Down::Reference(reference, shares, sites) => {
                 let zones =
                     Zones::around(&self.rules, &reference).expect("the coordinator found a zone there");
                 let holding = Holding { zones, part: Part { shares, base: sums }, sites };
                 let check = M::Check::begin(&holding);
-                (self.watch, self.paced) = (Some((holding, check)), false);
+                (self.watch, self.is_pushing) = (Some((holding, check)), false);
             }
             order => {
                 return self.watch.as_mut().and_then(|(holding, check)| check.obey(holding, order, &sums));
@@ -95,20 +117,22 @@ impl<M: Method> Edge for RivalEdge<M> {
         let (_, mut sums) = oldest.unwrap_or_default();
         sums.clone_from(&sealed.sums);
         self.history.push_back((sealed.tick, sums));
-        if self.paced && sealed.tick.0.is_multiple_of(PACE_TICKS) {
-            self.send(now, sealed.tick, Up::Sums(sealed.sums.clone(), [0; 2]));
+        if self.is_pushing && self.link.is_some() && sealed.tick.0.is_multiple_of(self.push_ticks) {
+            self.push(now, sealed);
         }
         self.check(now);
         let lease_ms = self.rules.lease_ms();
         let due = now.steady_ms >= self.last_sent_ms + lease_ms - HEARTBEAT_LEAD_MS.min(lease_ms / 2);
-        if due && !(self.paced && lease_ms >= PACED_LEASE_MS) {
+        if due && !self.is_pushing {
             self.send(now, sealed.tick, Up::Heartbeat);
         }
     }
 
     fn handle_link(&mut self, now: Now, _: CoordinatorId, up: bool) {
         self.link = up.then(|| (Codec::new(&self.layout), Codec::new(&self.layout)));
-        (self.stamp, self.watch, self.paced, self.last_sent_ms) = (0, None, !M::USES_ZONES, now.steady_ms);
+        self.tables.clear();
+        (self.stamp, self.watch, self.last_sent_ms) = (0, None, now.steady_ms);
+        self.is_pushing = !M::uses_zones(&self.rules);
     }
 
     fn handle_bytes(&mut self, now: Now, _: CoordinatorId, bytes: &[u8]) {

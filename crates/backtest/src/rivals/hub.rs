@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use safezone_protocol::coordinator::STEP_MS;
-use safezone_protocol::{CoordinatorId, Now, SiteId, Tick};
+use safezone_protocol::{CoordinatorId, Now, SiteId, TICK_MS, Tick};
 use safezone_rules::RuleSet;
-use safezone_zones::Finding;
 
+use super::alerts::Alerts;
 use super::reference::{Reference, Zones};
+use super::tables::Tables;
 use super::wire::{Codec, Down, Layout, Message, Up};
-use super::{Method, Next, PACE_TICKS};
+use super::{Method, Next, least_push_ticks, push_ticks};
+use crate::Change;
 use crate::machine::{COMMIT_MS, Hub, HubOutput};
-use crate::{Change, State};
 
 const CUT_DEADLINE_MS: u64 = 1_400;
 /// A lease is ended this early, so that UNCERTAIN is published by the time it really ends.
@@ -44,8 +45,10 @@ pub(super) struct RivalHub<M> {
     last_cut: Tick,
     resync: bool,
     watch: Option<(Reference, M)>,
-    /// For each rule, the last status and its finding.
-    told: Vec<Option<(State, Option<bool>)>>,
+    push_ticks: u64,
+    /// One of each for each rule.
+    alerts: Vec<Alerts>,
+    tables: Vec<Tables>,
     epoch: u64,
     outputs: VecDeque<HubOutput>,
 }
@@ -61,7 +64,9 @@ impl<M: Method> RivalHub<M> {
             last_cut: now.tick() - 1,
             resync: false,
             watch: None,
-            told: vec![None; rules.rules().len()],
+            push_ticks: least_push_ticks(&rules),
+            alerts: rules.rules().iter().map(Alerts::new).collect(),
+            tables: rules.rules().iter().map(|_| Tables::default()).collect(),
             epoch: 0,
             outputs: VecDeque::new(),
             rules,
@@ -87,8 +92,10 @@ impl<M: Method> RivalHub<M> {
         let lease_ms = self.rules.lease_ms() - LEASE_GUARD_MS.min(self.rules.lease_ms());
         let leases = self.heard_ms.iter_mut();
         if leases.filter_map(|heard_ms| heard_ms.take_if(|ms| *ms + lease_ms <= now.steady_ms)).count() > 0 {
-            (0..self.told.len()).for_each(|rule| self.tell(now, rule, None, &[]));
-            self.resync = M::USES_ZONES;
+            let rules = self.alerts.iter_mut().zip(&self.tables);
+            let changes = rules.flat_map(|(alerts, tables)| alerts.doubt(&tables.keys)).collect();
+            self.publish(now, changes);
+            self.resync = M::uses_zones(&self.rules);
         }
         self.next_expiry_ms = self.heard_ms.iter().flatten().min().unwrap_or(&now.steady_ms) + lease_ms;
     }
@@ -97,8 +104,9 @@ impl<M: Method> RivalHub<M> {
         let tick = now.tick() - 1;
         let expected =
             |site: &SiteId| self.links[site.0 as usize].is_some() || self.heard_ms[site.0 as usize].is_some();
-        let (awaited, deadline_ms) =
-            (self.sites().filter(expected).collect(), now.steady_ms + CUT_DEADLINE_MS);
+        // A cut is closed before the next sums arrive, as the tables hold only each site's latest.
+        let deadline_ms = now.steady_ms + CUT_DEADLINE_MS.min((self.push_ticks - 1) * TICK_MS);
+        let awaited = self.sites().filter(expected).collect();
         self.cut = Some(Cut { tick, deadline_ms, asked, awaited, answers: BTreeMap::new() });
         (self.last_cut, self.resync, self.watch) = (tick, false, None);
         if asked {
@@ -116,14 +124,19 @@ impl<M: Method> RivalHub<M> {
             total.iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
         }
         for (index, rule) in rules.rules().iter().enumerate() {
-            let finding = match rule.condition.judge(&total[rule.range.clone()]) {
-                Finding::Safe(value) => Some((cut.tick, value, false)),
-                Finding::Across(value) => Some((cut.tick, value, true)),
-                Finding::Undefined(_) => None,
+            let (alerts, tables, at) =
+                (&mut self.alerts[index], &self.tables[index], (cut.tick, &left_out[..]));
+            let changes = if !rule.is_keyed() {
+                alerts.judge(at, &total[rule.range.clone()]).into_iter().collect()
+            } else if cut.tick.0.is_multiple_of(push_ticks(rule, rules.lease_ms())) {
+                alerts.judge_groups(at, &tables.keys, &tables.total(&left_out))
+            } else {
+                continue;
             };
-            self.tell(now, index, finding, &left_out);
+            self.publish(now, changes);
         }
-        if let Some(zones) = M::USES_ZONES.then(|| Zones::around(&rules, &total)).flatten() {
+        let suits_zones = M::uses_zones(&rules) && self.alerts.iter().all(Alerts::suits_a_zone);
+        if let Some(zones) = suits_zones.then(|| Zones::around(&rules, &total)).flatten() {
             let reference = Reference::new(zones, cut.answers);
             for (&site, part) in &reference.parts {
                 self.send(
@@ -134,34 +147,18 @@ impl<M: Method> RivalHub<M> {
             }
             self.watch = Some((reference, M::default()));
         } else if cut.asked {
-            // The order to turn paced must arrive before the first tick that it is for.
+            // The order to push must arrive before the first tick that it is for.
             self.last_cut = now.tick() + 2;
-            cut.answers.keys().for_each(|&site| self.send(site, cut.tick, Down::Pace));
+            cut.answers.keys().for_each(|&site| self.send(site, cut.tick, Down::Push));
         }
     }
 
-    /// Publishes a finding, given as its tick, its value and whether that is across, if it is news.
-    fn tell(&mut self, now: Now, rule: usize, finding: Option<(Tick, f64, bool)>, left_out: &[u32]) {
-        let across = finding.map(|(_, _, across)| across);
-        let status = match across {
-            Some(true) if left_out.is_empty() => State::Firing,
-            Some(false) if left_out.is_empty() => State::Safe,
-            _ => State::Uncertain,
-        };
-        if self.told[rule].replace((status, across)) == Some((status, across)) {
-            return;
+    fn publish(&mut self, now: Now, changes: Vec<Change>) {
+        for change in changes {
+            self.epoch += 1;
+            let change = Change { epoch: self.epoch, at_ms: now.unix_ms + COMMIT_MS, ..change };
+            self.outputs.push_back(HubOutput::Publish(change));
         }
-        self.epoch += 1;
-        self.outputs.push_back(HubOutput::Publish(Change {
-            epoch: self.epoch,
-            status,
-            at_ms: now.unix_ms + COMMIT_MS,
-            cut_tick: finding.map(|(tick, ..)| tick.0),
-            rule: self.rules.rules()[rule].name.clone(),
-            value: finding.map(|(_, value, _)| value),
-            across,
-            left_out: left_out.to_vec(),
-        }));
     }
 }
 
@@ -174,13 +171,21 @@ impl<M: Method> Hub for RivalHub<M> {
         let link =
             || Link { sending: Codec::new(&self.layout), receiving: Codec::new(&self.layout), stamp: 0 };
         self.links[site.0 as usize] = up.then(link);
-        self.resync |= up && M::USES_ZONES;
+        self.tables.iter_mut().for_each(|tables| tables.forget(site.0));
+        self.resync |= up && M::uses_zones(&self.rules);
     }
 
     fn handle_bytes(&mut self, now: Now, _: CoordinatorId, from: SiteId, bytes: &[u8]) {
         let Some(link) = &mut self.links[from.0 as usize] else { return };
         let Message { tick, stamp, body } = link.receiving.decode(bytes);
         self.heard_ms[from.0 as usize] = Some(now.steady_ms);
+        let body = match body {
+            Up::Tables(sums, spans, updates) => {
+                updates.into_iter().for_each(|update| self.tables[update.rule()].apply(from.0, update));
+                Up::Sums(sums, spans)
+            }
+            other => other,
+        };
         match (body, &mut self.cut, &mut self.watch) {
             (Up::Sums(sums, _), Some(cut), _) if cut.tick == tick && cut.awaited.contains(&from) => {
                 cut.awaited.remove(&from);
@@ -206,8 +211,9 @@ impl<M: Method> Hub for RivalHub<M> {
             orders.into_iter().for_each(|(site, tick, order)| self.send(site, tick, order));
         }
         let sealed = now.tick() - 1;
-        let paced = self.watch.is_none() && sealed > self.last_cut && sealed.0.is_multiple_of(PACE_TICKS);
-        if self.cut.is_none() && (self.resync || paced) {
+        let is_pushed =
+            self.watch.is_none() && sealed > self.last_cut && sealed.0.is_multiple_of(self.push_ticks);
+        if self.cut.is_none() && (self.resync || is_pushed) {
             self.open_cut(now, self.resync);
         }
     }

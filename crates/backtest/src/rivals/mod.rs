@@ -3,18 +3,21 @@
 //! They share heartbeats, leases, cuts, statuses and a wire format, and differ only in their [`Method`].
 //! Each is given its best chance: one coordinator, no failover to allow for, and no greeting of its own.
 
+mod alerts;
 mod classic;
 mod edge;
 mod fgm;
 mod hub;
 mod push;
 mod reference;
+mod tables;
 mod wire;
 
 use std::sync::Arc;
 
+use safezone_protocol::timing::Schedule;
 use safezone_protocol::{Now, SiteId, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 
 pub(crate) use self::classic::Classic;
 use self::edge::RivalEdge;
@@ -25,8 +28,17 @@ use self::reference::{Holding, Reference};
 use self::wire::{Down, Layout, Up};
 use crate::machine::{Edge, Hub};
 
-/// Without a reference, sites send their sums unasked at every tick that is a multiple of this.
-const PACE_TICKS: u64 = 15;
+/// Without a reference, sites send a rule's sums unasked at every tick that is a multiple of this: the longest
+/// time that its deadline and the lease allow.
+fn push_ticks(rule: &Rule, lease_ms: u64) -> u64 {
+    let schedule = Schedule::for_lease(lease_ms);
+    if rule.for_ms >= lease_ms { schedule.heartbeat_ticks } else { schedule.beat_ticks }
+}
+
+/// The shortest of those times. The longer one is a multiple of it.
+fn least_push_ticks(rules: &RuleSet) -> u64 {
+    rules.rules().iter().map(|rule| push_ticks(rule, rules.lease_ms())).min().unwrap_or(1)
+}
 
 /// What a coordinator does between two cuts. Each reference begins with the default.
 pub(crate) trait Method: Default + Send + 'static {
@@ -34,7 +46,10 @@ pub(crate) trait Method: Default + Send + 'static {
     type Check: Check;
 
     /// Whether a cut is followed by a reference at all.
-    const USES_ZONES: bool = true;
+    /// The methods with zones have no form for groups, so with a keyed rule they push.
+    fn uses_zones(rules: &RuleSet) -> bool {
+        !rules.rules().iter().any(Rule::is_keyed)
+    }
 
     /// Takes a report from a site that had seen every order sent to it.
     fn handle(&mut self, site: SiteId, tick: Tick, report: Up);

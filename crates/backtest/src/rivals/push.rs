@@ -1,6 +1,9 @@
-//! Push: every site sends its sums every 1.5 s, and that is all. It is what an engineer would build instead.
+//! Push: every site sends its sums as seldom as the rules allow, and that is all.
+//!
+//! It is what an engineer would build instead.
 
 use safezone_protocol::{Now, SiteId, Tick};
+use safezone_rules::RuleSet;
 
 use super::{Check, Down, Holding, Method, Next, Reference, Up};
 
@@ -11,7 +14,9 @@ pub(crate) struct Push;
 impl Method for Push {
     type Check = Self;
 
-    const USES_ZONES: bool = false;
+    fn uses_zones(_: &RuleSet) -> bool {
+        false
+    }
 
     fn handle(&mut self, _: SiteId, _: Tick, _: Up) {}
 

@@ -8,12 +8,16 @@ use safezone_rules::RuleSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::tables::Update;
+
 /// From a site. Sums are every rule's, end to end.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Up {
     Heartbeat,
     /// The site's part of a cut. The batches behind it cost one byte for each end, as differences do.
     Sums(Vec<i128>, [u8; 2]),
+    /// The same, with the keyed rules that are due.
+    Tables(Vec<i128>, [u8; 2], Vec<Update>),
     /// Classic: the sums of a site that has left its zone, or was asked to help.
     Pool(Vec<i128>),
     /// FGM: how far some rules' counters have risen.
@@ -28,7 +32,7 @@ pub(crate) enum Down {
     /// Send your part of a cut.
     Collect,
     /// Send it unasked from now on.
-    Pace,
+    Push,
     /// The fleet's sums, the site's share for each rule, and the number of sites.
     Reference(Vec<i128>, Vec<u64>, usize),
     /// Classic: add your sums to the pool.
@@ -48,7 +52,11 @@ pub(super) trait Body: Serialize + DeserializeOwned {
 
 impl Body for Up {
     fn sums(&mut self) -> Option<&mut Vec<i128>> {
-        if let Self::Sums(sums, _) | Self::Pool(sums) = self { Some(sums) } else { None }
+        if let Self::Sums(sums, _) | Self::Tables(sums, ..) | Self::Pool(sums) = self {
+            Some(sums)
+        } else {
+            None
+        }
     }
 }
 
@@ -77,10 +85,7 @@ pub(super) struct Layout {
 impl Layout {
     pub fn of(rules: &RuleSet) -> Self {
         let mut known = BTreeMap::new();
-        let sums = rules
-            .rules()
-            .iter()
-            .flat_map(|rule| rule.pane_indexes.iter().map(|&index| (index, rule.window_ticks)));
+        let sums = rules.rules().iter().flat_map(|rule| rule.pane_indexes.iter().zip(&rule.windows));
         let place = |sum| {
             let next = known.len();
             *known.entry(sum).or_insert(next)

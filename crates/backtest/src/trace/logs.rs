@@ -1,5 +1,6 @@
 //! Panes from recorded request logs: one file for each site, decoded by the site's own decoder.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use safezone_ingest::{Decoder, Encoding, Format, Limits};
 use safezone_protocol::{TICK_MS, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{GroupKey, RuleSet};
 
 use super::log_file::{Layout, LogFile};
 use super::{Shape, Trace};
@@ -24,6 +25,29 @@ pub struct Logs {
     shape: Shape,
     first: Tick,
     logs: Vec<LogFile>,
+    /// One for each rule.
+    keys: Vec<Keys>,
+    /// The keyed sums of the ticks that were last read, by tick, site and rule.
+    rows: HashMap<(u64, usize, usize), Vec<Row>>,
+}
+
+/// A key's number, and what some records add to its sums.
+type Row = (usize, Vec<i128>);
+
+/// Numbers keys in the order in which they are met.
+#[derive(Clone, Default)]
+struct Keys {
+    keys: Vec<GroupKey>,
+    numbers: HashMap<GroupKey, usize>,
+}
+
+impl Keys {
+    fn number(&mut self, key: GroupKey) -> usize {
+        *self.numbers.entry(key.clone()).or_insert_with(|| {
+            self.keys.push(key);
+            self.keys.len() - 1
+        })
+    }
 }
 
 impl Logs {
@@ -36,7 +60,7 @@ impl Logs {
         let span = spans.into_iter().flatten().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
         let (first, last) = span.context("the logs are empty")?;
         let fill_ticks =
-            rules.rules().iter().map(|rule| rule.window_ticks).max().context("there are no rules")?;
+            rules.rules().iter().map(|rule| rule.span_ticks()).max().context("there are no rules")?;
         let ticks = last.0 - first.0 + 1;
         let [span_s, window_s] = [ticks, fill_ticks].map(|ticks| ticks * TICK_MS / 1_000);
         ensure!(
@@ -52,6 +76,8 @@ impl Logs {
             decoder: Decoder::new(&rules, Limits::default()),
             shape: Shape { sites: paths.len(), fill_ticks, ticks },
             first,
+            keys: vec![Keys::default(); rules.rules().len()],
+            rows: HashMap::new(),
             logs: paths.iter().map(|path| LogFile::open(path, layout)).collect::<Result<_>>()?,
             rules,
         })
@@ -69,19 +95,47 @@ impl Trace for Logs {
 
     fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> Result<()> {
         let format = Format::of_records(Some("application/x-ndjson"))?;
-        panes.fill(0);
-        let panes = panes.par_chunks_mut(panes.len() / self.logs.len());
-        self.logs.par_iter_mut().zip(panes).try_for_each(|(log, panes)| {
-            for (tick, pane) in ticks.clone().zip(panes.chunks_mut(self.rules.pane_keys().len())) {
+        let pane_len = self.rules.pane_keys().len();
+        let read = |log: &mut LogFile| {
+            let (mut panes, mut rows) = (vec![0; pane_len * ticks.clone().count()], Vec::new());
+            for (nth, tick) in ticks.clone().enumerate() {
                 while let Some(lines) = log.lines_through(self.first + tick)? {
                     let decoded = self.decoder.decode(format, Encoding::of(None)?, &lines);
                     let mut decoded = decoded.with_context(|| format!("in {}", log.path.display()))?;
                     log.settle(&mut decoded, &self.rules);
-                    self.rules.accumulate(&decoded.batch, pane);
+                    self.rules.accumulate(&decoded.batch, &mut panes[nth * pane_len..][..pane_len]);
+                    for (index, rule) in self.rules.rules().iter().enumerate() {
+                        rule.accumulate_groups(&decoded.batch, |key, sums| {
+                            rows.push((tick, index, key.to_key(), sums.to_vec()))
+                        });
+                    }
                 }
             }
-            Ok(())
-        })
+            Ok((panes, rows))
+        };
+        let sites: Vec<_> = self.logs.par_iter_mut().map(read).collect::<Result<_>>()?;
+        self.rows.clear();
+        for (site, (own, rows)) in sites.into_iter().enumerate() {
+            panes[site * own.len()..][..own.len()].copy_from_slice(&own);
+            for (tick, rule, key, sums) in rows {
+                let number = self.keys[rule].number(key);
+                self.rows.entry((tick, site, rule)).or_default().push((number, sums));
+            }
+        }
+        Ok(())
+    }
+
+    fn keys(&self, rule: usize) -> &[GroupKey] {
+        &self.keys[rule].keys
+    }
+
+    fn read_groups(&self, tick: u64, site: usize, rule: usize, table: &mut Vec<i128>) -> Result<()> {
+        table.clear();
+        for (number, sums) in self.rows.get(&(tick, site, rule)).into_iter().flatten() {
+            table.resize(self.keys(rule).len() * sums.len(), 0);
+            table[number * sums.len()..].iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
+        }
+        Ok(())
     }
 
     fn origin(&self) -> Option<Tick> {

@@ -7,12 +7,12 @@ mod npy;
 use std::ops::Range;
 use std::sync::Arc;
 
-use safezone_protocol::Tick;
-use safezone_rules::RuleSet;
+use safezone_protocol::{TICK_MS, Tick};
+use safezone_rules::{GroupKey, RuleSet};
 
 pub use self::log_file::Layout;
 pub use self::logs::Logs;
-pub use self::npy::{Npy, Statistic};
+pub use self::npy::{ArrayRule, Npy, Statistic};
 
 /// The size of a trace.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +25,46 @@ pub struct Shape {
     pub ticks: u64,
 }
 
+/// How often input arrives. All of a step's input comes in its last tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step(u64);
+
+impl Step {
+    /// Input arrives in every tick.
+    pub const TICK: Self = Self(1);
+
+    /// A step of this many ticks, and at least one.
+    pub fn of_ticks(ticks: u64) -> Self {
+        Self(ticks.max(1))
+    }
+
+    /// Its length.
+    pub fn ticks(self) -> u64 {
+        self.0
+    }
+
+    /// Whether this tick is the last of its step.
+    pub fn ends_with(self, tick: u64) -> bool {
+        (tick + 1).is_multiple_of(self.0)
+    }
+}
+
+impl std::str::FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (nanos, tick_nanos) =
+            (humantime::parse_duration(text)?.as_nanos(), u128::from(TICK_MS) * 1_000_000);
+        anyhow::ensure!(
+            nanos > 0 && nanos.is_multiple_of(tick_nanos),
+            "a step is a whole number of {TICK_MS} ms ticks"
+        );
+        Ok(Self((nanos / tick_nanos).try_into()?))
+    }
+}
+
 /// A stream of panes.
-pub trait Trace: Send {
+pub trait Trace: Send + Sync {
     /// The rules that the panes are made for.
     fn rules(&self) -> &Arc<RuleSet>;
 
@@ -36,6 +74,26 @@ pub trait Trace: Send {
     /// Overwrites `panes` with these ticks of the first site, then of the second, and so on.
     /// Ticks are read once each, in order.
     fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> anyhow::Result<()>;
+
+    /// The keys that the keyed rule with this index has had so far. New ones are added at the end.
+    fn keys(&self, _rule: usize) -> &[GroupKey] {
+        &[]
+    }
+
+    /// Overwrites `table` with one site's sums for a keyed rule over one of the ticks that were last read: a row
+    /// for each of [`Self::keys`], or nothing if there were no records.
+    fn read_groups(
+        &self,
+        _tick: u64,
+        _site: usize,
+        rule: usize,
+        _table: &mut Vec<i128>,
+    ) -> anyhow::Result<()> {
+        anyhow::bail!(
+            "`{}` is grouped by a field, and this input has no keys",
+            self.rules().rules()[rule].name
+        )
+    }
 
     /// The sites that no coordinator can reach after this tick, in order.
     fn down(&self, _tick: u64) -> Vec<u32> {

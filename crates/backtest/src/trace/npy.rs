@@ -1,26 +1,30 @@
-//! Panes from a NumPy array of little-endian int64, shaped (ticks, sites, dims), read as a stream.
+//! Sums from a NumPy array of little-endian integers, read as a stream.
+//!
+//! It is shaped (steps, sites, dims), or (steps, sites, keys, dims) for a rule that is grouped by `key`.
 
 use std::io::{self, Read};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use npyz::{NpyHeader, Order};
 use rayon::prelude::*;
-use safezone_rules::RuleSet;
+use safezone_rules::{GroupKey, RuleSet};
 use safezone_zones::Limit;
 
-use super::{Shape, Trace};
+use super::{Shape, Step, Trace};
+use crate::RuleSettings;
 
-const WINDOW_TICKS: u64 = 6_000;
-const CORRELATION_DIMS: u64 = 6;
 /// How far the reader runs ahead, so that whatever writes the pipe need not wait for the replay.
 const READ_AHEAD_BYTES: usize = 64 << 20;
-/// A header that claims more for one tick, or more ticks, is taken to be damaged.
-const MAX_TICK_VALUES: u64 = 1 << 27;
+const MAX_READ_AHEAD_STEPS: usize = 6_000;
+/// A header that claims more for one step, or more ticks, is taken to be damaged.
+const MAX_STEP_VALUES: u64 = 1 << 28;
 const MAX_TICKS: u64 = 1 << 27;
+/// A rule watches this many groups unless it is told otherwise.
+const USUAL_MAX_GROUPS: u64 = 120_000;
 
 /// What the array's sums are for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -29,52 +33,108 @@ pub enum Statistic {
     Entropy,
     /// The sums are [n, Σx, Σy, Σxx, Σyy, Σxy].
     Correlation,
+    /// The sums are [n, Σx], for each key if the array has four axes.
+    Mean,
+}
+
+/// The one rule that an array is replayed under, and how long each of its rows is.
+#[derive(Clone, Copy, Debug)]
+pub struct ArrayRule {
+    /// What the sums are for.
+    pub statistic: Statistic,
+    /// When it fires.
+    pub limit: Limit,
+    /// Its other options.
+    pub settings: RuleSettings,
+    /// How long a site may be silent.
+    pub lease: Duration,
+    /// The time that one row covers.
+    pub step: Step,
+}
+
+/// What an array's header says.
+#[derive(Clone, Copy, Debug)]
+struct Layout {
+    steps: u64,
+    sites: u64,
+    keys: Option<u64>,
+    dims: u64,
+    value_bytes: usize,
 }
 
 /// An array being read.
 pub struct Npy {
     rules: Arc<RuleSet>,
     shape: Shape,
-    /// How many of a site's sums, from the first, are counts.
+    layout: Layout,
+    step: Step,
+    keys: Vec<GroupKey>,
+    /// How many of a row's sums, from the first, are counts.
     counts: usize,
-    ticks: Receiver<io::Result<Vec<u8>>>,
+    incoming: Mutex<Receiver<io::Result<Vec<u8>>>>,
+    /// The steps that end in the ticks that were last read, each with that tick.
+    block: Vec<(u64, Vec<u8>)>,
 }
 
 impl Npy {
-    /// Reads the header, and makes the one rule that the array is replayed under.
-    pub fn open(
-        mut input: impl Read + Send + 'static,
-        statistic: Statistic,
-        limit: Limit,
-        lease: Duration,
-    ) -> Result<Self> {
-        ensure!(limit.threshold().is_finite(), "the limit must be a finite number");
-        let [ticks, sites, dims] = read_shape(&mut input)?;
-        match statistic {
-            Statistic::Entropy => {
-                ensure!(dims >= 2, "entropy needs at least 2 categories, and the array has {dims}")
-            }
-            Statistic::Correlation => ensure!(
-                dims == CORRELATION_DIMS,
-                "correlation needs the 6 sums [n, Σx, Σy, Σxx, Σyy, Σxy], and the array has {dims}"
-            ),
-        }
-        let rules = RuleSet::parse(&config(statistic, dims, limit, lease))
+    /// Reads the header, and compiles the rule.
+    pub fn open(mut input: impl Read + Send + 'static, rule: &ArrayRule) -> Result<Self> {
+        ensure!(rule.limit.threshold().is_finite(), "the limit must be a finite number");
+        let layout = Layout::read(&mut input)?;
+        let rules = RuleSet::parse(&rule.settings.apply(&config(rule, layout)?)?)
             .context("cannot make a rule of these options")?;
-        let tick_bytes = (sites * dims) as usize * size_of::<i64>();
-        let (sender, receiver) = sync_channel((READ_AHEAD_BYTES / tick_bytes).min(WINDOW_TICKS as usize));
+        let Layout { steps, sites, keys, dims, value_bytes } = layout;
+        let (ticks, fill_ticks) = (steps.saturating_mul(rule.step.ticks()), rules.rules()[0].window_ticks);
+        ensure!(
+            ticks > fill_ticks,
+            "the array has {ticks} ticks, and the first {fill_ticks} only fill the window"
+        );
+        let step_values = sites.saturating_mul(dims).saturating_mul(keys.unwrap_or(1));
+        ensure!(
+            ticks <= MAX_TICKS && step_values <= MAX_STEP_VALUES,
+            "{ticks} ticks, with {step_values} sums in each step, is too much to replay"
+        );
+        let step_bytes = step_values as usize * value_bytes;
+        let (sender, receiver) = sync_channel((READ_AHEAD_BYTES / step_bytes).clamp(1, MAX_READ_AHEAD_STEPS));
         std::thread::spawn(move || {
-            (0..ticks).try_for_each(|_| {
-                let mut bytes = vec![0; tick_bytes];
+            (0..steps).try_for_each(|_| {
+                let mut bytes = vec![0; step_bytes];
                 sender.send(input.read_exact(&mut bytes).map(|()| bytes))
             })
         });
         Ok(Self {
             rules: Arc::new(rules),
-            shape: Shape { sites: sites as usize, fill_ticks: WINDOW_TICKS, ticks },
-            counts: if statistic == Statistic::Entropy { dims as usize } else { 1 },
-            ticks: receiver,
+            shape: Shape { sites: sites as usize, fill_ticks, ticks },
+            layout,
+            step: rule.step,
+            keys: (0..keys.unwrap_or(0)).map(|key| GroupKey::new([key.to_string()])).collect(),
+            counts: if rule.statistic == Statistic::Entropy { dims as usize } else { 1 },
+            incoming: Mutex::new(receiver),
+            block: Vec::new(),
         })
+    }
+
+    /// Overwrites `sums` with a site's part of the step that ends with `tick`, or with nothing if none does.
+    fn decode(&self, tick: u64, site: usize, sums: &mut Vec<i128>) -> Result<()> {
+        sums.clear();
+        let Some((_, bytes)) = self.block.iter().find(|(last, _)| *last == tick) else { return Ok(()) };
+        let site_bytes = bytes.len() / self.shape.sites;
+        let bytes = &bytes[site * site_bytes..][..site_bytes];
+        match self.layout.value_bytes {
+            4 => sums.extend(bytes.as_chunks().0.iter().map(|&bytes| i128::from(i32::from_le_bytes(bytes)))),
+            _ => sums.extend(bytes.as_chunks().0.iter().map(|&bytes| i128::from(i64::from_le_bytes(bytes)))),
+        }
+        for (key, row) in sums.chunks(self.layout.dims as usize).enumerate() {
+            if let Some(dim) = row[..self.counts].iter().position(|count| *count < 0) {
+                let key = self.layout.keys.map_or(String::new(), |_| format!("{key}, "));
+                bail!(
+                    "the count at [{}, {site}, {key}{dim}] is negative: {}",
+                    tick / self.step.ticks(),
+                    row[dim]
+                );
+            }
+        }
+        Ok(())
     }
 }
 
@@ -88,75 +148,96 @@ impl Trace for Npy {
     }
 
     fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> Result<()> {
-        let all = self.shape.ticks;
-        let receive = |tick| {
-            Ok((
-                tick,
-                self.ticks.recv()?.with_context(|| format!("the array stops in tick {tick} of {all}"))?,
-            ))
-        };
-        let ticks: Vec<_> = ticks.map(receive).collect::<Result<_>>()?;
-        let (indexes, counts) = (&self.rules.rules()[0].pane_indexes, self.counts);
-        let pane_len = self.rules.pane_keys().len();
-        panes.par_chunks_mut(pane_len * ticks.len()).enumerate().try_for_each(|(site, panes)| {
-            for ((tick, bytes), pane) in ticks.iter().zip(panes.chunks_mut(pane_len)) {
-                let row = &bytes.as_chunks().0[site * indexes.len()..];
-                for (dim, (&index, &bytes)) in indexes.iter().zip(row).enumerate() {
-                    let sum = i64::from_le_bytes(bytes);
-                    ensure!(
-                        sum >= 0 || dim >= counts,
-                        "the count at [{tick}, {site}, {dim}] is negative: {sum}"
-                    );
-                    pane[index] = sum.into();
-                }
+        let incoming = self.incoming.get_mut().map_err(|_| anyhow!("the reader failed"))?;
+        self.block.clear();
+        for tick in ticks.clone().filter(|tick| self.step.ends_with(*tick)) {
+            let stops =
+                || format!("the array stops in row {} of {}", tick / self.step.ticks(), self.layout.steps);
+            self.block.push((tick, incoming.recv()?.with_context(stops)?));
+        }
+        if self.layout.keys.is_some() {
+            return Ok(());
+        }
+        let (indexes, pane_len) = (&self.rules.rules()[0].pane_indexes, self.rules.pane_keys().len());
+        let sites = panes.par_chunks_mut(panes.len() / self.shape.sites).enumerate();
+        sites.try_for_each_init(Vec::new, |sums, (site, panes)| {
+            panes.fill(0);
+            for (tick, pane) in ticks.clone().zip(panes.chunks_mut(pane_len)) {
+                self.decode(tick, site, sums)?;
+                indexes.iter().zip(&*sums).for_each(|(&index, &sum)| pane[index] = sum);
             }
             Ok(())
         })
     }
+
+    fn keys(&self, _rule: usize) -> &[GroupKey] {
+        &self.keys
+    }
+
+    fn read_groups(&self, tick: u64, site: usize, _rule: usize, table: &mut Vec<i128>) -> Result<()> {
+        self.decode(tick, site, table)
+    }
 }
 
-fn read_shape(input: &mut impl Read) -> Result<[u64; 3]> {
-    let header =
-        NpyHeader::from_reader(input).context("this is not a .npy array; write it with numpy.save")?;
-    let dtype = header.dtype().descr();
-    ensure!(dtype == "'<i8'", "the array holds {dtype}; convert it with astype('<i8')");
-    ensure!(
-        header.order() == Order::C,
-        "the array is in Fortran order; convert it with numpy.ascontiguousarray"
-    );
-    let &[ticks, sites, dims] = header.shape() else {
-        bail!("the array is shaped {:?}, and must be (ticks, sites, dims)", header.shape());
-    };
-    ensure!(sites > 0, "the array has no sites");
-    ensure!(
-        ticks > WINDOW_TICKS,
-        "the array has {ticks} ticks, and the first {WINDOW_TICKS} only fill the window"
-    );
-    ensure!(
-        ticks <= MAX_TICKS && sites.saturating_mul(dims) <= MAX_TICK_VALUES,
-        "{ticks} ticks of {sites} sites with {dims} sums each is too much to replay"
-    );
-    Ok([ticks, sites, dims])
+impl Layout {
+    fn read(input: &mut impl Read) -> Result<Self> {
+        let header =
+            NpyHeader::from_reader(input).context("this is not a .npy array; write it with numpy.save")?;
+        let value_bytes = match header.dtype().descr().as_str() {
+            "'<i4'" => 4,
+            "'<i8'" => 8,
+            dtype => bail!("the array holds {dtype}; convert it with astype('<i8')"),
+        };
+        ensure!(
+            header.order() == Order::C,
+            "the array is in Fortran order; convert it with numpy.ascontiguousarray"
+        );
+        let (steps, sites, keys, dims) = match *header.shape() {
+            [steps, sites, dims] => (steps, sites, None, dims),
+            [steps, sites, keys, dims] => (steps, sites, Some(keys), dims),
+            ref shape => bail!(
+                "the array is shaped {shape:?}, and must be (ticks, sites, dims) or (steps, sites, keys, 2)"
+            ),
+        };
+        ensure!(sites > 0, "the array has no sites");
+        ensure!(keys != Some(0), "the array has no keys");
+        Ok(Self { steps, sites, keys, dims, value_bytes })
+    }
 }
 
-fn config(statistic: Statistic, dims: u64, limit: Limit, lease: Duration) -> String {
-    let (name, arguments, fields) = match statistic {
+fn config(rule: &ArrayRule, Layout { keys, dims, .. }: Layout) -> Result<String> {
+    let number = |name: &str| format!("{name} = {{ type = \"number\" }}\n");
+    let (name, arguments, mut fields) = match rule.statistic {
         Statistic::Entropy => {
+            ensure!(dims >= 2, "entropy needs at least 2 categories, and the array has {dims}");
+            ensure!(dims <= MAX_STEP_VALUES, "the array claims {dims} categories");
             // The last category is "other".
             let values: Vec<_> = (1..dims).map(|value| value.to_string()).collect();
-            ("entropy", "kind", format!("kind = {{ type = \"category\", values = {values:?} }}"))
+            ("entropy", "kind", format!("kind = {{ type = \"category\", values = {values:?} }}\n"))
         }
         Statistic::Correlation => {
-            ("correlation", "x, y", "x = { type = \"number\" }\ny = { type = \"number\" }".into())
+            ensure!(
+                dims == 6,
+                "correlation needs the 6 sums [n, Σx, Σy, Σxx, Σyy, Σxy], and the array has {dims}"
+            );
+            ("correlation", "x, y", number("x") + &number("y"))
+        }
+        Statistic::Mean => {
+            ensure!(dims == 2, "a mean needs the 2 sums [n, Σx], and the array has {dims}");
+            ("mean", "x", number("x"))
         }
     };
-    let limit = match limit {
-        Limit::Above(limit) => format!("above = {limit:?}"),
-        Limit::Below(limit) => format!("below = {limit:?}"),
+    let mut options = match rule.limit {
+        Limit::Above(limit) => format!("above = {limit:?}\n"),
+        Limit::Below(limit) => format!("below = {limit:?}\n"),
     };
-    format!(
-        "window = \"10m\"\nlease = \"{}ms\"\n[fields]\n{fields}\n\
-         [[rule]]\nname = \"{name}\"\nvalue = \"{name}({arguments})\"\n{limit}\n",
-        lease.as_millis()
-    )
+    if let Some(keys) = keys {
+        fields += "key = { type = \"string\" }\n";
+        options += &format!("by = [\"key\"]\nmax_groups = {}\n", keys.max(USUAL_MAX_GROUPS));
+    }
+    Ok(format!(
+        "window = \"10m\"\nlease = \"{}ms\"\n[fields]\n{fields}\
+         [[rule]]\nname = \"{name}\"\nvalue = \"{name}({arguments})\"\n{options}",
+        rule.lease.as_millis()
+    ))
 }

@@ -6,7 +6,8 @@ use safezone_protocol::{LogId, Tick};
 use safezone_rules::Batch;
 use serde::{Deserialize, Serialize};
 
-use super::Summarizer;
+use super::keys::{Numbering, Series};
+use super::{Key, Rows, Summarizer, Summary};
 
 /// A site's answer to a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ pub struct Ack {
     pub tick: Tick,
 }
 
-/// The acknowledged inputs of a run, or of one host's part in it.
+/// The acknowledged inputs of a run.
 ///
 /// Add each batch once. One that got no answer may be in the log all the same, so send it again with the
 /// same idempotency key until it has one.
@@ -37,6 +38,9 @@ pub(super) struct Entries {
     sources: Vec<String>,
     /// The whole fleet's sums over each tick.
     pub totals: BTreeMap<u64, Vec<i128>>,
+    /// The same for each keyed rule.
+    pub keyed: Vec<Series>,
+    pub numbering: Numbering,
     pub sites: BTreeMap<usize, SiteEntries>,
     /// The only sites whose own sums are kept, if not all.
     detailed: Option<Vec<usize>>,
@@ -48,6 +52,8 @@ pub(super) struct SiteEntries {
     pub rows: Vec<Row>,
     /// The rows' sums, as variable-length integers.
     packed: Vec<u8>,
+    /// Its sums for each keyed rule.
+    pub keyed: Vec<Series>,
 }
 
 /// One batch.
@@ -57,7 +63,7 @@ pub(crate) struct Row {
     pub position: u64,
     pub log: LogId,
     /// Where its sums are packed, if they were kept.
-    offset: Option<u32>,
+    offset: u32,
 }
 
 impl Ledger {
@@ -67,45 +73,64 @@ impl Ledger {
             .try_into()
     }
 
-    /// From now on, keeps the sums of other sites only as a total, which takes far less room. A cut that
+    /// Before anything is added: keeps the sums of other sites only as a total, which takes far less room. A cut that
     /// leaves out one of those others cannot be judged, so name every site that is to fail.
     pub fn keep_sums_only_of(&mut self, sites: Vec<usize>) {
         self.entries.detailed = Some(sites);
     }
 
-    /// What turns records into the sums for [`Self::add_sums`].
+    /// What turns records into the sums for [`Self::add_summary`].
     pub fn summarizer(&self) -> &Summarizer {
         &self.summarizer
     }
 
-    /// Notes an acknowledged batch.
-    pub fn add(&mut self, ack: Ack, batch: &Batch) {
-        self.add_sums(ack, &self.summarizer.sums(batch));
+    /// The number of a key in [`Rows`]. Keys are numbered from 0, in the order in which they are first met.
+    pub fn number(&mut self, key: &Key) -> u32 {
+        self.entries.numbering.number(key)
     }
 
-    /// Notes an acknowledged batch by its sums. With one configuration, those are its pane.
-    pub fn add_sums(&mut self, ack: Ack, sums: &[i128]) {
-        self.entries.add_total(ack.tick.0, sums);
-        let detailed = self.entries.detailed.as_ref().is_none_or(|sites| sites.contains(&ack.site));
+    /// Notes an acknowledged batch.
+    pub fn add(&mut self, ack: Ack, batch: &Batch) {
+        self.add_summary(ack, &self.summarizer.summarize(batch));
+    }
+
+    /// The same, for a batch that has been added up already.
+    pub fn add_summary(&mut self, ack: Ack, summary: &Summary) {
+        let mut number = |groups: &Vec<(Key, Vec<i128>)>| Rows {
+            keys: groups.iter().map(|(key, _)| self.entries.numbering.number(key)).collect(),
+            sums: groups.iter().flat_map(|(_, sums)| sums).copied().collect(),
+        };
+        let groups: Vec<Rows> = summary.groups.iter().map(&mut number).collect();
+        self.add_sums(ack, &summary.panes, &groups);
+    }
+
+    /// The same, given its panes and its rows under each keyed rule.
+    pub fn add_sums(&mut self, ack: Ack, panes: &[i128], groups: &[Rows]) {
+        self.add_to_total(ack.tick, panes, groups);
+        self.add_to_site(ack, panes, groups);
+    }
+
+    /// Half of [`Self::add_sums`]. A replay, whose cuts name no batches, adds up all sites and calls this once.
+    pub fn add_to_total(&mut self, tick: Tick, panes: &[i128], groups: &[Rows]) {
+        let Entries { totals, keyed, .. } = &mut self.entries;
+        let total = totals.entry(tick.0).or_insert_with(|| vec![0; panes.len()]);
+        total.iter_mut().zip(panes).for_each(|(total, sum)| *total += sum);
+        keyed.resize_with(keyed.len().max(groups.len()), Series::default);
+        keyed.iter_mut().zip(groups).for_each(|(series, rows)| series.add(tick.0, rows));
+    }
+
+    /// The other half, which a replay needs only for the sites that go down.
+    pub fn add_to_site(&mut self, ack: Ack, panes: &[i128], groups: &[Rows]) {
+        let is_detailed = self.has_sums_of(ack.site);
         let site = self.entries.sites.entry(ack.site).or_default();
-        let offset = u32::try_from(site.packed.len()).ok().filter(|_| detailed);
-        if offset.is_some() {
-            postcard::to_io(sums, &mut site.packed).expect("writing to memory cannot fail");
+        let offset = u32::try_from(site.packed.len()).expect("one site's sums take less than 4 GiB");
+        if is_detailed {
+            postcard::to_io(panes, &mut site.packed).expect("writing to memory cannot fail");
+            site.keyed.resize_with(site.keyed.len().max(groups.len()), Series::default);
+            site.keyed.iter_mut().zip(groups).for_each(|(series, rows)| series.append(ack.tick.0, rows));
         }
         let at = site.rows.partition_point(|row| (row.tick, row.position) <= (ack.tick, ack.position));
         site.rows.insert(at, Row { tick: ack.tick, position: ack.position, log: ack.log, offset });
-    }
-
-    /// Takes in the ledger of other sites, as from another host.
-    ///
-    /// # Panics
-    /// If the two have a site in common, or are for different configurations.
-    pub fn merge(&mut self, other: Self) {
-        assert_eq!(self.entries.sources, other.entries.sources, "the ledgers are of different runs");
-        other.entries.totals.iter().for_each(|(tick, sums)| self.entries.add_total(*tick, sums));
-        for (site, entries) in other.entries.sites {
-            assert!(self.entries.sites.insert(site, entries).is_none(), "site {site} is in both ledgers");
-        }
     }
 
     /// A site's batches, in order of tick and position.
@@ -113,16 +138,15 @@ impl Ledger {
         self.entries.sites.get(&site).map_or(&[], |site| &site.rows)
     }
 
-    /// One batch's sums, if they were kept.
-    pub(super) fn sums(&self, site: usize, row: &Row) -> Option<Vec<i128>> {
-        postcard::from_bytes(self.entries.sites[&site].packed.get(row.offset? as usize..)?).ok()
+    /// Whether a site's own sums are kept.
+    pub(super) fn has_sums_of(&self, site: usize) -> bool {
+        self.entries.detailed.as_ref().is_none_or(|sites| sites.contains(&site))
     }
-}
 
-impl Entries {
-    fn add_total(&mut self, tick: u64, sums: &[i128]) {
-        let total = self.totals.entry(tick).or_insert_with(|| vec![0; sums.len()]);
-        total.iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
+    /// The panes of one batch of a site whose sums are kept.
+    pub(super) fn sums(&self, site: usize, row: &Row) -> Vec<i128> {
+        postcard::from_bytes(&self.entries.sites[&site].packed[row.offset as usize..])
+            .expect("they were kept")
     }
 }
 

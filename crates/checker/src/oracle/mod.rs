@@ -3,6 +3,8 @@
 //! Nothing here calls the product's window, sums or statistics. All it takes from the product is the
 //! compiled description of a rule, so a mistake in the arithmetic would have to be made twice to pass.
 
+mod formula;
+mod keys;
 mod ledger;
 mod statistic;
 mod summarizer;
@@ -10,9 +12,10 @@ mod window;
 
 use safezone_zones::{Condition, Limit};
 
+pub use self::keys::{Key, Rows};
 pub use self::ledger::{Ack, Ledger};
-pub use self::summarizer::{Summarizer, pane_of};
-pub use self::window::{Gap, Oracle};
+pub use self::summarizer::{Summarizer, Summary, pane_of};
+pub use self::window::{Gap, Oracle, Table};
 
 /// A reported value may differ from the exact one by this much, relatively.
 const TOLERANCE: f64 = 1e-9;
@@ -30,12 +33,16 @@ impl Truth {
     /// The truth at a rule's sums over its window.
     pub fn at(condition: &Condition, sums: &[i128]) -> Self {
         let value = statistic::value(&condition.statistic, sums, condition.min_records);
-        let across = value.and_then(|value| match condition.limit {
-            Limit::Above(limit) | Limit::Below(limit) if agree(value, limit) => None,
-            Limit::Above(limit) => Some(value > limit),
-            Limit::Below(limit) => Some(value < limit),
-        });
-        Self { value, across }
+        Self { value, across: value.and_then(|value| is_beyond(value, condition.limit)) }
+    }
+}
+
+/// Whether a value is strictly beyond a limit. Unknown within rounding of it.
+pub(crate) fn is_beyond(value: f64, limit: Limit) -> Option<bool> {
+    match limit {
+        Limit::Above(limit) | Limit::Below(limit) if agree(value, limit) => None,
+        Limit::Above(limit) => Some(value > limit),
+        Limit::Below(limit) => Some(value < limit),
     }
 }
 

@@ -1,6 +1,8 @@
 //! Each statistic, straight from its definition.
 
-use safezone_zones::{Binary, Expr, Statistic, Unary};
+use dashu_int::UBig;
+use dashu_ratio::RBig;
+use safezone_zones::Statistic;
 
 /// The value at a statistic's sums, if it has one.
 pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f64> {
@@ -18,6 +20,9 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
     }
     let mean = |index: usize, decimals: u32| sums[index] as f64 / n as f64 / unit(decimals);
     let covariance = |x: usize, y: usize, xy: usize| covariance(n, sums[x], sums[y], sums[xy]);
+    let exact = |index: usize, decimals: u32| {
+        RBig::from_parts(sums[index].into(), UBig::from(10_u8).pow(decimals as usize))
+    };
     let parts = || sums.iter().map(|count| *count as f64 / n as f64);
     let value = match statistic {
         Statistic::Mean { decimals } => mean(1, *decimals),
@@ -38,10 +43,10 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
         }
         Statistic::Quantile { fraction, bounds } => quantile(fraction * n as f64, bounds, sums),
         Statistic::Expression { decimals, formula } => {
-            evaluate(formula, &|term| mean(term + 1, decimals[term]))?
+            super::formula::value(formula, &|term| exact(term + 1, decimals[term]) / RBig::from(n))?
         }
         Statistic::Totals { decimals, formula, .. } => {
-            evaluate(formula, &|index| sums[index] as f64 / unit(decimals[index]))?
+            super::formula::value(formula, &|index| exact(index, decimals[index]))?
         }
     };
     value.is_finite().then_some(value)
@@ -72,36 +77,6 @@ fn quantile(rank: f64, bounds: &[f64], counts: &[i128]) -> f64 {
         (below, lower) = (below + count, *upper);
     }
     lower
-}
-
-fn evaluate(formula: &Expr, mean: &impl Fn(usize) -> f64) -> Option<f64> {
-    let value = match formula {
-        Expr::Constant(constant) => *constant,
-        Expr::Mean(term) | Expr::Total(term) => mean(*term),
-        Expr::Unary(function, x) => {
-            let x = evaluate(x, mean)?;
-            match function {
-                Unary::Neg => -x,
-                Unary::Abs => x.abs(),
-                Unary::Sqrt => x.sqrt(),
-                Unary::Log => x.ln(),
-                Unary::Exp => x.exp(),
-                Unary::Pow(exponent) => x.powf(*exponent),
-            }
-        }
-        Expr::Binary(function, x, y) => {
-            let (x, y) = (evaluate(x, mean)?, evaluate(y, mean)?);
-            match function {
-                Binary::Add => x + y,
-                Binary::Sub => x - y,
-                Binary::Mul => x * y,
-                Binary::Div => x / y,
-                Binary::Min => x.min(y),
-                Binary::Max => x.max(y),
-            }
-        }
-    };
-    value.is_finite().then_some(value)
 }
 
 #[cfg(test)]

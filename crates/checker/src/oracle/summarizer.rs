@@ -1,11 +1,23 @@
 //! From records to sums.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_rules::sums::{Arithmetic, Node, Pattern, Tally};
-use safezone_rules::{Batch, RuleSet};
+use safezone_rules::{Batch, Decimal, FieldKind, GroupBy, Rule, RuleSet};
 
-/// Turns a batch into the sums that a [`Ledger`](super::Ledger) keeps: a pane for each configuration.
+use super::Key;
+
+/// A batch, reduced to its sums.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Summary {
+    /// Its pane under each configuration, end to end.
+    pub panes: Vec<i128>,
+    /// For each keyed rule of each configuration, the sums of each key.
+    pub groups: Vec<Vec<(Key, Vec<i128>)>>,
+}
+
+/// Turns a batch into the sums that a [`Ledger`](super::Ledger) keeps.
 #[derive(Clone, Debug, Default)]
 pub struct Summarizer {
     pub(super) configs: Vec<Arc<RuleSet>>,
@@ -23,9 +35,19 @@ impl Summarizer {
         Ok(Self { configs })
     }
 
-    /// A batch's sums: its pane under each configuration, end to end.
-    pub fn sums(&self, batch: &Batch) -> Vec<i128> {
-        self.configs.iter().flat_map(|config| pane_of(config, batch)).collect()
+    /// Adds a batch up.
+    pub fn summarize(&self, batch: &Batch) -> Summary {
+        Summary {
+            panes: self.configs.iter().flat_map(|config| pane_of(config, batch)).collect(),
+            groups: self.keyed_rules().map(|(config, rule)| groups_of(config, rule, batch)).collect(),
+        }
+    }
+
+    /// The keyed rules of all configurations, in order.
+    pub(super) fn keyed_rules(&self) -> impl Iterator<Item = (&RuleSet, &Rule)> {
+        let rules =
+            self.configs.iter().flat_map(|config| config.rules().iter().map(move |rule| (&**config, rule)));
+        rules.filter(|(_, rule)| rule.is_keyed())
     }
 
     /// Where a configuration's pane begins.
@@ -40,20 +62,50 @@ pub fn pane_of(rules: &RuleSet, batch: &Batch) -> Vec<i128> {
     let mut pane = vec![0; rules.pane_keys().len()];
     let mut values = vec![0; nodes.len()];
     for record in 0..batch.records {
-        for (id, node) in nodes.iter().enumerate() {
-            values[id] = evaluate(node, &values, batch, record);
-        }
-        for (tally, start) in tallies {
-            match *tally {
-                Tally::Count(test) => pane[*start] += values[test.id()],
-                Tally::Total(test, term) => pane[*start] += values[test.id()] * values[term.id()],
-                Tally::Histogram(test, term, _) => {
-                    pane[start + values[term.id()] as usize] += values[test.id()]
-                }
-            }
-        }
+        evaluate_all(nodes, &mut values, batch, record);
+        tallies.iter().for_each(|(tally, start)| count(*tally, &values, &mut pane[*start..]));
     }
     pane
+}
+
+/// A batch's sums for each key of a keyed rule.
+fn groups_of(rules: &RuleSet, rule: &Rule, batch: &Batch) -> Vec<(Key, Vec<i128>)> {
+    let (nodes, tallies) = rule.definition();
+    let fields: Vec<usize> = rule.by.iter().filter_map(GroupBy::field).collect();
+    let (mut values, mut groups) = (vec![0; nodes.len()], BTreeMap::<Vec<i64>, Vec<i128>>::new());
+    for record in 0..batch.records {
+        evaluate_all(nodes, &mut values, batch, record);
+        let key = fields.iter().map(|field| batch.columns[*field][record]).collect();
+        let mut sums = &mut groups.entry(key).or_insert_with(|| vec![0; rule.windows.len()])[..];
+        for tally in tallies {
+            count(*tally, &values, sums);
+            sums = &mut sums[tally.sums()..];
+        }
+    }
+    let text = |(&field, &value): (&usize, &i64)| match &rules.fields()[field].kind {
+        FieldKind::String => batch.dictionary(field).get(value).unwrap_or_default().to_owned(),
+        FieldKind::Category { values } => {
+            values.get(value as usize).map_or("other", String::as_str).to_owned()
+        }
+        FieldKind::Number { decimals } => Decimal { units: value, decimals: *decimals }.to_string(),
+    };
+    let counted = groups.into_iter().filter(|(_, sums)| sums.iter().any(|sum| *sum != 0));
+    counted.map(|(key, sums)| (fields.iter().zip(&key).map(text).collect(), sums)).collect()
+}
+
+/// Adds one record, given its nodes' values, to the sums that begin with a tally's own.
+fn count(tally: Tally, values: &[i128], sums: &mut [i128]) {
+    match tally {
+        Tally::Count(test) => sums[0] += values[test.id()],
+        Tally::Total(test, term) => sums[0] += values[test.id()] * values[term.id()],
+        Tally::Histogram(test, term, _) => sums[values[term.id()] as usize] += values[test.id()],
+    }
+}
+
+fn evaluate_all(nodes: &[Node], values: &mut [i128], batch: &Batch, record: usize) {
+    for (id, node) in nodes.iter().enumerate() {
+        values[id] = evaluate(node, values, batch, record);
+    }
 }
 
 /// One node's value for one record, given those of the nodes before it. A test is 1 or 0.

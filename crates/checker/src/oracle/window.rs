@@ -1,15 +1,16 @@
-//! A rule's true value over its window, for the whole fleet or with some input left out.
+//! A rule's true sums over its windows, for the whole fleet or with some input left out.
 
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 
 use safezone_protocol::Tick;
-use safezone_rules::Rule;
+use safezone_rules::{Rule, Window};
 
 use super::ledger::Row;
-use super::{Ledger, Truth};
+use super::{Key, Ledger, Truth};
 
 /// Input to leave out: one site's batches of some ticks.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Gap {
     /// The site.
     pub site: usize,
@@ -22,10 +23,14 @@ impl Gap {
     pub fn whole(site: usize) -> Self {
         Self { site, ticks: Tick(0)..=Tick(u64::MAX) }
     }
+}
 
-    fn covers(&self, site: usize, row: &Row) -> bool {
-        self.site == site && self.ticks.contains(&row.tick)
-    }
+/// Where the ledger keeps a rule's sums.
+enum Place {
+    /// At these indexes of each batch's sums.
+    Pane(Vec<usize>),
+    /// In the series with this index.
+    Keyed(usize),
 }
 
 /// The truth about one rule of one configuration.
@@ -35,8 +40,34 @@ pub struct Oracle<'a> {
     /// The lease of its configuration.
     pub lease_ms: u64,
     ledger: &'a Ledger,
-    /// Where the rule's sums lie among the ledger's.
-    indexes: Vec<usize>,
+    place: Place,
+}
+
+/// Every key's sums over the rule's windows at one tick. A rule that is not keyed has only key 0.
+pub struct Table {
+    dims: usize,
+    sums: Vec<i128>,
+    changed: Vec<usize>,
+    is_changed: Vec<bool>,
+}
+
+impl Table {
+    /// The sums of the key with this number.
+    pub fn sums(&self, key: usize) -> &[i128] {
+        &self.sums[key * self.dims..][..self.dims]
+    }
+
+    /// The keys whose sums may differ from the last tick's.
+    pub fn changed(&self) -> &[usize] {
+        &self.changed
+    }
+
+    fn touch(&mut self, key: usize) -> &mut [i128] {
+        if !std::mem::replace(&mut self.is_changed[key], true) {
+            self.changed.push(key);
+        }
+        &mut self.sums[key * self.dims..][..self.dims]
+    }
 }
 
 impl<'a> Oracle<'a> {
@@ -44,14 +75,29 @@ impl<'a> Oracle<'a> {
     pub fn of_config(ledger: &'a Ledger, config: usize) -> impl Iterator<Item = Self> {
         let (rules, start) = (&ledger.summarizer().configs[config], ledger.summarizer().start_of(config));
         rules.rules().iter().map(move |rule| {
-            let indexes = rule.pane_indexes.iter().map(|index| start + index).collect();
-            Self { rule, lease_ms: rules.lease_ms(), ledger, indexes }
+            let place =
+                match ledger.summarizer().keyed_rules().position(|(_, keyed)| std::ptr::eq(keyed, rule)) {
+                    Some(series) => Place::Keyed(series),
+                    None => Place::Pane(rule.pane_indexes.iter().map(|index| start + index).collect()),
+                };
+            Self { rule, lease_ms: rules.lease_ms(), ledger, place }
         })
     }
 
-    /// The ticks of the window that ends with `tick`.
+    /// The keys, by number. A rule that is not keyed has one, which is empty.
+    pub fn keys(&self) -> &'a [Key] {
+        const WHOLE: &[Key] = &[Key::new()];
+        match self.place {
+            Place::Pane(_) => WHOLE,
+            Place::Keyed(_) => &self.ledger.entries.numbering.keys,
+        }
+    }
+
+    /// The ticks that the rule's windows reach over, once `tick` has ended.
     pub fn window(&self, tick: Tick) -> RangeInclusive<Tick> {
-        tick - (self.rule.window_ticks - 1)..=tick
+        let covered = || self.rule.windows.iter().map(|window| covered(window, tick.0));
+        let (start, end) = (covered().map(|ticks| ticks.start).min(), covered().map(|ticks| ticks.end).max());
+        Tick(start.unwrap_or(0))..=Tick(end.unwrap_or(0)) - 1
     }
 
     /// A site's batches of some ticks.
@@ -61,40 +107,89 @@ impl<'a> Oracle<'a> {
         &rows[..rows.partition_point(|row| row.tick <= *ticks.end())]
     }
 
-    /// The truth at each of some ticks. `None` if the ledger has not kept the sums that are to be left out.
-    pub fn truths(&self, ticks: RangeInclusive<Tick>, gaps: &[Gap]) -> Option<Vec<Truth>> {
-        let reach = *self.window(*ticks.start()).start()..=*ticks.end();
-        let panes = self.panes(&reach, gaps)?;
-        let (dims, window_ticks) = (self.indexes.len(), self.rule.window_ticks as usize);
-        let (mut sums, mut truths) = (vec![0; dims], Vec::new());
-        for (nth, pane) in panes.chunks(dims).enumerate() {
-            sums.iter_mut().zip(pane).for_each(|(sum, entering)| *sum += entering);
-            if let Some(old) = nth.checked_sub(window_ticks) {
-                sums.iter_mut().zip(&panes[old * dims..]).for_each(|(sum, leaving)| *sum -= leaving);
-            }
-            if ticks.contains(&(*reach.start() + nth as u64)) {
-                truths.push(Truth::at(&self.rule.condition, &sums));
-            }
-        }
+    /// The truth about the key with this number at each of some ticks. `None` as for [`Self::sweep`].
+    pub fn truths(&self, key: usize, ticks: RangeInclusive<Tick>, gaps: &[Gap]) -> Option<Vec<Truth>> {
+        let mut truths = Vec::new();
+        self.sweep(ticks, gaps, |_, table| truths.push(Truth::at(&self.rule.condition, table.sums(key))))?;
         Some(truths)
     }
 
-    /// The rule's sums over each tick, end to end.
-    fn panes(&self, ticks: &RangeInclusive<Tick>, gaps: &[Gap]) -> Option<Vec<i128>> {
-        let (first, last, dims) = (ticks.start().0, ticks.end().0, self.indexes.len());
-        let mut panes = vec![0; (last + 1 - first) as usize * dims];
-        let mut add = |tick: u64, sums: &[i128], sign: i128| {
-            let pane = &mut panes[(tick - first) as usize * dims..];
-            pane.iter_mut().zip(&self.indexes).for_each(|(sum, index)| *sum += sign * sums[*index]);
-        };
-        self.ledger.entries.totals.range(first..=last).for_each(|(tick, sums)| add(*tick, sums, 1));
-        for (nth, gap) in gaps.iter().enumerate() {
-            let is_first_to_cover =
-                |row: &&Row| gaps.iter().position(|g| g.covers(gap.site, row)) == Some(nth);
-            for row in self.rows(gap.site, ticks).iter().filter(is_first_to_cover) {
-                add(row.tick.0, &self.ledger.sums(gap.site, row)?, -1);
+    /// Slides the windows over some ticks, and shows `visit` each.
+    /// Gives `None` if the ledger has not kept the sums that are to be left out.
+    pub fn sweep(
+        &self,
+        ticks: RangeInclusive<Tick>,
+        gaps: &[Gap],
+        mut visit: impl FnMut(Tick, &Table),
+    ) -> Option<()> {
+        let gaps: Vec<&Gap> = gaps.iter().filter(|gap| !self.ledger.rows(gap.site).is_empty()).collect();
+        if !gaps.iter().all(|gap| self.ledger.has_sums_of(gap.site)) {
+            return None;
+        }
+        let (keys, dims) = (self.keys().len(), self.rule.windows.len());
+        let mut table =
+            Table { dims, sums: vec![0; keys * dims], changed: Vec::new(), is_changed: vec![false; keys] };
+        if !self.rule.is_keyed() {
+            table.touch(0);
+        }
+        // Sums that have the same window move together.
+        let mut windows = BTreeMap::<&Window, (Vec<usize>, Range<u64>)>::new();
+        for (dim, window) in self.rule.windows.iter().enumerate() {
+            let start = covered(window, ticks.start().0).start;
+            windows.entry(window).or_insert((Vec::new(), start..start)).0.push(dim);
+        }
+        for tick in ticks.start().0..=ticks.end().0 {
+            for (window, (dims, held)) in &mut windows {
+                let now = covered(window, tick);
+                (held.end..now.end).for_each(|entering| self.apply(entering, 1, dims, &gaps, &mut table));
+                (held.start..now.start).for_each(|leaving| self.apply(leaving, -1, dims, &gaps, &mut table));
+                *held = now;
+            }
+            visit(Tick(tick), &table);
+            table.changed.drain(..).for_each(|key| table.is_changed[key] = false);
+        }
+        Some(())
+    }
+
+    /// Adds one tick's input to some of the table's sums, or takes it away.
+    fn apply(&self, tick: u64, sign: i128, dims: &[usize], gaps: &[&Gap], table: &mut Table) {
+        let left_out: BTreeSet<usize> =
+            gaps.iter().filter(|gap| gap.ticks.contains(&Tick(tick))).map(|gap| gap.site).collect();
+        let entries = &self.ledger.entries;
+        match &self.place {
+            Place::Pane(indexes) => {
+                let mut add = |sums: &[i128], sign: i128| {
+                    let totals = table.touch(0);
+                    dims.iter().for_each(|&dim| totals[dim] += sign * sums[indexes[dim]]);
+                };
+                entries.totals.get(&tick).into_iter().for_each(|sums| add(sums, sign));
+                for site in left_out {
+                    let rows = self.rows(site, &(Tick(tick)..=Tick(tick)));
+                    rows.iter().for_each(|row| add(&self.ledger.sums(site, row), -sign));
+                }
+            }
+            &Place::Keyed(series) => {
+                let theirs = left_out.iter().map(|site| (&entries.sites[site].keyed, -sign));
+                for (all, sign) in [(&entries.keyed, sign)].into_iter().chain(theirs) {
+                    let Some(series) = all.get(series) else { continue };
+                    series.read(tick, |key, sums| {
+                        let totals = table.touch(key as usize);
+                        dims.iter().for_each(|&dim| totals[dim] += sign * sums[dim]);
+                    });
+                }
             }
         }
-        Some(panes)
     }
+}
+
+/// The ticks that a window covers once `tick` has ended, from the definition in `docs/rules.md`: an end that is
+/// not the present lies just after a multiple of the step.
+fn covered(window: &Window, tick: u64) -> Range<u64> {
+    let Window { ticks, offset_ticks, step_ticks } = *window;
+    let end_at = |ago: u64| match ago {
+        0 => tick + 1,
+        _ if ago > tick => 0,
+        _ => (tick - ago) / step_ticks * step_ticks + 1,
+    };
+    end_at(offset_ticks + ticks)..end_at(offset_ticks)
 }

@@ -1,15 +1,17 @@
-//! Promises 2 and 5: each finding is recomputed from the acknowledged inputs that its cut must hold.
+//! Promises 2 and 5: each cut holds just the acknowledged inputs that it must.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use safezone_coordinator::json::{Cut, CutSite, RuleStatus, State};
+use safezone_coordinator::json::{Cut, CutSite, State};
 use safezone_protocol::Tick;
 
 use super::leases::SLACK_MS;
 use super::{Case, DEADLINE_MS, FaultKind, Promise, Record, Sighting, Verdict};
-use crate::oracle::{Gap, agree};
+use crate::oracle::Gap;
 
 type Failure = (Promise, String);
+/// The tick of a cut, the value that it states, and the input that it may and does leave out.
+type Basis = (Tick, Option<f64>, Vec<Gap>);
 
 /// Checks that no site gave one position to two batches, as it would after losing the first.
 pub fn check_positions(record: &Record, verdict: &mut Verdict) {
@@ -27,68 +29,75 @@ pub fn check_positions(record: &Record, verdict: &mut Verdict) {
     }
 }
 
-pub fn check(case: &Case, cuts: &BTreeMap<u64, &Cut>, verdict: &mut Verdict) {
-    let mut epochs = BTreeSet::new();
-    for seen in case.own_sightings().filter(|seen| epochs.insert(seen.status.epoch)) {
-        let RuleStatus { rule, status, epoch, .. } = &seen.status;
-        if *status == State::Uncertain && seen.status.partial.is_none() {
-            continue;
+/// What a run shows of its cuts.
+pub enum Evidence<'a> {
+    /// Each epoch's cut.
+    Cuts(BTreeMap<u64, &'a Cut>),
+    /// Only the sites that each left out.
+    LeftOut(&'a BTreeMap<u64, &'a [u32]>),
+}
+
+impl Evidence<'_> {
+    /// What a change rests on. `None` if the change needs no cut, or the record ends before it.
+    pub fn cut_behind(&self, case: &Case, seen: &Sighting) -> Result<Option<Basis>, Failure> {
+        let status = &seen.status;
+        if status.status == State::Uncertain && status.partial.is_none() {
+            return Ok(None);
         }
-        let outcome = match cuts.get(epoch) {
-            Some(cut) if Tick(cut.tick).end_ms() > case.record.until_ms => continue,
-            Some(cut) => recompute(case, seen, cut),
-            None => Err((Promise::ConsistentCut, "it has no cut".into())),
-        };
-        match outcome {
-            Ok(true) => verdict.cuts_checked += 1,
-            Ok(false) => verdict.cuts_unjudged += 1,
-            Err((promise, why)) => {
-                verdict.report(promise, seen.at_ms, format!("{rule} {status}, epoch {epoch}: {why}"))
+        let no_cut = || (Promise::ConsistentCut, "it has no cut".to_owned());
+        let tick = Tick(status.cut_tick.ok_or_else(no_cut)?);
+        if tick.end_ms() > case.record.until_ms {
+            return Ok(None);
+        }
+        match self {
+            Self::Cuts(cuts) => {
+                let cut = cuts.get(&status.epoch).ok_or_else(no_cut)?;
+                if (&cut.rule, &cut.group, cut.tick) != (&status.rule, &status.group, tick.0) {
+                    return Err((Promise::ConsistentCut, "its cut is of another alert or tick".into()));
+                }
+                Ok(Some((tick, cut.value, gaps_of(case, seen, cut)?)))
+            }
+            Self::LeftOut(_) if tick.end_ms() > seen.at_ms => {
+                Err((Promise::ConsistentCut, format!("it names tick {tick}, which was not over")))
+            }
+            Self::LeftOut(left_out) => {
+                let sites = left_out.get(&status.epoch).ok_or_else(no_cut)?.iter().map(|site| *site as usize);
+                let gaps = sites.map(|site| leave_out(case, seen, site, tick)).collect::<Result<_, _>>()?;
+                Ok(Some((tick, status.partial.map_or(status.value, |partial| partial.value), gaps)))
             }
         }
     }
 }
 
-/// False if the ledger has too little detail to tell.
-fn recompute(case: &Case, seen: &Sighting, cut: &Cut) -> Result<bool, Failure> {
-    let (status, tick) = (&seen.status, Tick(cut.tick));
-    let gaps = gaps_of(case, seen, cut)?;
-    let Some(truths) = case.oracle.truths(tick..=tick, &gaps) else { return Ok(false) };
-    let truth = truths[0];
-    let (value, across) = match status.partial {
-        Some(partial) => (partial.value, partial.across),
-        None => (status.value, status.status == State::Firing),
-    };
-    let is_true =
-        |value: Option<f64>| truth.value.zip(value).is_some_and(|(exact, value)| agree(exact, value));
-    if cut.rule != status.rule || status.cut_tick != Some(cut.tick) || !is_true(value) || !is_true(cut.value)
-    {
-        let why = format!("its value is {value:?}, but the inputs at tick {tick} give {:?}", truth.value);
-        return Err((Promise::ConsistentCut, why));
-    }
-    if truth.across == Some(!across) {
-        return Err((Promise::TrueAtCut, format!("{value:?} is on the other side of the limit")));
-    }
-    Ok(true)
+/// All of a site's input, provided that a cut may leave it out.
+fn leave_out(case: &Case, seen: &Sighting, site: usize, tick: Tick) -> Result<Gap, Failure> {
+    let kinds = [FaultKind::NotInFleet(site), FaultKind::Moving(site)];
+    let mut moves = case.faults.iter().filter(|fault| kinds.contains(&fault.kind));
+    let may = seen.status.status == State::Uncertain
+        || case.scope.others.contains(&site)
+        || moves.any(|fault| fault.touches(tick.end_ms() - SLACK_MS, seen.at_ms));
+    may.then(|| Gap::whole(site))
+        .ok_or_else(|| (Promise::ConsistentCut, format!("its cut leaves out site-{site}")))
 }
 
 /// The input that a cut leaves out, provided that it may, and that it holds all the rest.
 fn gaps_of(case: &Case, seen: &Sighting, cut: &Cut) -> Result<Vec<Gap>, Failure> {
-    let (record, tick, is_whole) = (case.record, Tick(cut.tick), seen.status.status != State::Uncertain);
+    let (record, tick) = (case.record, Tick(cut.tick));
     let mut named: BTreeMap<&str, &CutSite> =
         cut.sites.iter().map(|site| (site.site.as_str(), site)).collect();
     let has_repeats = named.len() != cut.sites.len();
     let mut gaps = Vec::new();
     for site in 0..record.sites {
         let Some(inputs) = named.remove(format!("site-{site}").as_str()) else {
-            let kinds = [FaultKind::NotInFleet(site), FaultKind::Moving(site)];
-            let mut moves = record.faults.iter().filter(|fault| kinds.contains(&fault.kind));
-            if is_whole && !moves.any(|fault| fault.touches(tick.end_ms() - SLACK_MS, seen.at_ms)) {
-                return Err((Promise::ConsistentCut, format!("its cut leaves out site-{site}")));
-            }
-            gaps.push(Gap::whole(site));
+            gaps.push(leave_out(case, seen, site, tick)?);
             continue;
         };
+        if case.scope.others.contains(&site) {
+            return Err((
+                Promise::ConsistentCut,
+                format!("its cut has site-{site}, which is not one of its own"),
+            ));
+        }
         gaps.extend(gaps_at_site(case, seen, site, inputs, tick)?);
     }
     if has_repeats || !named.is_empty() {

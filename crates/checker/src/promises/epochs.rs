@@ -12,7 +12,7 @@ pub fn check(record: &Record, verdict: &mut Verdict) {
         let (status, known) = (&seen.status, *changes.entry(seen.status.epoch).or_insert(&seen.status));
         let content =
             |s: &RuleStatus| (s.status, s.value, s.cut_tick, s.partial.map(|partial| partial.across));
-        if known.rule != status.rule || content(known) != content(status) {
+        if (&known.rule, &known.group) != (&status.rule, &status.group) || content(known) != content(status) {
             let evidence = format!("one epoch names two changes: {known:?} and {status:?}");
             verdict.report(Promise::EpochsRise, seen.at_ms, evidence);
         }
@@ -22,14 +22,14 @@ pub fn check(record: &Record, verdict: &mut Verdict) {
         }
     }
 
-    let mut of_rule: BTreeMap<(usize, &str), u64> = BTreeMap::new();
+    let mut of_alert = BTreeMap::new();
     let mut of_stream: BTreeMap<usize, u64> = BTreeMap::new();
     for seen @ Sighting { client, status, .. } in &record.sightings {
         let mut report = |what: String| {
             let evidence = format!("client {client} got epoch {} {what}", status.epoch);
             verdict.report(Promise::EpochsRise, seen.at_ms, evidence);
         };
-        if let Some(last) = of_rule.insert((*client, &status.rule), status.epoch)
+        if let Some(last) = of_alert.insert((*client, &status.rule, &status.group), status.epoch)
             && status.epoch < last
         {
             report(format!("of {} after {last}", status.rule));

@@ -9,14 +9,11 @@ pub const SLACK_MS: u64 = 200;
 
 pub fn check(case: &Case, verdict: &mut Verdict) {
     let lease_ms = case.oracle.lease_ms + SLACK_MS;
-    for fault in &case.record.faults {
+    for fault in &case.faults {
         let Some((site, until_ms)) = missing_until(case, fault) else { continue };
         let in_doubt = |from_ms, until_ms| {
             let is_membership = |kind: &FaultKind| matches!(kind, FaultKind::NotInFleet(s) | FaultKind::Moving(s) if *s == site);
-            case.record
-                .faults
-                .iter()
-                .any(|other| is_membership(&other.kind) && other.touches(from_ms, until_ms))
+            case.faults.iter().any(|other| is_membership(&other.kind) && other.touches(from_ms, until_ms))
         };
         // A stream may be replaying history, so only an answer to a question speaks of the present.
         let wrong = case.own_sightings().find(|seen| {
@@ -40,7 +37,7 @@ fn missing_until(case: &Case, fault: &Fault) -> Option<(usize, u64)> {
         FaultKind::Unreachable(site) => Some((*site, fault.until_ms)),
         FaultKind::InputLost { site, ticks, noticeable: true } => {
             let last = case.oracle.rows(*site, ticks).last()?.tick;
-            Some((*site, (last + case.oracle.rule.window_ticks).end_ms() - SLACK_MS))
+            Some((*site, (last + case.oracle.rule.span_ticks()).end_ms() - SLACK_MS))
         }
         _ => None,
     }

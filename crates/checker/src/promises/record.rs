@@ -1,5 +1,6 @@
 //! What happened in a run: what went in, what clients saw, and what was done to the system.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use safezone_coordinator::json::{Cut, RuleStatus};
@@ -29,6 +30,29 @@ pub struct Record {
     pub cuts: Vec<Cut>,
     /// What was done to the system.
     pub faults: Vec<Fault>,
+    /// Each site's labels, which stay the same throughout. A site beyond the end has none.
+    pub labels: Vec<BTreeMap<String, String>>,
+    /// The leave that sites were given to be away.
+    pub maintenance: Vec<Maintenance>,
+}
+
+impl Record {
+    pub(super) fn labels_of(&self, site: usize) -> BTreeMap<String, String> {
+        self.labels.get(site).cloned().unwrap_or_default()
+    }
+}
+
+/// One site's leave to be away.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Maintenance {
+    /// The site.
+    pub site: usize,
+    /// When it was asked for.
+    pub asked_ms: u64,
+    /// When it was known to be stored.
+    pub stored_ms: u64,
+    /// When it expires.
+    pub until_ms: u64,
 }
 
 /// When a configuration came into force.
@@ -58,6 +82,13 @@ pub struct Sighting {
     pub at_ms: u64,
     /// What it said.
     pub status: RuleStatus,
+}
+
+impl Sighting {
+    /// Whether it speaks of the present. A stream may be replaying history.
+    pub(super) fn is_current(&self) -> bool {
+        matches!(self.channel, Channel::Poll { .. })
+    }
 }
 
 /// How a client learnt of a status.

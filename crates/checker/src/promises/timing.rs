@@ -1,63 +1,40 @@
-//! Promise 1 and its kin: whatever has been true for 3 s is what the clients hold.
+//! Promise 1 and its kin: whatever has been true for long enough is what the clients hold.
+
+use std::ops::Range;
 
 use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::faults::{Health, may_hold_back};
-use super::{Case, DEADLINE_MS, Fault, FaultKind, Promise, Sighting, Verdict};
-use crate::oracle::{Gap, Oracle, Truth};
+use super::faults::may_hold_back;
+use super::timeline::{Side, Stretch};
+use super::{Alert, Case, DEADLINE_TICKS, Promise, Sighting, Verdict, fires};
 
-const DEADLINE_TICKS: u64 = DEADLINE_MS / TICK_MS;
-
-/// What the truth calls for.
+/// What the truth calls for. With sites missing, the first two are about the partial finding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Due {
+pub enum Due {
     Firing,
     Safe,
-    /// UNCERTAIN, with this partial finding.
-    Partial {
-        across: bool,
-    },
     /// UNCERTAIN, with no finding.
     NoValue,
-    /// Either side, as the value is defined but has not stayed on one.
+    /// SAFE or FIRING, or with sites missing UNCERTAIN.
     Either,
 }
 
 impl Due {
-    fn of(truth: &Truth, is_whole: bool) -> Self {
-        match (truth.value, truth.across) {
-            (None, _) => Self::NoValue,
-            (_, None) => Self::Either,
-            (_, Some(across)) if !is_whole => Self::Partial { across },
-            (_, Some(true)) => Self::Firing,
-            (_, Some(false)) => Self::Safe,
-        }
-    }
-
-    /// What 3 s of such ticks call for together.
-    fn of_all(dues: &[Self]) -> Option<Self> {
-        if dues.iter().all(|due| *due == dues[0]) {
-            return Some(dues[0]);
-        }
-        (!dues.contains(&Self::NoValue)).then_some(Self::Either)
-    }
-
-    fn is_met_by(self, status: &RuleStatus, is_whole: bool) -> bool {
-        let partial = status.partial.map(|partial| partial.across);
+    /// Whether a tick on this side counts towards it.
+    fn follows_from(self, side: Side) -> bool {
         match self {
-            Self::Firing => status.status == State::Firing,
-            Self::Safe => status.status == State::Safe,
-            Self::Partial { across } => status.status == State::Uncertain && partial == Some(across),
-            Self::NoValue => status.status == State::Uncertain && partial.is_none(),
-            Self::Either => (status.status != State::Uncertain) == is_whole,
+            Self::Firing => side.across == Some(true),
+            Self::Safe => side.has_status && side.keeps_firing == Some(false),
+            Self::NoValue => !side.has_status,
+            Self::Either => side.has_status,
         }
     }
 
     fn promise(self, held: Option<&RuleStatus>, is_whole: bool) -> Promise {
         let is_uncertain = held.is_some_and(|held| held.status == State::Uncertain);
         match self {
-            _ if !is_whole && !is_uncertain => Promise::UncertainPastLease,
+            _ if !is_whole && !is_uncertain && held.is_some() => Promise::UncertainPastLease,
             _ if !is_whole => Promise::PartialInTime,
             Self::Firing => Promise::AlertInTime,
             Self::Safe if !is_uncertain => Promise::RecoveryInTime,
@@ -66,125 +43,154 @@ impl Due {
     }
 }
 
-/// Ticks over which the same sites are missing and nothing else is wrong, with the 3 s before them.
-struct Stretch<'a> {
+/// What clients held of one alert during one stretch.
+pub struct Held<'a> {
     case: &'a Case<'a>,
-    faults: &'a [Fault],
+    alert: &'a Alert<'a>,
+    stretch: &'a Stretch,
     /// Each sighting that was newer than all before it: what the clients together hold.
-    news: &'a [&'a Sighting],
-    is_whole: bool,
-    first: Tick,
-    dues: Vec<Due>,
+    news: Vec<&'a Sighting>,
 }
 
-pub fn check(case: &Case, faults: &[Fault], verdict: &mut Verdict) {
-    let (record, oracle) = (case.record, &case.oracle);
-    let mut earlier =
-        case.config.checked_sub(1).into_iter().flat_map(|config| Oracle::of_config(&record.ledger, config));
-    let is_old =
-        case.config == 0 || earlier.any(|earlier| earlier.rule.fingerprint == oracle.rule.fingerprint);
-    let concerns = |fault: &&Fault| !(is_old && matches!(fault.kind, FaultKind::Filling(_)));
-    let faults = &faults.iter().filter(concerns).cloned().collect::<Vec<_>>();
-    let mut news: Vec<&Sighting> = Vec::new();
-    for seen in &case.sightings {
-        news.extend(news.last().is_none_or(|last| seen.status.epoch > last.status.epoch).then_some(seen));
+impl<'a> Held<'a> {
+    pub fn new(case: &'a Case<'a>, alert: &'a Alert<'a>, stretch: &'a Stretch) -> Self {
+        let mut news: Vec<&Sighting> = Vec::new();
+        for seen in &alert.sightings {
+            news.extend(news.last().is_none_or(|last| seen.status.epoch > last.status.epoch).then_some(seen));
+        }
+        Self { case, alert, stretch, news }
     }
-    let from_ms = record.from_ms.max(record.configs[case.config].settled_ms) + DEADLINE_MS;
-    let until_ms = record.configs.get(case.config + 1).map_or(record.until_ms, |next| next.asked_ms);
-    let ticks = (Tick::at(from_ms).0..Tick::at(until_ms.min(record.until_ms)).0).map(Tick);
-    let ticks: Vec<(Tick, Health)> =
-        ticks.map(|tick| (tick, Health::at(faults, oracle.lease_ms, tick.end_ms()))).collect();
 
-    for run in ticks.chunk_by(|a, b| a.1 == b.1).filter(|run| !run[0].1.is_disturbed) {
-        let (first, last, health) = (run[0].0 - DEADLINE_TICKS, run[run.len() - 1].0, &run[0].1);
-        let gaps: Vec<Gap> = health.outsiders.union(&health.missing).copied().map(Gap::whole).collect();
-        let Some(truths) = oracle.truths(first..=last, &gaps) else { continue };
-        let is_whole = health.missing.is_empty();
-        let dues = truths.iter().map(|truth| Due::of(truth, is_whole)).collect();
-        let stretch = Stretch { case, faults, news: &news, is_whole, first, dues };
-        stretch.check(verdict);
-        stretch.measure_delays(verdict);
-    }
-}
-
-impl Stretch<'_> {
-    fn check(&self, verdict: &mut Verdict) {
-        let mut was_broken = false;
-        for (nth, dues) in (0..).zip(self.dues.windows(DEADLINE_TICKS as usize + 1)) {
-            let Some(due) = Due::of_all(&dues[..DEADLINE_TICKS as usize]) else { continue };
-            let tick = self.first + nth + DEADLINE_TICKS;
-            verdict.ticks_checked += u64::from(due != Due::Either);
-            let wrong = self.wrong_at(tick, due);
-            if let Some(held) = wrong.filter(|_| !was_broken) {
-                let (rule, since) = (&self.case.oracle.rule.name, tick - DEADLINE_TICKS);
-                let held_text = held.map_or("nothing".into(), |held| {
-                    format!(
-                        "{} ({:?}, {:?}) of epoch {}",
-                        held.status, held.reason_code, held.partial, held.epoch
-                    )
-                });
-                let evidence =
-                    format!("{rule} has called for {due:?} since tick {since}; clients hold {held_text}");
-                verdict.report(due.promise(held, self.is_whole), tick.end_ms(), evidence);
+    /// Checks the alert of one key, and gives the ticks at whose ends it had to fire, and had not to.
+    pub fn check(&self, key: usize, verdict: &mut Verdict) -> [Vec<Range<u64>>; 2] {
+        let (case, rule) = (self.case, self.case.oracle.rule);
+        let mut check = |due: Due, wait_ms: u64| {
+            let runs = self.stretch.runs(key, |side| due.follows_from(side));
+            let owed: Vec<_> =
+                runs.iter().map(|run| self.owed(run, wait_ms / TICK_MS + case.grace_ticks())).collect();
+            for (run, ticks) in runs.iter().zip(&owed) {
+                verdict.ticks_checked += if due == Due::Either { 0 } else { ticks.clone().count() as u64 };
+                self.expect(due, ticks.clone(), verdict);
+                self.measure_delay(due, run, verdict);
             }
-            was_broken = wrong.is_some();
+            owed
+        };
+        let owed = [check(Due::Firing, rule.for_ms), check(Due::Safe, rule.keep_firing_for_ms)];
+        check(Due::NoValue, 0);
+        if self.stretch.is_whole {
+            check(Due::Either, 0);
+        } else {
+            self.expect_either(verdict);
+        }
+        owed
+    }
+
+    /// Checks that the status is UNCERTAIN just when sites are missing, for an alert that always has a value.
+    pub fn expect_either(&self, verdict: &mut Verdict) {
+        let grace_ticks = if self.stretch.is_whole { self.case.grace_ticks() } else { DEADLINE_TICKS };
+        self.expect(Due::Either, self.owed(&self.stretch.ticks, grace_ticks), verdict);
+    }
+
+    /// The ticks that follow directly on `length` ticks of a run.
+    fn owed(&self, run: &Range<u64>, length: u64) -> Range<u64> {
+        run.start.max(self.case.judged_ticks().start) + length..(run.end + 1).min(self.stretch.ticks.end)
+    }
+
+    /// Reports the first of these ticks at whose end clients hold something that does not meet `due`.
+    pub fn expect(&self, due: Due, ticks: Range<u64>, verdict: &mut Verdict) {
+        if ticks.is_empty() {
+            return;
+        }
+        let came = |seen: &Sighting| Tick::at(seen.at_ms.saturating_sub(1)).0;
+        let (before, during) =
+            self.news.split_at(self.news.partition_point(|seen| came(seen) <= ticks.start));
+        let during = &during[..during.partition_point(|seen| came(seen) < ticks.end)];
+        let spells = [before.last()].into_iter().chain(during.iter().map(Some));
+        let starts = [ticks.start].into_iter().chain(during.iter().map(|seen| came(seen)));
+        let ends = during.iter().map(|seen| came(seen)).chain([ticks.end]);
+        let wrong = spells.zip(starts.zip(ends)).find_map(|(seen, (start, end))| {
+            let held = seen.map(|seen| &seen.status);
+            // A status that is replaced within its tick is never held at an end, but UNCERTAIN pages all the same.
+            let mut spell = start..end.max(start + u64::from(due == Due::Either));
+            let is_wrong = |tick: &u64| held.is_none_or(|held| !self.is_excused(held, *tick, due));
+            Some((held, (!self.meets(held, due)).then(|| spell.find(is_wrong))??))
+        });
+        if let Some((held, tick)) = wrong {
+            let held_text = held.map_or("nothing".into(), |held| {
+                format!(
+                    "{} ({:?}, {:?}) of epoch {}",
+                    held.status, held.reason_code, held.partial, held.epoch
+                )
+            });
+            let (name, of_rest) =
+                (&self.alert.name, if self.stretch.is_whole { "" } else { " with sites missing" });
+            let evidence = format!(
+                "{name} has owed {due:?}{of_rest} since tick {}; clients hold {held_text}",
+                ticks.start
+            );
+            verdict.report(due.promise(held, self.stretch.is_whole), Tick(tick).end_ms(), evidence);
         }
     }
 
-    /// What clients hold at the end of a tick, or got during it, that they should not.
-    fn wrong_at(&self, tick: Tick, due: Due) -> Option<Option<&RuleStatus>> {
-        let arrived_by = |ms: u64| self.news.partition_point(|seen| seen.at_ms <= ms);
-        let (before, through) = (arrived_by(tick.end_ms() - TICK_MS), arrived_by(tick.end_ms()));
-        let Some(held) = through.checked_sub(1) else { return Some(None) };
-        // In a stretch's first tick, what came before the end still had an excuse.
-        let is_first = tick == self.first + DEADLINE_TICKS;
-        let passing = self.news[before.min(held)..held].iter().filter(|_| !is_first && due == Due::Either);
-        let mut statuses = passing.chain([&self.news[held]]).map(|seen| &seen.status);
-        statuses
-            .find(|status| !due.is_met_by(status, self.is_whole) && !self.is_excused(status, tick, due))
-            .map(Some)
+    fn meets(&self, held: Option<&RuleStatus>, due: Due) -> bool {
+        // A key's group is mentioned only when it fires or stops. Otherwise it is as certain as its rule.
+        if self.alert.is_key && due != Due::Firing {
+            return held.is_none_or(|held| match due {
+                Due::Either => (held.status != State::Uncertain) == self.stretch.is_whole || !fires(held),
+                _ => !fires(held),
+            });
+        }
+        let Some(held) = held
+            .filter(|held| (held.status != State::Uncertain) == self.stretch.is_whole || due == Due::NoValue)
+        else {
+            return false;
+        };
+        match due {
+            Due::Firing => fires(held),
+            Due::Safe => {
+                !fires(held)
+                    && (self.stretch.is_whole || held.partial.is_some() || self.case.oracle.rule.is_grouped())
+            }
+            Due::NoValue => held.status == State::Uncertain && held.partial.is_none(),
+            Due::Either => true,
+        }
     }
 
-    fn is_excused(&self, status: &RuleStatus, tick: Tick, due: Due) -> bool {
+    fn is_excused(&self, status: &RuleStatus, tick: u64, due: Due) -> bool {
         // Sites whose clocks run ahead can already have reported the tick that is just ending.
         let is_fresher = match status.cut_tick {
-            Some(cut) => cut >= tick.0 && due != Due::Either,
-            None => self.dues[(tick.0 - self.first.0) as usize] == Due::NoValue,
+            Some(cut) => cut >= tick && due != Due::Either,
+            None => !self.case.oracle.rule.is_grouped() && !self.stretch.side(0, tick).has_status,
         };
         // The reason can move on without a new epoch, so any sighting of the epoch may be the one to give it.
         let says_so = |seen: &&Sighting| {
             (seen.status.epoch, seen.status.reason_code) == (status.epoch, Some(ReasonCode::Flapping))
         };
-        let is_held_back = matches!(due, Due::Safe | Due::Either)
-            && self.case.sightings.iter().any(says_so)
-            && may_hold_back(self.faults, tick.end_ms());
-        is_fresher || is_held_back
+        is_fresher
+            || self.stretch.is_whole
+                && matches!(due, Due::Safe | Due::Either)
+                && may_hold_back(&self.case.faults, Tick(tick).end_ms())
+                && self.alert.sightings.iter().any(says_so)
     }
 
-    fn measure_delays(&self, verdict: &mut Verdict) {
+    /// The time from the end of a run's first tick until clients were told of it, if that was news.
+    fn measure_delay(&self, due: Due, run: &Range<u64>, verdict: &mut Verdict) {
+        let delays_ms = match (due, self.stretch.is_whole) {
+            _ if run.start <= self.stretch.ticks.start.max(self.case.judged_ticks().start) => return,
+            (Due::Firing, true) => &mut verdict.alert_delays_ms,
+            (Due::Safe, true) => &mut verdict.recovery_delays_ms,
+            (Due::Firing, false) => &mut verdict.partial_delays_ms,
+            _ => return,
+        };
         // An answer that comes after the stretch was held up by whatever ended it.
-        let (mut start, until_ms) = (self.first, (self.first + self.dues.len() as u64 - 1).end_ms());
-        for run in self.dues.chunk_by(|a, b| a == b) {
-            let (began_ms, ticks) = (start.end_ms(), start.0..start.0 + run.len() as u64);
-            let news = &self.news[self.news.partition_point(|seen| seen.at_ms + TICK_MS < began_ms)..];
-            let tells = |seen: &&&Sighting| run[0].is_met_by(&seen.status, self.is_whole);
-            let held = self.news[..self.news.len() - news.len()].last();
-            let is_news = start != self.first && held.is_none_or(|held| !tells(&held));
-            let of_run = |seen: &&&Sighting| seen.status.cut_tick.is_some_and(|cut| ticks.contains(&cut));
-            let delay_ms = news
-                .iter()
-                .take_while(|seen| seen.at_ms <= until_ms)
-                .find(tells)
-                .filter(of_run)
-                .map(|seen| seen.at_ms.saturating_sub(began_ms));
-            match run[0] {
-                _ if !is_news => {}
-                Due::Firing => verdict.alert_delays_ms.extend(delay_ms),
-                Due::Safe => verdict.recovery_delays_ms.extend(delay_ms),
-                Due::Partial { across: true } => verdict.partial_delays_ms.extend(delay_ms),
-                _ => {}
-            }
-            start = Tick(ticks.end);
+        let (began_ms, until_ms) = (Tick(run.start).end_ms(), Tick(self.stretch.ticks.end - 1).end_ms());
+        let (before, after) =
+            self.news.split_at(self.news.partition_point(|seen| seen.at_ms + TICK_MS < began_ms));
+        if !self.meets(before.last().map(|seen| &seen.status), due) {
+            let mut in_time = after.iter().take_while(|seen| seen.at_ms <= until_ms);
+            let told = in_time.find(|seen| self.meets(Some(&seen.status), due));
+            let told = told.filter(|seen| seen.status.cut_tick.is_some_and(|cut| run.contains(&cut)));
+            delays_ms.extend(told.map(|seen| seen.at_ms.saturating_sub(began_ms)));
         }
     }
 }

@@ -142,9 +142,9 @@ impl Trial {
             (self.traffic.site(site), Arc::clone(&self.shared), self.stop.clone());
         let summarizer = lock(&shared.sent).0.summarizer().clone();
         let record = move |delivery: Delivery<'_>| {
-            let (ack, sums) = (delivery.receipt.ack(site)?, summarizer.sums(delivery.batch));
+            let (ack, sums) = (delivery.receipt.ack(site)?, summarizer.summarize(delivery.batch));
             let (ledger, intake) = &mut *lock(&shared.sent);
-            ledger.add_sums(ack, &sums);
+            ledger.add_summary(ack, &sums);
             intake.add(&delivery);
             Ok(())
         };
@@ -221,8 +221,19 @@ impl Trial {
         let (sightings, cuts) = Seen::separate(std::mem::take(&mut lock(&shared.seen)));
         let (sites, coordinators) = (self.traffic.sites(), self.cluster.nodes(Role::Coordinator).len());
         let (configs, faults) = (self.configs, self.faults);
-        let record =
-            Record { sites, coordinators, configs, from_ms, until_ms, ledger, sightings, cuts, faults };
+        let record = Record {
+            sites,
+            coordinators,
+            configs,
+            from_ms,
+            until_ms,
+            ledger,
+            sightings,
+            cuts,
+            faults,
+            labels: Vec::new(),
+            maintenance: Vec::new(),
+        };
         let readings = std::mem::take(&mut *lock(&shared.readings));
         let harms = self.harms.into_iter().map(|(at_ms, harm)| (at_ms, format!("{harm:?}"))).collect();
         Ok((Evidence { record, intake, readings, harms, stretches, prometheus: None }, self.cluster))

@@ -28,7 +28,7 @@ pub struct Args {
 
     /// Measure the traffic and delay targets: all of them, or the named rows. Fails on a miss
     #[arg(long, value_name = "ROW", num_args = 0.., group = "input")]
-    #[arg(conflicts_with_all = ["statistic", "config", "protocol", "lease", "rtt", "coordinators", "seed", "plot", "json"])]
+    #[arg(conflicts_with_all = ["statistic", "config", "RuleSettings", "step", "protocol", "lease", "rtt", "coordinators", "seed", "plot", "json"])]
     suite: Option<Vec<String>>,
     /// The seeds that the suite plays each scenario with, both ends included
     #[arg(long, value_name = "A..B", default_value = "1..5", conflicts_with_all = ["panes", "scenario", "records"])]
@@ -54,10 +54,10 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn run_scenario(args: &Args, name: &str) -> Result<()> {
-    let (&Args { sites, duration, .. }, &Replay { seed, lease, .. }) = (args, &args.replay);
+    let (&Args { sites, duration, .. }, &Replay { seed, lease, settings, step, .. }) = (args, &args.replay);
     let config = args.replay.config.as_deref().map(files::read).transpose()?;
-    let options = scenario::Options { seed, sites, duration, lease, config, ..Default::default() };
-    args.replay.run_on(&mut Story::new(Scenario::load(name)?.plan(&options)?))
+    let options = scenario::Options { seed, sites, duration, lease, config, settings, ..Default::default() };
+    args.replay.run_on(&mut Story::stepped(Scenario::load(name)?.plan(&options)?, step))
 }
 
 fn run_suite(args: &Args, rows: &[String]) -> Result<()> {

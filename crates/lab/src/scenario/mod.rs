@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use safezone_backtest::RuleSettings;
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,9 @@ pub struct Options {
     pub exact_counts: bool,
     /// The text of a configuration to use instead of the scenario's. Its limits stay as written.
     pub config: Option<String>,
+    /// What to change in every rule.
+    #[serde(default)]
+    pub settings: RuleSettings,
 }
 
 /// A scenario file, read and checked.
@@ -99,7 +103,9 @@ impl Scenario {
 
     /// Fits the story to the options. The result is the same on every host.
     pub fn plan(&self, options: &Options) -> anyhow::Result<Arc<Traffic>> {
-        let source = options.config.as_ref().unwrap_or(&self.config);
+        // The window decides where the limits go, and the limits decide which `recover_at` is valid.
+        let early = RuleSettings { window: options.settings.window, ..RuleSettings::default() };
+        let source = early.apply(options.config.as_ref().unwrap_or(&self.config))?;
         let mut config: toml::Table = source.parse().context("the configuration is not TOML")?;
         let own_window = self.script.window.filter(|_| options.config.is_none());
         let window = options.window.or(own_window.map(|ticks| Duration::from_millis(ticks.0 * TICK_MS)));
@@ -117,7 +123,7 @@ impl Scenario {
         let mut survey = Survey::take(&stage, &written, keep_limits);
         stage.steering = survey.steer(&stage)?;
         survey.place_limits(&stage, &mut config)?;
-        let rules = Arc::new(RuleSet::parse(&toml::to_string(&config)?)?);
+        let rules = Arc::new(RuleSet::parse(&options.settings.apply(&toml::to_string(&config)?)?)?);
         Ok(Arc::new(Traffic { stage, rules, rate }))
     }
 }

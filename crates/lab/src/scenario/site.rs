@@ -55,8 +55,13 @@ impl SiteTraffic {
 
     /// Overwrites `pane` with the sums over one tick, in the order of the rules' `pane_keys`.
     pub fn pane(&mut self, tick: u64, pane: &mut [i128]) {
-        self.draw_through(tick);
         pane.fill(0);
+        self.add_to(tick, pane);
+    }
+
+    /// Adds those sums to `pane`.
+    pub fn add_to(&mut self, tick: u64, pane: &mut [i128]) {
+        self.draw_through(tick);
         for (kind, count) in
             self.traffic.stage.kinds.iter().zip(&self.counts).filter(|(_, count)| **count > 0)
         {

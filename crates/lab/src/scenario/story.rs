@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use safezone_backtest::trace::{Shape, Trace};
+use safezone_backtest::trace::{Shape, Step, Trace};
 use safezone_rules::RuleSet;
 
 use super::{SiteTraffic, Traffic};
@@ -12,13 +12,20 @@ use super::{SiteTraffic, Traffic};
 /// A scenario being played.
 pub struct Story {
     traffic: Arc<Traffic>,
+    step: Step,
     sites: Vec<SiteTraffic>,
 }
 
 impl Story {
     /// Plays planned traffic from its first tick.
     pub fn new(traffic: Arc<Traffic>) -> Self {
-        Self { sites: (0..traffic.sites()).map(|site| traffic.site(site)).collect(), traffic }
+        Self::stepped(traffic, None)
+    }
+
+    /// The same, with all of each step's input arriving in its last tick.
+    pub fn stepped(traffic: Arc<Traffic>, step: Option<Step>) -> Self {
+        let sites = (0..traffic.sites()).map(|site| traffic.site(site)).collect();
+        Self { step: step.unwrap_or(Step::TICK), sites, traffic }
     }
 }
 
@@ -33,9 +40,17 @@ impl Trace for Story {
 
     fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> anyhow::Result<()> {
         let pane_len = self.rules().pane_keys().len();
+        if pane_len == 0 {
+            return Ok(());
+        }
         let panes = panes.par_chunks_mut(panes.len() / self.sites.len());
         self.sites.par_iter_mut().zip(panes).for_each(|(site, panes)| {
-            ticks.clone().zip(panes.chunks_mut(pane_len)).for_each(|(tick, pane)| site.pane(tick, pane));
+            panes.fill(0);
+            let steps =
+                ticks.clone().zip(panes.chunks_mut(pane_len)).filter(|(tick, _)| self.step.ends_with(*tick));
+            for (last, pane) in steps {
+                (last + 1 - self.step.ticks()..=last).for_each(|tick| site.add_to(tick, pane));
+            }
         });
         Ok(())
     }

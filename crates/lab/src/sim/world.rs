@@ -122,6 +122,8 @@ impl<'a> World<'a> {
             sightings: Vec::new(),
             cuts: Vec::new(),
             faults: Vec::new(),
+            labels: Vec::new(),
+            maintenance: Vec::new(),
         };
         let fleet = Fleet::of((0..plan.members).map(|site| format!("site-{site}")));
         let store = Store::new(State::empty(Rules { version: 1, set: traffic.rules().clone() }, fleet));

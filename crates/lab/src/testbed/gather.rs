@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, ensure};
 use flate2::read::DeflateDecoder;
-use indicatif::ProgressBar;
 use rayon::prelude::*;
 use safezone_protocol::TICK_MS;
 
@@ -15,13 +14,15 @@ use super::{Plan, faults};
 use crate::bench::clients::Seen;
 use crate::bench::meter::Reading;
 use crate::bench::{Evidence, Intake};
-use crate::clock;
 use crate::oracle::Ledger;
 use crate::promises::{Applied, Record};
 use crate::scenario::Traffic;
+use crate::{clock, lock};
 
 /// How deep below a directory tapes are looked for.
 const DEPTH: usize = 4;
+/// How many ticks of every site are worked out at a time.
+const REPLAY_TICKS: u64 = 10;
 
 /// All the tapes' entries, by kind.
 #[derive(Default)]
@@ -62,10 +63,22 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         faults.extend(fault.faults(&plan)?);
         harms.push((fault.began_ms(), fault.what));
     }
-    let (ledger, intake) = regenerate(&traffic, &sent)?;
+    let (ledger, intake) = regenerate(&traffic, &sent, Ledger::new(&[traffic.rules().source()])?)?;
     let (sites, coordinators, configs) = (plan.sites.len(), plan.coordinators.len(), vec![Applied::FIRST]);
     let from_ms = time_of(traffic.fill_ticks());
-    let record = Record { sites, coordinators, configs, from_ms, until_ms, ledger, sightings, cuts, faults };
+    let record = Record {
+        sites,
+        coordinators,
+        configs,
+        from_ms,
+        until_ms,
+        ledger,
+        sightings,
+        cuts,
+        faults,
+        labels: Vec::new(),
+        maintenance: Vec::new(),
+    };
     let stretches =
         traffic.stretches().map(|(name, ticks)| (name.into(), time_of(ticks.start)..time_of(ticks.end)));
     Ok(Evidence { record, intake, readings, harms, stretches: stretches.collect(), prometheus: None })
@@ -90,7 +103,7 @@ fn merge(dirs: &[PathBuf]) -> anyhow::Result<(u64, Merged)> {
 impl Merged {
     fn add(&mut self, entry: Entry) -> anyhow::Result<()> {
         match entry {
-            Entry::Plan(plan) => self.plan = Some(plan),
+            Entry::Plan(plan) => self.plan = Some(*plan),
             Entry::Reading(reading) => self.readings.push(reading),
             Entry::Seen(packed) => {
                 let json = std::io::read_to_string(DeflateDecoder::new(&packed[..]))?;
@@ -115,40 +128,37 @@ fn find_tapes(dir: &Path, depth: usize, found: &mut Vec<PathBuf>) -> anyhow::Res
     Ok(())
 }
 
-/// Works out again what each acknowledged batch held.
-fn regenerate(traffic: &Arc<Traffic>, sent: &BTreeMap<usize, Vec<Sent>>) -> anyhow::Result<(Ledger, Intake)> {
-    let bar = clock::progress("replaying the load", sent.len() as u64);
-    let empty = Ledger::new(&[traffic.rules().source()])?;
-    let nothing = || (empty.clone(), Intake::default());
-    let sites = sent.par_iter().map(|(&site, batches)| replay(traffic, site, batches, nothing(), &bar));
-    sites.try_reduce(nothing, |(mut ledger, mut intake), (more, more_intake)| {
-        ledger.merge(more);
-        more_intake
-            .records
-            .into_iter()
-            .for_each(|(tick, records)| *intake.records.entry(tick).or_default() += records);
-        Ok((ledger, intake))
-    })
-}
-
-fn replay(
+/// Works out again what each acknowledged batch held. All sites move on together, a few ticks at a time, because
+/// the ledger adds up keyed sums cheaply only for the latest ticks.
+fn regenerate(
     traffic: &Arc<Traffic>,
-    site: usize,
-    batches: &[Sent],
-    (mut ledger, mut intake): (Ledger, Intake),
-    bar: &ProgressBar,
+    sent: &BTreeMap<usize, Vec<Sent>>,
+    mut ledger: Ledger,
 ) -> anyhow::Result<(Ledger, Intake)> {
-    let (mut source, mut pane) = (traffic.site(site), vec![0; traffic.rules().pane_keys().len()]);
-    for &Sent { tick, ack, digest } in batches {
-        source.pane(tick, &mut pane);
-        let is_same = digest.is_none_or(|digest| digest == tape::digest(&pane));
-        ensure!(
-            is_same,
-            "site-{site} was sent other records at tick {tick}; report with the hosts' own binary"
-        );
-        ledger.add_sums(ack, &pane);
-        *intake.records.entry(ack.tick.0).or_default() += source.records() as u64;
+    let ticks = sent.values().flatten().map(|batch| batch.tick + 1).max().unwrap_or(0);
+    let bar = clock::progress("replaying the load", ticks);
+    let mut sites: Vec<_> = sent.iter().map(|(&site, batches)| (traffic.site(site), &batches[..])).collect();
+    let mut intake = Intake::default();
+    let totals = Mutex::new((&mut ledger, &mut intake));
+    for end in (1..=ticks.div_ceil(REPLAY_TICKS)).map(|block| block * REPLAY_TICKS) {
+        sites.par_iter_mut().try_for_each(|(source, batches)| {
+            let due;
+            (due, *batches) = batches.split_at(batches.partition_point(|batch| batch.tick < end));
+            let mut pane = vec![0; traffic.rules().pane_keys().len()];
+            for &Sent { tick, ack, digest } in due {
+                source.pane(tick, &mut pane);
+                ensure!(
+                    digest.is_none_or(|digest| digest == tape::digest(&pane)),
+                    "site-{} was sent other records at tick {tick}; report with the hosts' own binary",
+                    ack.site
+                );
+                let (ledger, intake) = &mut *lock(&totals);
+                ledger.add_sums(ack, &pane, &[]);
+                *intake.records.entry(ack.tick.0).or_default() += source.records() as u64;
+            }
+            Ok(())
+        })?;
+        bar.set_position(end);
     }
-    bar.inc(1);
     Ok((ledger, intake))
 }

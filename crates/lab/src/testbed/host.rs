@@ -105,7 +105,7 @@ impl Host {
         let (mut source, summarizer) =
             (self.traffic.site(site), Summarizer::new(&[self.traffic.rules().source()])?);
         let record = |Delivery { tick, batch, receipt, .. }: Delivery<'_>| {
-            lock(&self.tape).append_batch(tick, receipt.ack(site)?, || summarizer.sums(batch))
+            lock(&self.tape).append_batch(tick, receipt.ack(site)?, || summarizer.summarize(batch).panes)
         };
         feed.run(|tick| source.batch(tick), &CancellationToken::new(), record).await
     }
@@ -138,7 +138,7 @@ impl Host {
 
     async fn observe(&self, observer: Option<usize>) -> anyhow::Result<()> {
         let Some(index) = observer else { return Ok(()) };
-        self.append([Entry::Plan(self.nodes.plan.clone())])?;
+        self.append([Entry::Plan(self.nodes.plan.clone().into())])?;
         let (unwritten, stop) = (Arc::new(Mutex::new(Vec::new())), CancellationToken::new());
         let seen = Arc::clone(&unwritten);
         let first_id = index * CLIENTS_PER_OBSERVER;

@@ -34,7 +34,7 @@ pub enum Entry {
     /// The first entry.
     Label(Label),
     /// Observers keep the plan, so that the records alone make a report.
-    Plan(Plan),
+    Plan(Box<Plan>),
     /// A site's next batch took its log's next position, this many ticks after it was due.
     /// `slot` counts this tape's sites in the order of their first batch.
     Next { slot: u8, lag_ticks: u8 },

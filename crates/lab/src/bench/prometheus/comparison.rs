@@ -80,7 +80,7 @@ impl Comparison {
         let ms = record.from_ms..record.until_ms;
         let (first, last) = (Tick::at(ms.start), Tick::at(ms.end) - 1);
         let stories = Oracle::of_config(&record.ledger, 0).filter_map(|oracle| {
-            Some(Story { rule: &oracle.rule.name, first, truths: oracle.truths(first..=last, &[])? })
+            Some(Story { rule: &oracle.rule.name, first, truths: oracle.truths(0, first..=last, &[])? })
         });
         let stories: Vec<_> = stories.collect();
         let mut crossings: Vec<_> = stories.iter().flat_map(Story::crossings).collect();

@@ -1,0 +1,77 @@
+//! Arithmetic over means, without the cancellation that would accuse a right answer.
+//!
+//! In `f64`, the variance of a large constant comes out as a small number and not as 0. So every step is on
+//! exact fractions. Only roots, logarithms and exponentials round, and to far more digits than a result needs.
+
+use dashu_float::FBig;
+use dashu_float::round::mode::HalfEven;
+use dashu_ratio::RBig;
+use safezone_zones::{Binary, Expr, Unary};
+
+const PRECISION_BITS: usize = 512;
+/// Beyond e to this power, either way, the fractions would take too long.
+const MAX_EXPONENT: f64 = 1e5;
+
+/// A formula's value, given its means or totals.
+pub fn value(formula: &Expr, mean: &impl Fn(usize) -> RBig) -> Option<f64> {
+    evaluate(formula, mean).map(|value| value.to_f64().value())
+}
+
+fn evaluate(formula: &Expr, mean: &impl Fn(usize) -> RBig) -> Option<RBig> {
+    match formula {
+        Expr::Constant(constant) => RBig::try_from(*constant).ok(),
+        Expr::Mean(term) | Expr::Total(term) => Some(mean(*term)),
+        Expr::Unary(function, x) => {
+            let x = evaluate(x, mean)?;
+            match *function {
+                Unary::Neg => Some(-x),
+                Unary::Abs => Some(x.clone().max(-x)),
+                Unary::Sqrt => power(x, 0.5),
+                Unary::Log => logarithm(&x),
+                Unary::Exp => exponential(&x),
+                Unary::Pow(exponent) => power(x, exponent),
+            }
+        }
+        Expr::Binary(function, x, y) => {
+            let (x, y) = (evaluate(x, mean)?, evaluate(y, mean)?);
+            match function {
+                Binary::Add => Some(x + y),
+                Binary::Sub => Some(x - y),
+                Binary::Mul => Some(x * y),
+                Binary::Div => (!y.is_zero()).then(|| x / y),
+                Binary::Min => Some(x.min(y)),
+                Binary::Max => Some(x.max(y)),
+            }
+        }
+    }
+}
+
+fn power(x: RBig, exponent: f64) -> Option<RBig> {
+    if exponent < 0.0 {
+        return power(x, -exponent).filter(|power| !power.is_zero()).map(|power| RBig::ONE / power);
+    }
+    match exponent {
+        _ if exponent.fract() == 0.0 => {
+            Some((0..exponent as usize).fold(RBig::ONE, |product, _| product * &x))
+        }
+        _ if x <= RBig::ZERO => x.is_zero().then_some(x),
+        0.5 => RBig::try_from(dashu_int::ops::SquareRoot::sqrt(&rounded(&x))).ok(),
+        _ => exponential(&(logarithm(&x)? * RBig::try_from(exponent).ok()?)),
+    }
+}
+
+fn logarithm(x: &RBig) -> Option<RBig> {
+    (*x > RBig::ZERO).then(|| RBig::try_from(rounded(x).ln()).ok())?
+}
+
+fn exponential(x: &RBig) -> Option<RBig> {
+    match x.to_f64().value() {
+        power if power < -MAX_EXPONENT => Some(RBig::ZERO),
+        MAX_EXPONENT.. => None,
+        _ => RBig::try_from(rounded(x).exp()).ok(),
+    }
+}
+
+fn rounded(x: &RBig) -> FBig<HalfEven> {
+    x.to_float(PRECISION_BITS).value()
+}
