@@ -1,12 +1,13 @@
 //! Audits: an alert's value, worked out again from the records in the sites' logs.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::{StreamExt, stream};
 use safezone_net::Client;
 use safezone_protocol::Caveat;
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 use safezone_zones::Finding;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -27,6 +28,7 @@ pub struct Question {
     /// The rule's name.
     pub rule: String,
     /// For a rule that is grouped by record fields, the group's value for each, in the order of `by`.
+    /// Without one, such a rule has batches and no sums.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub key: Vec<String>,
     /// The last tick of the window.
@@ -54,8 +56,10 @@ pub struct Testimony {
 pub struct Claim {
     /// What each site is asked.
     pub question: Question,
-    /// The value at the cut.
-    pub value: f64,
+    /// The value at the cut. A group may have none, and a grouped rule never has one of its own.
+    pub value: Option<f64>,
+    /// Whether the change is a group's.
+    pub is_of_group: bool,
     /// Whether that is across the limit.
     pub across: bool,
     /// The sites in the cut.
@@ -125,11 +129,41 @@ async fn ask(client: &Client, witness: &Witness, question: &Question) -> anyhow:
     Ok(site.send(site.post("/v1/audit").json(question).timeout(ANSWER_TIMEOUT)).await?.json().await?)
 }
 
+impl Question {
+    /// The question about a rule, or about the group of it that has these labels.
+    pub fn new(
+        config: String,
+        rule: &str,
+        group: &BTreeMap<String, String>,
+        tick: u64,
+    ) -> anyhow::Result<Self> {
+        let mut question = Self { config, rule: rule.into(), key: Vec::new(), tick };
+        let rule = question.compile()?;
+        let fields = rule.by.iter().zip(&rule.by_names).filter(|(entry, _)| entry.field().is_some());
+        question.key = fields.filter_map(|(_, name)| group.get(name).cloned()).collect();
+        Ok(question)
+    }
+
+    fn compile(&self) -> anyhow::Result<Rule> {
+        let rules = RuleSet::parse(&self.config)?;
+        let rule = rules.rules().iter().find(|rule| rule.name == self.rule);
+        rule.cloned().context("that version of the configuration lacks the rule")
+    }
+}
+
 impl Claim {
+    /// Whether the side that is claimed can go with these sums. A wait or `recover_at` may hold a status on either.
+    fn side_fits(&self, rule: &Rule, sums: &[i128]) -> bool {
+        if self.across {
+            rule.keep_firing_for_ms > 0 || matches!(rule.recovery().judge(sums), Finding::Across(_))
+        } else {
+            rule.for_ms > 0 || !matches!(rule.condition.judge(sums), Finding::Across(_))
+        }
+    }
+
     fn weigh(&self, answers: Vec<anyhow::Result<Testimony>>) -> anyhow::Result<Report> {
-        let rules = RuleSet::parse(&self.question.config)?;
-        let rule = rules.rules().iter().find(|rule| rule.name == self.question.rule);
-        let condition = &rule.context("that version of the configuration lacks the rule")?.condition;
+        let rule = self.question.compile()?;
+        let condition = &rule.condition;
 
         let (mut total, mut problems) = (vec![0; condition.dims()], Vec::new());
         for (witness, answer) in self.witnesses.iter().zip(answers) {
@@ -141,14 +175,18 @@ impl Claim {
             }
         }
         let mut recomputed_value = None;
-        if problems.is_empty() {
+        if problems.is_empty() && rule.is_grouped() == self.is_of_group {
             let finding = condition.judge(&total);
             if let Finding::Safe(value) | Finding::Across(value) = finding {
                 recomputed_value = Some(value);
             }
-            let same_value = recomputed_value.is_some_and(|v| (v - self.value).abs() <= TOLERANCE * v.abs());
-            if !same_value || matches!(finding, Finding::Across(_)) != self.across {
-                let detail = format!("the logs give {finding:?}, and the cut says {}", self.value);
+            let same_value = match (recomputed_value, self.value) {
+                (Some(exact), Some(claimed)) => (exact - claimed).abs() <= TOLERANCE * exact.abs(),
+                (exact, claimed) => exact == claimed,
+            };
+            if !same_value || !self.side_fits(&rule, &total) {
+                let claimed = self.value.map_or_else(|| "no value".into(), |value| value.to_string());
+                let detail = format!("the logs give {finding:?}, and the cut has {claimed}");
                 problems.push(Problem { verdict: Verdict::Mismatch, site: None, detail });
             }
         }
@@ -195,7 +233,8 @@ mod tests {
         let (log, first, last) = (String::from("9f"), Some(3), Some(7));
         let claim = Claim {
             question: Question { config: config.into(), rule: "r".into(), key: Vec::new(), tick: 100 },
-            value,
+            value: Some(value),
+            is_of_group: false,
             across: true,
             witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
         };

@@ -37,6 +37,7 @@ use std::sync::{Mutex, MutexGuard};
 #[cfg(fuzzing)]
 pub use checkpoint::Checkpoint;
 pub use daemon::{SiteArgs, run};
+pub use http::groups::{GroupRow, GroupsPage};
 pub use http::ingest::Answer;
 #[cfg(fuzzing)]
 pub use log::{columns, format, frame};

@@ -24,6 +24,7 @@ pub struct Metrics {
     pub sealed_tick: Gauge,
     pub seal_delay_seconds: Histogram,
     pub incomplete_rules: Gauge,
+    pub most_groups: Gauge,
     pub links: Gauge,
     pub plan_version: Gauge,
 }
@@ -74,6 +75,7 @@ impl Metrics {
             sealed_tick: gauge(registry, "sealed_tick", "The last sealed tick"),
             seal_delay_seconds: seconds(registry, "seal_delay_seconds", "Time from a tick's end to its seal"),
             incomplete_rules: gauge(registry, "incomplete_rules", "Rules whose window lacks some input"),
+            most_groups: gauge(registry, "most_groups", "The groups watched for the rule that has the most"),
             links: gauge(registry, "links", "Coordinators that this site is linked to"),
             plan_version: gauge(
                 registry,

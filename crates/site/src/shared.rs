@@ -1,11 +1,12 @@
 //! What the site's threads share. No lock here is held across I/O, or while records are parsed.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use safezone_protocol::clock::SiteClock;
 use safezone_protocol::site::Boot;
-use safezone_protocol::{Now, SealedTick};
-use safezone_rules::RuleSet;
+use safezone_protocol::{Caveat, GroupSums, Now, SealedTick, Tick};
+use safezone_rules::{Rule, RuleSet};
 use tokio::sync::Notify;
 
 use crate::intake::Intake;
@@ -24,10 +25,21 @@ pub struct Shared {
     pub sealable: Notify,
     /// The window at the last seal.
     pub sealed: Mutex<Option<Arc<SealedTick>>>,
+    /// For each keyed rule by name, the groups that were last sealed.
+    pub sealed_groups: Mutex<BTreeMap<String, SealedGroups>>,
     /// Why the disk takes no batches, while that is so.
     pub fault: Mutex<Option<String>>,
     pub intake: Mutex<Intake>,
     pub metrics: Metrics,
+}
+
+/// One keyed rule's part of a sealed tick.
+#[derive(Clone)]
+pub struct SealedGroups {
+    pub tick: Tick,
+    pub caveat: Option<Caveat>,
+    pub sum_names: Vec<String>,
+    pub table: Arc<GroupSums>,
 }
 
 /// Reads the clocks of the machine, or of a test.
@@ -59,6 +71,7 @@ impl Shared {
             inbox,
             sealable,
             sealed,
+            sealed_groups: Mutex::default(),
             fault,
             intake: Mutex::default(),
             metrics,
@@ -70,6 +83,24 @@ impl Shared {
         let mut core = lock(&self.core);
         let now = core.now();
         Arc::clone(core.ledger.rules(now))
+    }
+
+    /// Shows a sealed tick to the HTTP API.
+    pub fn publish(&self, sealed: &SealedTick) {
+        *lock(&self.sealed) = Some(Arc::new(sealed.clone()));
+        let (rules, mut known) = (sealed.rules.rules(), lock(&self.sealed_groups));
+        known.retain(|name, _| rules.iter().any(|rule| rule.is_keyed() && rule.name == *name));
+        for (index, table) in &sealed.groups {
+            let Rule { name, sum_names, .. } = &rules[*index];
+            let caveat =
+                sealed.caveats.iter().find(|(rule, _)| rule == index).map(|(_, caveat)| caveat.clone());
+            let (tick, sum_names, table) = (sealed.tick, sum_names.clone(), Arc::clone(table));
+            known.insert(name.clone(), SealedGroups { tick, caveat, sum_names, table });
+        }
+        if !sealed.groups.is_empty() || known.is_empty() {
+            let groups = known.values().map(|sealed| sealed.table.iter().count()).max().unwrap_or(0);
+            self.metrics.most_groups.set(groups.try_into().unwrap_or(i64::MAX));
+        }
     }
 
     /// Logs a fault when it begins and when it ends.

@@ -119,7 +119,7 @@ impl Uplink {
         if !sealed.caveats.is_empty() {
             self.start_fill();
         }
-        *lock(&self.shared.sealed) = Some(Arc::new(sealed.clone()));
+        self.shared.publish(&sealed);
         self.site.handle_sealed(now, sealed);
         self.flush();
     }

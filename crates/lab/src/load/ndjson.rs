@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use safezone_rules::{Batch, Field, FieldKind};
+use safezone_rules::{Batch, Dictionary, Field, FieldKind};
 
 /// What a real line has besides the declared fields. A site must read past all of it.
 const FILLER: [(&str, [&str; SHAPES]); 6] = [
@@ -39,6 +39,7 @@ pub struct Writer {
 enum Column {
     Number { key: String, decimals: u8 },
     Category { members: Vec<String> },
+    String { key: String },
 }
 
 impl Writer {
@@ -48,7 +49,7 @@ impl Writer {
             let key = format!(",{}:", quoted(&field.path));
             match &field.kind {
                 &FieldKind::Number { decimals } => Column::Number { key, decimals },
-                FieldKind::String => Column::Number { key, decimals: 0 },
+                FieldKind::String => Column::String { key },
                 FieldKind::Category { values } => Column::Category {
                     members: super::with_other(values)
                         .map(|value| format!("{key}{}", quoted(value)))
@@ -68,9 +69,9 @@ impl Writer {
         let mut body = Vec::with_capacity(batch.records * LINE_BYTES);
         for record in 0..batch.records {
             body.extend_from_slice(self.openings[record % SHAPES].as_bytes());
-            for (column, values) in self.columns.iter().zip(&batch.columns) {
+            for (field, (column, values)) in self.columns.iter().zip(&batch.columns).enumerate() {
                 if values[record] != Batch::ABSENT {
-                    column.write(values[record], &mut body);
+                    column.write(values[record], batch.dictionary(field), &mut body);
                 }
             }
             body.extend_from_slice(b"}\n");
@@ -80,9 +81,13 @@ impl Writer {
 }
 
 impl Column {
-    fn write(&self, value: i64, body: &mut Vec<u8>) {
+    fn write(&self, value: i64, texts: &Dictionary, body: &mut Vec<u8>) {
         match self {
             Self::Category { members } => body.extend_from_slice(members[value as usize].as_bytes()),
+            Self::String { key } => {
+                body.extend_from_slice(key.as_bytes());
+                serde_json::to_writer(body, &texts.get(value)).expect("a vector takes any write");
+            }
             Self::Number { key, decimals: 0 } => {
                 body.extend_from_slice(key.as_bytes());
                 body.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());

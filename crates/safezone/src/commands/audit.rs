@@ -38,6 +38,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         {
             line[name] = value;
         }
+        if !cut.group.is_empty() {
+            line["group"] = json!(cut.group);
+        }
         writeln!(out, "{line}")?;
     } else {
         print(out, &cut, &report)?;
@@ -63,11 +66,11 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
         first: inputs.first,
         last: inputs.last,
     });
-    let question =
-        Question { config: config.source, rule: cut.rule.clone(), key: Vec::new(), tick: cut.tick };
+    let question = Question::new(config.source, &cut.rule, &cut.group, cut.tick)?;
     let claim = Claim {
         question,
-        value: cut.value.unwrap_or(f64::NAN),
+        value: cut.value,
+        is_of_group: !cut.group.is_empty(),
         across: cut.across,
         witnesses: witnesses.collect(),
     };
@@ -82,7 +85,13 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
 
 fn print(out: &mut impl Write, cut: &Cut, report: &Report) -> std::io::Result<()> {
     writeln!(out, "{} at tick {}, over {} sites", cut.rule, cut.tick, cut.sites.len())?;
-    writeln!(out, "  the cut   {}", cut.value.unwrap_or(f64::NAN))?;
+    for (name, value) in &cut.group {
+        writeln!(out, "  for {name} = {value:?}")?;
+    }
+    match cut.value {
+        Some(value) => writeln!(out, "  the cut   {value}")?,
+        None => writeln!(out, "  the cut   has no value")?,
+    }
     if let Some(value) = report.recomputed_value {
         writeln!(out, "  the logs  {value}, from {} records", report.records)?;
     }

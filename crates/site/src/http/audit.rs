@@ -58,7 +58,7 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
     let rule = &rules.rules()[0];
     let group = (!question.key.is_empty()).then(|| GroupKey::new(&question.key));
     let by_fields = rule.by.iter().filter_map(|entry| entry.field()).count();
-    if question.key.len() != by_fields {
+    if group.is_some() && question.key.len() != by_fields {
         let message =
             format!("`key` must have a value for each of the {by_fields} fields that the rule is grouped by");
         return Err(ApiError::bad_request(message));

@@ -3,6 +3,7 @@
 mod audit;
 mod body;
 mod decoders;
+pub mod groups;
 pub mod ingest;
 pub mod retries;
 mod sums;
@@ -26,7 +27,7 @@ use crate::shared::Shared;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "safezone site", description = "Takes records, and answers for the ones it has taken."),
-    paths(ingest::records, ingest::logs, sums::sums, audit::audit)
+    paths(ingest::records, ingest::logs, sums::sums, groups::groups, audit::audit)
 )]
 struct Document;
 
@@ -60,6 +61,7 @@ pub fn router(
         Router::new().route("/v1/records", post(ingest::records)).route("/v1/logs", post(ingest::logs));
     let read = Router::new()
         .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new()))
+        .route("/v1/groups/{rule}", get(groups::groups))
         .route("/v1/audit", post(audit::audit));
     let ready = move || {
         let fault = lock(&shared.fault).clone();

@@ -44,8 +44,13 @@ fn write_sums(text: &mut String, sealed: &SealedTick) -> fmt::Result {
     )?;
     let mut written = BTreeSet::new();
     for rule in sealed.rules.rules() {
-        let sums = rule.pane_indexes.iter().zip(&rule.sum_names).zip(&sealed.sums[rule.range.clone()]);
-        for ((_, name), sum) in sums.filter(|((index, _), _)| written.insert((rule.window_ticks, **index))) {
+        let sums = rule
+            .pane_indexes
+            .iter()
+            .zip(&rule.windows)
+            .zip(&rule.sum_names)
+            .zip(&sealed.sums[rule.range.clone()]);
+        for ((_, name), sum) in sums.filter(|((identity, _), _)| written.insert(*identity)) {
             let name = name.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
             writeln!(text, r#"safezone_window_value{{rule="{}",sum="{name}"}} {sum}"#, rule.name)?;
         }

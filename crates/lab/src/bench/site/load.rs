@@ -11,7 +11,7 @@ use anyhow::ensure;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use reqwest::header::CONTENT_TYPE;
-use safezone_rules::RuleSet;
+use safezone_rules::{Batch, RuleSet};
 use tokio::sync::oneshot;
 
 use super::{SITE, SitePlan};
@@ -27,13 +27,15 @@ const BARE_BYTES_PER_VALUE: usize = 2;
 pub struct Pool {
     pub rules: Arc<RuleSet>,
     pub bodies: Vec<Body>,
-    content_type: &'static str,
+    pub content_type: &'static str,
 }
 
 pub struct Body {
     pub bytes: Bytes,
     pub records: usize,
     pub pane: Vec<i128>,
+    /// Its records, if some rule is keyed.
+    pub keyed: Option<Batch>,
 }
 
 /// A batch that was acknowledged.
@@ -51,7 +53,7 @@ impl Pool {
         let bodies = (0..BODIES).map(|tick| {
             let (batch, mut pane) = (batches.batch(tick), vec![0; rules.pane_keys().len()]);
             panes.pane(tick, &mut pane);
-            Ok(Body { bytes: encoder.encode(&batch)?.into(), records: batch.records, pane })
+            Ok(Body { bytes: encoder.encode(&batch)?.into(), records: batch.records, pane, keyed: None })
         });
         Ok(Self {
             bodies: bodies.collect::<anyhow::Result<_>>()?,
@@ -64,7 +66,8 @@ impl Pool {
 /// Gives what was sent, and how long each bare fsync took. Those run meanwhile, to share the disk's moods.
 pub async fn run(cluster: &Cluster, pool: &Pool, plan: &SitePlan) -> anyhow::Result<(Vec<Sent>, Vec<f64>)> {
     let records: usize = pool.bodies.iter().map(|body| body.records).sum();
-    let period = Duration::from_secs_f64(records as f64 / BODIES as f64 / f64::from(plan.rate.max(1)));
+    let period =
+        Duration::from_secs_f64(records as f64 / pool.bodies.len() as f64 / f64::from(plan.rate.max(1)));
     let (start, end) = (Instant::now(), Instant::now() + plan.duration);
 
     let bytes = plan.batch as usize * pool.rules.fields().len() * BARE_BYTES_PER_VALUE;

@@ -3,6 +3,7 @@
 //! The site is a real process, linked to a coordinator. Its window is checked against the acknowledgements,
 //! at the end of the load and again after a `kill -9`.
 
+mod customers;
 mod load;
 
 use std::collections::BTreeSet;
@@ -29,8 +30,11 @@ const MIB: f64 = (1 << 20) as f64;
 /// The flags of `safezone-lab bench-site`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct SitePlan {
-    /// Gives the rules and the records: kestrel has 2 rules, and many-rules 64
+    /// Gives the rules and the records: kestrel has 2 rules, many-rules 64, and customers 3 that are grouped by customer
     pub scenario: String,
+    /// How many customers the load `customers` has
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub customers: u32,
     /// Records a second
     #[arg(long, default_value_t = 150_000)]
     pub rate: u32,
@@ -51,6 +55,7 @@ pub struct SitePlan {
 pub struct SiteReport {
     pub rules: usize,
     pub sums: usize,
+    pub groups: usize,
     pub body_bytes_per_record: f64,
     pub acked_records_per_s: f64,
     pub site_cores: f64,
@@ -63,6 +68,7 @@ pub struct SiteReport {
     pub bare_fsync_p99_ms: f64,
     pub window_records: u64,
     pub restart_ms: u64,
+    pub checkpoint_mib: f64,
     pub restart_rss_mib: f64,
 }
 
@@ -70,7 +76,10 @@ pub struct SiteReport {
 pub async fn run_site(binary: PathBuf, plan: &SitePlan) -> anyhow::Result<SiteReport> {
     let records_per_s = f64::from(plan.batch) * (1000 / TICK_MS) as f64;
     let options = Options { sites: Some(1), rate: Some(records_per_s), ..Options::default() };
-    let pool = Arc::new(Pool::new(&Scenario::load(&plan.scenario)?.plan(&options)?, plan.format)?);
+    let pool = Arc::new(match plan.scenario.as_str() {
+        "customers" => customers::pool(plan)?,
+        scenario => Pool::new(&Scenario::load(scenario)?.plan(&options)?, plan.format)?,
+    });
     let mut spec = Spec::new(binary, pool.rules.source(), 1);
     // Nothing is removed, so that the log's size can be divided by the records sent.
     spec.site_flags = ["--audit-retention", "1d", "--max-log-size", "1TiB"].map(String::from).into();
@@ -87,12 +96,14 @@ pub async fn run_site(binary: PathBuf, plan: &SitePlan) -> anyhow::Result<SiteRe
     let (seconds, (cpu_after_ms, rss_kib)) = (started.elapsed().as_secs_f64(), process(pid)?);
     bar.finish_and_clear();
     check_window(&cluster, &pool, &sent).await?;
+    customers::check_groups(&cluster, &pool, &sent).await?;
 
     cluster[SITE].kill();
     let killed = Instant::now();
     cluster.restart(SITE).await?;
     let restart_ms = killed.elapsed().as_millis() as u64;
     let window_records = check_window(&cluster, &pool, &sent).await?;
+    let groups = customers::check_groups(&cluster, &pool, &sent).await?;
 
     let records = sent.iter().map(|sent| pool.bodies[sent.body].records).sum::<usize>() as f64;
     let cpu_s = (cpu_after_ms - cpu_before_ms) as f64 / 1000.0;
@@ -101,6 +112,7 @@ pub async fn run_site(binary: PathBuf, plan: &SitePlan) -> anyhow::Result<SiteRe
     Ok(SiteReport {
         rules: pool.rules.rules().len(),
         sums: pool.rules.pane_keys().len(),
+        groups,
         body_bytes_per_record: sent.iter().map(|s| pool.bodies[s.body].bytes.len()).sum::<usize>() as f64
             / records,
         acked_records_per_s: records / seconds,
@@ -114,6 +126,9 @@ pub async fn run_site(binary: PathBuf, plan: &SitePlan) -> anyhow::Result<SiteRe
         bare_fsync_p99_ms,
         window_records,
         restart_ms,
+        checkpoint_mib: fs::metadata(cluster[SITE].entry.data.join("checkpoint")).map_or(0, |file| file.len())
+            as f64
+            / MIB,
         restart_rss_mib: process(cluster[SITE].entry.pid)?.1 as f64 * 1024.0 / MIB,
     })
 }
@@ -168,15 +183,16 @@ fn bytes_in(dir: &Path) -> std::io::Result<u64> {
 
 impl fmt::Display for SiteReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { rules, sums, acked_records_per_s: rate, body_bytes_per_record: size, .. } = self;
+        let Self { rules, sums, groups, acked_records_per_s: rate, body_bytes_per_record: size, .. } = self;
         writeln!(
             f,
-            "load          {rate:.0} records/s of {size:.0} bytes, for {rules} rules over {sums} sums"
+            "load          {rate:.0} records/s of {size:.0} bytes, for {rules} rules over {sums} sums and {groups} groups"
         )?;
         let (cores, millions) = (self.site_cores, self.records_per_core_s / 1e6);
         writeln!(f, "processor     {cores:.3} cores: {millions:.2} million records/s a core")?;
         writeln!(f, "memory        {:.1} MiB", self.site_rss_mib_max)?;
         writeln!(f, "log           {:.2} bytes a record", self.log_bytes_per_record)?;
+        writeln!(f, "checkpoint    {:.1} MiB", self.checkpoint_mib)?;
         writeln!(f, "acknowledged  in {:.2} ms, p99 {:.2} ms", self.ack_p50_ms, self.ack_p99_ms)?;
         writeln!(
             f,

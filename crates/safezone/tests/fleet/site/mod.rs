@@ -3,6 +3,7 @@
 mod audit;
 mod clients;
 mod disk;
+mod groups;
 mod input;
 mod tail;
 

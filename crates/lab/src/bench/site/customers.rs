@@ -1,0 +1,136 @@
+//! A load of three keyed rules over many customers, and the check of every group's sums.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use safezone_rules::{Batch, GroupKey, Rule, RuleSet};
+use safezone_site::GroupsPage;
+
+use super::load::{Body, Pool, Sent};
+use super::{SITE, SitePlan};
+use crate::cluster::{Cluster, wait_until};
+use crate::load::Encoder;
+
+const RULES: &str = r#"
+window = "5m"
+
+[fields]
+bytes = { type = "number" }
+customer = { type = "string" }
+latency_ms = { type = "number" }
+status = { type = "number" }
+
+[[rule]]
+name = "errors"
+value = "mean(status >= 500)"
+by = ["customer"]
+above = 0.05
+min_records = 1000
+
+[[rule]]
+name = "latency"
+value = "quantile(latency_ms, 0.99, [50, 250, 1000, 5000])"
+by = ["customer"]
+above = 2000
+min_records = 1000
+
+[[rule]]
+name = "bandwidth"
+value = "rate(bytes)"
+by = ["customer"]
+above = 1e12
+"#;
+
+/// The bodies hold this many records for each customer, which is enough for the rarest of a million to have one.
+const RECORDS_PER_CUSTOMER: usize = 15;
+/// They also last several seconds, so that the keys of one pane are not the same as those of the next.
+const MIN_RECORDS: usize = 600_000;
+
+/// Bodies in which the customer of rank r sends in proportion to 1/r.
+pub fn pool(plan: &SitePlan) -> anyhow::Result<Pool> {
+    let rules = Arc::new(RuleSet::parse(RULES)?);
+    let encoder = Encoder::new(plan.format, &rules);
+    let customers = plan.customers as usize;
+    let records = MIN_RECORDS.max(RECORDS_PER_CUSTOMER * customers) as f64;
+    let harmonic: f64 = (1..=customers).map(|rank| 1.0 / rank as f64).sum();
+    let records_of = |rank| std::iter::repeat_n(rank, (records / harmonic / rank as f64).round() as usize);
+    let mut ranks: Vec<usize> = (1..=customers).flat_map(records_of).collect();
+    let mut rng = StdRng::seed_from_u64(0);
+    ranks.shuffle(&mut rng);
+
+    let bodies = ranks.chunks(plan.batch as usize).map(|ranks| {
+        let batch = batch(ranks, &mut rng);
+        Ok(Body {
+            bytes: encoder.encode(&batch)?.into(),
+            records: batch.records,
+            pane: Vec::new(),
+            keyed: Some(batch),
+        })
+    });
+    Ok(Pool { bodies: bodies.collect::<anyhow::Result<_>>()?, rules, content_type: encoder.content_type() })
+}
+
+fn batch(ranks: &[usize], rng: &mut StdRng) -> Batch {
+    let mut column = |value: fn(&mut StdRng) -> i64| ranks.iter().map(|_| value(rng)).collect();
+    let columns = vec![
+        column(|rng| rng.random_range(8.0..20.0f64).exp2() as i64),
+        (0..).take(ranks.len()).collect(),
+        column(|rng| (8.0 / rng.random_range(0.001..1.0f64).powf(0.8)) as i64),
+        column(|rng| if rng.random_bool(0.01) { 502 } else { 200 }),
+    ];
+    let names = ranks.iter().map(|rank| format!("customer-{rank:06}")).collect();
+    Batch { records: ranks.len(), columns, dictionaries: vec![Default::default(), names] }
+}
+
+/// Compares the groups of every keyed rule with the acknowledgements. Gives the most groups that a rule has.
+pub async fn check_groups(cluster: &Cluster, pool: &Pool, sent: &[Sent]) -> anyhow::Result<usize> {
+    let last_tick = sent.iter().map(|sent| sent.tick).max().unwrap_or(0);
+    let mut most = 0;
+    for rule in pool.rules.rules().iter().filter(|rule| rule.is_keyed()) {
+        let mut pages = Vec::new();
+        while let Some(from) = pages.last().map_or(Some(0), |page: &GroupsPage| page.next) {
+            let url = format!("{}/v1/groups/{}?from={from}", cluster.url(SITE), rule.name);
+            let page =
+                wait_until("the last batch's groups are sealed", Duration::from_secs(20), async || {
+                    let page: GroupsPage = cluster.http().get(&url).send().await.ok()?.json().await.ok()?;
+                    (page.tick >= last_tick).then_some(page)
+                });
+            pages.push(page.await?);
+        }
+        let (mut groups, mut fewest) = (0, usize::MAX);
+        for pages in pages.chunk_by(|a, b| a.tick == b.tick) {
+            let (tick, caveat) = (pages[0].tick, &pages[0].caveat);
+            ensure!(caveat.is_none(), "`{}` is incomplete: {caveat:?}", rule.name);
+            let expected = sums_by_key(rule, tick, pool, sent);
+            for group in pages.iter().flat_map(|page| &page.groups) {
+                let sums = expected.get(&GroupKey::new(&group.key));
+                let sums = sums.map(|sums| sums.iter().map(i128::to_string).collect());
+                ensure!(Some(&group.sums) == sums.as_ref(), "at tick {tick}, {group:?} should be {sums:?}");
+                groups += 1;
+            }
+            fewest = fewest.min(expected.len());
+        }
+        ensure!(groups >= fewest, "`{}` has {groups} of {fewest} groups", rule.name);
+        most = most.max(groups);
+    }
+    Ok(most)
+}
+
+fn sums_by_key(rule: &Rule, tick: u64, pool: &Pool, sent: &[Sent]) -> HashMap<GroupKey, Vec<i128>> {
+    let mut times = vec![0; pool.bodies.len()];
+    sent.iter().filter(|sent| sent.tick + rule.window_ticks > tick).for_each(|sent| times[sent.body] += 1);
+    let mut totals = HashMap::new();
+    for (body, &times) in pool.bodies.iter().zip(&times).filter(|(_, times)| **times > 0) {
+        let Some(batch) = &body.keyed else { continue };
+        rule.accumulate_groups(batch, |key, sums| {
+            let total = totals.entry(key.to_key()).or_insert_with(|| vec![0; sums.len()]);
+            total.iter_mut().zip(sums).for_each(|(total, sum)| *total += sum * times);
+        });
+    }
+    totals
+}
