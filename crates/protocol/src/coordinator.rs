@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
+use crate::advice::Adviser;
 use crate::clock::CoordinatorClock;
 use crate::election::{Action, Election, Input};
 use crate::leader::Leader;
@@ -40,6 +41,7 @@ pub struct Coordinator {
     link_probes: LinkProbes,
     screen: Screen,
     clock: CoordinatorClock,
+    adviser: Option<Adviser>,
 }
 
 impl Coordinator {
@@ -54,6 +56,7 @@ impl Coordinator {
             link_probes: LinkProbes::new(now),
             screen: Screen::default(),
             clock: CoordinatorClock::new(now),
+            adviser: None,
         }
     }
 
@@ -67,6 +70,11 @@ impl Coordinator {
     /// The fleet's time.
     pub fn now(&self, machine: Now) -> Now {
         self.clock.clock().read(machine)
+    }
+
+    /// Has `adviser` stand in for the policy in every later term.
+    pub fn set_adviser(&mut self, adviser: Adviser) {
+        self.adviser = Some(adviser);
     }
 
     /// The link to a site has come up, or gone down. A new link replaces the old one.
@@ -141,6 +149,7 @@ impl Coordinator {
                 self.elect(now, Input::Committed);
             }
             Reply::Claimed(stored) => {
+                leader.set_adviser(self.adviser.clone());
                 leader.handle_claimed(now, &stored, self.lease.as_ref().and_then(|lease| lease.recent(now)));
                 leader.step(now, &mut self.outbox);
                 self.stored = stored;

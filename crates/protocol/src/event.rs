@@ -2,8 +2,9 @@
 
 use std::fmt;
 
+use crate::advice::Why;
 use crate::timing::{Distance, PROMISE_MS};
-use crate::{CoordinatorId, TICK_MS, Term};
+use crate::{AlertId, CoordinatorId, TICK_MS, Term};
 
 /// Something that an operator may want explained. It displays as one sentence.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +30,10 @@ pub enum Event {
         /// Its class.
         distance: Distance,
     },
+    /// All of an alert's sites were asked for their sums, and given a new reference.
+    Resync(AlertId, Why),
+    /// All of an alert's sites were told to send their sums at every judged tick.
+    Pushing(AlertId, Why),
     /// This coordinator's claim is durable.
     Leading {
         /// The term that it leads.
@@ -112,6 +117,8 @@ impl fmt::Display for Event {
             Self::ClockCorrected { by_ms } => {
                 write!(f, "this coordinator's time was not the fleet's, and has been moved by {by_ms} ms")
             }
+            Self::Resync(alert, why) => write!(f, "resyncing the sites of {alert}, because {why}"),
+            Self::Pushing(alert, why) => write!(f, "the sites of {alert} now push their sums, because {why}"),
             Self::Leading { term } => write!(f, "this coordinator now leads term {term}"),
         }
     }

@@ -3,6 +3,8 @@
 //! There is no socket, clock, disk or runtime here. Inputs are `handle_*(now, …)`; outputs come from
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
+pub mod advice;
+mod cadence;
 pub mod clock;
 pub mod coordinator;
 mod election;
@@ -14,6 +16,7 @@ mod link_probes;
 pub mod message;
 mod monitor;
 mod outbox;
+mod policy;
 mod publish;
 mod route;
 mod sealed;

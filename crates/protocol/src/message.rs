@@ -3,9 +3,11 @@
 //! Both sides send state, not events, so any message may be repeated. Whatever the other side is not
 //! waiting for is acknowledged; whatever it is waiting for, it asks for again.
 
+use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
-use safezone_zones::{Condition, Zone};
+use safezone_rules::Rule;
+use safezone_zones::{Condition, Side, Zone};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Reading;
@@ -50,12 +52,12 @@ pub struct Order {
     pub rules: Option<Arc<str>>,
     /// The version of the plan. It counts from 1 in each term.
     pub version: u64,
-    /// The version that `directives` are the changes from.
+    /// The version that `directives` are the changes from. With 0, they are all that the site is to follow.
     pub since: u64,
     /// How to watch each rule that has changed.
     pub directives: Vec<(RuleIndex, Directive)>,
-    /// The sums that cuts are waiting for.
-    pub asks: Vec<(Tick, RuleIndex)>,
+    /// The sums that the leader is waiting for.
+    pub asks: Vec<Ask>,
     /// Whether to answer at once, with every floor.
     pub probe: bool,
     /// What the leader has found wrong with the site's log.
@@ -73,13 +75,58 @@ pub struct LogRepair {
     pub lost_through: Option<Tick>,
 }
 
+/// Asks a site for one rule's sums at one tick. If the site keeps floors for that rule, it states new ones too.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ask {
+    /// The tick.
+    pub tick: Tick,
+    /// The rule.
+    pub rule: RuleIndex,
+    /// The one goal that the new floors are for. With none, the site goes on as before.
+    pub aim: Option<Aim>,
+}
+
 /// How a site is to watch one rule.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Directive {
-    /// Send the sums at every beat.
-    Pace,
-    /// Keep a floor under the margin.
+    /// Send the sums at every judged tick.
+    Push,
+    /// Keep floors under the margins, from the reference's anchor on.
     Watch(Arc<Reference>, Share),
+}
+
+/// A side of a limit that floors can keep a value on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Goal {
+    /// Whether the limit is the rule's `recover_at`.
+    pub recovery: bool,
+    /// The side.
+    pub side: Side,
+}
+
+impl Goal {
+    /// A side of the limit that is in force while the rule fires, or while it does not.
+    pub fn new(rule: &Rule, firing: bool, side: Side) -> Self {
+        Self { recovery: firing && rule.recover_at.is_some(), side }
+    }
+
+    /// The limit that is in force while a rule fires, or while it does not.
+    pub fn limit_for(rule: &Rule, firing: bool) -> Cow<'_, Condition> {
+        if firing && rule.recover_at.is_some() {
+            Cow::Owned(rule.recovery())
+        } else {
+            Cow::Borrowed(&rule.condition)
+        }
+    }
+}
+
+/// A goal, and how much room the fleet has before it fails. That only guides how a site shapes its floors.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aim {
+    /// The goal.
+    pub goal: Goal,
+    /// The fleet's margin, for each unit of share.
+    pub slack: f32,
 }
 
 /// A site's share of a reference, in units of 2^-32, so that shares add up exactly.
@@ -101,28 +148,35 @@ impl Share {
 pub struct Reference {
     /// The version of the plan that brought it in.
     pub version: u64,
-    /// The beat at which sites state their first floors.
+    /// The tick at which sites state their first floors.
     pub anchor: Tick,
     /// The fleet's sums as the leader last knew them. They need not be those of any one tick.
     pub sums: Vec<i128>,
-    /// The distance to the limit that sites may count on, for each unit of share.
-    pub slack: f32,
-    /// Derived once in each process.
+    /// What sites keep floors for. Near a limit that is both of its sides, so that each site stays within a band.
+    pub aims: Vec<Aim>,
+    /// One for each aim, derived once in each process.
     #[serde(skip)]
-    pub(crate) zone: OnceLock<Option<Zone>>,
+    zones: OnceLock<Vec<Option<Zone>>>,
 }
 
 impl Reference {
-    pub(crate) fn zone(&self, condition: &Condition) -> Option<&Zone> {
-        let fits = self.sums.len() == condition.dims();
-        self.zone.get_or_init(|| fits.then(|| condition.zone(&self.sums)).flatten()).as_ref()
+    /// A reference whose zones are yet to be derived.
+    pub fn new(version: u64, anchor: Tick, sums: Vec<i128>, aims: Vec<Aim>) -> Self {
+        Self { version, anchor, sums, aims, zones: OnceLock::new() }
+    }
+
+    /// The zone for a goal, if that is one of the aims and a zone can be proved for it.
+    pub(crate) fn zone_of(&self, rule: &Rule, goal: Goal) -> Option<&Zone> {
+        let derive = |aim: &Aim| Goal::limit_for(rule, aim.goal.recovery).zone_for(&self.sums, aim.goal.side);
+        let zones = self.zones.get_or_init(|| self.aims.iter().map(derive).collect());
+        zones[self.aims.iter().position(|aim| aim.goal == goal)?].as_ref()
     }
 }
 
 impl PartialEq for Reference {
     fn eq(&self, other: &Self) -> bool {
-        (self.version, self.anchor, &self.sums, self.slack)
-            == (other.version, other.anchor, &other.sums, other.slack)
+        (self.version, self.anchor, &self.sums, &self.aims)
+            == (other.version, other.anchor, &other.sums, &other.aims)
     }
 }
 
@@ -135,7 +189,7 @@ pub enum FromSite {
     Clock(Reading, Option<Report>),
 }
 
-/// Everything that a site says. A heartbeat is a report with no samples and no floors.
+/// Everything that a site says. A heartbeat is a report with no samples.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// The process that speaks.
@@ -154,7 +208,7 @@ pub struct Report {
     pub input: InputHealth,
     /// The rules whose sums are incomplete at `through`.
     pub caveats: Vec<(RuleIndex, Caveat)>,
-    /// Its parts of cuts.
+    /// The sums that it was asked for, and those that it has stated floors from.
     pub samples: Vec<Sample>,
     /// What it promises the leader. Absent from an answer to anyone else.
     pub standing: Option<Standing>,
@@ -171,12 +225,12 @@ pub struct Process {
     pub boot_position: u64,
 }
 
-/// One site's part of one rule's cut.
+/// One site's sums for one rule at one tick.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sample {
     /// The rule.
     pub rule: RuleIndex,
-    /// The cut's tick.
+    /// The last tick of the window.
     pub tick: Tick,
     /// The batches in the window.
     pub span: Option<Span>,
@@ -184,6 +238,16 @@ pub struct Sample {
     pub sums: Vec<i128>,
     /// Why they are incomplete, if they are.
     pub caveat: Option<Caveat>,
+    /// The floors that the site keeps from this tick on, with these sums as its base.
+    pub promise: Option<Promise>,
+}
+
+impl Sample {
+    /// The floor for a goal at a later tick, if the sample came with one.
+    pub fn floor_at(&self, goal: Goal, tick: Tick) -> Option<f64> {
+        let floor = self.promise.as_ref()?.floors.iter().find(|floor| floor.goal == goal)?;
+        Some(f64::from(floor.level) + f64::from(floor.slope) * tick.since(self.tick) as f64)
+    }
 }
 
 /// A site's promises: to keep its floors or say so, and to speak again by a certain beat.
@@ -191,7 +255,7 @@ pub struct Sample {
 pub struct Standing {
     /// Counts this process's reports, so that a lost one is noticed.
     pub number: u64,
-    /// Whether `floors` holds every floor, or only those that are new since the last report.
+    /// Whether the report holds every floor, or only those that are new since the last report.
     pub complete: bool,
     /// Whether the leader was not expecting this, and must acknowledge it.
     pub wants_ack: bool,
@@ -199,42 +263,31 @@ pub struct Standing {
     pub version: u64,
     /// The beat by which it will speak again.
     pub next_due: Tick,
-    /// Its floors.
-    pub floors: Vec<Floor>,
 }
 
-/// A site's promise that at every beat `n`, `φ(share · reference + sums(n) − base) ≥ self.at(n)`.
+/// A site's promise that at every judged tick `n`, `φ(share · reference + sums(n) − base)` is at or above its floor,
+/// for the φ of each floor's goal. If that fails, the site reports at once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Floor {
-    /// The rule.
-    pub rule: RuleIndex,
+pub struct Promise {
     /// The version of the reference.
     pub reference: u64,
-    /// The tick at which it was stated.
-    pub from: Tick,
-    /// The site's sums at that tick, from which its drift is measured.
-    pub base: Vec<i128>,
-    /// The floor at that tick.
-    pub level: f32,
-    /// How it goes on from there. A flat floor has none.
-    pub course: Option<Course>,
-}
-
-/// How a floor, and the margin above it, move with each tick.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Course {
-    /// The floor's slope: a promise.
-    pub slope: f32,
-    /// How much of the margin's slope is expected to move the value: a guess.
+    /// One floor for each goal that the site keeps.
+    pub floors: Vec<Floor>,
+    /// A guess at how far the site takes the value toward firing with each tick. It is 0 with flat floors.
     pub trend: f32,
+    /// Whether the floors before these broke. It tells the leader which rule a report is to be blamed on.
+    pub broke: bool,
 }
 
-impl Floor {
-    /// The floor at a tick.
-    pub fn at(&self, tick: Tick) -> f64 {
-        let slope = self.course.map_or(0.0, |course| f64::from(course.slope));
-        f64::from(self.level) + slope * tick.since(self.from) as f64
-    }
+/// A line that a site keeps a margin above.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Floor {
+    /// Which margin.
+    pub goal: Goal,
+    /// The floor at its sample's tick.
+    pub level: f32,
+    /// How it moves with each tick.
+    pub slope: f32,
 }
 
 /// What one coordinator knows of the leader. From it another can tell whether the leader is gone or only out of

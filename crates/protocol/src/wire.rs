@@ -153,8 +153,8 @@ impl Message for ToSite {
             Self::Order(order) => {
                 memory.number(Place::Term, &mut order.term.0);
                 memory.number(Place::Digest, &mut order.rules_digest);
-                for (tick, _) in &mut order.asks {
-                    memory.number(Place::Tick, &mut tick.0);
+                for ask in &mut order.asks {
+                    memory.number(Place::Tick, &mut ask.tick.0);
                 }
             }
             Self::Ack { incarnation, number } => {
@@ -204,10 +204,6 @@ impl Message for Report {
         }
         if let Some(standing) = &mut self.standing {
             memory.number(Place::Number, &mut standing.number);
-            for floor in &mut standing.floors {
-                memory.number(Place::Tick, &mut floor.from.0);
-                memory.sums(floor.rule, &mut floor.base);
-            }
             memory.number(Place::Tick, &mut standing.next_due.0);
         }
     }

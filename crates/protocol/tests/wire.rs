@@ -16,7 +16,7 @@ fn report(number: u64, rule: usize, sums: Vec<i128>) -> Report {
         position: number,
         input: InputHealth { rejected: number, late: number / 3, unreadable: !number, idle_ticks: 4 },
         caveats: Vec::new(),
-        samples: vec![Sample { rule, tick: Tick(number), span, sums, caveat: None }],
+        samples: vec![Sample { rule, tick: Tick(number), span, sums, caveat: None, promise: None }],
         standing: None,
     }
 }

@@ -75,6 +75,37 @@ pub enum Finding {
     Undefined(Undefined),
 }
 
+impl Finding {
+    /// The value, if there is one.
+    pub fn value(self) -> Option<f64> {
+        match self {
+            Self::Safe(value) | Self::Across(value) => Some(value),
+            Self::Undefined(_) => None,
+        }
+    }
+
+    /// Its side, unless it is of a kind that no zone can keep.
+    pub fn side(self) -> Option<Side> {
+        match self {
+            Self::Safe(_) => Some(Side::Safe),
+            Self::Across(_) => Some(Side::Across),
+            Self::Undefined(Undefined::TooFewRecords) => Some(Side::TooFewRecords),
+            Self::Undefined(_) => None,
+        }
+    }
+}
+
+/// A kind of finding that a zone can keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// There is a value, and it is not across the limit.
+    Safe,
+    /// There is a value, and it is across the limit.
+    Across,
+    /// There are too few records.
+    TooFewRecords,
+}
+
 /// A statistic held against a limit.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Condition {
@@ -129,6 +160,13 @@ impl Condition {
     /// `None` if the safe side is not convex, or if a window with no records can be across.
     pub fn default_zone(&self) -> Option<DefaultZone> {
         derive::default::zone(self)
+    }
+
+    /// A zone that keeps the finding on `side`, whichever side `reference` is on.
+    ///
+    /// For the other side its margin at the reference is negative, and turns positive only once the value has crossed.
+    pub fn zone_for(&self, reference: &[i128], side: Side) -> Option<Zone> {
+        derive::zone_for(self, reference, side, smooth::curvature)
     }
 
     fn least_records(&self) -> u64 {

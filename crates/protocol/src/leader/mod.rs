@@ -1,32 +1,31 @@
 //! One term of leadership.
 //!
-//! Each step runs the same round: lose the sites that are past a lease or a deadline, judge the finished cuts,
-//! plan the coming beat, send the order, chase the late, store the changes, and give the word.
+//! Each step runs the same round: lose the sites that are past a lease or a deadline, let the kernel judge, take the
+//! policy's advice, send the orders, probe the late, and publish. Nothing here decides a status.
 
-mod gathering;
+mod grouped;
 mod orders;
-mod plan;
-mod proof;
-mod purse;
 mod reports;
-mod verdict;
+mod round;
+mod rules;
 mod view;
-mod watch;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
 use self::orders::Orders;
-use self::purse::{Expense, Purse};
-use self::verdict::Said;
-use self::watch::Watch;
+use self::rules::{RunningRule, Watched};
+use crate::advice::Adviser;
+use crate::monitor::Scope;
 use crate::outbox::Outbox;
+use crate::policy::Policy;
 use crate::publish::Publisher;
-use crate::sites::{Doubts, SiteTracker};
-use crate::store::{Fleet, Rules, Stored};
-use crate::timing::{CUT_DEADLINE_MS, Distance, Schedule};
-use crate::{Caveat, CoordinatorId, Now, Reason, SiteId, Status, Term, Tick, View};
+use crate::sites::SiteTracker;
+use crate::store::{AlertState, Fleet, Rules, Stored};
+use crate::timing::{CUT_DEADLINE_MS, Distance, PATIENCE_MS, Schedule};
+use crate::{AlertId, CoordinatorId, Now, SiteId, Term, View};
 
 /// How often the site tracker is gone through for leases and late sites.
 const LIVENESS_CHECK_MS: u64 = 30;
@@ -53,21 +52,21 @@ pub(crate) struct Leader {
     schedule: Schedule,
     sites: SiteTracker,
     liveness_check_ms: u64,
-    doubts: Doubts,
     /// One for each rule, in the rule set's order.
-    watches: Vec<Watch>,
-    /// The beat that is being covered: the coming one, until just before the next.
-    beat: Tick,
-    purse: Purse,
+    running: Vec<RunningRule>,
+    scopes: Vec<Scope>,
+    /// The alerts' states that the store holds, or is about to.
+    saved: BTreeMap<AlertId, AlertState>,
+    policy: Policy,
+    /// Advises in place of the policy.
+    adviser: Option<Adviser>,
     orders: Orders,
     publisher: Publisher,
     stepped_ms: u64,
-    /// The last tick that passed in a pause. No word is given until it has been cut.
-    slept_through: Tick,
 }
 
 impl Leader {
-    /// A candidate for `term`. `last_view` is the last word of the leader before it.
+    /// A candidate for `term`. `last_view` is the last read lease of the leader before it.
     pub fn new(
         now: Now,
         me: CoordinatorId,
@@ -90,16 +89,16 @@ impl Leader {
             schedule: Schedule::new(stored.rules.set.lease_ms(), distance),
             sites: SiteTracker::new(now, stored, missing),
             liveness_check_ms: 0,
-            doubts: Doubts::default(),
-            watches: stored.rules.set.rules().iter().map(|rule| Watch::new(rule.clone(), None)).collect(),
-            beat: Tick(0),
-            purse: Purse::full(now),
+            running: Vec::new(),
+            scopes: Vec::new(),
+            saved: BTreeMap::clone(&stored.alerts),
+            policy: Policy::new(now),
+            adviser: None,
             orders: Orders::after(0, stored.rules.set.source()),
             publisher: Publisher::new(now, me, term, stored),
             stepped_ms: now.steady_ms,
-            slept_through: Tick(0),
         };
-        leader.cut_everything(now);
+        leader.lay_out(now);
         leader
     }
 
@@ -135,13 +134,15 @@ impl Leader {
                 stored.rules.set.digest(),
                 &stored.fleet,
             )
-            && assumed.marks == stored.marks;
+            && (&assumed.marks, &assumed.alerts) == (&stored.marks, &stored.alerts);
         if !unchanged || self.has_stood_too_long(now) {
-            *self = Self::new(now, self.me, self.term, self.schedule.distance, stored, last_view);
+            let fresh = Self::new(now, self.me, self.term, self.schedule.distance, stored, last_view);
+            *self = Self { adviser: self.adviser.take(), ..fresh };
         }
         self.claimed = true;
         self.sites.set_claimed(self.term);
         self.orders.announce();
+        self.drop_unclaimed_states(now);
     }
 
     /// The commit in flight is durable.
@@ -173,8 +174,8 @@ impl Leader {
 
     /// Whether no site is missing, and none is late for a cut.
     pub fn reaches_all_sites(&self, now: Now) -> bool {
-        let mut gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
-        self.doubts.missing.is_empty() && gatherings.all(|cut| now.steady_ms < cut.late_ms)
+        self.sites.members().all(|site| self.sites.is_present(site))
+            && self.late_sites(now, PATIENCE_MS).is_empty()
     }
 
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {
@@ -185,17 +186,24 @@ impl Leader {
         self.publisher.set_fleet(fleet);
     }
 
+    pub fn set_adviser(&mut self, adviser: Option<Adviser>) {
+        self.adviser = adviser;
+    }
+
+    /// Takes a cut for an operator, unless one is on its way. False if it cannot be afforded.
     pub fn request_cut(&mut self, now: Now, rule: &str) -> bool {
-        let Some(index) = self.watches.iter().position(|watch| watch.rule.name == rule) else { return false };
-        let (watch, tick) = (&self.watches[index], now.tick() - 1);
-        if watch.is_paced() || !watch.gatherings.is_empty() || watch.last_cut >= tick {
-            return true;
+        let Some(running) = self.running.iter_mut().find(|running| running.rule.name == rule) else {
+            return false;
+        };
+        let sites = running.watched.iter().map(|watched| self.scopes[watched.scope].present.len()).sum();
+        let is_affordable = self.policy.affords_cut(sites);
+        let mut wanted =
+            running.watched.iter_mut().filter(|watched| !watched.monitor.is_being_cut(now)).peekable();
+        let is_on_its_way = wanted.peek().is_none();
+        for watched in wanted.filter(|_| is_affordable) {
+            watched.monitor.ask(now, now.tick() - 1, &self.scopes[watched.scope].present);
         }
-        let affordable = self.affords(tick, Expense::Cut);
-        if affordable {
-            self.ask(now, index, tick);
-        }
-        affordable
+        is_on_its_way || is_affordable
     }
 
     pub fn step(&mut self, now: Now, outbox: &mut Outbox) {
@@ -205,10 +213,10 @@ impl Leader {
         }
         if now.steady_ms > std::mem::replace(&mut self.stepped_ms, now.steady_ms) + PAUSE_MS {
             // The cuts that were under way are stale, and it is not the sites that let their deadlines pass.
-            self.slept_through = now.tick() - 1;
-            self.watches.iter_mut().for_each(|watch| watch.gatherings.clear());
             self.sites.pardon(now);
-            self.cut_everything(now);
+            for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
+                watched.monitor.distrust(now, &self.scopes[watched.scope]);
+            }
         }
         let liveness_check = now.steady_ms >= self.liveness_check_ms;
         if liveness_check {
@@ -216,51 +224,16 @@ impl Leader {
         }
         // Nothing is decided for a fleet that the store may have replaced. Every rule is cut anew once that is known.
         if self.claimed && !self.publisher.is_changing_fleet() {
-            self.purse.refill(now, self.schedule);
-            self.decide(now, liveness_check);
-            self.plan(now);
+            self.check_sites(now, liveness_check);
+            self.judge(now);
+            self.take_advice(now, outbox);
         }
-        self.broadcast(now, outbox);
+        self.send_orders(now, outbox);
         if liveness_check {
             self.chase(now, outbox);
         }
         if self.claimed {
             self.publish(now, outbox);
-        }
-    }
-
-    /// Brings every rule's status up to date with the site tracker and the cuts.
-    fn decide(&mut self, now: Now, liveness_check: bool) {
-        if liveness_check {
-            self.lose_stragglers(now);
-        }
-        let sites_changed = self.sites.take_changed();
-        if liveness_check || sites_changed {
-            self.doubts = self.sites.doubts(now, self.sites.members());
-        }
-        for (index, watch) in self.watches.iter_mut().enumerate() {
-            let cut = watch.collect(&self.sites);
-            watch.stale |= sites_changed;
-            if let Some(outcome) = watch.outcome.as_mut().filter(|_| cut || sites_changed) {
-                outcome.narrow(&watch.rule.condition, &self.sites);
-            }
-            if (cut || liveness_check || sites_changed)
-                && let Some(status) = watch.judge(index, &self.doubts, now.tick() - 1, self.fleet.version)
-            {
-                self.publisher.push(now, &watch.rule.name, self.rules.version, status);
-            }
-        }
-    }
-
-    /// A site is missing once its lease has ended, or a cut has waited for it until the deadline.
-    fn lose_stragglers(&mut self, now: Now) {
-        let mut lost = self.sites.expire_leases(now);
-        let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
-        lost.extend(gatherings.filter(|cut| now.steady_ms >= cut.deadline_ms).flat_map(|cut| cut.awaited()));
-        for site in lost {
-            self.sites.lose(now, site);
-            let gatherings = self.watches.iter_mut().flat_map(|watch| &mut watch.gatherings);
-            gatherings.for_each(|gathering| gathering.settle(site, None));
         }
     }
 
@@ -275,23 +248,35 @@ impl Leader {
             self.schedule = Schedule::new(rules.set.lease_ms(), self.schedule.distance);
             self.rules = rules;
         }
-        let mut old = std::mem::take(&mut self.watches);
-        for rule in self.rules.set.rules() {
-            let unchanged = old.iter_mut().find(|watch| watch.rule.fingerprint == rule.fingerprint);
-            let said = unchanged.map(|watch| watch.said.take()).unwrap_or_else(|| {
-                let site = self.sites.members().next()?;
-                let reason = Reason::Incomplete(site, Caveat::Filling);
-                let status = Status::Uncertain { reason: reason.clone(), missing: Vec::new(), partial: None };
-                self.publisher.push(now, &rule.name, self.rules.version, status);
-                Some(Said::uncertain(reason))
-            });
-            self.watches.push(Watch::new(rule.clone(), said));
+        let mut old: BTreeMap<u64, RunningRule> =
+            self.running.drain(..).map(|old| (old.rule.fingerprint, old)).collect();
+        self.orders = Orders::after(self.orders.version(), self.rules.set.source());
+        self.lay_out(now);
+        for index in 0..self.running.len() {
+            match old.remove(&self.running[index].rule.fingerprint) {
+                Some(old) => {
+                    self.running[index].succeed(old).into_iter().for_each(|id| self.end_group(now, id))
+                }
+                None => self.introduce(now, index),
+            }
         }
-        self.orders = Orders::after(self.orders.version, self.rules.set.source());
-        self.cut_everything(now);
+        self.drop_unclaimed_states(now);
     }
 
-    fn cut_everything(&mut self, now: Now) {
-        (0..self.watches.len()).for_each(|index| self.ask(now, index, now.tick() - 1));
+    /// Makes the monitors, and has each take a cut.
+    fn lay_out(&mut self, now: Now) {
+        (self.running, self.scopes) =
+            rules::lay_out(&self.rules.set, &self.fleet, self.schedule, &self.saved);
+        self.policy.set_sites(self.fleet.members().count());
+        for scope in &mut self.scopes {
+            scope.refresh(now, &self.sites);
+        }
+        for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
+            watched.monitor.begin(now, &self.scopes[watched.scope]);
+        }
+    }
+
+    fn watched(&self) -> impl Iterator<Item = &Watched> {
+        self.running.iter().flat_map(|running| &running.watched)
     }
 }

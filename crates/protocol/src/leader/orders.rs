@@ -1,67 +1,97 @@
-//! Sending the plan to sites: to all when it changes, and again to any that is late.
+//! Sending orders: to the sites that are asked for something, and again to any that is late.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Leader;
-use crate::message::{Order, RuleIndex, ToSite};
+use super::rules::Watched;
+use crate::message::{Ask, Directive, Order, ToSite};
+use crate::monitor::Method;
 use crate::outbox::Outbox;
 use crate::timing::PATIENCE_MS;
-use crate::{Now, SiteId, Tick};
+use crate::{Now, SiteId};
 
-/// The version of the plan, and what its next order will ask for.
+/// The version of the plan, and the orders that are being drawn up.
 #[derive(Debug)]
 pub(super) struct Orders {
-    pub version: u64,
+    version: u64,
+    /// The first version under the present rules and fleet. A site that is further behind is sent the whole plan.
+    first_version: u64,
     /// The running rules' source, shared by every order that carries it.
     source: Arc<str>,
-    /// Some while an order is being drawn up.
-    asks: Option<Vec<(Tick, RuleIndex)>>,
+    drafts: BTreeMap<SiteId, Vec<Ask>>,
+    /// Whether every site is to get an order, even one that asks for nothing.
+    is_for_all: bool,
 }
 
 impl Orders {
     /// A plan that starts from nothing after `version`, and is about to be sent.
     pub fn after(version: u64, source: &str) -> Self {
-        Self { version, source: source.into(), asks: Some(Vec::new()) }
+        Self {
+            version,
+            first_version: version + 1,
+            source: source.into(),
+            drafts: BTreeMap::new(),
+            is_for_all: true,
+        }
     }
 
-    /// The version that the order being drawn up will have.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The version that the orders being drawn up will have.
     pub fn next_version(&self) -> u64 {
         self.version + 1
     }
 
-    pub fn ask(&mut self, tick: Tick, rule: RuleIndex) {
-        self.asks.get_or_insert_default().push((tick, rule));
+    /// The asks of the order that a site is about to get.
+    pub fn draft(&mut self, site: SiteId) -> &mut Vec<Ask> {
+        self.drafts.entry(site).or_default()
     }
 
-    /// Sends an order even if it asks for nothing.
+    /// Sends every site an order.
     pub fn announce(&mut self) {
-        self.asks.get_or_insert_default();
+        self.is_for_all = true;
     }
 }
 
 impl Leader {
-    /// Sends the order that has been drawn up, if there is one.
-    pub(super) fn broadcast(&mut self, now: Now, outbox: &mut Outbox) {
-        let Some(asks) = self.orders.asks.take() else { return };
-        self.orders.version += 1;
-        self.purse.spend(1.0);
-        // A site confirms the order when it answers, which may not be until the tick that is asked for ends.
-        let wait_ms = asks.iter().map(|(tick, _)| tick.end_ms().saturating_sub(now.unix_ms)).min();
-        let confirm_by_ms = now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS;
-        for site in self.sites.members().collect::<Vec<_>>() {
-            self.sites.require(site, self.orders.version, confirm_by_ms);
+    /// Sends the orders that have been drawn up, if there are any.
+    pub(super) fn send_orders(&mut self, now: Now, outbox: &mut Outbox) {
+        for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
+            let (rule, aim) = (watched.rule, watched.aim.take());
+            for (site, tick) in watched.monitor.take_asks() {
+                self.orders.draft(site).push(Ask { tick, rule, aim });
+            }
+        }
+        if std::mem::take(&mut self.orders.is_for_all) {
+            self.sites.members().for_each(|site| _ = self.orders.draft(site));
+        }
+        let drafts = std::mem::take(&mut self.orders.drafts);
+        self.orders.version += u64::from(!drafts.is_empty());
+        for (site, asks) in drafts {
+            // A site confirms the order when it answers, which may not be until the tick that is asked for ends.
+            let wait_ms = asks.iter().map(|ask| ask.tick.end_ms().saturating_sub(now.unix_ms)).min();
+            self.sites.require(site, self.orders.version, now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS);
             if self.sites.is_attending(site) {
-                let order = Order { probe: asks.is_empty(), ..self.order_for(site, asks.clone()) };
+                self.policy.spend(1);
+                let order = Order { probe: asks.is_empty(), ..self.order_for(site, asks) };
                 outbox.send(site, self.sites.addressee(site).via, ToSite::Order(order));
             }
         }
     }
 
-    /// Probes, on every route, the sites that owe a heartbeat, a confirmation or a part of a cut.
+    /// The sites that have owed the leader their sums for this long.
+    pub(super) fn late_sites(&self, now: Now, late_ms: u64) -> Vec<SiteId> {
+        let cuts = self.watched().flat_map(|watched| watched.monitor.pending().values());
+        let awaited = cuts.flat_map(|cut| cut.awaited());
+        awaited.filter(|(_, since_ms)| now.steady_ms >= since_ms + late_ms).map(|(site, _)| site).collect()
+    }
+
+    /// Probes, on every route, the sites that owe a heartbeat, a confirmation or their sums.
     pub(super) fn chase(&mut self, now: Now, outbox: &mut Outbox) {
-        let gatherings = self.watches.iter().flat_map(|watch| &watch.gatherings);
-        let late_cuts = gatherings.filter(|gathering| now.steady_ms >= gathering.late_ms);
-        for site in self.sites.due_probes(now, late_cuts.flat_map(|gathering| gathering.awaited())) {
+        for site in self.sites.due_probes(now, self.late_sites(now, PATIENCE_MS)) {
             outbox.send_everywhere(site, self.probe(now, site));
         }
     }
@@ -69,28 +99,43 @@ impl Leader {
     /// An order that brings one site up to date, whatever it has missed, and has it say where it stands.
     pub(super) fn probe(&mut self, now: Now, site: SiteId) -> ToSite {
         self.sites.probe_sent(now, site);
-        let owed = self.watches.iter().enumerate().flat_map(|(index, watch)| {
-            let awaiting = watch.gatherings.iter().filter(move |gathering| gathering.awaits(site));
-            awaiting.map(move |gathering| (gathering.tick, index))
+        let owed = self.watched_at(site).flat_map(|watched| {
+            let awaiting = watched.monitor.pending().iter().filter(move |(_, cut)| cut.awaits(site));
+            awaiting.map(|(tick, _)| Ask { tick: *tick, rule: watched.rule, aim: None })
         });
         ToSite::Order(Order { probe: true, ..self.order_for(site, owed.collect()) })
     }
 
-    fn order_for(&self, site: SiteId, asks: Vec<(Tick, RuleIndex)>) -> Order {
+    /// The monitors that a site counts for: at most one for each rule.
+    pub(super) fn watched_at(&self, site: SiteId) -> impl Iterator<Item = &Watched> {
+        self.running
+            .iter()
+            .filter_map(move |running| running.watched.get(running.place_of(site, &self.scopes)?))
+    }
+
+    fn order_for(&self, site: SiteId, asks: Vec<Ask>) -> Order {
         let addressee = self.sites.addressee(site);
-        let rules_digest = self.rules.set.digest();
-        let changed = self.watches.iter().enumerate().filter(|(_, watch)| watch.version > addressee.version);
+        let since = if addressee.version < self.orders.first_version { 0 } else { addressee.version };
+        let directive = |watched: &Watched| match watched.monitor.method() {
+            Method::Unset => None,
+            Method::Push => Some((watched.rule, Directive::Push)),
+            Method::Floors(proof) => {
+                Some((watched.rule, Directive::Watch(proof.reference().clone(), proof.share_of(site))))
+            }
+        };
         Order {
             leader: self.me,
             term: self.term,
             claimed: self.claimed,
             distance: self.schedule.distance,
-            rules_digest,
+            rules_digest: self.rules.set.digest(),
             rules: (self.claimed && addressee.needs_rules).then(|| self.orders.source.clone()),
             version: self.orders.version,
-            since: addressee.version,
-            directives: changed
-                .filter_map(|(index, watch)| Some((index, watch.directive_for(site)?)))
+            since,
+            directives: self
+                .watched_at(site)
+                .filter(|watched| watched.version > since)
+                .filter_map(directive)
                 .collect(),
             asks,
             probe: false,

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use super::Leader;
-use super::watch::Watch;
+use super::rules::RunningRule;
+use crate::monitor::{Method, Scope};
 use crate::outbox::Outbox;
+use crate::policy::Tuner;
 use crate::publish::Snapshot;
-use crate::sites::{Doubts, SiteTracker};
-use crate::{Mode, Now, RuleView, SiteView, Term, Tick, View};
+use crate::sites::SiteTracker;
+use crate::{Mode, Now, Point, RuleView, SiteId, SiteView, Term, Tick, View};
 
 impl Leader {
     pub(crate) fn view(&self, now: Now) -> Option<Arc<View>> {
@@ -27,8 +29,10 @@ impl Leader {
     }
 
     pub(crate) fn sites(&self, now: Now) -> Vec<SiteView> {
-        let records =
-            |site| self.watches.iter().map(|watch| watch.records_of(site) as u64).max().unwrap_or(0);
+        let records = |site| {
+            let counts = self.watched_at(site).map(|watched| Tuner::records_of(&watched.monitor, site));
+            counts.max().and_then(|count| u64::try_from(count).ok()).unwrap_or(0)
+        };
         self.sites.views(now, records)
     }
 
@@ -36,42 +40,50 @@ impl Leader {
         if self.sites.take_urgent_marks() {
             self.publisher.save_marks_now();
         }
-        let snapshot = || snapshot(&self.watches, &self.sites, &self.doubts, self.slept_through);
+        let snapshot = || snapshot(now, &self.running, &self.scopes, &self.sites);
         self.publisher.step(now, outbox, || self.sites.marks(), snapshot);
     }
 }
 
-/// All that has been decided so far. None until every rule has a status in this term,
-/// and none after a pause until every rule has been cut again.
-fn snapshot(
-    watches: &[Watch],
-    sites: &SiteTracker,
-    doubts: &Doubts,
-    slept_through: Tick,
-) -> Option<Snapshot> {
-    if watches.iter().flat_map(|watch| &watch.gatherings).any(|cut| cut.tick <= slept_through) {
+/// All that has been decided so far, and until when it may be served: no longer than any site's lease, nor than any
+/// rule's deadline after the last tick that is covered. None while some rule has no status, or no cover at all.
+fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTracker) -> Option<Snapshot> {
+    let mut valid_until_ms = sites.lease_end_ms(sites.members()).unwrap_or(u64::MAX);
+    for watched in running.iter().flat_map(|running| &running.watched) {
+        let left_ms = watched.monitor.valid_until_unix_ms()?.saturating_sub(now.unix_ms);
+        valid_until_ms = valid_until_ms.min(now.steady_ms + left_ms);
+    }
+    let checked = |scope: &Scope| sites.checked_through(scope.present.iter().copied()).unwrap_or_default();
+    let checked: Vec<Tick> = scopes.iter().map(checked).collect();
+    let rules = running.iter().map(|running| rule_view(running, scopes, &checked)).collect::<Option<_>>()?;
+    let missing = sites.members().filter(|site| !sites.is_present(*site)).collect();
+    Some(Snapshot { missing, rules, valid_until_ms })
+}
+
+/// `checked` has, for each scope, the tick through which its sites have confirmed their checks.
+fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Option<RuleView> {
+    if running.own.as_ref().is_some_and(|own| !own.has_status()) {
         return None;
     }
-    let checked_through = sites.checked_through(sites.members()).unwrap_or_default();
-    let rules = watches.iter().map(|watch| {
-        Some(RuleView {
-            name: watch.rule.name.clone(),
-            missing: doubts.missing.clone(),
-            excluded: Vec::new(),
-            checked_through: watch
-                .outcome
-                .as_ref()
-                .map_or(checked_through, |cut| cut.tick.max(checked_through)),
-            reason: watch.said.as_ref()?.reason.clone(),
-            exact: watch.exact(),
-            estimate: watch.forecast.map(|forecast| forecast.seen),
-            mode: if watch.proof().is_some() { Mode::Zone } else { Mode::Paced },
-        })
-    });
-    let lease_end_ms = sites.lease_end_ms(sites.members());
-    Some(Snapshot {
-        missing: doubts.missing.clone(),
-        rules: rules.collect::<Option<_>>()?,
-        valid_until_ms: lease_end_ms.unwrap_or(u64::MAX),
+    let all = || running.watched.iter();
+    let list = |of: fn(&Scope) -> &[SiteId]| {
+        let mut sites: Vec<SiteId> = all().flat_map(|watched| of(&scopes[watched.scope])).copied().collect();
+        sites.sort_unstable();
+        sites
+    };
+    let checked_through =
+        all().map(|it| it.monitor.cut().map_or(Tick(0), |cut| cut.tick).max(checked[it.scope]));
+    let only = running.watched.first().filter(|_| running.own.is_none());
+    let cut = only.and_then(|only| only.monitor.cut()).filter(|cut| !cut.void);
+    let has_floors = all().all(|watched| matches!(watched.monitor.method(), Method::Floors(_)));
+    Some(RuleView {
+        name: running.rule.name.clone(),
+        missing: list(|scope| &scope.missing),
+        excluded: list(|scope| &scope.excluded),
+        checked_through: checked_through.min().unwrap_or_default(),
+        reason: all().find_map(|watched| watched.monitor.reason()).cloned(),
+        exact: cut.and_then(|cut| Some(Point { tick: cut.tick, value: cut.value.ok()? })),
+        estimate: only.and_then(|only| only.tuner.estimate()),
+        mode: if has_floors { Mode::Zone } else { Mode::Paced },
     })
 }

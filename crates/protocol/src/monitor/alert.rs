@@ -80,7 +80,7 @@ pub(crate) enum Cause {
 }
 
 impl Cause {
-    fn of(reason: &Reason) -> Self {
+    pub fn of(reason: &Reason) -> Self {
         match reason {
             Reason::DuplicateSite(_) => Self::Duplicate,
             Reason::Incomplete(..) => Self::Incomplete,
@@ -109,6 +109,11 @@ impl Alert {
         let fresh = AlertState { fingerprint: rule.fingerprint, ..AlertState::default() };
         let state = saved.filter(|state| state.fingerprint == rule.fingerprint).unwrap_or(fresh);
         Self { waits: Waits::of(rule, lease_ms), state, saved, same_sites: false, shown: None }
+    }
+
+    /// Goes on from the same alert as it was before a change of rules or fleet. Only the lease can differ.
+    pub fn succeed(&mut self, old: Self) {
+        *self = Self { waits: self.waits, ..old };
     }
 
     /// The alert over all of its sites, or else its partial finding.

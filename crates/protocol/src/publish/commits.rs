@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::store::{Commit, Fleet, Mark, Rules, Stored};
-use crate::{Change, Epoch, Group, Now, SiteId, Status, Term};
+use crate::store::{AlertState, Commit, Fleet, Mark, Rules, Stored};
+use crate::{AlertId, Change, Epoch, Now, SiteId, Status, Term};
+
+/// A change shares its cut with one of the last few, if they are equal. Looking further back would be quadratic.
+const SHARED_CUTS: usize = 64;
 
 /// How often marks are stored. Input that a site took within this time of a failover can be lost unnoticed.
 const MARKS_MS: u64 = 10_000;
@@ -45,23 +48,27 @@ impl Commits {
         }
     }
 
-    pub fn push(&mut self, now: Now, rule: &str, rules_version: u64, mut status: Status) {
+    pub fn push(&mut self, now: Now, id: AlertId, rules_version: u64, mut status: Status) {
         if let Some(decision) = status.decision_mut() {
-            let mut earlier = self.next.changes.iter().rev().filter_map(|change| change.status.decision());
-            if let Some(same) = earlier.find(|earlier| earlier.cut == decision.cut) {
+            let earlier = self.next.changes.iter().rev().filter_map(|change| change.status.decision());
+            if let Some(same) = earlier.take(SHARED_CUTS).find(|earlier| earlier.cut == decision.cut) {
                 decision.cut = same.cut.clone();
             }
         }
         self.epoch.0 += 1;
-        let rule = rule.to_owned();
+        let AlertId { rule, group } = id;
         self.next.changes.push(Change {
             epoch: self.epoch,
             rule,
-            group: Group::default(),
+            group,
             rules_version,
             at_unix_ms: now.unix_ms,
             status,
         });
+    }
+
+    pub fn set_alert(&mut self, id: AlertId, state: Option<AlertState>) {
+        self.next.alerts.push((id, state));
     }
 
     /// Returns the version that the rules will have.

@@ -16,9 +16,9 @@ use self::commits::Commits;
 pub(crate) use self::held::HeldLease;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
-use crate::store::{Commit, Fleet, Mark, Request, Stored};
+use crate::store::{AlertState, Commit, Fleet, Mark, Request, Stored};
 use crate::timing::{LEADER_HEARTBEAT_MS, READ_LEASE_MS};
-use crate::{CoordinatorId, Now, RuleView, SiteId, Status, Term, View};
+use crate::{AlertId, CoordinatorId, Now, RuleView, SiteId, Status, Term, View};
 
 /// What the leader knows beside the changes that it has pushed.
 #[derive(Debug)]
@@ -57,8 +57,13 @@ impl Publisher {
     }
 
     /// Gives a change of status the next epoch, and queues it for the store.
-    pub fn push(&mut self, now: Now, rule: &str, rules_version: u64, status: Status) {
-        self.commits.push(now, rule, rules_version, status);
+    pub fn push(&mut self, now: Now, id: AlertId, rules_version: u64, status: Status) {
+        self.commits.push(now, id, rules_version, status);
+    }
+
+    /// Queues an alert's state for the store, or its removal.
+    pub fn set_alert(&mut self, id: AlertId, state: Option<AlertState>) {
+        self.commits.set_alert(id, state);
     }
 
     /// Queues new rules for the store, and returns the version that they will have.

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use safezone_rules::Rule;
+use safezone_rules::{Rule, RuleSet};
 
-use crate::message::{RuleIndex, Sample};
+use crate::message::{Ask, RuleIndex, Sample};
 use crate::timing::Schedule;
 use crate::{Caveat, SealedTick, Tick};
 
@@ -41,15 +41,32 @@ impl History {
             ticks.binary_search_by_key(&tick, |sealed| sealed.tick).ok().map(|index| &ticks[index])
         })
     }
+
+    /// The first tick at hand that is not before `tick`.
+    pub fn first_from(&self, tick: Tick) -> Option<&SealedTick> {
+        [&self.older, &self.recent]
+            .into_iter()
+            .find_map(|ticks| ticks.get(ticks.partition_point(|sealed| sealed.tick < tick)))
+    }
+
+    /// The sums that were asked for. For a tick that is not at hand it gives zeros, and says that they are no use.
+    pub fn answer(&self, ask: Ask, rules: &RuleSet) -> Sample {
+        let Ask { tick, rule: index, .. } = ask;
+        let rule = &rules.rules()[index];
+        self.at(tick).map_or_else(|| unknown(tick, index, rule), |sealed| sample(sealed, index, rule))
+    }
 }
 
 /// One rule's part of a sealed tick. Ticks sealed before the rule came have zeros, and say so.
 pub(super) fn sample(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Sample {
-    let (span, sums) = match find(sealed, index, rule) {
-        Some(found) => (sealed.spans[found], sealed.sums[sealed.rules.rules()[found].range.clone()].to_vec()),
-        None => (None, vec![0; rule.range.len()]),
-    };
-    Sample { rule: index, tick: sealed.tick, span, sums, caveat: caveat(sealed, index, rule) }
+    let Some(found) = find(sealed, index, rule) else { return unknown(sealed.tick, index, rule) };
+    let (span, sums) = (sealed.spans[found], sealed.sums[sealed.rules.rules()[found].range.clone()].to_vec());
+    Sample { rule: index, tick: sealed.tick, span, sums, caveat: caveat(sealed, index, rule), promise: None }
+}
+
+fn unknown(tick: Tick, index: RuleIndex, rule: &Rule) -> Sample {
+    let sums = vec![0; rule.range.len()];
+    Sample { rule: index, tick, span: None, sums, caveat: Some(Caveat::Filling), promise: None }
 }
 
 /// Why a rule's sums at a sealed tick are incomplete, if they are.

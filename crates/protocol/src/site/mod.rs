@@ -1,28 +1,36 @@
 //! The site's side of the protocol.
 //!
-//! At each beat a site checks its floors. It sends one report if a floor broke, a rule is paced or a heartbeat
-//! is due, and is otherwise silent. Between beats it only answers.
+//! At each beat a site checks its floors. It sends one report if a floor broke, a rule is pushed or a heartbeat
+//! is due, and is otherwise silent. Between beats it answers, and raises an alarm at a sudden fall.
 
-mod duties;
-mod floor;
+mod constraint;
+mod forecast;
 mod history;
-mod outlook;
+mod plan;
+mod shape;
 mod uplink;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
-use self::duties::Duties;
 use self::history::History;
+use self::plan::SitePlan;
 use self::uplink::Uplink;
-use crate::message::{Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
+use crate::cadence::Cadence;
+use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
 use crate::timing::{Distance, Schedule};
 use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick};
 
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
 const MAX_ASK_AHEAD_TICKS: u64 = 50;
+
+/// A site earns one alarm in this many ticks…
+const ALARM_TICKS: u64 = 150;
+
+/// …and can save up this many.
+const ALARM_BURST: u64 = 3;
 
 /// What a site knows when its process starts.
 #[derive(Clone, Debug)]
@@ -59,14 +67,17 @@ pub enum Output {
 pub struct Site {
     process: Process,
     term: Term,
-    duties: Duties,
+    plan: SitePlan,
     history: History,
     uplink: Uplink,
     /// Sums to send once their tick is sealed, and to whom if not to the leader.
-    asks: BTreeSet<(Tick, RuleIndex, Option<CoordinatorId>)>,
+    asks: BTreeMap<(Tick, RuleIndex, Option<CoordinatorId>), Option<Aim>>,
     /// The last beat at which the floors were checked.
     checked: Tick,
     next_due: Tick,
+    /// The tick at which the site will have earned back the alarms that it has raised.
+    alarms_repaid: Tick,
+    last_alarm: Tick,
     /// The number of the last report.
     number: u64,
     reported_caveats: Vec<(RuleIndex, Caveat)>,
@@ -98,12 +109,14 @@ impl Site {
                 boot_position: boot.position,
             },
             term: boot.term,
-            duties: Duties::none(boot.rules, Distance::default()),
+            plan: SitePlan::none(boot.rules, Distance::default()),
             history: History::default(),
             uplink: Uplink::default(),
-            asks: BTreeSet::new(),
+            asks: BTreeMap::new(),
             checked: Tick(0),
             next_due: Tick(0),
+            alarms_repaid: Tick(0),
+            last_alarm: Tick(0),
             number: 0,
             reported_caveats: Vec::new(),
             outputs: VecDeque::new(),
@@ -113,11 +126,11 @@ impl Site {
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.
     pub fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
         let tick = sealed.tick;
-        self.history.push(sealed, self.duties.schedule);
-        let beat = self.duties.schedule.beat_at(tick);
+        self.history.push(sealed, self.plan.schedule);
+        let beat = self.plan.schedule.beat_at(tick);
         // Ticks that are replayed after a pause or a restart are history: only the latest beat matters.
-        let overtaken = self.duties.schedule.beat_at(now.tick() - 1) > beat + self.duties.schedule.beat_ticks;
-        let occasion = if beat > self.checked && !overtaken { self.on_beat(beat) } else { None };
+        let overtaken = self.plan.schedule.beat_at(now.tick() - 1) > beat + self.plan.schedule.beat_ticks;
+        let occasion = if overtaken { None } else { self.check(tick, beat) };
         self.answer(now, occasion);
     }
 
@@ -151,7 +164,7 @@ impl Site {
             ToSite::Order(order) if order.term < self.term => self.aside(from, Vec::new()),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),
             // A candidate needs to hear that it is not cut off, even from a site that cannot give it sums.
-            ToSite::Order(order) if order.rules_digest != self.duties.rules.digest() => {
+            ToSite::Order(order) if order.rules_digest != self.plan.rules.digest() => {
                 self.aside(from, Vec::new())
             }
             ToSite::Order(order) => {
@@ -180,57 +193,67 @@ impl Site {
 
     /// The version of the leader's plan that this site follows. Each order raises it, and it is 0 when a term begins.
     pub fn plan_version(&self) -> u64 {
-        self.duties.version
+        self.plan.version
     }
 
     /// The beats and heartbeats that the leader has set.
     pub fn schedule(&self) -> Schedule {
-        self.duties.schedule
+        self.plan.schedule
     }
 
-    /// Checks the floors, and decides whether this beat needs a report.
-    fn on_beat(&mut self, beat: Tick) -> Option<Occasion> {
-        self.checked = beat;
-        let sealed = self.history.at(beat).or(self.history.latest())?;
-        let news = self.duties.check(&self.history, sealed) | self.duties.anchor(&self.history, sealed);
-        let is_asked = self.asks.iter().any(|&(tick, _, to)| tick <= beat && to.is_none());
-        self.asks.extend(self.duties.paced.iter().map(|&rule| (beat, rule, None)));
-        let due = beat >= self.next_due || is_asked || !self.duties.paced.is_empty();
-        if !due && !news && self.caveats() == self.reported_caveats {
-            return None;
+    /// Checks the floors, and decides whether this tick needs a report.
+    fn check(&mut self, tick: Tick, beat: Tick) -> Option<Occasion> {
+        let is_beat = std::mem::replace(&mut self.checked, beat) < beat;
+        let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
+            || (is_beat && self.caveats() != self.reported_caveats)
+            || self.raises_alarm(tick, beat);
+        let is_asked = self.asks.keys().any(|&(asked, _, to)| asked <= tick && to.is_none());
+        let pushes = self.plan.take_pushes(&self.history);
+        let is_due = is_asked || !pushes.is_empty() || (is_beat && beat >= self.next_due);
+        for ask in pushes {
+            self.asks.entry((ask.tick, ask.rule, None)).or_default();
         }
-        self.next_due = beat + self.duties.schedule.heartbeat_ticks;
-        let next_report =
-            if self.duties.paced.is_empty() { self.next_due } else { beat + self.duties.schedule.beat_ticks };
-        self.duties.renew(&self.history, sealed, next_report);
-        Some(match (due, news || is_asked) {
-            (false, _) => Occasion::News,
-            (true, true) => Occasion::Due,
-            (true, false) => Occasion::Routine,
-        })
+        match (is_due, news || is_asked) {
+            (false, _) => news.then_some(Occasion::News),
+            (true, true) => Some(Occasion::Due),
+            (true, false) => Some(Occasion::Routine),
+        }
+    }
+
+    /// Whether a margin has fallen so far that the leader should not wait for the beat. There is at most one alarm
+    /// between two beats, and none from a site that speaks at every beat anyway: the bound on a storm relies on both.
+    fn raises_alarm(&mut self, tick: Tick, beat: Tick) -> bool {
+        let may = self.last_alarm < beat
+            && self.alarms_repaid <= tick + (ALARM_BURST - 1) * ALARM_TICKS
+            && !self.plan.speaks_at_every_beat(&self.history);
+        let raises = may && self.plan.check_for_alarm(&self.history);
+        if raises {
+            (self.last_alarm, self.alarms_repaid) = (tick, self.alarms_repaid.max(tick) + ALARM_TICKS);
+        }
+        raises
     }
 
     fn follow(&mut self, now: Now, from: CoordinatorId, order: &Order) {
         // A process that started within the term has yet to learn its beat.
-        if order.term > self.term || order.distance != self.duties.schedule.distance {
+        if order.term > self.term || order.distance != self.plan.schedule.distance {
             self.term = order.term;
             self.outputs.push_back(Output::SaveTerm(order.term));
-            self.start_over(self.duties.rules.clone(), order.distance);
+            self.start_over(self.plan.rules.clone(), order.distance);
         }
         self.uplink.leader = Some(order.leader);
         self.uplink.heard(now, from);
-        if order.rules_digest != self.duties.rules.digest() && order.version > self.duties.version {
+        if order.rules_digest != self.plan.rules.digest() && order.version > self.plan.version {
             self.install(order);
         }
         if let Some(repair) = order.repair.filter(|repair| repair.incarnation == self.process.incarnation) {
             self.outputs.extend(repair.lost_through.map(Output::NoteLoss));
             self.outputs.extend(repair.renew.map(Output::RenewLog));
         }
-        if order.rules_digest == self.duties.rules.digest() {
-            self.duties.adopt(order);
+        if order.rules_digest == self.plan.rules.digest() {
+            self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
         }
-        if order.probe || self.duties.version < order.version {
+        if order.probe || self.plan.version < order.version {
             self.uplink.probed(now);
             self.report(now, Occasion::Probed, &[from]);
         }
@@ -247,39 +270,34 @@ impl Site {
     }
 
     fn start_over(&mut self, rules: Arc<RuleSet>, distance: Distance) {
-        self.duties = Duties::none(rules, distance);
+        self.plan = SitePlan::none(rules, distance);
         self.asks.clear();
-        let schedule = self.duties.schedule;
+        let schedule = self.plan.schedule;
         self.next_due = schedule.beat_at(self.next_due.min(self.checked + schedule.heartbeat_ticks));
     }
 
     fn note_asks(&mut self, now: Now, order: &Order, to: Option<CoordinatorId>) {
-        let rules = &self.duties.rules;
-        let answerable = |&&(tick, rule): &&(Tick, RuleIndex)| {
-            order.rules_digest == rules.digest()
-                && rule < rules.rules().len()
-                && tick <= now.tick() + MAX_ASK_AHEAD_TICKS
+        let rules = &self.plan.rules;
+        let last = now.tick() + MAX_ASK_AHEAD_TICKS + self.plan.schedule.heartbeat_ticks;
+        let answerable = |ask: &&Ask| {
+            order.rules_digest == rules.digest() && ask.rule < rules.rules().len() && ask.tick <= last
         };
-        self.asks.extend(order.asks.iter().filter(answerable).map(|&(tick, rule)| (tick, rule, to)));
+        self.asks.extend(order.asks.iter().filter(answerable).map(|ask| ((ask.tick, ask.rule, to), ask.aim)));
     }
 
     /// Sends what has been asked for and is sealed, together with the report that `occasion` calls for.
     fn answer(&mut self, now: Now, occasion: Option<Occasion>) {
         let Some(through) = self.history.latest().map(|sealed| sealed.tick) else { return };
         let askers: BTreeSet<_> =
-            self.asks.iter().take_while(|ask| ask.0 <= through).map(|ask| ask.2).collect();
+            self.asks.keys().take_while(|ask| ask.0 <= through).map(|ask| ask.2).collect();
         for &candidate in askers.iter().flatten() {
-            let samples = self.take_samples(Some(candidate));
+            let asks = self.take_asks(through, Some(candidate));
+            let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
             self.aside(candidate, samples);
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
             let links = if occasion == Occasion::Routine {
-                self.uplink.routine_links(
-                    now,
-                    self.checked,
-                    self.duties.schedule,
-                    self.duties.rules.lease_ms(),
-                )
+                self.uplink.routine_links(now, self.checked, self.plan.schedule, self.plan.rules.lease_ms())
             } else {
                 self.uplink.usual_links()
             };
@@ -295,21 +313,25 @@ impl Site {
     }
 
     fn send(&mut self, occasion: Occasion, links: &[CoordinatorId]) {
-        let Some(latest) = self.history.latest() else { return };
-        self.duties.anchor(&self.history, latest);
-        let samples = self.take_samples(None);
-        let Some(mut report) = self.facts(samples) else { return };
-        let first = !std::mem::replace(&mut self.duties.reported, true);
+        let Some(through) = self.history.latest().map(|sealed| sealed.tick) else { return };
+        let first = !std::mem::replace(&mut self.plan.reported, true);
         let complete = first || matches!(occasion, Occasion::Probed | Occasion::Doubt);
+        // A report that nobody is waiting for or confirms may be lost unnoticed, so it does not put the heartbeat off.
+        if matches!(occasion, Occasion::Routine | Occasion::Due | Occasion::News) {
+            self.next_due = Cadence::next_heartbeat(&self.plan.rules, self.plan.schedule, through);
+        }
+        self.plan.anchor(&self.history);
+        let asks = self.take_asks(through, None);
+        let samples = self.plan.take_samples(&self.history, &asks, self.next_due, complete);
+        let Some(mut report) = self.facts(samples) else { return };
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
         report.standing = Some(Standing {
             number: self.number,
             complete,
             wants_ack: matches!(occasion, Occasion::News | Occasion::Doubt),
-            version: self.duties.version,
+            version: self.plan.version,
             next_due: self.next_due,
-            floors: self.duties.take_floors(complete),
         });
         self.outputs.extend(links.iter().map(|&link| Output::Send(link, report.clone())));
     }
@@ -325,7 +347,7 @@ impl Site {
         Some(Report {
             process: self.process,
             term: self.term,
-            rules_digest: self.duties.rules.digest(),
+            rules_digest: self.plan.rules.digest(),
             through: latest.tick,
             log: latest.log,
             position: latest.position,
@@ -336,20 +358,15 @@ impl Site {
         })
     }
 
-    /// The sums that one asker is owed. A tick that is no longer at hand goes unanswered.
-    fn take_samples(&mut self, asker: Option<CoordinatorId>) -> Vec<Sample> {
-        let Some(latest) = self.history.latest() else { return Vec::new() };
-        let owed = self.asks.extract_if(.., |&(tick, _, to)| tick <= latest.tick && to == asker);
-        owed.filter_map(|(tick, rule, _)| {
-            let sealed = self.history.at(tick)?;
-            Some(Sample { tick, ..history::sample(sealed, rule, &self.duties.rules.rules()[rule]) })
-        })
-        .collect()
+    /// What one asker is owed, now that `through` is sealed.
+    fn take_asks(&mut self, through: Tick, asker: Option<CoordinatorId>) -> Vec<Ask> {
+        let owed = self.asks.extract_if(.., |&(tick, _, to), _| tick <= through && to == asker);
+        owed.map(|((tick, rule, _), aim)| Ask { tick, rule, aim }).collect()
     }
 
     fn caveats(&self) -> Vec<(RuleIndex, Caveat)> {
         let Some(latest) = self.history.latest() else { return Vec::new() };
-        let rules = self.duties.rules.rules().iter().enumerate();
+        let rules = self.plan.rules.rules().iter().enumerate();
         rules.filter_map(|(index, rule)| Some((index, history::caveat(latest, index, rule)?))).collect()
     }
 }

@@ -291,11 +291,6 @@ impl SiteTracker {
 
 /// Questions. Those that take `sites` are about any subset of the fleet, and pass over retired sites.
 impl SiteTracker {
-    /// One more than the highest site id.
-    pub fn len(&self) -> u32 {
-        u32::try_from(self.sites.len()).unwrap_or(u32::MAX)
-    }
-
     /// The sites that have not been retired.
     pub fn members(&self) -> impl Iterator<Item = SiteId> {
         self.matching(|_| true)

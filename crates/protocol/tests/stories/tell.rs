@@ -15,13 +15,18 @@ fn sentence(words: impl IntoIterator<Item = String>, otherwise: &str) -> String 
 }
 
 pub fn report(report: &Report) -> String {
-    let samples = report.samples.iter().map(|sample| format!("sums at {}", time(sample.tick)));
-    let floors = report.standing.iter().flat_map(|standing| &standing.floors);
-    let floors =
-        floors.map(|floor| format!("{} floor", if floor.course.is_some() { "sloping" } else { "flat" }));
+    let samples = report.samples.iter().map(|sample| {
+        let floors = match sample.promise.as_ref().map(|promise| &promise.floors[..]) {
+            None => "",
+            Some([floor]) if floor.slope == 0.0 => " with a flat floor",
+            Some([_]) => " with a sloping floor",
+            Some(_) => " with a floor for each side",
+        };
+        format!("sums at {}{floors}", time(sample.tick))
+    });
     let ack =
         report.standing.as_ref().filter(|standing| standing.wants_ack).map(|_| "please confirm".to_owned());
-    sentence(samples.chain(floors).chain(ack), "heartbeat")
+    sentence(samples.chain(ack), "heartbeat")
 }
 
 pub fn to_site(message: &ToSite) -> String {
@@ -31,10 +36,10 @@ pub fn to_site(message: &ToSite) -> String {
         _ => return "confirmed".to_owned(),
     };
     let directives = order.directives.iter().map(|(_, directive)| match directive {
-        Directive::Pace => "pace".to_owned(),
+        Directive::Push => "push".to_owned(),
         Directive::Watch(..) => "new reference".to_owned(),
     });
-    let asks = order.asks.iter().map(|(tick, _)| format!("send sums at {}", time(*tick)));
+    let asks = order.asks.iter().map(|ask| format!("send sums at {}", time(ask.tick)));
     sentence(order.probe.then(|| "probe".to_owned()).into_iter().chain(directives).chain(asks), "order")
 }
 

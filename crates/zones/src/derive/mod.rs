@@ -15,7 +15,7 @@ use crate::builder::Builder;
 use crate::convex::{Convex, Linear};
 use crate::interval::Interval;
 use crate::smooth::{self, Bound};
-use crate::{Binary, Condition, Expr, Finding, Limit, Statistic, Undefined, Zone};
+use crate::{Binary, Condition, Expr, Finding, Limit, Side, Statistic, Undefined, Zone};
 
 /// At the reference a guard is worth twice the slack, plus this part of the value's scale. Much less, and it
 /// would hide a site's ordinary gains. Much more, and it would punish a site whose traffic collapses.
@@ -31,9 +31,8 @@ struct Goal {
 }
 
 impl Goal {
-    /// The limit moves one step toward the value, so that rounding cannot carry a value onto it.
-    fn new(limit: f64, value: f64) -> Self {
-        let above = value > limit;
+    /// The limit moves one step toward the goal's side, so that rounding cannot carry a value onto it.
+    fn new(limit: f64, value: f64, above: bool) -> Self {
         Self { above, limit: if above { limit.next_up() } else { limit.next_down() }, value }
     }
 
@@ -81,10 +80,15 @@ pub(crate) fn zone(condition: &Condition, reference: &[i128]) -> Option<Zone> {
 
 /// Takes the bound on curvature as an argument, so that a test can show that a wrong one is caught.
 pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: Bound) -> Option<Zone> {
+    let zone = zone_for(condition, reference, condition.judge(reference).side()?, bound)?;
+    (zone.margin(1.0, &vec![0; reference.len()]) > 0.0).then_some(zone)
+}
+
+pub(crate) fn zone_for(condition: &Condition, reference: &[i128], side: Side, bound: Bound) -> Option<Zone> {
     let (least, statistic) = (condition.least_records(), &condition.statistic);
     let value = match condition.judge(reference) {
-        Finding::Safe(value) | Finding::Across(value) => value,
-        Finding::Undefined(Undefined::TooFewRecords) => {
+        Finding::Safe(value) | Finding::Across(value) if side != Side::TooFewRecords => value,
+        Finding::Undefined(Undefined::TooFewRecords) if side == Side::TooFewRecords => {
             let builder = Builder::new(reference, statistic, least.max(1) as f64);
             let risk = match condition.empty_divisor(reference) {
                 Some(index) if condition.count(reference) >= least.into() => builder.any_in(index),
@@ -92,10 +96,14 @@ pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: Bound)
             };
             return builder.finish(risk.into(), 1.0);
         }
-        Finding::Undefined(Undefined::NoVariance | Undefined::OutOfDomain) => return None,
+        _ => return None,
     };
-    let goal =
-        whole::goal(condition, reference, value).unwrap_or(Goal::new(condition.limit.threshold(), value));
+    let above = (side == Side::Across) == matches!(condition.limit, Limit::Above(_));
+    let goal = whole::goal(condition, reference, value, above).unwrap_or(Goal::new(
+        condition.limit.threshold(),
+        value,
+        above,
+    ));
     let records = condition.count(reference) as f64;
     let divisor = if statistic.is_per_record() { records } else { 1.0 };
     let mut builder = Builder::new(reference, statistic, divisor);
@@ -103,7 +111,7 @@ pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: Bound)
         builder.require(-builder.records_beyond(least) * (divisor / (records - least as f64 + 0.5)));
     }
     let risk = risk(&mut builder, statistic, goal, bound)?;
-    builder.finish(risk.function, 2.0 * goal.slack() + GUARD_WEIGHT * (goal.scale() + risk.spread))
+    Some(builder.build(risk.function, 2.0 * goal.slack() + GUARD_WEIGHT * (goal.scale() + risk.spread)))
 }
 
 fn risk(zone: &mut Builder, statistic: &Statistic, goal: Goal, bound: Bound) -> Option<Risk> {

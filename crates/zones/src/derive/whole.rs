@@ -11,7 +11,7 @@ const MAX_TOTAL: f64 = (1u64 << 50) as f64;
 
 /// The same goal with its limit halfway between the last total on one side and the first on the other.
 /// `None` unless the value is a rising, linear function of one total.
-pub(super) fn goal(condition: &Condition, reference: &[i128], value: f64) -> Option<Goal> {
+pub(super) fn goal(condition: &Condition, reference: &[i128], value: f64, above: bool) -> Option<Goal> {
     let Statistic::Totals { decimals, formula, .. } = &condition.statistic else { return None };
     let (total, factor, offset): (&Expr, _, _) =
         formula.as_rescaled().unwrap_or((formula, Interval::ONE, Interval::ZERO));
@@ -35,5 +35,5 @@ pub(super) fn goal(condition: &Condition, reference: &[i128], value: f64) -> Opt
         .filter_map(|total| value_at(total).zip(value_at(total + 1)))
         .find(|&(low, high)| !is_high(low) && is_high(high))?;
     let limit = low.midpoint(high);
-    (low < limit && limit < high).then_some(Goal { above: is_high(value), limit, value })
+    (low < limit && limit < high).then_some(Goal { above, limit, value })
 }

@@ -36,7 +36,8 @@ fn tear_before_crossing(ramp_at: f64) -> Option<Outcome> {
         let Some(standing) = &report.standing else { continue };
         terms.insert(report.term);
         broke_a_floor |= *sent_ms >= torn_ms && standing.wants_ack && !standing.complete;
-        references.extend(standing.floors.iter().map(|floor| (*site, floor.reference)));
+        references
+            .extend(report.samples.iter().filter_map(|it| Some((*site, it.promise.as_ref()?.reference))));
     }
     let is_same_leader = terms.iter().filter(|term| term.0 > 0).count() == 1;
     let newest = references.values().max()?;

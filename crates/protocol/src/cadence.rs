@@ -1,0 +1,79 @@
+//! The ticks at which a rule is judged, and how long a judgement lasts.
+
+use safezone_rules::{Rule, RuleSet};
+
+use crate::timing::{PROMISE_MS, Schedule};
+use crate::{Now, Tick};
+
+/// An order is sent this many ticks before the end of the tick that it asks for, so that sites have it when they seal.
+const LEAD_TICKS: u64 = 2;
+
+/// The furthest ahead that sums may be asked for.
+const MAX_AHEAD_TICKS: u64 = 50;
+
+/// A new leader asks for at most this many judged ticks that a wait has missed. Sites keep no more.
+const MISSED_TICKS: u64 = 3;
+
+/// When one rule is judged. Sites and the leader derive the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Cadence {
+    /// The rule is judged at every multiple of this: at each beat, or at each heartbeat if it is slow.
+    pub interval: u64,
+    /// Whether its `for` is a lease or more. It then needs no message beyond the heartbeats.
+    pub is_slow: bool,
+    /// How long after the end of the last judged tick a status may be served.
+    pub deadline_ms: u64,
+}
+
+impl Cadence {
+    pub fn of(rule: &Rule, lease_ms: u64, schedule: Schedule) -> Self {
+        if rule.for_ms >= lease_ms {
+            Self {
+                interval: schedule.heartbeat_ticks,
+                is_slow: true,
+                deadline_ms: PROMISE_MS.max(2 * lease_ms),
+            }
+        } else {
+            Self { interval: schedule.beat_ticks, is_slow: false, deadline_ms: PROMISE_MS }
+        }
+    }
+
+    /// The beat of the next heartbeat, for a site that reports now. With a slow rule, all sites' heartbeats fall
+    /// on the ticks at which it is judged. Otherwise each report puts the next heartbeat off.
+    pub fn next_heartbeat(rules: &RuleSet, schedule: Schedule, through: Tick) -> Tick {
+        let slow =
+            rules.rules().iter().map(|rule| Self::of(rule, rules.lease_ms(), schedule)).find(|it| it.is_slow);
+        slow.map_or(schedule.beat_at(through), |slow| slow.judged_at(through)) + schedule.heartbeat_ticks
+    }
+
+    /// The latest judged tick that is not after `tick`.
+    pub fn judged_at(self, tick: Tick) -> Tick {
+        tick - tick.0 % self.interval
+    }
+
+    /// The last tick that it is time to send an order for.
+    pub fn horizon(now: Now) -> Tick {
+        now.tick() + (LEAD_TICKS - 1)
+    }
+
+    /// The judged tick that is being dealt with: the coming one, until just before the next.
+    pub fn coming(self, now: Now) -> Tick {
+        self.judged_at(Self::horizon(now))
+    }
+
+    /// Whether every site can be counted on to answer for a tick: it still has it, or soon will.
+    pub fn can_ask_for(self, now: Now, tick: Tick) -> bool {
+        (self.judged_at(now.tick() - 1)..=now.tick() + MAX_AHEAD_TICKS).contains(&tick)
+    }
+
+    /// The tick of the cut that ends a wait which is over at `tick`. A slow rule waits for its heartbeat.
+    pub fn cut_for(self, tick: Tick) -> Tick {
+        if self.is_slow { self.judged_at(tick + (self.interval - 1)) } else { tick }
+    }
+
+    /// The last few judged ticks of a slow rule that lie after `seen` and before `ended`.
+    pub fn missed(self, seen: Tick, ended: Tick) -> impl Iterator<Item = Tick> {
+        let ticks = (0..MISSED_TICKS).rev().map(move |back| self.judged_at(ended) - back * self.interval);
+        ticks.filter(move |tick| self.is_slow && seen < *tick && *tick < ended)
+    }
+}

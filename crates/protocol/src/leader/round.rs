@@ -1,0 +1,184 @@
+//! The part of a step that concerns statuses: the sites, the kernel's judgement, and the policy's advice.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::Leader;
+use super::grouped::Summary;
+use super::orders::Orders;
+use super::rules::Watched;
+use crate::advice::{Advice, Situation};
+use crate::message::Reference;
+use crate::monitor::{Method, Proof, Scope};
+use crate::outbox::Outbox;
+use crate::policy::Subject;
+use crate::store::AlertState;
+use crate::timing::CUT_DEADLINE_MS;
+use crate::{AlertId, Caveat, Cut, Decision, Event, Now, Reason, SiteId, Status};
+
+impl Leader {
+    /// A site is missing once its lease has ended, or it has owed its sums until the deadline.
+    pub(super) fn check_sites(&mut self, now: Now, liveness_check: bool) {
+        if liveness_check {
+            self.sites.expire_leases(now);
+            self.late_sites(now, CUT_DEADLINE_MS).into_iter().for_each(|site| self.sites.lose(now, site));
+        }
+        if !self.sites.take_changed() && !liveness_check {
+            return;
+        }
+        let changed: Vec<bool> =
+            self.scopes.iter_mut().map(|scope| scope.refresh(now, &self.sites)).collect();
+        for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
+            if changed[watched.scope] {
+                watched.monitor.sites_changed(&self.scopes[watched.scope]);
+                watched.tuner.note_sites_changed();
+            }
+        }
+    }
+
+    /// Steps every monitor, and queues what has changed for the store.
+    pub(super) fn judge(&mut self, now: Now) {
+        let (mut changes, mut states) = (Vec::new(), Vec::new());
+        for running in &mut self.running {
+            let mut news = Vec::new();
+            for (place, watched) in running.watched.iter_mut().enumerate() {
+                let status = watched.monitor.step(now, &self.scopes[watched.scope]);
+                news.extend(status.is_some().then_some(place));
+                // A grouped rule that has no sites has no group to speak of.
+                if running.own.is_none() || !watched.id.group.is_empty() {
+                    changes.extend(status.map(|status| (watched.id.clone(), status)));
+                    states.extend(watched.monitor.take_state().map(|state| (watched.id.clone(), state)));
+                }
+            }
+            let is_ready = running.watched.iter().all(|watched| watched.monitor.shown().is_some());
+            if let Some(own) = running.own.as_mut().filter(|_| is_ready) {
+                let summary = |(place, watched)| summary(watched, &self.scopes, news.contains(&place));
+                let summaries: Vec<Summary<'_>> = running.watched.iter().enumerate().map(summary).collect();
+                changes.extend(
+                    own.publish(&summaries).map(|status| (AlertId::of_rule(&running.rule.name), status)),
+                );
+            }
+        }
+        changes.into_iter().for_each(|(id, status)| self.publisher.push(now, id, self.rules.version, status));
+        states.into_iter().for_each(|(id, state)| self.save(id, state));
+    }
+
+    pub(super) fn take_advice(&mut self, now: Now, outbox: &mut Outbox) {
+        let advice = if let Some(adviser) = &self.adviser {
+            let advise = |watched: &Watched| {
+                let (rule, sites) = (watched.monitor.rule(), &self.scopes[watched.scope].present);
+                (adviser.0)(Situation { now, rule, sites, sums: &watched.monitor.cut()?.total })
+            };
+            self.watched().map(advise).collect()
+        } else {
+            let watched = self.running.iter_mut().flat_map(|running| &mut running.watched);
+            let mut subjects: Vec<Subject<'_>> = watched
+                .map(|it| Subject {
+                    monitor: &it.monitor,
+                    scope: &self.scopes[it.scope],
+                    tuner: &mut it.tuner,
+                })
+                .collect();
+            self.policy.advise(now, self.schedule, &mut subjects)
+        };
+        for (watched, advice) in self.running.iter_mut().flat_map(|running| &mut running.watched).zip(advice)
+        {
+            if let Some(advice) = advice {
+                follow(now, advice, watched, &self.scopes[watched.scope], &mut self.orders, outbox);
+            }
+        }
+    }
+
+    /// Gives a rule that has just been applied its first status.
+    pub(super) fn introduce(&mut self, now: Now, index: usize) {
+        let running = &mut self.running[index];
+        let reason = Reason::Incomplete(self.sites.members().next().unwrap_or_default(), Caveat::Filling);
+        for watched in &mut running.watched {
+            let status = watched.monitor.introduce(now, reason.clone());
+            if let Some(status) = status.filter(|_| running.own.is_none()) {
+                self.publisher.push(now, watched.id.clone(), self.rules.version, status);
+            }
+        }
+    }
+
+    /// Removes the stored states of alerts that are no more. A group that fired and has lost its sites is resolved.
+    pub(super) fn drop_unclaimed_states(&mut self, now: Now) {
+        let claimed: BTreeSet<&AlertId> = self.watched().map(|watched| &watched.id).collect();
+        let unclaimed = self.saved.iter().filter(|(id, _)| !claimed.contains(id));
+        for (id, state) in unclaimed.map(|(id, state)| (id.clone(), *state)).collect::<Vec<_>>() {
+            let is_running = self.running.iter().any(|running| running.rule.fingerprint == state.fingerprint);
+            if is_running && (state.whole.firing || state.partial.firing) {
+                self.end_group(now, id.clone());
+            }
+            self.save(id, None);
+        }
+    }
+
+    /// A group has no sites any more. It has no records, so it is not across.
+    pub(super) fn end_group(&mut self, now: Now, id: AlertId) {
+        let cut = Arc::new(Cut { tick: now.tick() - 1, fleet_version: self.fleet.version, ..Cut::default() });
+        self.publisher.push(
+            now,
+            id.clone(),
+            self.rules.version,
+            Status::Safe(Decision { cut, ..Decision::default() }),
+        );
+        self.save(id, None);
+    }
+
+    fn save(&mut self, id: AlertId, state: Option<AlertState>) {
+        let before = match state {
+            Some(state) => self.saved.insert(id.clone(), state),
+            None => self.saved.remove(&id),
+        };
+        if before != state {
+            self.publisher.set_alert(id, state);
+        }
+    }
+}
+
+/// Hands one piece of advice to the kernel.
+fn follow(
+    now: Now,
+    advice: Advice,
+    watched: &mut Watched,
+    scope: &Scope,
+    orders: &mut Orders,
+    outbox: &mut Outbox,
+) {
+    let tick = advice.tick();
+    if !watched.monitor.cadence().can_ask_for(now, tick) {
+        return;
+    }
+    let method = match advice {
+        Advice::Poll { mut sites, aim, .. } => {
+            sites.retain(|site: &SiteId| scope.present.binary_search(site).is_ok());
+            watched.aim = aim;
+            return watched.monitor.ask(now, tick, &sites);
+        }
+        Advice::Resync { sums, aims, shares, why, .. } => {
+            outbox.event(Event::Resync(watched.id.clone(), why));
+            Method::Floors(Proof::new(Reference::new(orders.next_version(), tick, sums, aims), shares))
+        }
+        Advice::Push { why, .. } => {
+            outbox.event(Event::Pushing(watched.id.clone(), why));
+            Method::Push
+        }
+    };
+    watched.monitor.set_method(now, tick, method, scope);
+    watched.version = orders.next_version();
+    // Sites that are away must confirm this version too, before they count again.
+    scope.members.iter().for_each(|site| _ = orders.draft(*site));
+}
+
+fn summary<'a>(watched: &'a Watched, scopes: &'a [Scope], is_news: bool) -> Summary<'a> {
+    let (monitor, scope) = (&watched.monitor, &scopes[watched.scope]);
+    let cut = monitor.cut().filter(|cut| !cut.void);
+    Summary {
+        reason: monitor.reason(),
+        missing: &scope.missing,
+        firing: monitor.is_firing() && !watched.id.group.is_empty(),
+        is_news,
+        cut: cut.map(|cut| Box::new(|| cut.inputs(scope)) as Box<dyn Fn() -> Arc<Cut>>),
+    }
+}

@@ -1,0 +1,120 @@
+//! The running rules: a monitor for each rule and each set of its sites.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_rules::{GroupBy, Rule, RuleSet};
+
+use super::grouped::GroupedRule;
+use crate::cadence::Cadence;
+use crate::message::{Aim, RuleIndex};
+use crate::monitor::alert::{Alert, Gist};
+use crate::monitor::{Monitor, Scope};
+use crate::policy::Tuner;
+use crate::store::{AlertState, Fleet};
+use crate::timing::Schedule;
+use crate::{AlertId, Group, SiteId};
+
+/// One rule over one scope: the kernel's monitor, and the policy's notes on it.
+#[derive(Debug)]
+pub(super) struct Watched {
+    pub id: AlertId,
+    pub rule: RuleIndex,
+    pub scope: usize,
+    pub monitor: Monitor,
+    pub tuner: Tuner,
+    /// The version of the plan that last set the monitor's method.
+    pub version: u64,
+    /// What the sites that are about to be polled should keep floors for.
+    pub aim: Option<Aim>,
+}
+
+/// One rule, and its monitors.
+#[derive(Debug)]
+pub(super) struct RunningRule {
+    pub rule: Arc<Rule>,
+    /// One, or one for each group of site labels.
+    pub watched: Vec<Watched>,
+    /// For each of the rule's sites, its place in `watched`. Empty if there is just one.
+    places: BTreeMap<SiteId, usize>,
+    /// The status of the rule itself, if it has groups.
+    pub own: Option<GroupedRule>,
+}
+
+impl RunningRule {
+    /// The monitor that a site counts for, if any.
+    pub fn place_of(&self, site: SiteId, scopes: &[Scope]) -> Option<usize> {
+        match &self.watched[..] {
+            [only] => scopes[only.scope].members.binary_search(&site).is_ok().then_some(0),
+            _ => self.places.get(&site).copied(),
+        }
+    }
+
+    /// Takes over the statuses of the same rule from before a change of rules or fleet. Returns the groups that
+    /// have no sites any more, and whose last status was not SAFE.
+    pub fn succeed(&mut self, old: Self) -> Vec<AlertId> {
+        self.own = old.own;
+        let mut ended = Vec::new();
+        for old in old.watched {
+            match self.watched.iter_mut().find(|watched| watched.id == old.id) {
+                Some(watched) => watched.monitor.succeed(old.monitor),
+                None if old.id.group.is_empty() || old.monitor.shown() == Some(Gist::Safe) => {}
+                None => ended.push(old.id),
+            }
+        }
+        ended
+    }
+}
+
+/// Lays out the monitors for a rule set and a fleet. `saved` holds the alerts' states in the store.
+pub(super) fn lay_out(
+    rules: &RuleSet,
+    fleet: &Arc<Fleet>,
+    schedule: Schedule,
+    saved: &BTreeMap<AlertId, AlertState>,
+) -> (Vec<RunningRule>, Vec<Scope>) {
+    let mut scopes: BTreeMap<Vec<SiteId>, usize> = BTreeMap::new();
+    let all_sums = rules.rules().iter().map(|rule| rule.range.len()).sum();
+    let lay_out_rule = |(index, rule): (RuleIndex, &Rule)| {
+        let (rule, groups) = (Arc::new(rule.clone()), partition(rule, fleet));
+        let cadence = Cadence::of(&rule, rules.lease_ms(), schedule);
+        let (mut places, mut watched, is_split) = (BTreeMap::new(), Vec::new(), groups.len() > 1);
+        for (place, (group, members)) in groups.into_iter().enumerate() {
+            places.extend(members.iter().filter(|_| is_split).map(|site| (*site, place)));
+            let next = scopes.len();
+            let scope = *scopes.entry(members).or_insert(next);
+            let id = AlertId { rule: rule.name.clone(), group };
+            let alert = Alert::new(&rule, rules.lease_ms(), saved.get(&id).copied());
+            let (monitor, tuner) =
+                (Monitor::new(rule.clone(), index, cadence, alert), Tuner::new(cadence, all_sums));
+            watched.push(Watched { id, rule: index, scope, monitor, tuner, version: 0, aim: None });
+        }
+        RunningRule { own: rule.is_grouped().then(GroupedRule::default), rule, watched, places }
+    };
+    let running = rules.rules().iter().enumerate().map(lay_out_rule).collect();
+    let mut scopes: Vec<Scope> =
+        scopes.into_iter().map(|(members, id)| Scope::new(id, fleet.clone(), members)).collect();
+    scopes.sort_by_key(|scope| scope.id);
+    (running, scopes)
+}
+
+/// A rule's sites, by the labels in its `by`. A site that lacks one of those does not count, just as a record that
+/// lacks a field does not. A rule with no sites gets one empty set, so that it still has a status.
+fn partition(rule: &Rule, fleet: &Fleet) -> BTreeMap<Group, Vec<SiteId>> {
+    let mut groups: BTreeMap<Group, Vec<SiteId>> = BTreeMap::new();
+    for (site, _) in fleet.members() {
+        let labels = &fleet.sites[site.index()].labels;
+        let label = |(entry, name): (&GroupBy, &String)| match entry {
+            GroupBy::SiteLabel(label) => Some(labels.get(label).map(|value| (name.clone(), value.clone()))),
+            GroupBy::Field(_) => None,
+        };
+        let group: Option<Vec<_>> = rule.by.iter().zip(&rule.by_names).filter_map(label).collect();
+        if let Some(group) = group.filter(|_| rule.sites.as_ref().is_none_or(|sites| sites.matches(labels))) {
+            groups.entry(Group(group)).or_default().push(site);
+        }
+    }
+    if groups.is_empty() {
+        groups.insert(Group::default(), Vec::new());
+    }
+    groups
+}

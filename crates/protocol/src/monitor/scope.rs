@@ -1,0 +1,64 @@
+//! A set of sites that alerts are about, and which of them are here.
+
+use std::sync::Arc;
+
+use safezone_rules::Rule;
+
+use crate::message::RuleIndex;
+use crate::sites::{Doubts, SiteTracker};
+use crate::store::Fleet;
+use crate::{Now, Reason, SiteId, Tick};
+
+/// The whole fleet, or the sites that a rule's `sites` and `by` select. All lists are sorted.
+#[derive(Debug)]
+pub(crate) struct Scope {
+    /// Its place among the leader's scopes. Rules over the same sites share one.
+    pub id: usize,
+    pub fleet: Arc<Fleet>,
+    /// Each member is present, missing or excluded.
+    pub members: Vec<SiteId>,
+    pub present: Vec<SiteId>,
+    pub missing: Vec<SiteId>,
+    /// The members that are away with an operator's leave.
+    pub excluded: Vec<SiteId>,
+    doubts: Doubts,
+}
+
+impl Scope {
+    pub fn new(id: usize, fleet: Arc<Fleet>, members: Vec<SiteId>) -> Self {
+        let (present, missing, excluded, doubts) = Default::default();
+        Self { id, fleet, members, present, missing, excluded, doubts }
+    }
+
+    /// Looks at the sites again. True if any has come or gone.
+    pub fn refresh(&mut self, now: Now, sites: &SiteTracker) -> bool {
+        let has_leave = |site: &SiteId| self.fleet.sites[site.index()].maintenance_at(now.unix_ms).is_some();
+        let (present, away): (Vec<SiteId>, Vec<SiteId>) =
+            self.members.iter().partition(|site| sites.is_present(**site));
+        let (excluded, missing): (Vec<SiteId>, Vec<SiteId>) = away.into_iter().partition(has_leave);
+        self.doubts = sites.doubts(now, present.iter().chain(&missing).copied());
+        let has_changed = present != self.present;
+        (self.present, self.missing, self.excluded) = (present, missing, excluded);
+        has_changed
+    }
+
+    /// Why no cut at `tick` could give a rule the status SAFE or FIRING.
+    pub fn doubt(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> Option<Reason> {
+        self.doubts.reason(index, rule.span_ticks(), tick)
+    }
+
+    /// A site whose lost input is still in a rule's window at `tick`.
+    pub fn lost_input(&self, rule: &Rule, tick: Tick) -> Option<SiteId> {
+        self.doubts.lost_input(rule.span_ticks(), tick)
+    }
+
+    /// Whether some site is still filling a rule's window from its log.
+    pub fn is_filling(&self, index: RuleIndex) -> bool {
+        self.doubts.is_filling(index)
+    }
+
+    /// Whether some site keeps dropping out.
+    pub fn is_flapping(&self) -> bool {
+        self.doubts.flapping.is_some()
+    }
+}

@@ -1,0 +1,75 @@
+//! The message budget, which bounds the traffic whatever the data do. docs/protocol.md has the argument.
+//!
+//! It is two token buckets, and every message is paid from both. Amounts are messages for each site.
+
+use super::tune;
+use crate::timing::Schedule;
+use crate::{Now, TICK_MS};
+
+/// Something to spend on. Each must leave enough for the steps back to pushing, at 2 a step.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Expense {
+    /// Pushing one rule leaves enough to push them all.
+    Pushing,
+    /// Having no rule pushed leaves enough for a beat at which every floor breaks, and then to push them all.
+    Floors,
+    /// A poll or a cut leaves a little more, so that it does not force pushing by itself.
+    Poll,
+    /// What only saves bytes or time, or may well be wasted, leaves enough for a few polls.
+    Optional,
+}
+
+#[derive(Debug)]
+struct TokenBucket {
+    balance: f64,
+    depth: f64,
+    income_per_beat: f64,
+}
+
+impl TokenBucket {
+    const fn full(depth: f64, income_per_beat: f64) -> Self {
+        Self { balance: depth, depth, income_per_beat }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct MessageBudget {
+    /// Bounds a burst. It refills quickly, so that a few costly beats do not keep a rule pushing for minutes.
+    burst: TokenBucket,
+    /// Bounds the average. Pushing costs 1 a beat, so even a fleet that pushes saves a little.
+    average: TokenBucket,
+    filled_ms: u64,
+}
+
+impl MessageBudget {
+    pub fn full(now: Now) -> Self {
+        let burst = TokenBucket::full(tune!(BURST, 10.5), 1.35);
+        let average = TokenBucket::full(tune!(DEPTH, 18.0), tune!(INCOME, 1.012));
+        Self { burst, average, filled_ms: now.steady_ms }
+    }
+
+    pub fn refill(&mut self, now: Now, schedule: Schedule) {
+        let elapsed_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.filled_ms, now.steady_ms));
+        let beats = elapsed_ms as f64 / (schedule.beat_ticks * TICK_MS) as f64;
+        for bucket in [&mut self.burst, &mut self.average] {
+            bucket.balance = (bucket.balance + beats * bucket.income_per_beat).min(bucket.depth);
+        }
+    }
+
+    /// Only what a fault or an operator forces can overdraw the budget, and that debt is forgiven.
+    pub fn spend(&mut self, amount: f64) {
+        for bucket in [&mut self.burst, &mut self.average] {
+            bucket.balance = (bucket.balance - amount).max(0.0);
+        }
+    }
+
+    pub fn affords(&self, amount: f64, expense: Expense) -> bool {
+        let (burst, average) = match expense {
+            Expense::Pushing => (2.0, 2.0),
+            Expense::Floors => (4.0, 4.0),
+            Expense::Poll => (4.5, tune!(POLL_LEFT, 7.0)),
+            Expense::Optional => (4.5, tune!(OPTIONAL_LEFT, 9.0)),
+        };
+        self.burst.balance - amount >= burst && self.average.balance - amount >= average
+    }
+}

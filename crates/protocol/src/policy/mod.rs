@@ -1,0 +1,170 @@
+//! Whom to ask and when: forecasts, polls, resyncs, pushing, and the budget that bounds them.
+//!
+//! All of this is economy. It reads the kernel and returns [`Advice`], and cannot change a status.
+
+mod budget;
+mod estimate;
+mod shares;
+mod tuner;
+
+use std::collections::BTreeMap;
+
+pub(crate) use self::budget::Expense;
+use self::budget::MessageBudget;
+pub(crate) use self::tuner::Tuner;
+use crate::advice::{Advice, Why};
+use crate::monitor::{Method, Monitor, Scope};
+use crate::timing::Schedule;
+use crate::{Now, Tick};
+
+macro_rules! tune {
+    ($name:ident, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
+        #[allow(clippy::disallowed_methods)]
+        *VALUE.get_or_init(|| {
+            std::env::var(stringify!($name)).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        })
+    }};
+}
+pub(crate) use tune;
+
+/// One monitor, as the policy sees it.
+pub(crate) struct Subject<'a> {
+    pub monitor: &'a Monitor,
+    pub scope: &'a Scope,
+    pub tuner: &'a mut Tuner,
+}
+
+impl Subject<'_> {
+    /// Whether its sites speak at every beat.
+    fn pushes_every_beat(&self) -> bool {
+        matches!(self.monitor.method(), Method::Push) && !self.monitor.cadence().is_slow
+    }
+}
+
+/// What all of a leader's monitors share.
+#[derive(Debug)]
+pub(crate) struct Policy {
+    budget: MessageBudget,
+    /// How many sites the fleet has, retired ones aside.
+    sites: usize,
+}
+
+/// The budget, less what has been asked for and not yet paid.
+pub(super) struct Funds<'a> {
+    budget: &'a MessageBudget,
+    sites: f64,
+    /// The part of the fleet that gets an order in this step.
+    ordered: f64,
+    /// The part of the fleet that owes an answer, at each tick. All rules share an answer.
+    answers: BTreeMap<Tick, f64>,
+}
+
+impl Funds<'_> {
+    /// Whether this many sites can be ordered to answer at a tick.
+    pub fn affords(&self, tick: Tick, sites: usize, expense: Expense) -> bool {
+        let part = sites as f64 / self.sites;
+        let owed = self.answers.get(&tick).copied().unwrap_or(0.0);
+        let cost = (self.ordered + part).min(1.0) + self.answers.values().sum::<f64>() + part.min(1.0 - owed);
+        self.budget.affords(cost, expense)
+    }
+
+    /// Whether every site gets an order in this step anyway.
+    pub fn orders_all(&self) -> bool {
+        self.ordered > 0.95
+    }
+
+    fn await_answers(&mut self, tick: Tick, sites: usize) {
+        let owed = self.answers.entry(tick).or_default();
+        *owed = (*owed + sites as f64 / self.sites).min(1.0);
+    }
+
+    fn commit(&mut self, advice: &Advice, scope: &Scope) {
+        let sites = if let Advice::Poll { sites, .. } = advice { sites.len() } else { scope.present.len() };
+        self.ordered = (self.ordered + sites as f64 / self.sites).min(1.0);
+        self.await_answers(advice.tick(), sites);
+    }
+}
+
+impl Policy {
+    pub fn new(now: Now) -> Self {
+        Self { budget: MessageBudget::full(now), sites: 0 }
+    }
+
+    pub fn set_sites(&mut self, sites: usize) {
+        self.sites = sites;
+    }
+
+    /// Pays for messages between the leader and sites.
+    pub fn spend(&mut self, messages: usize) {
+        self.budget.spend(messages as f64 / self.sites.max(1) as f64);
+    }
+
+    /// Whether an operator can have a cut of this many sites.
+    pub fn affords_cut(&self, sites: usize) -> bool {
+        self.budget.affords(2.0 * sites as f64 / self.sites.max(1) as f64, Expense::Poll)
+    }
+
+    /// The advice for each subject, if there is any.
+    pub fn advise(
+        &mut self,
+        now: Now,
+        schedule: Schedule,
+        subjects: &mut [Subject<'_>],
+    ) -> Vec<Option<Advice>> {
+        self.budget.refill(now, schedule);
+        let sites = self.sites.max(1) as f64;
+        let mut funds = Funds { budget: &self.budget, sites, ordered: 0.0, answers: BTreeMap::new() };
+        for (tick, cut) in subjects.iter().flat_map(|subject| subject.monitor.pending()) {
+            funds.await_answers(*tick, cut.awaited().len());
+        }
+        subjects.iter_mut().for_each(|subject| subject.tuner.observe(now, subject.monitor, subject.scope));
+
+        // Releasing a rule saves messages only if no other keeps the same sites pushing. Otherwise it saves bytes.
+        let mut pushing: BTreeMap<usize, bool> = BTreeMap::new();
+        for subject in subjects.iter().filter(|subject| subject.pushes_every_beat()) {
+            *pushing.entry(subject.scope.id).or_default() |= !subject.tuner.is_ready_for_floors();
+        }
+        let mut all: Vec<Option<Advice>> = Vec::with_capacity(subjects.len());
+        for subject in subjects.iter_mut() {
+            let is_pushing_anyway = pushing.get(&subject.scope.id) == Some(&true);
+            let advice = subject.tuner.advise(
+                now,
+                schedule,
+                subject.monitor,
+                subject.scope,
+                &funds,
+                is_pushing_anyway,
+            );
+            advice.iter().for_each(|advice| funds.commit(advice, subject.scope));
+            all.push(advice);
+        }
+        for (subject, advice) in subjects.iter_mut().zip(&mut all).filter(|(_, advice)| advice.is_none()) {
+            *advice = subject.tuner.share_an_order(now, subject.monitor, subject.scope, &funds);
+        }
+        self.stop_storm(now, subjects, &funds, &mut all);
+        all
+    }
+
+    /// Turns to pushing before the budget is spent, since that costs 1 a beat whatever the data do.
+    fn stop_storm(&self, now: Now, subjects: &[Subject<'_>], funds: &Funds<'_>, all: &mut [Option<Advice>]) {
+        if self.budget.affords(0.0, Expense::Floors) && funds.affords(now.tick(), 0, Expense::Pushing) {
+            return;
+        }
+        let is_last_resort = funds.ordered > 0.0 && !funds.affords(now.tick(), 0, Expense::Pushing);
+        // Broken floors cost two messages each, and a site that pushes any one rule reports them for nothing.
+        let mut worst: BTreeMap<usize, (f64, usize)> = BTreeMap::new();
+        for (index, subject) in subjects.iter().enumerate().filter(|(_, it)| !it.monitor.cadence().is_slow) {
+            let cost = if subject.pushes_every_beat() { f64::INFINITY } else { subject.tuner.waste() };
+            let entry = worst.entry(subject.scope.id).or_insert((cost, index));
+            *entry = if cost > entry.0 { (cost, index) } else { *entry };
+        }
+        for (index, (subject, advice)) in subjects.iter().zip(all).enumerate() {
+            let is_worst = worst.get(&subject.scope.id).is_some_and(|(_, worst)| *worst == index);
+            if (is_worst || is_last_resort) && !matches!(subject.monitor.method(), Method::Push) {
+                *advice =
+                    Some(Advice::Push { tick: subject.monitor.cadence().coming(now), why: Why::BudgetSpent });
+            }
+        }
+    }
+}

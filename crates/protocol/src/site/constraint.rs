@@ -1,0 +1,149 @@
+//! A site's local constraint for one rule: the floors that it has promised, and the check against them.
+//!
+//! All that safety needs of a site is here: it checks the floors that it last stated, against the base and the
+//! reference that it stated them with. Where the floors lie is up to [`super::shape`], and sets only the cost.
+
+use std::sync::Arc;
+
+use safezone_rules::Rule;
+
+use super::history::{History, sample};
+use super::shape::{Cause, Shaper};
+use crate::cadence::Cadence;
+use crate::message::{Aim, Goal, Reference, RuleIndex, Sample, Share};
+use crate::monitor::difference;
+use crate::timing::Schedule;
+use crate::{SealedTick, Tick};
+
+/// What a constraint needs to know of its rule and its site.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub index: RuleIndex,
+    pub rule: &'a Rule,
+    pub cadence: Cadence,
+    pub schedule: Schedule,
+    pub history: &'a History,
+}
+
+impl Context<'_> {
+    pub fn sample(&self, sealed: &SealedTick) -> Sample {
+        sample(sealed, self.index, self.rule)
+    }
+}
+
+/// A site's part of the reference.
+#[derive(Debug)]
+pub(super) struct Local {
+    pub reference: Arc<Reference>,
+    pub share: Share,
+}
+
+impl Local {
+    /// A lower bound on `φ(share · reference + drift)`.
+    pub fn margin(&self, rule: &Rule, goal: Goal, drift: &[i128]) -> f64 {
+        let zone = self.reference.zone_of(rule, goal);
+        zone.map_or(f64::NEG_INFINITY, |zone| zone.margin(self.share.fraction(), drift))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Constraint {
+    local: Local,
+    shaper: Shaper,
+    /// The sums that the floors were stated from, with the floors.
+    base: Sample,
+    /// Whether the leader has yet to be sent that.
+    unsent: bool,
+    /// The floors have held at every judged tick up to this one.
+    checked: Tick,
+}
+
+impl Constraint {
+    /// States the first floors under a reference.
+    pub fn new(local: Local, context: Context<'_>, start: &SealedTick) -> Self {
+        let mut shaper = Shaper::new(&local);
+        let base = Sample {
+            promise: Some(shaper.shape(&local, context, start, Cause::Routine)),
+            ..context.sample(start)
+        };
+        Self { local, shaper, base, unsent: true, checked: start.tick }
+    }
+
+    pub fn reference_version(&self) -> u64 {
+        self.local.reference.version
+    }
+
+    /// Checks the floors at a judged tick, unless that has been done. If one broke, states new ones and gives true.
+    pub fn check(&mut self, context: Context<'_>, judged: &SealedTick) -> bool {
+        if judged.tick <= self.checked {
+            return false;
+        }
+        self.checked = judged.tick;
+        let broke = self.rooms(context, judged).any(|(_, room)| room.is_nan() || room < 0.0);
+        if broke {
+            self.restate(context, judged, Cause::Break);
+        }
+        broke
+    }
+
+    /// Between judged ticks: if a margin has fallen far through its floor, states new floors and gives true.
+    pub fn check_for_alarm(&mut self, context: Context<'_>, sealed: &SealedTick) -> bool {
+        let Some(depth) = self.shaper.alarm_depth().filter(|_| sealed.tick > self.checked) else {
+            return false;
+        };
+        let fell = self.rooms(context, sealed).any(|(_, room)| room < -depth);
+        if fell {
+            self.restate(context, sealed, Cause::Alarm);
+        }
+        fell
+    }
+
+    /// States new floors from a tick that the leader has asked for, unless a later one has been checked.
+    pub fn answer(&mut self, context: Context<'_>, sealed: &SealedTick, aim: Option<Aim>) {
+        if sealed.tick > self.base.tick && sealed.tick >= self.checked {
+            self.shaper.note_movement(&self.local, context.rule, &self.drift(context, sealed));
+            self.shaper.aim_at(&self.local, aim);
+            self.state(context, sealed, Cause::Routine);
+        }
+    }
+
+    /// States new floors in a report that is going out anyway, if these are unlikely to last until the next one.
+    pub fn renew(&mut self, context: Context<'_>, judged: &SealedTick, next_report: Tick) {
+        let outlives = next_report.since(self.base.tick) > context.schedule.heartbeat_ticks;
+        if judged.tick > self.base.tick
+            && judged.tick == self.checked
+            && self.shaper.is_worn(self.rooms(context, judged), outlives)
+        {
+            self.restate(context, judged, Cause::Routine);
+        }
+    }
+
+    /// The floors for a report: if they are new, or if it is to hold them all.
+    pub fn take_base(&mut self, complete: bool) -> Option<Sample> {
+        (std::mem::take(&mut self.unsent) || complete).then(|| self.base.clone())
+    }
+
+    /// How far each margin is above its floor.
+    fn rooms(&self, context: Context<'_>, sealed: &SealedTick) -> impl Iterator<Item = (Goal, f64)> {
+        let (drift, tick) = (self.drift(context, sealed), sealed.tick);
+        let goals = self.base.promise.iter().flat_map(|promise| &promise.floors).map(|floor| floor.goal);
+        goals.filter_map(move |goal| {
+            Some((goal, self.local.margin(context.rule, goal, &drift) - self.base.floor_at(goal, tick)?))
+        })
+    }
+
+    fn drift(&self, context: Context<'_>, sealed: &SealedTick) -> Vec<i128> {
+        difference(&context.sample(sealed).sums, &self.base.sums)
+    }
+
+    fn restate(&mut self, context: Context<'_>, sealed: &SealedTick, cause: Cause) {
+        self.shaper.note_movement(&self.local, context.rule, &self.drift(context, sealed));
+        self.state(context, sealed, cause);
+    }
+
+    fn state(&mut self, context: Context<'_>, sealed: &SealedTick, cause: Cause) {
+        let promise = Some(self.shaper.shape(&self.local, context, sealed, cause));
+        (self.base, self.unsent, self.checked) =
+            (Sample { promise, ..context.sample(sealed) }, true, sealed.tick);
+    }
+}

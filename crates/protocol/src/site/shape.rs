@@ -1,0 +1,144 @@
+//! Where a site puts its floors.
+//!
+//! Any floor would be correct, since the site reports when it breaks. The choices here only set the cost:
+//! a floor that is too high breaks often, and one that is too low wastes the fleet's slack and draws polls.
+
+use safezone_rules::Rule;
+use safezone_zones::Side;
+
+use super::constraint::{Context, Local};
+use super::forecast::Forecast;
+use crate::SealedTick;
+use crate::message::{Aim, Floor, Goal, Promise};
+use crate::policy::tune;
+
+/// Why new floors are stated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// The leader asked, or the last ones were worn.
+    Routine,
+    /// One broke at a judged tick.
+    Break,
+    /// A margin fell far through one between beats.
+    Alarm,
+}
+
+/// One goal, as the site sees it.
+#[derive(Debug)]
+struct Outlook {
+    goal: Goal,
+    /// The site's part of the fleet's slack when it was last told.
+    told: f64,
+    /// How far its own margin has moved since.
+    moved: f64,
+}
+
+impl Outlook {
+    fn new(local: &Local, aim: Aim) -> Self {
+        Self { goal: aim.goal, told: f64::from(aim.slack) * local.share.fraction(), moved: 0.0 }
+    }
+
+    /// The site's part of the slack. Over the fleet these add up to about the real slack, so floors follow it
+    /// without anybody being told.
+    fn slack(&self) -> f64 {
+        (self.told + self.moved).max(tune!(LEAST, 0.5) * self.told).max(0.0)
+    }
+}
+
+/// Shapes one site's floors under one reference.
+#[derive(Debug)]
+pub(super) struct Shaper {
+    outlooks: Vec<Outlook>,
+    is_flat: bool,
+    alarm_depth: Option<f64>,
+}
+
+impl Shaper {
+    pub fn new(local: &Local) -> Self {
+        let outlooks = local.reference.aims.iter().map(|aim| Outlook::new(local, *aim)).collect();
+        Self { outlooks, is_flat: false, alarm_depth: None }
+    }
+
+    /// The leader has said which goal matters now, and how much slack there is.
+    pub fn aim_at(&mut self, local: &Local, aim: Option<Aim>) {
+        if let Some(aim) = aim {
+            self.outlooks = vec![Outlook::new(local, aim)];
+        }
+    }
+
+    /// The site is about to take a new base, `drift` away from the last.
+    pub fn note_movement(&mut self, local: &Local, rule: &Rule, drift: &[i128]) {
+        for outlook in &mut self.outlooks {
+            let moved = local.margin(rule, outlook.goal, drift)
+                - local.margin(rule, outlook.goal, &vec![0; drift.len()]);
+            outlook.moved += if moved.is_finite() { moved } else { 0.0 };
+        }
+    }
+
+    /// Floors from `sealed` on. After a sudden fall, they follow the last tick and not the last beat.
+    pub fn shape(
+        &mut self,
+        local: &Local,
+        context: Context<'_>,
+        sealed: &SealedTick,
+        cause: Cause,
+    ) -> Promise {
+        let horizon = context.schedule.heartbeat_ticks as f64;
+        let mut promise = Promise {
+            reference: local.reference.version,
+            floors: Vec::new(),
+            trend: 0.0,
+            broke: cause != Cause::Routine,
+        };
+        (self.is_flat, self.alarm_depth) = (true, None);
+        for outlook in &self.outlooks {
+            let Some(forecast) = Forecast::of(local, outlook.goal, context, sealed, cause == Cause::Alarm)
+            else {
+                continue;
+            };
+            let slack = outlook.slack();
+            let reach = (forecast.slope.abs() + forecast.error) * horizon;
+            let (depth, slope) = if reach <= tune!(FLAT_REACH, 0.28) * slack {
+                (tune!(FLAT, 0.4) * slack, 0.0)
+            } else {
+                let fall = (tune!(CAUTION, 3.0) * forecast.error).max(tune!(SPARE, 0.4) * slack / horizon);
+                (tune!(START, 0.06) * slack + tune!(STARTE, 0.0) * forecast.error, forecast.slope - fall)
+            };
+            let level = ((forecast.margin - depth) as f32).next_down();
+            promise.floors.push(Floor { goal: outlook.goal, level, slope: slope as f32 });
+            if slope != 0.0 {
+                self.is_flat = false;
+                let toward_firing =
+                    if outlook.goal.side == Side::Across { forecast.trend } else { -forecast.trend };
+                promise.trend = toward_firing as f32;
+            }
+            let is_quiet = forecast.error * horizon * tune!(QUIET, 2.0) < slack;
+            if outlook.goal.side == Side::Safe
+                && self.outlooks.len() == 1
+                && is_quiet
+                && !context.cadence.is_slow
+            {
+                self.alarm_depth = Some(tune!(ALARM, 0.2) * slack);
+            }
+        }
+        promise
+    }
+
+    /// How far through its floor a margin must fall for the site to speak between beats. None near the limit.
+    pub fn alarm_depth(&self) -> Option<f64> {
+        self.alarm_depth
+    }
+
+    /// Whether floors with this much room left should be stated afresh. `outlives` says whether they would be
+    /// older than a heartbeat at the next report, which is as long as a sloping floor is made for.
+    pub fn is_worn(&self, mut rooms: impl Iterator<Item = (Goal, f64)>, outlives: bool) -> bool {
+        if !self.is_flat {
+            return outlives;
+        }
+        rooms.any(|(goal, room)| {
+            let outlook = self.outlooks.iter().find(|outlook| outlook.goal == goal);
+            let room = outlook.map_or(0.0, |outlook| room / outlook.slack());
+            room < tune!(ROOM_LO, 0.24) || room > tune!(ROOM_HI, 1.2)
+        })
+    }
+}
