@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds a static `safezone` and a Debian package of it, and prints where they are.
 #
-#   scripts/package.sh                  into target/dist
+#   scripts/package.sh                  into target/packages
 #   scripts/package.sh BINARY FOLDER    packages a binary that is already built, as the tests do
 #
 # Needs Rust, a C compiler with a static libc (Debian's libc6-dev), and dpkg-deb.
@@ -15,9 +15,9 @@ case $# in
     target=$(rustc --print host-tuple)
     (cd "$root" && RUSTFLAGS="-C target-feature=+crt-static" \
         cargo build --locked --profile dist --target "$target" --target-dir target --bin safezone)
-    out=$root/target/dist
+    out=$root/target/packages
     binary=$out/safezone
-    install -D "$root/target/$target/dist/safezone" "$binary"
+    install -D "$root/target/$target/packages/safezone" "$binary"
     if readelf --dynamic "$binary" | grep NEEDED; then
         echo "$binary is not static: it needs the libraries above" >&2
         exit 1
