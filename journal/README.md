@@ -14,6 +14,7 @@ that each names. [docs/](../docs) says how things are now.
 |---|---|
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
+| [bad input](bad-input.md), [tail](tail.md) | Records that are flawed, late, refused or sent twice |
 | [costs](site-costs.md) | Processor, memory and disk |
 
 | The coordinator | |
@@ -25,5 +26,6 @@ that each names. [docs/](../docs) says how things are now.
 |---|---|
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
+| [packaging](packaging.md) | A static binary and a Debian package, and what CI tests of them |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |
 | [a host's record](test-bed-record.md), [full scale](full-scale.md) | 120 million records a second on 204 machines |

@@ -39,6 +39,9 @@ async fn a_backlog_is_answered_as_late_and_does_not_dilute_a_crossing() {
     let first = batch(&cluster).await;
     assert_eq!((first.accepted, first.late, first.rejected), (1, 99, 0));
     assert_eq!(status(&cluster, "FIRING").await["value"], 50.0);
+    let fleet_view = async || cluster.get(COORDINATOR, "/v1/sites").await;
+    let shows_it = async || fleet_view().await.filter(|fleet| fleet["sites"][0]["input"]["late"] == 99);
+    wait_until("the fleet view shows the late records", PATIENCE, shows_it).await.unwrap();
 
     cluster.restart(SITE).await.unwrap();
     assert_eq!(batch(&cluster).await, first);

@@ -98,3 +98,36 @@ async fn nginxs_own_format_is_read_compressed_and_a_backlog_in_it_is_late() {
     assert_eq!(window(&cluster).await, [3, 3 * 204]);
     children.into_iter().for_each(kill);
 }
+
+#[tokio::test]
+async fn a_batch_is_not_counted_again_after_a_downtime_that_outlasts_its_key() {
+    let site_flags = ["--audit-retention", "0s"].map(String::from).into();
+    let mut cluster =
+        Cluster::lay_out(Spec { site_flags, ..Spec::new(BINARY, format!("window = '1s'\n{CONFIG}"), 1) })
+            .unwrap();
+    let (log, state) = (cluster.dir().join("access.log"), cluster.dir().join("tail.json"));
+    fs::write(&log, "{\"x\": 1}\n".repeat(100)).unwrap();
+
+    // With the site down, the state stays as a kill just before the answer would leave it.
+    let tail = start_tail(&cluster);
+    let is_sending = async || fs::read_to_string(&state).ok().filter(|json| json.contains("\"number\":1"));
+    let sending = wait_until("a batch is chosen", PATIENCE, is_sending).await.unwrap();
+    cluster.restart(SITE).await.unwrap();
+    await_metric(&cluster, "idempotency_keys 1").await;
+    kill(tail);
+    fs::write(&state, sending).unwrap();
+    await_metric(&cluster, "idempotency_keys 0").await;
+
+    fs::write(&log, "{\"x\": 1}\n".repeat(101)).unwrap();
+    let tail = start_tail(&cluster);
+    await_metric(&cluster, "records_accepted_total 101").await;
+    kill(tail);
+}
+
+async fn await_metric(cluster: &Cluster, line: &str) {
+    let is_there = async || {
+        let metrics = cluster.http().get(format!("{}/metrics", cluster.url(SITE))).send().await.ok()?;
+        metrics.text().await.ok().filter(|text| text.contains(&format!("safezone_site_{line}\n")))
+    };
+    wait_until(line, PATIENCE, is_there).await.unwrap();
+}
