@@ -114,7 +114,7 @@ fn open_store(options: &Options, seed: Stored, security: &Security) -> anyhow::R
         let directory = options.data.as_ref().context("a lone coordinator needs --data")?;
         return Store::embedded(directory, seed, options.retention());
     }
-    let etcd = Etcd::new(&options.etcd, &options.etcd_prefix, &security.etcd_client().build()?);
+    let etcd = Etcd::new(&options.etcd, &options.etcd_prefix, security.etcd_client())?;
     Ok(Store::etcd(etcd, seed, options.retention()))
 }
 

@@ -10,6 +10,7 @@ use safezone_net::{machine_now, share_fleet_time};
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage};
 use safezone_protocol::store::{Fleet, Reply, Request, Stored};
+use safezone_protocol::timing::Distance;
 use safezone_protocol::{CoordinatorId, Event, Now, SiteId, View};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
@@ -43,6 +44,9 @@ pub enum Input {
 pub struct Standing {
     pub leader: Option<CoordinatorId>,
     pub view: Option<Arc<View>>,
+    /// The longest round trip between two coordinators, and its class.
+    pub round_trip_ms: u64,
+    pub distance: Distance,
 }
 
 /// How others reach the driver.
@@ -136,7 +140,13 @@ impl Driver {
         share_fleet_time(self.machine.now(machine_now()));
         self.carry_out();
         self.metrics.links.set(self.links.len() as i64);
-        let standing = Standing { leader: self.machine.leader(), view: self.machine.view(machine_now()) };
+        let (round_trip_ms, distance) = self.machine.distance();
+        let standing = Standing {
+            leader: self.machine.leader(),
+            view: self.machine.view(machine_now()),
+            round_trip_ms,
+            distance,
+        };
         self.mailbox.standing.send_if_modified(|last| {
             let changed = *last != standing;
             *last = standing;

@@ -1,6 +1,7 @@
 //! What a coordinator tells Prometheus, besides its link traffic.
 
 use std::fmt;
+use std::time::Duration;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -9,8 +10,9 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use safezone_net::now;
-use safezone_protocol::Tick;
+use safezone_protocol::{TICK_MS, Tick};
 
+use crate::driver::Standing;
 use crate::json::State;
 use crate::replica::{Replica, Vouched};
 
@@ -79,8 +81,30 @@ impl Collector for Scrape {
                 ConstGauge::<u64>::new(value).encode(encoder)?;
             }
         }
+        encode_distance(&replica.driver.standing.borrow().clone(), &mut encoder)?;
         replica.glance(|vouched| encode_rules(vouched, &mut encoder)).unwrap_or(Ok(()))
     }
+}
+
+fn encode_distance(standing: &Standing, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let beat_ticks = standing.distance.beat_ticks();
+    let gauges = [
+        (
+            "safezone_coordinator_round_trip_seconds",
+            "The longest round trip between two coordinators",
+            standing.round_trip_ms,
+        ),
+        ("safezone_beat_seconds", "The longest beat that this distance allows", beat_ticks * TICK_MS),
+        (
+            "safezone_worst_case_alert_seconds",
+            "How long an alert can take at this distance if the leader is lost",
+            standing.distance.worst_case_ms(beat_ticks),
+        ),
+    ];
+    gauges.into_iter().try_for_each(|(name, help, ms)| {
+        let encoder = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        ConstGauge::new(Duration::from_millis(ms).as_secs_f64()).encode(encoder)
+    })
 }
 
 fn encode_rules(vouched: &Vouched, encoder: &mut DescriptorEncoder) -> fmt::Result {

@@ -20,6 +20,10 @@ use crate::store::{LocalCopy, Store};
 /// How long a request waits for this replica to be able to vouch, before it gets a 503.
 const PATIENCE: Duration = Duration::from_millis(250);
 
+/// It waits this many round trips longer where coordinators are far apart. A linearizable read takes two, it may
+/// queue behind another, the copy may then have to catch up, and a lost packet is sent again.
+const PATIENCE_ROUND_TRIPS: u64 = 8;
+
 /// How long event streams outlive the leader's word. A failover within its budget ends none.
 const STREAM_GRACE: Duration = Duration::from_secs(2);
 
@@ -82,7 +86,7 @@ impl Replica {
     /// Reads what is no older than anything that any replica served before this call. Waits briefly for that,
     /// and for `read` to find what it wants.
     pub async fn vouch<T>(&self, read: impl Fn(&Vouched) -> Option<T>) -> Result<T, ApiError> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + self.patience();
         self.confirm().await?;
         let (mut standing, mut copy) = (self.driver.standing.clone(), self.store.watch_copy());
         loop {
@@ -105,10 +109,15 @@ impl Replica {
 
     /// Waits briefly until the copy holds everything that was committed before this call.
     pub async fn confirm(&self) -> Result<(), ApiError> {
-        let confirmed = tokio::time::timeout(PATIENCE, self.store.confirm()).await;
+        let confirmed = tokio::time::timeout(self.patience(), self.store.confirm()).await;
         confirmed.map_err(|_| {
             ApiError::unavailable("this replica cannot read the store; ask again, or ask another")
         })
+    }
+
+    fn patience(&self) -> Duration {
+        let extra_ms = self.driver.standing.borrow().distance.extra_ms();
+        PATIENCE + Duration::from_millis(PATIENCE_ROUND_TRIPS * extra_ms)
     }
 
     /// Keeps `in_touch` right.

@@ -66,8 +66,10 @@ pub enum Cause {
     StoreAbandoned,
     #[error("a site follows a later term, which the store may have forgotten")]
     SiteKnowsLaterTerm,
-    #[error("the store has lost commits of the last term; check whether etcd was restored or wiped")]
-    StoreWentBackward,
+    #[error(
+        "the store refused a commit: it has been restored or wiped, or is full, or the commit was too large"
+    )]
+    CommitRefused,
     #[error("a claim that this coordinator had withdrawn took effect, and has ended the last term")]
     WithdrawnClaimLanded,
     #[error("the last term has used up its epochs")]

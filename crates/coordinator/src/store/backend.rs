@@ -5,9 +5,13 @@ use safezone_protocol::Term;
 
 use super::record::{Packed, Stamp};
 
+/// The database will never take this write, as it is too large or the database is full. The reason has been logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rejected;
+
 /// A durable log of records, with a **head** that names the last one. It feeds the copy by itself.
 ///
-/// No method fails: each tries until it has an answer, or until its future is dropped. So each must be
+/// Each method tries until it has an answer, or until its future is dropped. So each must be
 /// harmless when repeated, and when it takes effect long after it was given up.
 #[async_trait]
 pub trait Backend: Send + Sync {
@@ -16,7 +20,7 @@ pub trait Backend: Send + Sync {
 
     /// Appends a record if the head is still `expected`. Gives the head afterward, which is `stamp` if this
     /// call or an earlier try succeeded.
-    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Stamp;
+    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected>;
 
     /// The records that it holds.
     async fn stamps(&self) -> Vec<Stamp>;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use safezone_protocol::Term;
 
-use super::backend::Backend;
+use super::backend::{Backend, Rejected};
 use super::copy::SharedCopy;
 use super::record::{Packed, Stamp};
 
@@ -104,13 +104,13 @@ impl Backend for Embedded {
         self.copy.stamp()
     }
 
-    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Stamp {
+    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected> {
         self.transact(move |transaction| {
             let mut records = transaction.open_table(RECORDS)?;
             if head_of(&records)? == expected {
                 records.insert(stamp.to_string().as_str(), &record.0[..])?;
             }
-            head_of(&records)
+            head_of(&records).map(Ok)
         })
         .await
     }

@@ -4,6 +4,7 @@ use safezone_protocol::store::{Commit, Reply, Request};
 use safezone_protocol::{CoordinatorId, Term};
 
 use super::Store;
+use super::backend::Rejected;
 use super::compose::Base;
 use super::record::{Packed, Stamp};
 
@@ -45,8 +46,10 @@ impl Writer {
             }
             let stamp = self.next_stamp(term);
             let record = base.claim(stamp).expect("a record is plain data");
-            let head = self.append(lost_back_to.unwrap_or(known), stamp, record).await.err();
-            lost_back_to = head.filter(|&head| head <= known);
+            let Ok(head) = self.append(lost_back_to.unwrap_or(known), stamp, record).await else {
+                return Reply::Refused(self.store.stored());
+            };
+            lost_back_to = Some(head).filter(|&head| head <= known);
         }
     }
 
@@ -61,12 +64,13 @@ impl Writer {
             let edit = self.store.coming_edit.borrow().clone();
             let (record, whole) = base.commit(stamp, commit, edit).expect("a record is plain data");
             match self.append(known, stamp, record).await {
-                Ok(()) if whole => return Reply::Committed,
-                Ok(()) => {}
+                Ok(head) if head == stamp && whole => return Reply::Committed,
                 // The store has lost commits of this term. Only a new claim mends that.
-                Err(head) if head < known => return Reply::Refused(self.store.stored()),
-                // Another's claim got in first, or a request of ours that had been given up.
-                Err(_) => {}
+                Ok(head) if head < known => return Reply::Refused(self.store.stored()),
+                // Epochs may have no gap, so the term ends with this commit. The next restates every status.
+                Err(Rejected) => return Reply::Refused(self.store.stored()),
+                // There is more to write, or another's claim got in first, or a request of ours that had been given up.
+                Ok(_) => {}
             }
         }
     }
@@ -85,14 +89,14 @@ impl Writer {
         Stamp { term, number: self.records_tried, author: self.author, incarnation: self.incarnation }
     }
 
-    /// Appends a record after `expected`, or gives the head that stood in the way.
-    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<(), Stamp> {
-        let head = self.store.backend.append(expected, stamp, record.clone()).await;
+    /// Appends a record after `expected`. Gives the head, which is `stamp` unless another stood in the way.
+    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected> {
+        let head = self.store.backend.append(expected, stamp, record.clone()).await?;
         if head == stamp {
             self.store.copy.take_in(vec![record]).expect("a coordinator can read what it wrote");
-            return Ok(());
+        } else {
+            self.store.catch_up(head).await;
         }
-        self.store.catch_up(head).await;
-        Err(head)
+        Ok(head)
     }
 }

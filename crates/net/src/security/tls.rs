@@ -107,7 +107,9 @@ impl Certified {
 pub(super) fn etcd_client(following: &Following) -> Option<ClientConfig> {
     let roots = following.borrow().etcd.as_ref()?.roots.clone();
     let key = Arc::new(LatestEtcdKey(following.clone()));
-    Some(client_builder().with_root_certificates(roots).with_client_cert_resolver(key))
+    let mut config = client_builder().with_root_certificates(roots).with_client_cert_resolver(key);
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Some(config)
 }
 
 #[derive(Debug)]

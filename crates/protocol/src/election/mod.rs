@@ -215,7 +215,7 @@ impl Election {
                 self.become_follower(Departure::LaterTerm(seen));
             }
 
-            (Leader { .. }, Input::Refused(_)) => self.become_candidate(now, Cause::StoreWentBackward),
+            (Leader { .. }, Input::Refused(_)) => self.become_candidate(now, Cause::CommitRefused),
             (Leader { .. }, Input::OutOfEpochs) => self.become_candidate(now, Cause::OutOfEpochs),
             (Leader { .. }, Input::Report { term, .. }) if term > self.term => {
                 self.become_candidate(now, Cause::SiteKnowsLaterTerm);

@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use serde_json::json;
-use tokio::time::{sleep, timeout};
+use bytes::Bytes;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Keys;
-use super::gateway::{Member, Range, encode};
+use super::grpc::Member;
+use super::messages::RangeRequest;
 use crate::store::copy::SharedCopy;
 use crate::store::record::Packed;
 
@@ -23,12 +24,13 @@ const SILENT_LOOKS_MAX: u32 = 5;
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Small, since one record can hold a cut of 10,000 sites.
-const RECORDS_PER_PAGE: u32 = 64;
+const RECORDS_PER_PAGE: i64 = 64;
 
 pub async fn follow(member: Member, keys: Keys, copy: SharedCopy) {
     let mut failing = false;
     loop {
         if let Err(error) = watch(&member, &keys, &copy, &mut failing).await {
+            member.note_round_trip(None);
             if !std::mem::replace(&mut failing, true) {
                 tracing::warn!(member = member.url, "cannot follow an etcd member: {error:#}");
             }
@@ -38,7 +40,7 @@ pub async fn follow(member: Member, keys: Keys, copy: SharedCopy) {
 }
 
 async fn watch(member: &Member, keys: &Keys, copy: &SharedCopy, failing: &mut bool) -> anyhow::Result<()> {
-    let mut writes = member.watch(&keys.head()).await?;
+    let mut writes = member.watch(keys.head()).await?;
     let mut silent_looks = 0;
     while silent_looks < SILENT_LOOKS_MAX {
         match timeout(LOOK_EVERY, writes.chunk()).await {
@@ -55,19 +57,22 @@ async fn watch(member: &Member, keys: &Keys, copy: &SharedCopy, failing: &mut bo
 
 /// Reads what the member has after the copy's last record. It has only committed records, however stale it is.
 async fn look(member: &Member, keys: &Keys, copy: &SharedCopy) -> anyhow::Result<()> {
-    let mut after = keys.record(copy.stamp()).into_bytes();
+    let mut after = Bytes::from(keys.record(copy.stamp()));
     let mut records = Vec::new();
     loop {
-        let request = json!({
-            "key": encode([&after[..], b"\0"].concat()),
-            "range_end": encode(keys.records_end()),
-            "limit": RECORDS_PER_PAGE,
-            "serializable": true,
-        });
-        let page: Range = member.range(&request).await?;
-        for pair in page.kvs {
+        let request = RangeRequest {
+            key: [&after[..], b"\0"].concat().into(),
+            range_end: keys.records_end().into(),
+            limit: RECORDS_PER_PAGE,
+            serializable: true,
+            keys_only: false,
+        };
+        let began = Instant::now();
+        let page = member.range(&request).await?;
+        member.note_round_trip(Some(began.elapsed()));
+        for pair in page.pairs {
             after = pair.key;
-            records.push(Packed(pair.value.into()));
+            records.push(Packed(pair.value));
         }
         if !page.more {
             return copy.take_in(records);

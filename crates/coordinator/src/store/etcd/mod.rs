@@ -1,20 +1,20 @@
 //! The replicas' database: etcd, used through transactions alone. Its leases are too slow to elect with.
 
 mod follow;
-mod gateway;
-mod race;
+mod grpc;
+mod hedge;
+mod messages;
 
 use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
 use safezone_protocol::Term;
-use serde::de::IgnoredAny;
-use serde_json::json;
 
-use self::gateway::{Member, Range, Txn, encode};
-use self::race::{GAP, Members, SLOW_GAP};
-use super::backend::Backend;
+use self::grpc::{Failure, Member};
+use self::hedge::{GAP, Members, SLOW_GAP};
+use self::messages::{Compare, Is, RangeRequest, RangeResponse, RequestOp, TxnRequest};
+use super::backend::{Backend, Rejected};
 use super::copy::SharedCopy;
 use super::record::{Packed, Stamp};
 
@@ -59,9 +59,10 @@ impl Keys {
 
 impl Etcd {
     /// The cluster with these members, of which there is at least one.
-    pub fn new(urls: &[String], prefix: &str, http: &reqwest::Client) -> Self {
+    pub fn new(urls: &[String], prefix: &str, http: reqwest::ClientBuilder) -> anyhow::Result<Self> {
+        let http = grpc::client(http).context("cannot make a client for etcd")?;
         let members = urls.iter().map(|url| Member::new(url, http.clone())).collect();
-        Self { members: Members::new(members), keys: Keys(prefix.to_owned()) }
+        Ok(Self { members: Members::new(members), keys: Keys(prefix.to_owned()) })
     }
 
     pub(super) fn feed(&self, copy: &SharedCopy) {
@@ -70,91 +71,105 @@ impl Etcd {
         }
     }
 
+    /// A read that etcd rejects can only be waiting for an operator, so a new one follows after a pause.
+    async fn read<T>(
+        &self,
+        gap: Duration,
+        request: &RangeRequest,
+        parse: fn(RangeResponse) -> Result<T, Failure>,
+    ) -> T {
+        loop {
+            if let Ok(found) =
+                self.members.hedge(gap, |member| async move { parse(member.range(request).await?) }).await
+            {
+                return found;
+            }
+        }
+    }
+
     /// Lets etcd forget old versions of keys. Nothing reads them.
     async fn compact(&self) {
-        let request = &json!({"key": encode(self.keys.head())});
+        let request = &RangeRequest::of(self.keys.head());
         let compact = |member: Member| async move {
-            let revision = member.range(request).await?.header.revision;
+            let revision = member.range(request).await?.header.unwrap_or_default().revision;
             // This fails if nothing was written since the last time. If it fails otherwise, the next will do.
-            let _ = member.call::<IgnoredAny>("kv/compaction", &json!({"revision": revision})).await;
+            let _ = member.compact(revision).await;
             Ok(())
         };
-        self.members.race(SLOW_GAP, |member| compact(member.clone())).await;
+        let _ = self.members.hedge(SLOW_GAP, |member| compact(member.clone())).await;
     }
 }
 
 #[async_trait]
 impl Backend for Etcd {
     async fn head(&self) -> Stamp {
-        let request = &json!({"key": encode(self.keys.head())});
-        self.members.race(GAP, |member| async move { head_in(&member.range(request).await?) }).await
+        self.read(GAP, &RangeRequest::of(self.keys.head()), head_in).await
     }
 
-    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Stamp {
-        let head = encode(self.keys.head());
+    async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected> {
+        let gap = GAP + Duration::from_millis((record.0.len() / BYTES_PER_EXTRA_MS) as u64);
         let unchanged = if expected == Stamp::default() {
-            json!({"key": head, "target": "VERSION", "result": "EQUAL", "version": 0})
+            Compare::absent(self.keys.head())
         } else {
-            json!({"key": head, "target": "VALUE", "result": "EQUAL", "value": encode(expected.to_string())})
+            Compare::value(self.keys.head(), Is::Equal, expected.to_string())
         };
-        let request = &json!({
-            "compare": [unchanged],
-            "success": [
-                {"request_put": {"key": encode(self.keys.record(stamp)), "value": encode(&record.0)}},
-                {"request_put": {"key": head, "value": encode(stamp.to_string())}},
+        let request = &TxnRequest {
+            conditions: vec![unchanged],
+            success: vec![
+                RequestOp::put(self.keys.record(stamp), record.0),
+                RequestOp::put(self.keys.head(), stamp.to_string()),
             ],
-            "failure": [{"request_range": {"key": head}}],
-        });
-        let append = |member: Member| async move {
-            match member.call("kv/txn", request).await? {
-                Txn { succeeded: true, .. } => Ok(stamp),
-                Txn { responses, .. } => {
-                    head_in(&responses.first().context("etcd gave no head")?.response_range)
-                }
-            }
+            failure: vec![RequestOp::get(self.keys.head())],
         };
-        let extra = Duration::from_millis((record.0.len() / BYTES_PER_EXTRA_MS) as u64);
-        self.members.race(GAP + extra, |member| append(member.clone())).await
+        let append = |member: Member| async move {
+            let mut answer = member.txn(request).await?;
+            if answer.succeeded {
+                return Ok(stamp);
+            }
+            head_in(answer.responses.pop().and_then(|response| response.range).context("etcd gave no head")?)
+        };
+        self.members.hedge(gap, |member| append(member.clone())).await
     }
 
     async fn stamps(&self) -> Vec<Stamp> {
-        let prefix = self.keys.records();
-        let request =
-            &json!({"key": encode(&prefix), "range_end": encode(self.keys.records_end()), "keys_only": true});
-        let listed: Range = self.members.race(SLOW_GAP, |member| member.range(request)).await;
+        let (prefix, range_end) = (self.keys.records(), self.keys.records_end().into());
+        let request = RangeRequest { range_end, keys_only: true, ..RangeRequest::of(prefix.clone()) };
+        let listed = self.read(SLOW_GAP, &request, Ok).await;
         let stamp = |key: &[u8]| str::from_utf8(key).ok()?.strip_prefix(&prefix)?.parse().ok();
-        listed.kvs.iter().filter_map(|pair| stamp(&pair.key)).collect()
+        listed.pairs.iter().filter_map(|pair| stamp(&pair.key)).collect()
     }
 
     async fn remove(&self, stamps: &[Stamp]) {
         for stamps in stamps.chunks(OPERATIONS_PER_TXN) {
-            let delete = |&stamp| json!({"request_delete_range": {"key": encode(self.keys.record(stamp))}});
-            let deletions: Vec<_> = stamps.iter().map(delete).collect();
-            let request = &json!({"success": deletions});
-            self.members.race(SLOW_GAP, |member| member.call::<Txn>("kv/txn", request)).await;
+            let success = stamps.iter().map(|&stamp| RequestOp::delete(self.keys.record(stamp))).collect();
+            let request = &TxnRequest { success, ..TxnRequest::default() };
+            if self.members.hedge(SLOW_GAP, |member| member.txn(request)).await.is_err() {
+                break;
+            }
         }
         self.compact().await;
     }
 
     async fn note(&self, name: &str) -> Option<Vec<u8>> {
-        let request = &json!({"key": encode(self.keys.note(name))});
-        let mut found: Range = self.members.race(GAP, |member| member.range(request)).await;
-        found.kvs.pop().map(|pair| pair.value)
+        let mut found = self.read(GAP, &RangeRequest::of(self.keys.note(name)), Ok).await;
+        found.pairs.pop().map(|pair| pair.value.into())
     }
 
     async fn set_note(&self, term: Term, name: &str, note: Vec<u8>) -> bool {
-        let head_is = |result, term| {
-            let start = Stamp { term, ..Stamp::default() }.to_string();
-            json!({"key": encode(self.keys.head()), "target": "VALUE", "result": result, "value": encode(start)})
+        let head =
+            |is, term| Compare::value(self.keys.head(), is, Stamp { term, ..Stamp::default() }.to_string());
+        let request = &TxnRequest {
+            conditions: vec![head(Is::Greater, term), head(Is::Less, Term(term.0 + 1))],
+            success: vec![RequestOp::put(self.keys.note(name), note)],
+            failure: Vec::new(),
         };
-        let request = &json!({
-            "compare": [head_is("GREATER", term), head_is("LESS", Term(term.0 + 1))],
-            "success": [{"request_put": {"key": encode(self.keys.note(name)), "value": encode(note)}}],
-        });
-        self.members.race(SLOW_GAP, |member| member.call::<Txn>("kv/txn", request)).await.succeeded
+        self.members.hedge(SLOW_GAP, |member| member.txn(request)).await.is_ok_and(|answer| answer.succeeded)
     }
 }
 
-fn head_in(found: &Range) -> anyhow::Result<Stamp> {
-    found.kvs.first().map_or(Ok(Stamp::default()), |pair| String::from_utf8_lossy(&pair.value).parse())
+fn head_in(found: RangeResponse) -> Result<Stamp, Failure> {
+    Ok(found
+        .pairs
+        .first()
+        .map_or(Ok(Stamp::default()), |pair| String::from_utf8_lossy(&pair.value).parse())?)
 }

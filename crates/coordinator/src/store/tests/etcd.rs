@@ -7,6 +7,7 @@ use tokio::time::timeout;
 
 use super::*;
 use crate::store::Etcd;
+use crate::store::backend::Rejected;
 
 /// Less than the time after which a hung call is given up, so a test fails if anything waits for one.
 const SOON: Duration = Duration::from_secs(4);
@@ -24,7 +25,11 @@ pub async fn start(cluster: &mut Cluster) {
 }
 
 pub async fn replica(cluster: &Cluster, id: u8, seed: Stored) -> Author {
-    let store = Store::etcd(Etcd::new(&cluster.urls(Role::Etcd), "test/", cluster.http()), seed, AMPLE);
+    let store = Store::etcd(
+        Etcd::new(&cluster.urls(Role::Etcd), "test/", reqwest::Client::builder().no_proxy()).unwrap(),
+        seed,
+        AMPLE,
+    );
     store.confirm().await;
     Author::new(store, id)
 }
@@ -101,8 +106,21 @@ async fn a_late_duplicate_changes_nothing() {
 
     for (expected, stamp) in [(Stamp::default(), claim), (claim, first)] {
         let duplicate = record(stamp, &commit(5, &[("a", 1)]));
-        assert_eq!(leader.store.backend.append(expected, stamp, duplicate).await, head);
+        assert_eq!(leader.store.backend.append(expected, stamp, duplicate).await, Ok(head));
     }
+}
+
+#[tokio::test]
+async fn a_write_that_etcd_will_never_take_is_given_up() {
+    let (_cluster, mut leader, _) = two_replicas().await;
+    assert!(leader.claims(0, 5).await);
+    let head = leader.store.copy().stamp;
+    for bytes in [1_700_000, 5_000_000] {
+        let append =
+            leader.store.backend.append(head, Stamp { number: 9, ..head }, Packed(vec![0; bytes].into()));
+        assert_eq!(timeout(SOON, append).await, Ok(Err(Rejected)));
+    }
+    assert!(leader.commits(commit(5, &[("a", 1)])).await);
 }
 
 #[tokio::test]

@@ -1,0 +1,141 @@
+//! One etcd member, through gRPC. All calls to it share one HTTP/2 connection.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use bytes::{BufMut, Bytes};
+use futures::{StreamExt, stream};
+use http_body_util::BodyExt;
+use prost::Message;
+use reqwest::header::{CONTENT_TYPE, HeaderMap, TE};
+use tokio::time::timeout;
+
+use super::messages::{
+    CompactionRequest, RangeRequest, RangeResponse, TxnRequest, TxnResponse, WatchRequest,
+};
+
+/// Nobody waits this long for an answer. It only bounds how many hung calls there can be.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A connection on which nothing gets through for this long is replaced, as TCP's own retries back off to minutes.
+const CONNECTION_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Room for a page of large records, so that a distant member need not wait for the window to open.
+const WINDOW_BYTES: u32 = 8 << 20;
+
+/// A gRPC message follows a byte that says whether it is compressed, and its length in four.
+const PREFIX_BYTES: usize = 5;
+
+/// Why a call gave no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// Another member, or this one a moment later, may answer.
+    #[error(transparent)]
+    Transient(#[from] anyhow::Error),
+    /// Every member would refuse this request in the same way.
+    #[error("{0}")]
+    Permanent(String),
+}
+
+#[derive(Clone)]
+pub struct Member {
+    pub url: String,
+    http: reqwest::Client,
+    /// Its last round trip, in microseconds. The largest value stands for a member that did not answer.
+    round_trip_us: Arc<AtomicU64>,
+}
+
+/// Makes the client that members are called with.
+pub fn client(builder: reqwest::ClientBuilder) -> reqwest::Result<reqwest::Client> {
+    #[cfg(target_os = "linux")]
+    let builder = builder.tcp_user_timeout(CONNECTION_PATIENCE);
+    builder
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(WINDOW_BYTES)
+        .http2_initial_connection_window_size(WINDOW_BYTES)
+        .connect_timeout(CONNECTION_PATIENCE / 2)
+        .build()
+}
+
+impl Member {
+    pub fn new(url: &str, http: reqwest::Client) -> Self {
+        Self { url: url.trim_end_matches('/').to_owned(), http, round_trip_us: Arc::new(u64::MAX.into()) }
+    }
+
+    pub fn round_trip_us(&self) -> u64 {
+        self.round_trip_us.load(Ordering::Relaxed)
+    }
+
+    /// Notes how long it took to answer from its own data, or that it did not answer.
+    pub fn note_round_trip(&self, took: Option<Duration>) {
+        let micros = took.and_then(|took| took.as_micros().try_into().ok());
+        self.round_trip_us.store(micros.unwrap_or(u64::MAX), Ordering::Relaxed);
+    }
+
+    pub async fn range(&self, request: &RangeRequest) -> Result<RangeResponse, Failure> {
+        self.call("KV/Range", request).await
+    }
+
+    pub async fn txn(&self, request: &TxnRequest) -> Result<TxnResponse, Failure> {
+        self.call("KV/Txn", request).await
+    }
+
+    pub async fn compact(&self, revision: i64) -> Result<(), Failure> {
+        self.call("KV/Compact", &CompactionRequest { revision }).await
+    }
+
+    /// A response that has a chunk once the watch has begun, and then another after each write to `key`.
+    pub async fn watch(&self, key: String) -> Result<reqwest::Response, Failure> {
+        let first = Ok::<_, std::io::Error>(frame(&WatchRequest::of(key))?);
+        let body = reqwest::Body::wrap_stream(stream::iter([first]).chain(stream::pending()));
+        timeout(CALL_TIMEOUT, self.send("Watch/Watch", body)).await.context("it does not answer")?
+    }
+
+    async fn call<T: Message + Default>(&self, method: &str, request: &impl Message) -> Result<T, Failure> {
+        let call = async {
+            let response = self.send(method, frame(request)?.into()).await?;
+            let body = reqwest::Body::from(response).collect().await.context("the answer was cut short")?;
+            self.check_status(body.trailers().context("the answer has no gRPC status")?)?;
+            let mut bytes = body.to_bytes();
+            let message = bytes.split_off(PREFIX_BYTES.min(bytes.len()));
+            Ok(T::decode(message).context("the answer is not etcd's")?)
+        };
+        timeout(CALL_TIMEOUT, call).await.with_context(|| format!("{} does not answer", self.url))?
+    }
+
+    async fn send(&self, method: &str, body: reqwest::Body) -> Result<reqwest::Response, Failure> {
+        let request = self.http.post(format!("{}/etcdserverpb.{method}", self.url));
+        let request = request.header(CONTENT_TYPE, "application/grpc").header(TE, "trailers").body(body);
+        let response = request.send().await.and_then(reqwest::Response::error_for_status);
+        let response = response.map_err(anyhow::Error::from)?;
+        // A call that fails at once has its status among the headers.
+        self.check_status(response.headers())?;
+        Ok(response)
+    }
+
+    fn check_status(&self, headers: &HeaderMap) -> Result<(), Failure> {
+        let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        let (code, message) = (text("grpc-status").unwrap_or("0"), text("grpc-message").unwrap_or_default());
+        let complaint = || format!("{} answered \"{message}\" (gRPC status {code})", self.url);
+        match code {
+            "0" => Ok(()),
+            // Resource exhausted also covers a member that is behind in applying entries.
+            "8" if message.contains("too many requests") => Err(anyhow!(complaint()).into()),
+            // Invalid argument, permission denied, resource exhausted, out of range, unimplemented, unauthenticated.
+            "3" | "7" | "8" | "11" | "12" | "16" => Err(Failure::Permanent(complaint())),
+            _ => Err(anyhow!(complaint()).into()),
+        }
+    }
+}
+
+fn frame(message: &impl Message) -> Result<Bytes, Failure> {
+    let length = u32::try_from(message.encoded_len());
+    let length = length.map_err(|_| Failure::Permanent("the request is too large for gRPC".into()))?;
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + message.encoded_len());
+    bytes.put_u8(0);
+    bytes.put_u32(length);
+    message.encode(&mut bytes).context("cannot encode the request")?;
+    Ok(bytes.into())
+}
