@@ -20,6 +20,7 @@ pub(super) struct Layout {
     /// What the sites of each region dial.
     pub dialled: Vec<Vec<SocketAddr>>,
     ports: Ports,
+    coordinator_round_trip: Duration,
 }
 
 impl Layout {
@@ -30,7 +31,14 @@ impl Layout {
         let mut ports = Ports::new(seed.finish());
         let links = (0..spec.coordinators).map(|_| ports.take()).collect::<Result<_, _>>()?;
         let network = (!spec.round_trips.is_empty()).then(Network::new).transpose()?;
-        let mut layout = Self { launcher, network, links, dialled: Vec::new(), ports };
+        let mut layout = Self {
+            launcher,
+            network,
+            links,
+            dialled: Vec::new(),
+            ports,
+            coordinator_round_trip: spec.coordinator_round_trip,
+        };
         for region in 0..spec.round_trips.len().max(1) {
             let round_trip = spec.round_trips.get(region).copied().unwrap_or_default();
             let links = layout.links_from(Party::Region(region), round_trip)?;
@@ -42,7 +50,13 @@ impl Layout {
     /// The members of etcd, which a lone coordinator does without.
     pub fn etcd(&mut self) -> anyhow::Result<Vec<(SocketAddr, Entry)>> {
         let members = if self.links.len() > 1 { ETCD_MEMBERS } else { 0 };
-        let (clients, peers) = (self.endpoints(members)?, self.endpoints(members)?);
+        let (clients, mut peers) = (self.endpoints(members)?, self.endpoints(members)?);
+        let round_trip = self.coordinator_round_trip;
+        for (member, peer) in peers.iter_mut().enumerate().filter(|_| !round_trip.is_zero()) {
+            // A member advertises one address to both others, so they share a wire.
+            let ends = (Party::Etcd((member + 1) % members), Party::Etcd(member));
+            peer.url = format!("http://{}", self.route(ends, peer.listen, round_trip)?);
+        }
         let member =
             |(index, client): (_, Endpoint)| (client.listen, self.launcher.etcd(index, client, &peers));
         Ok(clients.into_iter().enumerate().map(member).collect())
@@ -53,7 +67,8 @@ impl Layout {
         let mut entries = Vec::new();
         for (index, api) in apis.iter().enumerate() {
             let me = Party::Coordinator(index);
-            let links = if etcd.is_empty() { Vec::new() } else { self.links_from(me, Duration::ZERO)? };
+            let links =
+                if etcd.is_empty() { Vec::new() } else { self.links_from(me, self.coordinator_round_trip)? };
             let peers: Vec<_> = links
                 .into_iter()
                 .zip(&apis)
@@ -61,10 +76,9 @@ impl Layout {
                 .collect();
             let mut etcd_urls = Vec::new();
             for (member, &address) in etcd.iter().enumerate() {
-                etcd_urls.push(format!(
-                    "http://{}",
-                    self.route((me, Party::Etcd(member)), address, Duration::ZERO)?
-                ));
+                let round_trip = if member == index { Duration::ZERO } else { self.coordinator_round_trip };
+                etcd_urls
+                    .push(format!("http://{}", self.route((me, Party::Etcd(member)), address, round_trip)?));
             }
             entries.push(self.launcher.coordinator(
                 index,

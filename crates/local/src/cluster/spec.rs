@@ -19,6 +19,8 @@ pub struct Spec {
     /// Each region's round trip to the coordinators. With any, connections pass
     /// through a [`Network`](super::Network) that can be partitioned.
     pub round_trips: Vec<Duration>,
+    /// The round trip between any two coordinators, each with its member of etcd. It needs `round_trips`.
+    pub coordinator_round_trip: Duration,
     /// Each site's region, where that is not `site % round_trips.len()`.
     pub regions: Vec<usize>,
     /// More arguments for every site.
@@ -37,6 +39,7 @@ impl Spec {
             sites,
             coordinators: 1,
             round_trips: Vec::new(),
+            coordinator_round_trip: Duration::ZERO,
             regions: Vec::new(),
             site_flags: Vec::new(),
             coordinator_flags: Vec::new(),
