@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use safezone_ingest::{Decoder, Encoding, Format, Limits};
-use safezone_rules::{Batch, RuleSet};
+use safezone_rules::{Batch, Field, FieldKind, Rule, RuleSet};
 
 const LIMITS: Limits = Limits { max_bytes: 1 << 16, max_records: 1 << 10 };
 
@@ -24,6 +24,7 @@ pub fn ingest(format: Format, encoding: Encoding, body: &[u8]) -> Option<Batch> 
 pub fn sum(rules: &RuleSet, batch: &Batch) -> Vec<i128> {
     let mut pane = vec![0; rules.pane_keys().len()];
     rules.accumulate(batch, &mut pane);
+    rules.rules().iter().for_each(|rule| rule.accumulate_groups(batch, |_, _| {}));
     pane
 }
 
@@ -35,17 +36,38 @@ pub fn configure(source: &str) {
     };
     assert!(rules.diff(&rules).is_empty());
     for edge in [2, 3_000_000_000, i64::MAX] {
-        let column = |&max: &i64| vec![0, 1, edge.min(max), -edge, Batch::ABSENT];
-        let pane =
-            sum(&rules, &Batch { records: 5, columns: rules.max_magnitudes().iter().map(column).collect(), ..Batch::default() });
+        let batch = extreme_records(&rules, edge);
+        let pane = sum(&rules, &batch);
         for rule in rules.rules() {
-            let sums: Vec<i128> = rule.pane_indexes.iter().map(|&index| pane[index]).collect();
-            assert_eq!(sums.len(), rule.condition.dims());
-            rule.condition.judge(&sums);
-            if let Some(zone) = rule.condition.zone(&sums) {
-                assert!(!zone.margin(0.5, &sums).is_nan());
+            rule.accumulate_groups(&batch, |_, sums| judge(rule, sums));
+            if !rule.is_keyed() {
+                judge(rule, &rule.pane_indexes.iter().map(|&index| pane[index]).collect::<Vec<_>>());
             }
         }
     }
     rules.explain();
+}
+
+fn extreme_records(rules: &RuleSet, edge: i64) -> Batch {
+    let column = |(field, &max): (&Field, &i64)| match field.kind {
+        FieldKind::Number { .. } => vec![0, 1, edge.min(max), -edge, Batch::ABSENT],
+        FieldKind::Category { .. } | FieldKind::String => vec![0, 1, 1, 0, Batch::ABSENT],
+    };
+    Batch {
+        records: 5,
+        columns: rules.fields().iter().zip(rules.max_magnitudes()).map(column).collect(),
+        dictionaries: vec![["a", "é\n"].into_iter().collect(); rules.fields().len()],
+    }
+}
+
+fn judge(rule: &Rule, sums: &[i128]) {
+    assert_eq!(sums.len(), rule.condition.dims());
+    rule.condition.judge(sums);
+    if let Some(zone) = rule.condition.zone(sums) {
+        assert!(!zone.margin(0.5, sums).is_nan());
+    }
+    if let Some(zone) = rule.condition.default_zone() {
+        let is_across = matches!(rule.condition.judge(sums), safezone_zones::Finding::Across(_));
+        assert!(zone.margin(1.0, sums) < 0.0 || !is_across, "a default zone holds a value that is across");
+    }
 }
