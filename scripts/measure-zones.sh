@@ -39,6 +39,19 @@ expression() {
     done
 }
 
+# Counts, and rules with two windows. Each limit is 5% beyond the worst value of a rule with one window.
+totals() {
+    for scenario in calm drain surge; do
+        echo 'rules = "rules.toml"' | cat - "scenarios/$scenario.toml" >"$work/$scenario.toml"
+        for rule in 'above mean(x > 50)' 'above rate()' 'below rate()' 'above rate(x)' \
+            'above min(mean(x > 50), mean(x > 50)[1m])' 'below (rate() / rate() offset 8m)[2m]'; do
+            printf '[fields]\nx = { type = "number" }\n[[rule]]\nname = "measured"\nvalue = "%s"\n%s = 0.5\n' \
+                "${rule#* }" "${rule%% *}" >"$work/rules.toml"
+            backtest "$scenario, $rule" --scenario "$work/$scenario.toml" || true
+        done
+    done
+}
+
 built_ins() {
     echo 'rules = "rules.toml"' | cat - scenarios/calm.toml >"$work/calm.toml"
     for value in 'mean(x)' 'ratio(x, y)' 'variance(x)' 'stddev(x)' 'covariance(x, y)' 'correlation(x, y)' \

@@ -84,7 +84,8 @@ pub(super) fn by_group(rule: &Rule, all: &[Arrivals]) -> anyhow::Result<BTreeMap
             "`{}` would not watch the key {key:?}, which is longer than its `max_key_bytes`",
             rule.name
         );
-        let inputs = groups.entry(arrivals.group(rule, &key)).or_default();
+        let Some(group) = arrivals.group(rule, &key) else { continue };
+        let inputs = groups.entry(group).or_default();
         let times = i128::from(arrivals.input.times.unwrap_or(1));
         for &tick in &arrivals.ticks {
             let totals = inputs.entry(tick).or_insert_with(|| vec![0; sums.len()]);
@@ -110,11 +111,12 @@ impl Arrivals<'_> {
         found
     }
 
-    fn group(&self, rule: &Rule, key: &GroupKey) -> GroupValues {
+    /// `None` if the site lacks a label that the rule is grouped by.
+    fn group(&self, rule: &Rule, key: &GroupKey) -> Option<GroupValues> {
         let mut fields = key.values();
         let value = |entry: &GroupBy| match entry {
-            GroupBy::Field(_) => fields.next().unwrap_or_default().to_owned(),
-            GroupBy::SiteLabel(name) => self.input.site.get(name).cloned().unwrap_or_default(),
+            GroupBy::Field(_) => fields.next().map(str::to_owned),
+            GroupBy::SiteLabel(name) => self.input.site.get(name).cloned(),
         };
         rule.by.iter().map(value).collect()
     }

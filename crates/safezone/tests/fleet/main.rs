@@ -13,6 +13,7 @@ mod package;
 mod pages;
 mod prometheus;
 mod rule_changes;
+mod rule_language;
 mod rule_files;
 mod security;
 mod site;
