@@ -3,13 +3,14 @@
 #
 #   scripts/measure-zones.sh expression   correlation as a built-in and as a plain expression
 #   scripts/measure-zones.sh built-ins    every built-in on the calm scenario, above and below
+#   scripts/measure-zones.sh totals       counts, and rules with two windows
 #
 # LAB, SITES and SEED change the defaults. Further arguments go to `safezone-lab backtest`.
 set -euo pipefail
 
 lab=${LAB:-target/release/safezone-lab}
 fleet=(--sites "${SITES:-800}" --seed "${SEED:-1}")
-what=${1:?say what to measure: expression or built-ins}
+what=${1:?say what to measure: expression, built-ins or totals}
 shift
 extra=("$@")
 work=$(mktemp -d)
