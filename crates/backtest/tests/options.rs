@@ -7,7 +7,7 @@ use safezone_backtest::trace::{ArrayRule, Npy, Statistic, Step};
 use safezone_backtest::{Change, Options, Outcome, Protocol, RuleSettings, State, replay};
 use safezone_zones::Limit;
 
-const PROTOCOLS: [Protocol; 3] = [Protocol::Classic, Protocol::Fgm, Protocol::Push];
+const PROTOCOLS: [Protocol; 4] = [Protocol::Floors, Protocol::Classic, Protocol::Fgm, Protocol::Push];
 const SITES: usize = 3;
 const SECONDS: usize = 300;
 

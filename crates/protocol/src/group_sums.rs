@@ -126,6 +126,20 @@ impl GroupSlots {
         slot
     }
 
+    /// Frees these slots.
+    pub fn remove(&mut self, slots: &[usize]) {
+        for &slot in slots {
+            let Some(key) = self.keys[slot].take() else { continue };
+            if let Ok(entry) = self.index.find_entry(self.hasher.hash_one(&key), |&other| other == slot) {
+                entry.remove();
+            }
+            self.free.push(slot);
+        }
+        if !slots.is_empty() {
+            self.free.sort_by(|a, b| b.cmp(a));
+        }
+    }
+
     /// Slots that hold exactly these keys, which are distinct. Free slots at the end are left out.
     pub fn of(mut keys: Vec<Option<GroupKey>>) -> Self {
         while keys.pop_if(|key| key.is_none()).is_some() {}

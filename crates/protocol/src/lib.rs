@@ -18,6 +18,7 @@ mod monitor;
 mod outbox;
 mod policy;
 mod publish;
+mod rounds;
 mod route;
 mod sealed;
 pub mod site;

@@ -3,6 +3,8 @@
 //! Both sides send state, not events, so any message may be repeated. Whatever the other side is not
 //! waiting for is acknowledged; whatever it is waiting for, it asks for again.
 
+pub mod keyed;
+
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
@@ -10,6 +12,7 @@ use safezone_rules::Rule;
 use safezone_zones::{Condition, Side, Zone};
 use serde::{Deserialize, Serialize};
 
+use self::keyed::{KeyedOrder, KeyedReport};
 use crate::clock::Reading;
 use crate::timing::Distance;
 use crate::{Caveat, CoordinatorId, InputHealth, LogId, SiteId, Span, Term, Tick, View};
@@ -58,6 +61,8 @@ pub struct Order {
     pub directives: Vec<(RuleIndex, Directive)>,
     /// The sums that the leader is waiting for.
     pub asks: Vec<Ask>,
+    /// A section for every keyed rule that the site counts for.
+    pub keyed: Vec<(RuleIndex, KeyedOrder)>,
     /// Whether to answer at once, with every floor.
     pub probe: bool,
     /// What the leader has found wrong with the site's log.
@@ -210,6 +215,8 @@ pub struct Report {
     pub caveats: Vec<(RuleIndex, Caveat)>,
     /// The sums that it was asked for, and those that it has stated floors from.
     pub samples: Vec<Sample>,
+    /// What it has to say of keyed rules.
+    pub keyed: Vec<(RuleIndex, KeyedReport)>,
     /// What it promises the leader. Absent from an answer to anyone else.
     pub standing: Option<Standing>,
 }

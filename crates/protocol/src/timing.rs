@@ -140,11 +140,6 @@ impl Schedule {
         PROMISE_MS.saturating_sub(self.distance.worst_case_ms(self.beat_ticks))
     }
 
-    /// Whether a site's sealed tick holds a keyed rule's groups. It can do so only at beats.
-    pub fn seals_groups_at(self, _rule: &safezone_rules::Rule, tick: Tick) -> bool {
-        self.beat_at(tick) == tick
-    }
-
     /// The latest beat that is not after `tick`.
     pub fn beat_at(self, tick: Tick) -> Tick {
         tick - tick.0 % self.beat_ticks

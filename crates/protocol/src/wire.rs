@@ -110,6 +110,7 @@ enum Place {
     First,
     Steady,
     Offset,
+    Session,
     Number,
 }
 
@@ -153,6 +154,10 @@ impl Message for ToSite {
             Self::Order(order) => {
                 memory.number(Place::Term, &mut order.term.0);
                 memory.number(Place::Digest, &mut order.rules_digest);
+                for (_, keyed) in &mut order.keyed {
+                    memory.number(Place::Session, &mut keyed.session);
+                    memory.number(Place::Tick, &mut keyed.from.0);
+                }
                 for ask in &mut order.asks {
                     memory.number(Place::Tick, &mut ask.tick.0);
                 }
@@ -201,6 +206,9 @@ impl Message for Report {
                 memory.number(Place::First, &mut span.first);
                 memory.number(Place::Position, &mut span.last);
             }
+        }
+        for (_, keyed) in &mut self.keyed {
+            memory.number(Place::Session, &mut keyed.session);
         }
         if let Some(standing) = &mut self.standing {
             memory.number(Place::Number, &mut standing.number);

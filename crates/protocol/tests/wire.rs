@@ -17,6 +17,7 @@ fn report(number: u64, rule: usize, sums: Vec<i128>) -> Report {
         input: InputHealth { rejected: number, late: number / 3, unreadable: !number, idle_ticks: 4 },
         caveats: Vec::new(),
         samples: vec![Sample { rule, tick: Tick(number), span, sums, caveat: None, promise: None }],
+        keyed: Vec::new(),
         standing: None,
     }
 }
@@ -41,5 +42,5 @@ fn sums_that_barely_moved_take_a_byte_each() {
     codec.encode(&report(18_000_000_000, 0, vec![1 << 80; 30]), &mut bytes);
     bytes.clear();
     codec.encode(&report(18_000_000_015, 0, vec![(1 << 80) + 50; 30]), &mut bytes);
-    assert!(bytes.len() < 30 + 24, "{} bytes", bytes.len());
+    assert!(bytes.len() < 30 + 25, "{} bytes", bytes.len());
 }

@@ -4,6 +4,7 @@
 //! policy's advice, send the orders, probe the late, and publish. Nothing here decides a status.
 
 mod grouped;
+mod keyed;
 mod orders;
 mod reports;
 mod round;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
+use self::keyed::{Setting, WatchedKeys};
 use self::orders::Orders;
 use self::rules::{RunningRule, Watched};
 use crate::advice::Adviser;
@@ -217,6 +219,9 @@ impl Leader {
             for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
                 watched.monitor.distrust(now, &self.scopes[watched.scope]);
             }
+            for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
+                keys.monitor.distrust(now, &self.scopes[keys.scope]);
+            }
         }
         let liveness_check = now.steady_ms >= self.liveness_check_ms;
         if liveness_check {
@@ -265,8 +270,9 @@ impl Leader {
 
     /// Makes the monitors, and has each take a cut.
     fn lay_out(&mut self, now: Now) {
-        (self.running, self.scopes) =
-            rules::lay_out(&self.rules.set, &self.fleet, self.schedule, &self.saved);
+        let session = (now.unix_ms + self.orders.version()) << u8::BITS | u64::from(self.me.0);
+        let setting = Setting { session, schedule: self.schedule, saved: &self.saved };
+        (self.running, self.scopes) = rules::lay_out(&self.rules.set, &self.fleet, setting);
         self.policy.set_sites(self.fleet.members().count());
         for scope in &mut self.scopes {
             scope.refresh(now, &self.sites);
@@ -274,6 +280,13 @@ impl Leader {
         for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
             watched.monitor.begin(now, &self.scopes[watched.scope]);
         }
+        for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
+            keys.monitor.begin(now, &self.scopes[keys.scope]);
+        }
+    }
+
+    fn watched_keys(&self) -> impl Iterator<Item = &WatchedKeys> {
+        self.running.iter().flat_map(|running| &running.keyed)
     }
 
     fn watched(&self) -> impl Iterator<Item = &Watched> {

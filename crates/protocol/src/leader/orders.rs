@@ -9,7 +9,7 @@ use crate::message::{Ask, Directive, Order, ToSite};
 use crate::monitor::Method;
 use crate::outbox::Outbox;
 use crate::timing::PATIENCE_MS;
-use crate::{Now, SiteId};
+use crate::{Now, SiteId, Tick};
 
 /// The version of the plan, and the orders that are being drawn up.
 #[derive(Debug)]
@@ -20,6 +20,8 @@ pub(super) struct Orders {
     /// The running rules' source, shared by every order that carries it.
     source: Arc<str>,
     drafts: BTreeMap<SiteId, Vec<Ask>>,
+    /// For the drafts that a keyed rule needs, the tick after which the site will answer. With `None` it is probed.
+    keyed: BTreeMap<SiteId, Option<Tick>>,
     /// Whether every site is to get an order, even one that asks for nothing.
     is_for_all: bool,
 }
@@ -32,6 +34,7 @@ impl Orders {
             first_version: version + 1,
             source: source.into(),
             drafts: BTreeMap::new(),
+            keyed: BTreeMap::new(),
             is_for_all: true,
         }
     }
@@ -48,6 +51,12 @@ impl Orders {
     /// The asks of the order that a site is about to get.
     pub fn draft(&mut self, site: SiteId) -> &mut Vec<Ask> {
         self.drafts.entry(site).or_default()
+    }
+
+    /// Sends a site an order for the sake of a keyed rule. It answers once `tick` is sealed, or else at once.
+    pub fn draft_keyed(&mut self, site: SiteId, tick: Option<Tick>) {
+        self.draft(site);
+        self.keyed.entry(site).and_modify(|earlier| *earlier = tick.min(*earlier)).or_insert(tick);
     }
 
     /// Sends every site an order.
@@ -67,16 +76,20 @@ impl Leader {
         }
         if std::mem::take(&mut self.orders.is_for_all) {
             self.sites.members().for_each(|site| _ = self.orders.draft(site));
+            self.orders.keyed.clear();
         }
+        let keyed = std::mem::take(&mut self.orders.keyed);
         let drafts = std::mem::take(&mut self.orders.drafts);
         self.orders.version += u64::from(!drafts.is_empty());
         for (site, asks) in drafts {
             // A site confirms the order when it answers, which may not be until the tick that is asked for ends.
-            let wait_ms = asks.iter().map(|ask| ask.tick.end_ms().saturating_sub(now.unix_ms)).min();
+            let first =
+                asks.iter().map(|ask| Some(ask.tick)).chain(keyed.get(&site).copied()).min().flatten();
+            let wait_ms = first.map(|tick| tick.end_ms().saturating_sub(now.unix_ms));
             self.sites.require(site, self.orders.version, now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS);
             if self.sites.is_attending(site) {
                 self.policy.spend(1);
-                let order = Order { probe: asks.is_empty(), ..self.order_for(site, asks) };
+                let order = Order { probe: first.is_none(), ..self.order_for(site, asks) };
                 outbox.send(site, self.sites.addressee(site).via, ToSite::Order(order));
             }
         }
@@ -85,7 +98,8 @@ impl Leader {
     /// The sites that have owed the leader their sums for this long.
     pub(super) fn late_sites(&self, now: Now, late_ms: u64) -> Vec<SiteId> {
         let cuts = self.watched().flat_map(|watched| watched.monitor.pending().values());
-        let awaited = cuts.flat_map(|cut| cut.awaited());
+        let keyed = self.watched_keys().flat_map(|keys| keys.monitor.awaited());
+        let awaited = cuts.flat_map(|cut| cut.awaited()).chain(keyed);
         awaited.filter(|(_, since_ms)| now.steady_ms >= since_ms + late_ms).map(|(site, _)| site).collect()
     }
 
@@ -123,6 +137,10 @@ impl Leader {
                 Some((watched.rule, Directive::Watch(proof.reference().clone(), proof.share_of(site))))
             }
         };
+        let keyed = self.running.iter().enumerate().filter(|(_, running)| !running.keyed.is_empty());
+        let keyed = keyed.filter_map(|(index, it)| {
+            Some((index, it.keyed[it.place_of(site, &self.scopes)?].order_for(site)))
+        });
         Order {
             leader: self.me,
             term: self.term,
@@ -138,6 +156,7 @@ impl Leader {
                 .filter_map(directive)
                 .collect(),
             asks,
+            keyed: keyed.collect(),
             probe: false,
             repair: addressee.repair,
         }

@@ -15,13 +15,14 @@ impl Leader {
         now: Now,
         site: SiteId,
         via: Option<CoordinatorId>,
-        report: Report,
+        mut report: Report,
         outbox: &mut Outbox,
     ) {
         let Some(accepted) = self.sites.handle_report(now, site, via, &report) else { return };
         if accepted.timely {
             self.witness(report.term);
         }
+        self.take_keyed(site, &mut report);
         if accepted.samples || accepted.floors != Floors::Ignore {
             self.take_samples(site, report, accepted.floors);
         }
@@ -32,19 +33,31 @@ impl Leader {
         }
     }
 
+    /// A keyed rule's sections name their session and number themselves, so they can be taken from any report.
+    fn take_keyed(&mut self, site: SiteId, report: &mut Report) {
+        for (index, running) in self.running.iter_mut().enumerate().filter(|(_, it)| !it.keyed.is_empty()) {
+            let Some(place) = running.place_of(site, &self.scopes) else { continue };
+            let section =
+                report.keyed.extract_if(.., |(rule, _)| *rule == index).next().map(|(_, section)| section);
+            running.keyed[place].monitor.take(site, (report.process.incarnation, report.log), section);
+        }
+    }
+
     fn take_samples(&mut self, site: SiteId, report: Report, floors: Floors) {
         // What is said again after a fault is not the data's doing, and the budget does not pay for it.
         let was_news = floors == Floors::Add && report.standing.is_some_and(|standing| standing.wants_ack);
         self.policy.spend(usize::from(floors == Floors::Add) + usize::from(was_news));
         for running in self.running.iter_mut().filter(|_| floors == Floors::Replace) {
-            if let Some(place) = running.place_of(site, &self.scopes) {
-                running.watched[place].monitor.forget(site);
+            if let Some(watched) =
+                running.place_of(site, &self.scopes).and_then(|place| running.watched.get_mut(place))
+            {
+                watched.monitor.forget(site);
             }
         }
         for sample in report.samples {
             let Some(running) = self.running.get_mut(sample.rule) else { continue };
             let Some(place) = running.place_of(site, &self.scopes) else { continue };
-            let watched = &mut running.watched[place];
+            let Some(watched) = running.watched.get_mut(place) else { continue };
             watched.tuner.note_sample(
                 was_news && sample.promise.as_ref().is_some_and(|it| it.broke),
                 &self.scopes[watched.scope],

@@ -50,10 +50,16 @@ impl Leader {
                     states.extend(watched.monitor.take_state().map(|state| (watched.id.clone(), state)));
                 }
             }
-            let is_ready = running.watched.iter().all(|watched| watched.monitor.shown().is_some());
+            for keys in &mut running.keyed {
+                keys.judge(now, &self.scopes[keys.scope], &mut changes, &mut states);
+            }
+            let is_ready = running.watched.iter().all(|watched| watched.monitor.shown().is_some())
+                && running.keyed.iter().all(|keys| keys.monitor.summary().is_some());
             if let Some(own) = running.own.as_mut().filter(|_| is_ready) {
                 let summary = |(place, watched)| summary(watched, &self.scopes, news.contains(&place));
-                let summaries: Vec<Summary<'_>> = running.watched.iter().enumerate().map(summary).collect();
+                let keyed = running.keyed.iter().filter_map(|keys| keys.summary(&self.scopes[keys.scope]));
+                let summaries: Vec<Summary<'_>> =
+                    running.watched.iter().enumerate().map(summary).chain(keyed).collect();
                 changes.extend(
                     own.publish(&summaries).map(|status| (AlertId::of_rule(&running.rule.name), status)),
                 );
@@ -64,6 +70,9 @@ impl Leader {
     }
 
     pub(super) fn take_advice(&mut self, now: Now, outbox: &mut Outbox) {
+        for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
+            keys.take_advice(now, &self.scopes[keys.scope], &mut self.orders);
+        }
         let advice = if let Some(adviser) = &self.adviser {
             let advise = |watched: &Watched| {
                 let (rule, sites) = (watched.monitor.rule(), &self.scopes[watched.scope].present);
@@ -93,6 +102,7 @@ impl Leader {
     pub(super) fn introduce(&mut self, now: Now, index: usize) {
         let running = &mut self.running[index];
         let reason = Reason::Incomplete(self.sites.members().next().unwrap_or_default(), Caveat::Filling);
+        running.keyed.iter_mut().for_each(|keys| keys.monitor.introduce(now, reason.clone()));
         for watched in &mut running.watched {
             let status = watched.monitor.introduce(now, reason.clone());
             if let Some(status) = status.filter(|_| running.own.is_none()) {
@@ -104,7 +114,9 @@ impl Leader {
     /// Removes the stored states of alerts that are no more. A group that fired and has lost its sites is resolved.
     pub(super) fn drop_unclaimed_states(&mut self, now: Now) {
         let claimed: BTreeSet<&AlertId> = self.watched().map(|watched| &watched.id).collect();
-        let unclaimed = self.saved.iter().filter(|(id, _)| !claimed.contains(id));
+        let unclaimed = self.saved.iter().filter(|(id, state)| {
+            !claimed.contains(id) && !self.watched_keys().any(|keys| keys.claims(id, state))
+        });
         for (id, state) in unclaimed.map(|(id, state)| (id.clone(), *state)).collect::<Vec<_>>() {
             let is_running = self.running.iter().any(|running| running.rule.fingerprint == state.fingerprint);
             if is_running && (state.whole.firing || state.partial.firing) {

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use safezone_rules::{GroupBy, Rule, RuleSet};
 
 use super::grouped::GroupedRule;
+use super::keyed::{Setting, WatchedKeys};
 use crate::cadence::Cadence;
 use crate::message::{Aim, RuleIndex};
 use crate::monitor::alert::{Alert, Gist};
 use crate::monitor::{Monitor, Scope};
 use crate::policy::Tuner;
-use crate::store::{AlertState, Fleet};
-use crate::timing::Schedule;
+use crate::store::Fleet;
 use crate::{AlertId, Group, SiteId};
 
 /// One rule over one scope: the kernel's monitor, and the policy's notes on it.
@@ -35,7 +35,9 @@ pub(super) struct RunningRule {
     pub rule: Arc<Rule>,
     /// One, or one for each group of site labels.
     pub watched: Vec<Watched>,
-    /// For each of the rule's sites, its place in `watched`. Empty if there is just one.
+    /// A keyed rule has these instead.
+    pub keyed: Vec<WatchedKeys>,
+    /// For each of the rule's sites, its place in `watched` or `keyed`. Empty if there is just one.
     places: BTreeMap<SiteId, usize>,
     /// The status of the rule itself, if it has groups.
     pub own: Option<GroupedRule>,
@@ -44,16 +46,26 @@ pub(super) struct RunningRule {
 impl RunningRule {
     /// The monitor that a site counts for, if any.
     pub fn place_of(&self, site: SiteId, scopes: &[Scope]) -> Option<usize> {
-        match &self.watched[..] {
-            [only] => scopes[only.scope].members.binary_search(&site).is_ok().then_some(0),
-            _ => self.places.get(&site).copied(),
+        match self.scopes().next().filter(|_| self.places.is_empty()) {
+            Some(only) => scopes[only].members.binary_search(&site).is_ok().then_some(0),
+            None => self.places.get(&site).copied(),
         }
+    }
+
+    /// The scope of each of its monitors.
+    pub fn scopes(&self) -> impl Iterator<Item = usize> {
+        self.watched.iter().map(|watched| watched.scope).chain(self.keyed.iter().map(|keys| keys.scope))
     }
 
     /// Takes over the statuses of the same rule from before a change of rules or fleet. Returns the groups that
     /// have no sites any more, and whose last status was not SAFE.
     pub fn succeed(&mut self, old: Self) -> Vec<AlertId> {
         self.own = old.own;
+        for old in old.keyed {
+            if let Some(keys) = self.keyed.iter_mut().find(|keys| keys.labels == old.labels) {
+                keys.monitor.succeed(old.monitor);
+            }
+        }
         let mut ended = Vec::new();
         for old in old.watched {
             match self.watched.iter_mut().find(|watched| watched.id == old.id) {
@@ -66,30 +78,39 @@ impl RunningRule {
     }
 }
 
-/// Lays out the monitors for a rule set and a fleet. `saved` holds the alerts' states in the store.
+/// Lays out the monitors for a rule set and a fleet.
 pub(super) fn lay_out(
     rules: &RuleSet,
     fleet: &Arc<Fleet>,
-    schedule: Schedule,
-    saved: &BTreeMap<AlertId, AlertState>,
+    setting: Setting<'_>,
 ) -> (Vec<RunningRule>, Vec<Scope>) {
+    let Setting { schedule, saved, .. } = setting;
     let mut scopes: BTreeMap<Vec<SiteId>, usize> = BTreeMap::new();
     let all_sums = rules.rules().iter().map(|rule| rule.range.len()).sum();
     let lay_out_rule = |(index, rule): (RuleIndex, &Rule)| {
         let (rule, groups) = (Arc::new(rule.clone()), partition(rule, fleet));
         let cadence = Cadence::of(&rule, rules.lease_ms(), schedule);
         let (mut places, mut watched, is_split) = (BTreeMap::new(), Vec::new(), groups.len() > 1);
+        let mut keyed = Vec::new();
         for (place, (group, members)) in groups.into_iter().enumerate() {
             places.extend(members.iter().filter(|_| is_split).map(|site| (*site, place)));
-            let next = scopes.len();
+            let (next, sites) = (scopes.len(), members.len());
             let scope = *scopes.entry(members).or_insert(next);
+            if rule.is_keyed() {
+                keyed.push(WatchedKeys::new(
+                    (rule.clone(), index, rules.lease_ms()),
+                    (group, scope, sites),
+                    setting,
+                ));
+                continue;
+            }
             let id = AlertId { rule: rule.name.clone(), group };
             let alert = Alert::new(&rule, rules.lease_ms(), saved.get(&id).copied());
             let (monitor, tuner) =
                 (Monitor::new(rule.clone(), index, cadence, alert), Tuner::new(cadence, all_sums));
             watched.push(Watched { id, rule: index, scope, monitor, tuner, version: 0, aim: None });
         }
-        RunningRule { own: rule.is_grouped().then(GroupedRule::default), rule, watched, places }
+        RunningRule { own: rule.is_grouped().then(GroupedRule::default), rule, watched, keyed, places }
     };
     let running = rules.rules().iter().enumerate().map(lay_out_rule).collect();
     let mut scopes: Vec<Scope> =

@@ -49,8 +49,11 @@ impl Leader {
 /// rule's deadline after the last tick that is covered. None while some rule has no status, or no cover at all.
 fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTracker) -> Option<Snapshot> {
     let mut valid_until_ms = sites.lease_end_ms(sites.members()).unwrap_or(u64::MAX);
-    for watched in running.iter().flat_map(|running| &running.watched) {
-        let left_ms = watched.monitor.valid_until_unix_ms()?.saturating_sub(now.unix_ms);
+    let plain =
+        running.iter().flat_map(|running| &running.watched).map(|it| it.monitor.valid_until_unix_ms());
+    let keyed = running.iter().flat_map(|running| &running.keyed).map(|keys| keys.valid_until_unix_ms());
+    for until_unix_ms in plain.chain(keyed) {
+        let left_ms = until_unix_ms?.saturating_sub(now.unix_ms);
         valid_until_ms = valid_until_ms.min(now.steady_ms + left_ms);
     }
     let checked = |scope: &Scope| sites.checked_through(scope.present.iter().copied()).unwrap_or_default();
@@ -67,21 +70,26 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
     }
     let all = || running.watched.iter();
     let list = |of: fn(&Scope) -> &[SiteId]| {
-        let mut sites: Vec<SiteId> = all().flat_map(|watched| of(&scopes[watched.scope])).copied().collect();
+        let mut sites: Vec<SiteId> = running.scopes().flat_map(|scope| of(&scopes[scope])).copied().collect();
         sites.sort_unstable();
         sites
     };
     let checked_through =
         all().map(|it| it.monitor.cut().map_or(Tick(0), |cut| cut.tick).max(checked[it.scope]));
+    let keyed = || running.keyed.iter().map(|keys| &keys.monitor);
+    let checked_through = checked_through.chain(keyed().filter_map(|monitor| monitor.covered_through()));
     let only = running.watched.first().filter(|_| running.own.is_none());
     let cut = only.and_then(|only| only.monitor.cut()).filter(|cut| !cut.void);
-    let has_floors = all().all(|watched| matches!(watched.monitor.method(), Method::Floors(_)));
+    let has_floors = all().all(|watched| matches!(watched.monitor.method(), Method::Floors(_)))
+        && keyed().all(|monitor| monitor.has_zone());
     Some(RuleView {
         name: running.rule.name.clone(),
         missing: list(|scope| &scope.missing),
         excluded: list(|scope| &scope.excluded),
         checked_through: checked_through.min().unwrap_or_default(),
-        reason: all().find_map(|watched| watched.monitor.reason()).cloned(),
+        reason: (all().find_map(|watched| watched.monitor.reason()))
+            .or_else(|| keyed().find_map(|monitor| monitor.summary()?.reason.as_ref()))
+            .cloned(),
         exact: cut.and_then(|cut| Some(Point { tick: cut.tick, value: cut.value.ok()? })),
         estimate: only.and_then(|only| only.tuner.estimate()),
         mode: if has_floors { Mode::Zone } else { Mode::Paced },

@@ -12,6 +12,7 @@
 pub(crate) mod alert;
 mod cut;
 mod evidence;
+pub(crate) mod keyed;
 mod proof;
 mod scope;
 

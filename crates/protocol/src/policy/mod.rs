@@ -4,6 +4,7 @@
 
 mod budget;
 mod estimate;
+pub(crate) mod keyed;
 mod shares;
 mod tuner;
 

@@ -6,6 +6,7 @@
 mod constraint;
 mod forecast;
 mod history;
+mod keyed;
 mod plan;
 mod shape;
 mod uplink;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 
 use self::history::History;
+use self::keyed::{KeyedRules, Urgency};
 use self::plan::SitePlan;
 use self::uplink::Uplink;
 use crate::cadence::Cadence;
@@ -69,6 +71,7 @@ pub struct Site {
     term: Term,
     plan: SitePlan,
     history: History,
+    keyed: KeyedRules,
     uplink: Uplink,
     /// Sums to send once their tick is sealed, and to whom if not to the leader.
     asks: BTreeMap<(Tick, RuleIndex, Option<CoordinatorId>), Option<Aim>>,
@@ -111,6 +114,7 @@ impl Site {
             term: boot.term,
             plan: SitePlan::none(boot.rules, Distance::default()),
             history: History::default(),
+            keyed: KeyedRules::default(),
             uplink: Uplink::default(),
             asks: BTreeMap::new(),
             checked: Tick(0),
@@ -124,8 +128,9 @@ impl Site {
     }
 
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.
-    pub fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
+    pub fn handle_sealed(&mut self, now: Now, mut sealed: SealedTick) {
         let tick = sealed.tick;
+        self.keyed.handle_sealed(&mut sealed, self.plan.schedule);
         self.history.push(sealed, self.plan.schedule);
         let beat = self.plan.schedule.beat_at(tick);
         // Ticks that are replayed after a pause or a restart are history: only the latest beat matters.
@@ -148,7 +153,7 @@ impl Site {
             self.report(now, Occasion::Doubt, &links);
         } else {
             // Whatever broke this link may have broken the others, and only using them will tell.
-            self.uplink.all_links().into_iter().for_each(|link| self.aside(link, Vec::new()));
+            self.uplink.all_links().into_iter().for_each(|link| self.aside(link));
         }
     }
 
@@ -160,15 +165,14 @@ impl Site {
                 self.uplink.acked(number);
             }
             ToSite::Ack { .. } | ToSite::Clock(_) => {}
-            ToSite::ProbeLink(coordinator) => self.aside(coordinator, Vec::new()),
-            ToSite::Order(order) if order.term < self.term => self.aside(from, Vec::new()),
+            ToSite::ProbeLink(coordinator) => self.aside(coordinator),
+            ToSite::Order(order) if order.term < self.term => self.aside(from),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),
             // A candidate needs to hear that it is not cut off, even from a site that cannot give it sums.
-            ToSite::Order(order) if order.rules_digest != self.plan.rules.digest() => {
-                self.aside(from, Vec::new())
-            }
+            ToSite::Order(order) if order.rules_digest != self.plan.rules.digest() => self.aside(from),
             ToSite::Order(order) => {
                 self.note_asks(now, &order, Some(from));
+                self.keyed.handle_order(Some(from), &self.plan.rules, &order.keyed, order.probe);
                 self.answer(now, None);
             }
         }
@@ -207,9 +211,13 @@ impl Site {
         let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
             || (is_beat && self.caveats() != self.reported_caveats)
             || self.raises_alarm(tick, beat);
-        let is_asked = self.asks.keys().any(|&(asked, _, to)| asked <= tick && to.is_none());
+        let keyed = self.keyed.urgency();
+        let news = news || keyed == Urgency::News;
+        let is_asked =
+            keyed == Urgency::Due || self.asks.keys().any(|&(asked, _, to)| asked <= tick && to.is_none());
         let pushes = self.plan.take_pushes(&self.history);
-        let is_due = is_asked || !pushes.is_empty() || (is_beat && beat >= self.next_due);
+        let is_due =
+            is_asked || !pushes.is_empty() || keyed == Urgency::Routine || (is_beat && beat >= self.next_due);
         for ask in pushes {
             self.asks.entry((ask.tick, ask.rule, None)).or_default();
         }
@@ -239,6 +247,7 @@ impl Site {
             self.term = order.term;
             self.outputs.push_back(Output::SaveTerm(order.term));
             self.start_over(self.plan.rules.clone(), order.distance);
+            self.keyed.follow(order.leader);
         }
         self.uplink.leader = Some(order.leader);
         self.uplink.heard(now, from);
@@ -250,6 +259,9 @@ impl Site {
             self.outputs.extend(repair.renew.map(Output::RenewLog));
         }
         if order.rules_digest == self.plan.rules.digest() {
+            if order.version >= self.plan.version {
+                self.keyed.handle_order(None, &self.plan.rules, &order.keyed, order.probe);
+            }
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
         }
@@ -257,7 +269,7 @@ impl Site {
             self.uplink.probed(now);
             self.report(now, Occasion::Probed, &[from]);
         }
-        self.answer(now, None);
+        self.answer(now, (self.keyed.urgency() > Urgency::Silent).then_some(Occasion::Due));
     }
 
     /// Switches to the rules that an order carries. Without them, the next report tells the leader.
@@ -266,6 +278,7 @@ impl Site {
             let rules = Arc::new(rules);
             self.outputs.push_back(Output::Install(rules.clone()));
             self.start_over(rules, order.distance);
+            self.keyed.follow(order.leader);
         }
     }
 
@@ -288,12 +301,14 @@ impl Site {
     /// Sends what has been asked for and is sealed, together with the report that `occasion` calls for.
     fn answer(&mut self, now: Now, occasion: Option<Occasion>) {
         let Some(through) = self.history.latest().map(|sealed| sealed.tick) else { return };
-        let askers: BTreeSet<_> =
-            self.asks.keys().take_while(|ask| ask.0 <= through).map(|ask| ask.2).collect();
+        let askers = self.asks.keys().take_while(|ask| ask.0 <= through).map(|ask| ask.2);
+        let askers: BTreeSet<_> = askers.chain(self.keyed.candidates().map(Some)).collect();
         for &candidate in askers.iter().flatten() {
             let asks = self.take_asks(through, Some(candidate));
             let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
-            self.aside(candidate, samples);
+            let keyed = self.keyed.take_reports(Some(candidate), false);
+            let report = self.facts(samples).map(|report| Report { keyed, ..report });
+            self.outputs.extend(report.map(|report| Output::Send(candidate, report)));
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
             let links = if occasion == Occasion::Routine {
@@ -324,6 +339,7 @@ impl Site {
         let asks = self.take_asks(through, None);
         let samples = self.plan.take_samples(&self.history, &asks, self.next_due, complete);
         let Some(mut report) = self.facts(samples) else { return };
+        report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt);
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
         report.standing = Some(Standing {
@@ -337,8 +353,8 @@ impl Site {
     }
 
     /// Answers a coordinator that is not the leader, and promises it nothing.
-    fn aside(&mut self, to: CoordinatorId, samples: Vec<Sample>) {
-        let report = self.facts(samples);
+    fn aside(&mut self, to: CoordinatorId) {
+        let report = self.facts(Vec::new());
         self.outputs.extend(report.map(|report| Output::Send(to, report)));
     }
 
@@ -354,6 +370,7 @@ impl Site {
             input: latest.input,
             caveats: self.caveats(),
             samples,
+            keyed: Vec::new(),
             standing: None,
         })
     }

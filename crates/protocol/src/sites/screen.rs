@@ -68,6 +68,8 @@ impl Screen {
             _ => true,
         };
         let samples = report.samples.iter().filter_map(|sample| sample.caveat.as_ref());
+        let windows = report.keyed.iter().flat_map(|(_, keyed)| keyed.windows());
+        let samples = samples.chain(windows.filter_map(|window| window.caveat.as_ref()));
         // A loss of input is dated by the start of the process that shows it, so that may not lie in the future.
         let latest_start = Tick::at(now.unix_ms + 2 * MAX_LEAD_MS.unsigned_abs()).max(report.through + 1);
         report.process.boot_tick <= latest_start

@@ -65,6 +65,7 @@ impl Coordinator {
             input: InputHealth::default(),
             caveats: Vec::new(),
             samples: Vec::new(),
+            keyed: Vec::new(),
             standing: Some(Standing { number, complete: true, wants_ack: false, version: 1, next_due }),
         }
     }

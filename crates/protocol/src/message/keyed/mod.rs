@@ -1,0 +1,211 @@
+//! What the leader and a site say about one keyed rule. docs/groups.md explains the method.
+//!
+//! A site holds one **statement** about every key. By default it is that the key's margin is at least 0, which
+//! takes no words. The site sends a **stream** of numbered updates with the statements that differ from that.
+
+mod floor;
+mod packed;
+
+use std::sync::Arc;
+
+use safezone_rules::GroupKey;
+use serde::{Deserialize, Serialize};
+
+pub use self::floor::KeyFloor;
+use crate::{Caveat, Span, Tick};
+
+/// A site's number for a key in its stream. It is free again once the key has been dropped.
+pub type KeyNumber = u32;
+
+/// The leader's number for a key in its directives. No two keys of one session have the same.
+pub type Serial = u32;
+
+/// How long the leader remembers a directive to keep a [`Mode::Floor`]. Sites follow it for twice as long.
+pub const DIRECTIVE_TICKS: u64 = 36_000;
+
+/// The part of an order that is about one keyed rule. An order that has none for a rule ends the site's stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyedOrder {
+    /// Names the leader's monitor of this rule. A later monitor of the same term has a higher one.
+    pub session: u64,
+    /// The site's share of a limit on a count or a sum, in units of 2^-32.
+    pub share: u32,
+    /// The most keys whose sums the site may state.
+    pub room: u32,
+    /// The site checks its statements at the multiples of this many ticks.
+    pub interval: u64,
+    /// Whether to send an update at each of those ticks, because a heartbeat goes then anyway.
+    pub every_round: bool,
+    /// What to state of keys that have no directive. `None` leaves that as it is.
+    pub stance: Option<Stance>,
+    /// The number of the last update that the leader holds; 0 if it needs a new stream.
+    pub have: u64,
+    /// Whether the leader knows that it lacks updates. A probe has them sent again in any case.
+    pub resend: bool,
+    /// The tick at which a new stream is to start.
+    pub from: Tick,
+    /// The directives that the site is not known to have.
+    pub directives: Arc<Directives>,
+    /// The sums that a cut is waiting for.
+    pub query: Option<Arc<Query>>,
+}
+
+/// What a site states of the keys that have no directive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    /// A floor for each key whose margin is negative.
+    #[default]
+    Exceptions,
+    /// Positive floors too, which cover the exceptions of other sites.
+    Lend,
+    /// The sums of every key. A key that it has not named has no records.
+    Push,
+}
+
+/// What has changed in the leader's directives between two versions. They are the same for all sites.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directives {
+    /// The version that these are the changes from. With 0, they replace all that the site holds.
+    pub since: u64,
+    /// The version that they lead to.
+    pub version: u64,
+    /// The keys.
+    #[serde(with = "packed::ascending")]
+    pub serials: Vec<Serial>,
+    /// What to state of each.
+    pub modes: Vec<Mode>,
+    /// The names of the last of those keys, which are new since `since`.
+    #[serde(with = "packed::names")]
+    pub names: Vec<GroupKey>,
+}
+
+/// What a site is to state of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mode {
+    /// Its sums.
+    Push,
+    /// A floor that lies under the margin by about the first amount, plus the second for each record.
+    Floor(KeyFloor, KeyFloor),
+}
+
+/// Asks every site for the sums of some keys at a tick, and at judged ticks before it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Query {
+    /// Counts the queries of a session.
+    pub id: u64,
+    /// The last tick that is asked for.
+    pub tick: Tick,
+    /// How many ticks after that the answer is due, so that it can travel with a heartbeat.
+    pub delay: u64,
+    /// The keys.
+    #[serde(with = "packed::ascending")]
+    pub serials: Vec<Serial>,
+    /// For each key, how many ticks are asked for.
+    pub depths: Vec<u8>,
+}
+
+impl Query {
+    /// The most ticks that are asked for any key. The last tick is asked for even with no keys, for its inputs.
+    pub fn depth(&self) -> usize {
+        self.depths.iter().copied().max().unwrap_or(1).max(1).into()
+    }
+}
+
+/// The part of a report that is about one keyed rule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyedReport {
+    /// The session that it belongs to.
+    pub session: u64,
+    /// Updates, in order. Some may have been sent before.
+    pub updates: Vec<Arc<Update>>,
+    /// The answer to a query.
+    pub answer: Option<Arc<Answer>>,
+}
+
+impl KeyedReport {
+    /// Every window that it describes.
+    pub fn windows(&self) -> impl Iterator<Item = &Window> {
+        let updates = self.updates.iter().map(|update| &update.window);
+        updates.chain(self.answer.iter().flat_map(|answer| &answer.windows))
+    }
+}
+
+/// How a site's statements have changed as of one tick. The lists take effect in the order of these fields.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Update {
+    /// One more than that of the update before it.
+    pub number: u64,
+    /// The first update of a stream has the share that its floors are for. It replaces all earlier statements.
+    pub start: Option<u32>,
+    /// The ticks since the update before it. In the first of a stream, it is the tick itself.
+    pub ticks: u64,
+    /// The batches in the window, as the difference from the last span that this stream has stated.
+    pub window: Window,
+    /// Whether the site will send an update at the next judged tick whatever happens, so that the leader waits for it.
+    pub again: bool,
+    /// The version of the directives that the site holds.
+    pub version: u64,
+    /// What the site states by default.
+    pub stance: Stance,
+    /// Four times the binary logarithm of the records in its window. The largest sites are asked to lend.
+    pub size: u8,
+    /// Keys that are back at the default, and whose numbers are free.
+    #[serde(with = "packed::ascending")]
+    pub dropped: Vec<KeyNumber>,
+    /// Numbers for keys that are new to the stream…
+    #[serde(with = "packed::ascending")]
+    pub named: Vec<KeyNumber>,
+    /// …and those keys.
+    #[serde(with = "packed::names")]
+    pub names: Vec<GroupKey>,
+    /// Numbers for new keys that the leader has named in a directive…
+    #[serde(with = "packed::ascending")]
+    pub listed: Vec<KeyNumber>,
+    /// …and their serials, each as the difference from the one before.
+    #[serde(with = "packed::signed")]
+    pub serials: Vec<i128>,
+    /// Keys whose statement is now a floor…
+    #[serde(with = "packed::ascending")]
+    pub floored: Vec<KeyNumber>,
+    /// …and those floors.
+    pub floors: Vec<KeyFloor>,
+    /// Keys whose statement is now their sums, which start from zero.
+    #[serde(with = "packed::ascending")]
+    pub pushed: Vec<KeyNumber>,
+    /// The keys whose sums have moved, by rank among all those whose sums are stated…
+    #[serde(with = "packed::ascending")]
+    pub moved: Vec<u32>,
+    /// …and how far each of their sums has.
+    #[serde(with = "packed::signed")]
+    pub differences: Vec<i128>,
+}
+
+impl Update {
+    /// Whether it changes any statement.
+    pub fn has_news(&self) -> bool {
+        self.start.is_some() || !(self.floored.is_empty() && self.pushed.is_empty() && self.moved.is_empty())
+    }
+}
+
+/// What a site's sums at one tick are made of.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    /// The batches.
+    pub span: Option<Span>,
+    /// Why the sums are incomplete. With [`Caveat::Filling`] the site has none, and states zeros.
+    pub caveat: Option<Caveat>,
+    /// Whether it leaves some keys unwatched. A key whose sums it gives as zeros is then unknown.
+    pub crowded: bool,
+}
+
+/// A site's answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The query's id.
+    pub id: u64,
+    /// The window at each tick that was asked for, the latest first.
+    pub windows: Vec<Window>,
+    /// For each key, its sums at the latest tick, and then how each earlier tick's differ from the one after it.
+    #[serde(with = "packed::signed")]
+    pub sums: Vec<i128>,
+}

@@ -1,0 +1,476 @@
+//! The kernel of a keyed rule, which alone decides its groups' statuses. docs/groups.md gives the argument.
+//!
+//! It goes in **rounds**, one for each judged tick. A round closes when every site's statements at that tick are
+//! known. Each key is then **cut** if all sites state its sums, **proved** if it is calm and its floors add up to 0 or
+//! more, and otherwise **open**. A key that nobody has mentioned is proved by the default floor. Invariants:
+//!
+//! 1. The table's totals are those of the members' statements at the round's tick, and at no later one.
+//! 2. A group's status changes only on a cut, or to UNCERTAIN.
+//! 3. `covered_through` moves to a round only when no open key could have changed its status by then.
+//!
+//! The methods that take advice can waste bytes or time, but cannot cause a wrong status.
+
+mod alerts;
+mod cut;
+mod directory;
+mod judge;
+mod statements;
+mod streams;
+mod table;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_rules::{GroupKey, Rule};
+use safezone_zones::DefaultZone;
+
+use self::alerts::Alerts;
+pub(crate) use self::alerts::Changes;
+use self::cut::PendingQuery;
+use self::directory::Directory;
+use self::streams::Streams;
+pub(crate) use self::table::Slot;
+use self::table::{Table, WHOLE_SHARE};
+use crate::message::RuleIndex;
+use crate::message::keyed::{KeyedOrder, KeyedReport, Mode, Query, Stance};
+use crate::monitor::Scope;
+use crate::rounds::Rounds;
+use crate::store::AlertState;
+use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
+use crate::{Caveat, Cut, LogId, Now, Reason, SiteId, Tick};
+
+/// Bounds the sums that the leader holds of one rule, each key's number counted as one. Each takes 16 bytes.
+const MAX_SUMS: usize = 32_000_000;
+
+/// By this long after a tick's end, a site that had news has been heard.
+const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
+
+/// A leader that has fallen further behind than this goes on from the latest judged tick.
+const MAX_ROUNDS_BEHIND: u64 = 2;
+
+/// What the groups of one monitor come to.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Summary {
+    /// Why they are uncertain.
+    pub reason: Option<Reason>,
+    /// Whether a group fires, or its partial finding does.
+    pub firing: bool,
+    /// The latest cut. There is always one when there is no reason, and it is whole.
+    pub cut: Option<Arc<Cut>>,
+}
+
+/// One keyed rule over one set of sites.
+#[derive(Debug)]
+pub(crate) struct KeyedMonitor {
+    index: RuleIndex,
+    session: u64,
+    zone: Option<DefaultZone>,
+    schedule: Schedule,
+    rounds: Rounds,
+    /// Each site's share. Half of the whole stays with the leader, where it covers the sites that exceed theirs.
+    share: u32,
+    /// The most keys whose sums one site may state.
+    room: usize,
+    table: Table,
+    directory: Directory,
+    streams: Streams,
+    alerts: Alerts,
+    /// The tick of the round.
+    tick: Tick,
+    /// While the round waits for updates: since when, on the steady clock.
+    gathering: Option<u64>,
+    /// The tick of the last round that did not follow another. Keys may have been unproved before it.
+    first: Tick,
+    has_slept: bool,
+    /// What the round was last judged with.
+    round: Option<judge::Round>,
+    /// The open keys, each with the first tick at which it was not proved.
+    open: BTreeMap<Slot, Tick>,
+    /// Whether some open keys were given up in this round, for lack of room.
+    gave_up: bool,
+    query: Option<PendingQuery>,
+    queries: u64,
+    /// The latest cut, and why it is not whole or has been in doubt since.
+    cut: Option<(Arc<Cut>, Option<Reason>)>,
+    summary: Option<Summary>,
+    covered_through: Option<Tick>,
+    /// The keys that have been judged since the policy last looked.
+    judged: Vec<Slot>,
+}
+
+impl KeyedMonitor {
+    /// A monitor of `sites` sites that goes on from the alerts that the store holds.
+    pub fn new(
+        (rule, index, lease_ms): (Arc<Rule>, RuleIndex, u64),
+        schedule: Schedule,
+        (session, sites): (u64, usize),
+        saved: Vec<(GroupKey, AlertState)>,
+    ) -> Self {
+        let (rounds, dims, sites) =
+            (Rounds::of(&rule, lease_ms, schedule), rule.condition.dims(), sites.max(1));
+        let room = (MAX_SUMS / (sites * (dims + 1))).min(2 * rule.key_limits.max_groups);
+        let mut table = Table::new(dims, rule.key_limits.max_groups.max(saved.len()));
+        let mut alerts = Alerts::new(rule.clone(), lease_ms);
+        for (key, state) in saved {
+            table.admit(&key).into_iter().for_each(|slot| alerts.restore(slot, state));
+        }
+        Self {
+            index,
+            session,
+            zone: rule.condition.default_zone(),
+            schedule,
+            rounds,
+            share: (WHOLE_SHARE / 2 / sites as u64) as u32,
+            room,
+            table,
+            directory: Directory::default(),
+            // Sites may still push the keys of the last leader's directives.
+            streams: Streams::new(2 * room),
+            alerts,
+            tick: Tick(0),
+            gathering: None,
+            first: Tick(0),
+            has_slept: false,
+            round: None,
+            open: BTreeMap::new(),
+            gave_up: false,
+            query: None,
+            queries: 0,
+            cut: None,
+            summary: None,
+            covered_through: None,
+            judged: Vec::new(),
+        }
+    }
+
+    /// Opens the first round.
+    pub fn begin(&mut self, now: Now, scope: &Scope) {
+        self.first = self.rounds.at(now.tick() - 1);
+        self.open_round(now, self.first, scope);
+    }
+
+    /// Goes on with the summary of the same groups' monitor from before a change of rules or fleet.
+    pub fn succeed(&mut self, old: Self) {
+        (self.summary, self.covered_through) = (old.summary, old.covered_through);
+    }
+
+    /// The first summary of a rule that has just been applied. It claims nothing, so it needs no cover.
+    pub fn introduce(&mut self, now: Now, reason: Reason) {
+        self.covered_through = Some(now.tick() - 1);
+        self.summary = Some(Summary { reason: Some(reason), firing: false, cut: None });
+    }
+
+    /// Drops all cover until every site has answered a query. The leader has slept while reports piled up unread.
+    pub fn distrust(&mut self, now: Now, scope: &Scope) {
+        (self.covered_through, self.query, self.has_slept) = (None, None, true);
+        self.begin(now, scope);
+    }
+
+    /// Takes in any report of a site's, with its section if it has one. That may be a repeat, or follow a gap.
+    pub fn take(&mut self, site: SiteId, (incarnation, log): (u64, LogId), section: Option<KeyedReport>) {
+        self.streams.follow_process(site, incarnation);
+        let Some(section) = section.filter(|section| section.session == self.session) else { return };
+        section.updates.into_iter().for_each(|update| self.streams.take(site, log, update));
+        self.streams.apply(site, self.tick, &mut self.table, &self.directory);
+        if let (Some(query), Some(answer)) = (&mut self.query, section.answer) {
+            query.take(site, log, answer);
+        }
+    }
+
+    /// Why no group's finding at `tick` can be whole. Keys that some site does not watch leave the others whole.
+    fn doubt_at(&self, tick: Tick, scope: &Scope) -> Option<Reason> {
+        let doubt = scope.doubt(self.index, self.alerts.rule(), tick);
+        doubt.filter(|doubt| !matches!(doubt, Reason::Incomplete(_, Caveat::TooManyGroups)))
+    }
+
+    /// Judges every round and query that is complete.
+    pub fn step(&mut self, now: Now, scope: &Scope) -> Changes {
+        self.streams.keep_only(&scope.present, &mut self.table);
+        if let Some(query) = &mut self.query {
+            query.awaited.retain(|site| scope.present.binary_search(site).is_ok());
+        }
+        while self.finish_round(now, scope) {
+            let (next, latest) = (self.tick + self.rounds.interval, self.rounds.at(now.tick() - 1));
+            if next > latest {
+                break;
+            }
+            if latest.since(next) > MAX_ROUNDS_BEHIND * self.rounds.interval {
+                self.begin(now, scope);
+            } else {
+                self.open_round(now, next, scope);
+            }
+        }
+        assert!(self.covered_through < Some(now.tick()), "a tick that has not ended is covered");
+        self.summarize(now, scope);
+        self.alerts.take_changes()
+    }
+
+    fn open_round(&mut self, now: Now, tick: Tick, scope: &Scope) {
+        (self.tick, self.gathering) = (tick, Some(now.steady_ms));
+        self.streams.open(&scope.present);
+        for slot in self.directory.expire(tick) {
+            self.table.change(slot);
+        }
+    }
+
+    /// Takes the round as far as it can go. True if it is covered.
+    fn finish_round(&mut self, now: Now, scope: &Scope) -> bool {
+        if let Some(query) = self.query.take_if(|it| it.awaited.is_empty() && it.query.tick < now.tick()) {
+            self.judge_query(&query, scope);
+            self.has_slept = false;
+        }
+        self.streams.apply_all(self.tick, &mut self.table, &self.directory);
+        let closes = self.gathering.is_some();
+        if closes {
+            let is_early = now.unix_ms < self.tick.end_ms() + NEWS_MS && !self.all_have_spoken();
+            if is_early || self.query.is_some() || self.streams.awaited(self.tick).next().is_some() {
+                return false;
+            }
+            (self.gathering, self.gave_up) = (None, false);
+            self.streams.close(self.tick, &mut self.table);
+            self.streams.retry_overflowed(&self.table);
+        }
+        self.judge_round(closes, scope);
+        let is_covered = !self.is_blocked();
+        if is_covered {
+            self.covered_through = Some(self.tick);
+        }
+        is_covered
+    }
+
+    fn all_have_spoken(&self) -> bool {
+        self.streams.statements().all(|(_, statements)| statements.tick == self.tick)
+    }
+
+    /// Whether the status of some open key may have changed by the round's tick.
+    pub fn is_blocked(&self) -> bool {
+        self.has_slept || self.is_blocked_at(self.tick)
+    }
+
+    /// Whether that would be so at `tick`, if the open keys stayed open.
+    pub fn is_blocked_at(&self, tick: Tick) -> bool {
+        let longest = self.rounds.backlog * self.rounds.interval;
+        let is_due =
+            |slot: Slot, since: Tick| tick >= since + longest || (tick >= since && self.has_alert(slot));
+        self.open.iter().any(|(slot, since)| is_due(*slot, *since))
+    }
+
+    fn summarize(&mut self, now: Now, scope: &Scope) {
+        let doubt = self.doubt_at(now.tick() - 1, scope);
+        if let Some(doubt) = &doubt {
+            self.alerts.doubt(doubt, &self.table, scope);
+            self.cut.iter_mut().for_each(|(_, flaw)| *flaw = Some(doubt.clone()));
+        }
+        if let Some(summary) = self.summary.as_mut().filter(|summary| summary.reason.is_none()) {
+            summary.reason.clone_from(&doubt);
+        }
+        let Some(round) = &self.round else { return };
+        let (fires, firing) = self.alerts.firing();
+        let crowded = round.coverage.crowded.first().or(scope.present.first().filter(|_| self.gave_up));
+        let unwatched = crowded.map(|site| Reason::Incomplete(*site, Caveat::TooManyGroups)).or(scope.doubt(
+            self.index,
+            self.alerts.rule(),
+            now.tick() - 1,
+        ));
+        let cut_flaw = self.cut.as_ref().map_or(Some(Reason::MissingSites), |(_, flaw)| flaw.clone());
+        let reason =
+            doubt.clone().or(round.coverage.flaw.clone()).or(cut_flaw).or(unwatched.filter(|_| !fires));
+        // While keys are open, the news that is certain goes out at once, and the rest waits for them.
+        let was_certain = self.summary.as_ref().is_some_and(|summary| summary.reason.is_none());
+        let has_evidence = self.cut.is_some() || reason == round.coverage.flaw;
+        if (self.covered_through == Some(self.tick) && has_evidence && !self.is_blocked())
+            || (reason.is_some() && was_certain)
+            || (firing && self.summary.is_some())
+        {
+            self.summary =
+                Some(Summary { reason, firing, cut: self.cut.as_ref().map(|(cut, _)| cut.clone()) });
+        }
+    }
+
+    /// Advice: has every site follow a directive about a key. It is ignored if they would push too many.
+    pub fn direct(&mut self, slot: Slot, mode: Mode) {
+        if mode != Mode::Push || self.directory.pushed() < self.room {
+            self.directory.direct(slot, mode, self.tick);
+        }
+    }
+
+    /// Advice: asks all sites for the open keys, and has them push those from now on. They answer `delay` ticks late.
+    pub fn ask(&mut self, now: Now, delay: u64, scope: &Scope) {
+        if !self.is_idle() {
+            return;
+        }
+        // The groups that have an alert go first, and then those that the leader has known longest.
+        let mut open: Vec<_> = self.open.keys().copied().collect();
+        open.sort_by_cached_key(|slot| (!self.has_alert(*slot), self.directory.mode(*slot).is_none()));
+        let (mut keys, mut rows) = (Vec::new(), 0);
+        for slot in open {
+            let depth =
+                (self.tick.since(self.open[&slot]) / self.rounds.interval).min(self.rounds.backlog) as u8 + 1;
+            rows += usize::from(depth);
+            self.direct(slot, Mode::Push);
+            if rows <= self.room && self.directory.mode(slot) == Some(Mode::Push) {
+                keys.push((self.directory.direct(slot, Mode::Push, self.tick), depth, slot));
+            } else if !self.has_alert(slot) {
+                self.open.remove(&slot);
+                self.gave_up = true;
+            }
+        }
+        self.start_query(now, (self.tick, delay), keys, scope);
+    }
+
+    /// Advice: asks all sites for the groups whose waits end by `tick`, which lies between this round and the next.
+    pub fn ask_between(&mut self, now: Now, tick: Tick, scope: &Scope) {
+        if self.is_idle()
+            && self.open.is_empty()
+            && (self.tick + 1..self.tick + self.rounds.interval).contains(&tick)
+        {
+            let slots: Vec<_> =
+                self.alerts.wait_ends().filter(|(_, end)| *end <= tick).map(|(slot, _)| slot).collect();
+            self.open.extend(slots.iter().map(|slot| (*slot, tick)));
+            let keys = slots
+                .into_iter()
+                .map(|slot| (self.directory.direct(slot, Mode::Push, tick), 1, slot))
+                .collect();
+            self.start_query(now, (tick, 0), keys, scope);
+        }
+    }
+
+    fn start_query(
+        &mut self,
+        now: Now,
+        (tick, delay): (Tick, u64),
+        mut keys: Vec<(u32, u8, Slot)>,
+        scope: &Scope,
+    ) {
+        keys.sort_unstable();
+        self.queries += 1;
+        let (serials, depths, slots) = keys.into_iter().collect();
+        let query = Query { id: self.queries, tick, delay, serials, depths };
+        let since_ms = now.steady_ms + (tick + delay).end_ms().saturating_sub(now.unix_ms);
+        self.query = Some(PendingQuery::new(query, slots, self.table.dims(), &scope.present, since_ms));
+    }
+
+    /// What a site is to be told. It is state, so it may be repeated.
+    pub fn order_for(&self, site: SiteId, stance: Option<Stance>) -> KeyedOrder {
+        let stream = self.streams.get(site);
+        let last = stream.and_then(|stream| stream.last());
+        let is_in_round =
+            self.gathering.is_some() && (stream.is_none() || self.streams.awaits(site, self.tick));
+        let query = self.query.as_ref().filter(|query| query.awaited.binary_search(&site).is_ok());
+        KeyedOrder {
+            session: self.session,
+            share: self.share,
+            room: self.room.try_into().unwrap_or(u32::MAX),
+            interval: self.rounds.interval,
+            every_round: self.rounds.backlog > 0,
+            stance,
+            have: last.map_or(0, |last| last.number),
+            resend: stream.is_none_or(|stream| stream.lacks_updates()),
+            from: if is_in_round { self.tick } else { self.tick + self.rounds.interval },
+            directives: self.directory.since(last.map_or(0, |last| last.version), &self.table),
+            query: query.map(|query| query.query.clone()),
+        }
+    }
+
+    /// The sites that owe an update or an answer, and since when on the steady clock.
+    pub fn awaited(&self) -> impl Iterator<Item = (SiteId, u64)> {
+        let updates = self
+            .gathering
+            .into_iter()
+            .flat_map(|ms| self.streams.awaited(self.tick).map(move |site| (site, ms)));
+        updates.chain(
+            self.query.iter().flat_map(|query| query.awaited.iter().map(|site| (*site, query.since_ms))),
+        )
+    }
+
+    /// The sites that must be told at once what their streams lack.
+    pub fn take_sites_to_order(&mut self) -> Vec<SiteId> {
+        std::mem::take(&mut self.streams.to_order)
+    }
+
+    /// The keys that have been judged since the last call.
+    pub fn take_judged(&mut self) -> Vec<Slot> {
+        std::mem::take(&mut self.judged)
+    }
+}
+
+/// What the leader and the policy may look at.
+impl KeyedMonitor {
+    /// Every group's status was right at every judged tick up to this one.
+    pub fn covered_through(&self) -> Option<Tick> {
+        self.covered_through
+    }
+
+    pub fn summary(&self) -> Option<&Summary> {
+        self.summary.as_ref()
+    }
+
+    pub fn has_zone(&self) -> bool {
+        self.zone.is_some()
+    }
+
+    pub fn rounds(&self) -> Rounds {
+        self.rounds
+    }
+
+    /// The tick of the round.
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    /// Whether the round has closed, and no query is under way.
+    pub fn is_idle(&self) -> bool {
+        self.round.is_some() && self.gathering.is_none() && self.query.is_none()
+    }
+
+    pub fn open(&self) -> impl ExactSizeIterator<Item = Slot> {
+        self.open.keys().copied()
+    }
+
+    /// Whether nothing is in doubt, but no whole cut has been taken since something was.
+    pub fn lacks_whole_cut(&self, scope: &Scope) -> bool {
+        let is_whole = self.round.as_ref().is_some_and(|round| round.coverage.flaw.is_none());
+        is_whole
+            && self.doubt_at(self.tick, scope).is_none()
+            && self.cut.as_ref().is_none_or(|(_, flaw)| flaw.is_some())
+    }
+
+    /// The first tick after the round's at which a cut could end some group's wait.
+    pub fn next_wait_end(&self) -> Option<Tick> {
+        let ends = self.alerts.wait_ends().map(|(slot, end)| (slot, self.schedule.cut_for_wait(end)));
+        ends.filter(|(slot, end)| self.alerts.judged(*slot) < Some(*end)).map(|(_, end)| end).min()
+    }
+
+    pub fn has_alert(&self, slot: Slot) -> bool {
+        self.alerts.judged(slot).is_some()
+    }
+
+    /// A lower bound on a key's margin, if the rule has a default zone.
+    pub fn bound(&self, slot: Slot) -> Option<f64> {
+        Some(self.table.bound(slot, self.zone.as_ref()?, self.round.as_ref()?.shared))
+    }
+
+    /// The records behind the sums that sites state of a key.
+    pub fn records(&self, slot: Slot) -> i128 {
+        self.alerts.rule().condition.count(self.table.sums(slot))
+    }
+
+    /// Whether every site states a key's sums.
+    pub fn is_cut(&self, slot: Slot) -> bool {
+        self.round
+            .as_ref()
+            .is_some_and(|round| round.cut.is_some() && self.table.totals(slot).pushers == round.selective)
+    }
+
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn streams(&self) -> &Streams {
+        &self.streams
+    }
+}

@@ -1,0 +1,253 @@
+//! One site's statements, as the leader holds them. The table's totals always include exactly these.
+
+use super::directory::Directory;
+use super::table::{Slot, Table};
+use crate::message::keyed::{KeyFloor, KeyNumber, Stance, Update, Window};
+use crate::{LogId, Span, Tick};
+
+/// An update that no correct site could have sent, or that names a serial which the leader has forgotten.
+#[derive(Debug)]
+pub(super) struct Malformed;
+
+/// How much the leader may hold.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Room {
+    /// Whether the stream may number more keys. It is false when all streams together have too many.
+    pub for_names: bool,
+    /// The most keys whose sums the stream may state.
+    pub for_sums: usize,
+}
+
+/// What a key number stands for.
+#[derive(Clone, Copy, Debug, Default)]
+struct Named {
+    /// `None` if the number is free, or the table had no room for its key.
+    slot: Option<u32>,
+    floor: KeyFloor,
+}
+
+#[derive(Debug)]
+pub(super) struct Statements {
+    /// The tick of the last update, and the window then.
+    pub tick: Tick,
+    pub log: LogId,
+    pub window: Window,
+    /// Whether the site has promised an update at the next judged tick.
+    pub again: bool,
+    pub share: u64,
+    pub pushes_all: bool,
+    /// Whether some of its keys found no room. It then counts as crowded until it starts a new stream.
+    pub overflowed: bool,
+    last_span: Span,
+    by_number: Vec<Named>,
+    /// The numbers whose sums are stated, in order, and a row of those for each.
+    pushed: Vec<KeyNumber>,
+    sums: Vec<i128>,
+}
+
+impl Statements {
+    pub fn new(share: u32, stance: Stance) -> Self {
+        Self {
+            tick: Tick(0),
+            log: LogId(0),
+            window: Window::default(),
+            again: false,
+            share: share.into(),
+            pushes_all: stance == Stance::Push,
+            overflowed: false,
+            last_span: Span { first: 0, last: 0 },
+            by_number: Vec::new(),
+            pushed: Vec::new(),
+            sums: Vec::new(),
+        }
+    }
+
+    pub fn numbers(&self) -> usize {
+        self.by_number.len()
+    }
+
+    /// Each key whose sums are stated, with those sums.
+    pub fn rows(&self, dims: usize) -> impl Iterator<Item = (Slot, &[i128])> {
+        let rows = self.pushed.iter().zip(self.sums.chunks_exact(dims));
+        rows.filter_map(|(number, row)| Some((self.slot(*number)?, row)))
+    }
+
+    fn slot(&self, number: KeyNumber) -> Option<Slot> {
+        Some(self.by_number.get(number as usize)?.slot? as Slot)
+    }
+
+    /// Applies an update. After an error they are of no use, but can still be withdrawn.
+    pub fn apply(
+        &mut self,
+        update: &Update,
+        table: &mut Table,
+        directory: &Directory,
+        room: Room,
+    ) -> Result<(), Malformed> {
+        let dims = table.dims();
+        let is_sound = update.named.len() == update.names.len()
+            && update.listed.len() == update.serials.len()
+            && update.floored.len() == update.floors.len()
+            && update.moved.len() * dims == update.differences.len()
+            && update.floors.iter().all(|floor| floor.is_valid() && !self.pushes_all);
+        if !is_sound {
+            return Err(Malformed);
+        }
+        self.stop_pushing(&update.dropped, table);
+        update.dropped.iter().for_each(|&number| self.drop_number(number, table));
+
+        // A site takes the lowest free numbers, and also has one for each directive that it has yet to mention.
+        let limit =
+            self.numbers() + update.named.len() + directory.version().min(1 << 20) as usize + room.for_sums;
+        let mut serial = 0_i128;
+        for (&number, difference) in update.listed.iter().zip(&update.serials) {
+            serial = serial.wrapping_add(*difference);
+            let slot = serial.try_into().ok().and_then(|serial| directory.slot(serial)).ok_or(Malformed)?;
+            self.name(number, Some(slot), limit, table)?;
+        }
+        for (&number, key) in update.named.iter().zip(&update.names) {
+            let slot =
+                (room.for_names || (number as usize) < self.numbers()).then(|| table.admit(key)).flatten();
+            self.name(number, slot, limit, table)?;
+        }
+        self.stop_pushing(&update.floored, table);
+        update
+            .floored
+            .iter()
+            .zip(&update.floors)
+            .for_each(|(&number, &floor)| self.set_floor(number, floor, table));
+        self.start_pushing(&update.pushed, room, table)?;
+
+        for (&rank, differences) in update.moved.iter().zip(update.differences.chunks_exact(dims)) {
+            let slot = self.slot(*self.pushed.get(rank as usize).ok_or(Malformed)?);
+            add(&mut self.sums[rank as usize * dims..][..dims], differences);
+            if let Some((totals, sums)) = slot.map(|slot| table.change(slot)) {
+                totals.moves = totals.moves.wrapping_add(1);
+                add(sums, differences);
+            }
+        }
+        (self.window, self.again) =
+            (update.window.clone(), update.again || self.pushes_all || !self.pushed.is_empty());
+        self.window.crowded |= self.overflowed;
+        if let Some(span) = &mut self.window.span {
+            let Span { first, last } = self.last_span;
+            *span = Span { first: first.wrapping_add(span.first), last: last.wrapping_add(span.last) };
+            self.last_span = *span;
+        }
+        Ok(())
+    }
+
+    /// Takes all of them out of the totals.
+    pub fn withdraw(mut self, table: &mut Table) {
+        self.stop_pushing(&self.pushed.clone(), table);
+        (0..).take(self.numbers()).for_each(|number| self.drop_number(number, table));
+    }
+
+    fn name(
+        &mut self,
+        number: KeyNumber,
+        slot: Option<Slot>,
+        limit: usize,
+        table: &mut Table,
+    ) -> Result<(), Malformed> {
+        let Some(slot) = slot else {
+            self.overflowed = true;
+            return Ok(());
+        };
+        // Even a key that is refused is marked as changed, so that its slot is freed.
+        let (totals, _) = table.change(slot);
+        let is_taken = self.slot(number).is_some() || self.pushed.binary_search(&number).is_ok();
+        if is_taken || (number as usize > limit && !self.overflowed) || number >= 1 << 23 {
+            return Err(Malformed);
+        }
+        totals.names += 1;
+        self.by_number.resize(self.numbers().max(number as usize + 1), Named::default());
+        self.by_number[number as usize].slot = Some(slot.try_into().expect("`max_groups` fits 32 bits"));
+        Ok(())
+    }
+
+    fn drop_number(&mut self, number: KeyNumber, table: &mut Table) {
+        self.set_floor(number, KeyFloor::ZERO, table);
+        if let Some(slot) = self.slot(number) {
+            table.change(slot).0.names -= 1;
+            self.by_number[number as usize].slot = None;
+        }
+    }
+
+    fn set_floor(&mut self, number: KeyNumber, floor: KeyFloor, table: &mut Table) {
+        let Some(slot) = self.slot(number) else { return };
+        let (old, new) =
+            (std::mem::replace(&mut self.by_number[number as usize].floor, floor).units(), floor.units());
+        let (totals, _) = table.change(slot);
+        totals.floors += new - old;
+        totals.debts += new.min(0) - old.min(0);
+    }
+
+    /// Counts this site in or out of those that push a key.
+    fn count_pusher(&self, number: KeyNumber, pushes: bool, table: &mut Table) {
+        let Some(slot) = self.slot(number).filter(|_| !self.pushes_all) else { return };
+        let (totals, _) = table.change(slot);
+        (totals.pushers, totals.pushers_share) = if pushes {
+            (totals.pushers + 1, totals.pushers_share + self.share)
+        } else {
+            (totals.pushers - 1, totals.pushers_share - self.share)
+        };
+    }
+
+    fn stop_pushing(&mut self, numbers: &[KeyNumber], table: &mut Table) {
+        if numbers.iter().all(|number| self.pushed.binary_search(number).is_err()) {
+            return;
+        }
+        let (pushed, sums) = (std::mem::take(&mut self.pushed), std::mem::take(&mut self.sums));
+        for (number, row) in pushed.into_iter().zip(sums.chunks_exact(table.dims())) {
+            if numbers.binary_search(&number).is_err() {
+                self.pushed.push(number);
+                self.sums.extend_from_slice(row);
+            } else if let Some(slot) = self.slot(number) {
+                self.count_pusher(number, false, table);
+                table
+                    .change(slot)
+                    .1
+                    .iter_mut()
+                    .zip(row)
+                    .for_each(|(total, sum)| *total = total.wrapping_sub(*sum));
+            }
+        }
+    }
+
+    fn start_pushing(
+        &mut self,
+        numbers: &[KeyNumber],
+        room: Room,
+        table: &mut Table,
+    ) -> Result<(), Malformed> {
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        let (dims, count) = (table.dims(), self.pushed.len() + numbers.len());
+        if count > room.for_sums || numbers.iter().any(|number| self.pushed.binary_search(number).is_ok()) {
+            return Err(Malformed);
+        }
+        let (mut sums, mut rest) = (Vec::with_capacity(count * dims), &self.sums[..]);
+        for &number in numbers {
+            let after = self.pushed.len() - self.pushed.partition_point(|other| *other < number);
+            let (before, later) = rest.split_at(rest.len() - after * dims);
+            sums.extend(before.iter().copied().chain(std::iter::repeat_n(0, dims)));
+            rest = later;
+        }
+        sums.extend_from_slice(rest);
+        self.sums = sums;
+        self.pushed.extend_from_slice(numbers);
+        self.pushed.sort();
+        for &number in numbers {
+            self.set_floor(number, KeyFloor::ZERO, table);
+            self.count_pusher(number, true, table);
+        }
+        Ok(())
+    }
+}
+
+/// Ingest keeps honest sums far from overflow. Wrapping only stops a dishonest site from crashing the leader.
+pub(super) fn add(total: &mut [i128], part: &[i128]) {
+    total.iter_mut().zip(part).for_each(|(total, part)| *total = total.wrapping_add(*part));
+}

@@ -1,0 +1,216 @@
+//! Every site's stream of updates: kept in order, and applied no further than the tick that is being judged.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use super::directory::Directory;
+use super::statements::{Room, Statements};
+use super::table::Table;
+use crate::message::keyed::{Stance, Update};
+use crate::{LogId, SiteId, Tick};
+
+/// The most key numbers that all streams of one rule hold together. Each takes 12 bytes.
+const MAX_NUMBERS: usize = 16_000_000;
+
+/// A site is never this many updates ahead of the round, unless it is faulty.
+const MAX_QUEUED: usize = 16;
+
+#[derive(Debug, Default)]
+pub(crate) struct Stream {
+    incarnation: Option<u64>,
+    /// The last update that was taken, with its tick. `None` if the site has to start a new stream.
+    last: Option<(Tick, Arc<Update>)>,
+    /// Whether an update has come that does not follow on from that one.
+    has_gap: bool,
+    queue: VecDeque<(Tick, LogId, Arc<Update>)>,
+    /// Whether the site was present when the round opened, and has been since.
+    is_member: bool,
+    statements: Option<Statements>,
+}
+
+impl Stream {
+    /// The last update that was taken.
+    pub fn last(&self) -> Option<&Update> {
+        self.last.as_ref().map(|(_, update)| &**update)
+    }
+
+    pub(super) fn lacks_updates(&self) -> bool {
+        self.has_gap || self.last.is_none()
+    }
+
+    /// Whether the site's statements at `tick` cannot be known without a word from it.
+    fn must_speak(&self) -> bool {
+        self.lacks_updates() || self.statements.as_ref().is_none_or(|statements| statements.again)
+    }
+
+    fn is_awaited(&self, tick: Tick) -> bool {
+        self.is_member && self.must_speak() && self.last.as_ref().is_none_or(|(last, _)| *last < tick)
+    }
+
+    fn withdraw(&mut self, table: &mut Table) -> bool {
+        self.statements.take().map(|statements| statements.withdraw(table)).is_some()
+    }
+
+    fn restart(&mut self) {
+        (self.last, self.has_gap) = (None, false);
+        self.queue.clear();
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Streams {
+    by_site: BTreeMap<SiteId, Stream>,
+    max_pushed: usize,
+    numbers: usize,
+    /// Whether a site's statements have come or gone as a whole.
+    have_changed: bool,
+    /// The sites that must be told what to send.
+    pub(super) to_order: Vec<SiteId>,
+}
+
+impl Streams {
+    pub(super) fn new(max_pushed: usize) -> Self {
+        Self { by_site: BTreeMap::new(), max_pushed, numbers: 0, have_changed: false, to_order: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_site.len()
+    }
+
+    pub fn get(&self, site: SiteId) -> Option<&Stream> {
+        self.by_site.get(&site)
+    }
+
+    /// The statements that the table's totals are made of.
+    pub(super) fn statements(&self) -> impl Iterator<Item = (SiteId, &Statements)> {
+        self.by_site.iter().filter_map(|(site, stream)| Some((*site, stream.statements.as_ref()?)))
+    }
+
+    /// Queues an update if it is the next of its stream, or starts a new one.
+    pub(super) fn take(&mut self, site: SiteId, log: LogId, update: Arc<Update>) {
+        let stream = self.by_site.entry(site).or_default();
+        let tick = match &stream.last {
+            Some((_, last)) if update.number <= last.number => return,
+            _ if update.start.is_some() => {
+                stream.restart();
+                Tick(update.ticks)
+            }
+            Some((tick, last)) if update.number - 1 == last.number && stream.queue.len() < MAX_QUEUED => {
+                *tick + update.ticks
+            }
+            _ => {
+                self.to_order.extend((!std::mem::replace(&mut stream.has_gap, true)).then_some(site));
+                return;
+            }
+        };
+        (stream.last, stream.has_gap) = (Some((tick, update.clone())), false);
+        stream.queue.push_back((tick, log, update));
+    }
+
+    /// Notes which process speaks for a site. An earlier one's statements stand only for the ticks that have been judged.
+    pub(super) fn follow_process(&mut self, site: SiteId, incarnation: u64) {
+        if self
+            .by_site
+            .entry(site)
+            .or_default()
+            .incarnation
+            .replace(incarnation)
+            .is_some_and(|old| old != incarnation)
+        {
+            self.restart(site);
+        }
+    }
+
+    fn restart(&mut self, site: SiteId) {
+        self.by_site.entry(site).or_default().restart();
+        self.to_order.push(site);
+    }
+
+    /// Asks for a new stream from the sites whose keys found no room, if there is room now.
+    pub(super) fn retry_overflowed(&mut self, table: &Table) {
+        let overflowed: Vec<_> =
+            self.statements().filter(|(_, it)| it.overflowed).map(|(site, _)| site).collect();
+        if table.has_room_to_spare() && self.numbers < MAX_NUMBERS / 2 {
+            overflowed.into_iter().for_each(|site| self.restart(site));
+        }
+    }
+
+    /// A round opens with these sites.
+    pub(super) fn open(&mut self, present: &[SiteId]) {
+        for site in present {
+            self.by_site.entry(*site).or_default().is_member = true;
+        }
+    }
+
+    /// Drops the members that have gone missing.
+    pub(super) fn keep_only(&mut self, present: &[SiteId], table: &mut Table) {
+        let mut present = present.iter().peekable();
+        self.by_site.retain(|site, stream| {
+            while present.next_if(|other| *other < site).is_some() {}
+            let is_lost = stream.is_member && present.peek() != Some(&site);
+            self.have_changed |= is_lost && stream.withdraw(table);
+            !is_lost
+        });
+    }
+
+    /// Applies every member's updates up to `tick`.
+    pub(super) fn apply_all(&mut self, tick: Tick, table: &mut Table, directory: &Directory) {
+        let is_ready =
+            |stream: &Stream| stream.is_member && stream.queue.front().is_some_and(|next| next.0 <= tick);
+        let ready: Vec<_> =
+            self.by_site.iter().filter(|(_, stream)| is_ready(stream)).map(|(site, _)| *site).collect();
+        ready.into_iter().for_each(|site| self.apply(site, tick, table, directory));
+    }
+
+    /// Applies one site's updates up to `tick`, if it is a member.
+    pub(super) fn apply(&mut self, site: SiteId, tick: Tick, table: &mut Table, directory: &Directory) {
+        let Some(stream) = self.by_site.get_mut(&site).filter(|stream| stream.is_member) else { return };
+        while let Some((tick, log, update)) = stream.queue.pop_front_if(|next| next.0 <= tick) {
+            if let Some(share) = update.start {
+                stream.withdraw(table);
+                (stream.statements, self.have_changed) = (Some(Statements::new(share, update.stance)), true);
+            }
+            let room = Room { for_names: self.numbers < MAX_NUMBERS, for_sums: self.max_pushed };
+            let applied = stream.statements.as_mut().is_some_and(|statements| {
+                let (before, window) = (statements.numbers(), statements.window.clone());
+                (statements.tick, statements.log) = (tick, log);
+                let is_sound = statements.pushes_all == (update.stance == Stance::Push)
+                    && statements.apply(&update, table, directory, room).is_ok();
+                self.numbers += statements.numbers() - before;
+                self.have_changed |= (&window.caveat, window.crowded)
+                    != (&statements.window.caveat, statements.window.crowded);
+                is_sound
+            });
+            if !applied {
+                self.have_changed |= stream.withdraw(table);
+                stream.restart();
+                self.to_order.push(site);
+            }
+        }
+    }
+
+    /// The members that owe an update for `tick`.
+    pub(super) fn awaited(&self, tick: Tick) -> impl Iterator<Item = SiteId> {
+        self.by_site.iter().filter(move |(_, stream)| stream.is_awaited(tick)).map(|(site, _)| *site)
+    }
+
+    pub(super) fn awaits(&self, site: SiteId, tick: Tick) -> bool {
+        self.get(site).is_some_and(|stream| stream.is_awaited(tick))
+    }
+
+    /// No more updates are awaited for `tick`. A member that had to speak of it, and skipped it, is left out.
+    pub(super) fn close(&mut self, tick: Tick, table: &mut Table) {
+        for stream in self.by_site.values_mut() {
+            let starts_anew = stream.queue.front().is_some_and(|next| next.2.start.is_some());
+            let has_spoken = stream.statements.as_ref().is_some_and(|statements| statements.tick == tick);
+            if !has_spoken && (stream.must_speak() || starts_anew) {
+                self.have_changed |= stream.withdraw(table);
+            }
+        }
+        self.numbers = self.statements().map(|(_, statements)| statements.numbers()).sum();
+    }
+
+    pub(super) fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.have_changed)
+    }
+}

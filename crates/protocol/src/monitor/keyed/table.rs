@@ -1,0 +1,140 @@
+//! The keys that some site has mentioned, and for each the total of what sites have stated.
+
+use safezone_rules::GroupKey;
+use safezone_zones::DefaultZone;
+
+use crate::GroupSlots;
+use crate::message::keyed::KeyFloor;
+
+/// A key's place in the table. Another key may take it once nothing refers to it.
+pub(crate) type Slot = usize;
+
+/// The shares that add up to a whole limit.
+pub(super) const WHOLE_SHARE: u64 = 1 << 32;
+
+/// The statements about one key, added up.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Totals {
+    /// The streams that have a number for it.
+    pub names: u32,
+    /// The floors, in [`KeyFloor::units`].
+    pub(super) floors: i128,
+    /// The negative ones among them.
+    pub(super) debts: i128,
+    /// The sites that state its sums though they do not push every key, and their shares.
+    pub pushers: usize,
+    pub pushers_share: u64,
+    /// How many times a site's sums have moved. It wraps.
+    pub moves: u32,
+    is_changed: bool,
+}
+
+impl Totals {
+    /// The size of the negative floors, added up.
+    pub fn debts(&self) -> f64 {
+        KeyFloor::total(-self.debts)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Table {
+    keys: GroupSlots,
+    totals: Vec<Totals>,
+    /// A row of `dims` for each slot: the total of the sums that are stated.
+    sums: Vec<i128>,
+    dims: usize,
+    max_keys: usize,
+    changed: Vec<Slot>,
+}
+
+impl Table {
+    pub(super) fn new(dims: usize, max_keys: usize) -> Self {
+        Self {
+            keys: GroupSlots::default(),
+            totals: Vec::new(),
+            sums: Vec::new(),
+            dims,
+            max_keys,
+            changed: Vec::new(),
+        }
+    }
+
+    /// A key's slot. `None` if it has none, and the table is full.
+    pub(super) fn admit(&mut self, key: &GroupKey) -> Option<Slot> {
+        self.keys.find(key.as_bytes()).or_else(|| {
+            let slot = (self.len() < self.max_keys).then(|| self.keys.insert(key.clone()))?;
+            self.totals.resize(self.keys.end(), Totals::default());
+            self.sums.resize(self.keys.end() * self.dims, 0);
+            Some(slot)
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.occupied()
+    }
+
+    pub(super) fn has_room_to_spare(&self) -> bool {
+        self.len() < self.max_keys - self.max_keys / 8
+    }
+
+    pub fn dims(&self) -> usize {
+        self.dims
+    }
+
+    pub fn key(&self, slot: Slot) -> &GroupKey {
+        self.keys.key(slot).expect("a slot is freed only when nothing refers to it")
+    }
+
+    pub fn totals(&self, slot: Slot) -> &Totals {
+        &self.totals[slot]
+    }
+
+    pub fn sums(&self, slot: Slot) -> &[i128] {
+        &self.sums[slot * self.dims..][..self.dims]
+    }
+
+    /// The only way to change a key's totals. The key is then judged again.
+    pub(super) fn change(&mut self, slot: Slot) -> (&mut Totals, &mut [i128]) {
+        let totals = &mut self.totals[slot];
+        if !std::mem::replace(&mut totals.is_changed, true) {
+            self.changed.push(slot);
+        }
+        (totals, &mut self.sums[slot * self.dims..][..self.dims])
+    }
+
+    pub(super) fn change_all(&mut self) {
+        for slot in 0..self.keys.end() {
+            if self.keys.key(slot).is_some() {
+                self.change(slot);
+            }
+        }
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    pub(super) fn take_changed(&mut self) -> Vec<Slot> {
+        self.changed.iter().for_each(|&slot| self.totals[slot].is_changed = false);
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Frees slots that no stream names, and that have not changed since they were last judged.
+    pub(super) fn free(&mut self, slots: &[Slot]) {
+        assert!(slots.iter().all(|&slot| self.totals[slot].names == 0 && !self.totals[slot].is_changed));
+        self.keys.remove(slots);
+    }
+
+    /// A lower bound on the margin of a key's sums over all sites, whose shares add up to `shared`.
+    ///
+    /// The margin is concave and homogeneous, so it is at least the total of its parts' margins. One part is each
+    /// site that states a floor, the default of 0 included. The other is all the sums that are stated, with every
+    /// share that the first kind does not have.
+    pub(super) fn bound(&self, slot: Slot, zone: &DefaultZone, shared: u64) -> f64 {
+        let totals = &self.totals[slot];
+        let Some(rest) = WHOLE_SHARE.checked_sub(shared - totals.pushers_share) else {
+            return f64::NEG_INFINITY;
+        };
+        KeyFloor::total(totals.floors) + zone.margin(rest as f64 / WHOLE_SHARE as f64, self.sums(slot))
+    }
+}

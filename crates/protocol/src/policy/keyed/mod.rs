@@ -1,0 +1,152 @@
+//! Advice to a keyed rule's monitor: which keys to push, when to send orders, and which sites should lend.
+//!
+//! Nothing here can change a status. An order costs a message for each site however many keys it names, so the aim
+//! is to send few, each with everything that will be needed before the next.
+
+mod lenders;
+mod pushed;
+mod trends;
+
+use self::lenders::Lenders;
+use self::pushed::PushedKeys;
+use self::trends::Trends;
+use crate::message::keyed::{Mode, Stance};
+use crate::monitor::Scope;
+use crate::monitor::keyed::KeyedMonitor;
+use crate::timing::PATIENCE_MS;
+use crate::{Now, SiteId, Tick};
+
+/// An order for a cut between rounds is sent this many ticks before its tick ends.
+const LEAD_TICKS: u64 = 2;
+
+/// With a long `for`, this many orders can be saved up, so that a lone incident is seen as pending at once.
+const SAVED_ORDERS: f64 = 2.0;
+
+/// With the 3 s deadline, orders that are not needed at once are at least this many rounds apart.
+const MIN_SPACING: u64 = 2;
+
+/// An order is worth about as many bytes as pushing a key for this many rounds.
+const ORDER_COST: u64 = 600;
+
+/// Keys that the last leader had pushed are taken over within this time, before sites stop pushing them.
+const TAKEOVER_TICKS: u64 = 600;
+
+/// A query for more sums than this waits for new lenders, who may make most of it needless.
+const LARGE_QUERY: usize = 100_000;
+
+/// Who must be sent an order.
+#[derive(Debug, Default)]
+pub(crate) struct Advice {
+    /// Every site, and the tick after which it will answer.
+    pub everyone: Option<Tick>,
+    /// These sites, which answer at once.
+    pub sites: Vec<SiteId>,
+}
+
+#[derive(Debug)]
+pub(crate) struct KeyedPolicy {
+    lenders: Lenders,
+    pushed: PushedKeys,
+    trends: Trends,
+    /// The last round that was looked at, and the last in which all sites were sent an order.
+    round: Option<Tick>,
+    ordered: Option<Tick>,
+    tokens: f64,
+    /// Until when a query waits for new lenders, on the steady clock.
+    waits_until_ms: u64,
+}
+
+impl KeyedPolicy {
+    pub fn new() -> Self {
+        Self {
+            lenders: Lenders::default(),
+            pushed: PushedKeys::default(),
+            trends: Trends::default(),
+            round: None,
+            ordered: None,
+            tokens: SAVED_ORDERS,
+            waits_until_ms: 0,
+        }
+    }
+
+    /// What a site should state by default, if this leader has decided that.
+    pub fn stance_for(&self, site: SiteId) -> Option<Stance> {
+        self.lenders.stance_for(site)
+    }
+
+    /// Advises the monitor, which has just taken a step.
+    pub fn step(&mut self, now: Now, monitor: &mut KeyedMonitor, scope: &Scope) -> Advice {
+        let mut advice = Advice { everyone: None, sites: monitor.take_sites_to_order() };
+        if !monitor.is_idle() || (now.steady_ms < self.waits_until_ms && self.lenders.are_awaited(monitor)) {
+            return advice;
+        }
+        let (tick, rounds) = (monitor.tick(), monitor.rounds());
+        let is_new_round = self.round.replace(tick) != Some(tick);
+        let judged = monitor.take_judged();
+        self.pushed.note_inherited(&judged, monitor);
+        let is_urgent = rounds.backlog == 0 && self.trends.update(&judged, monitor);
+        if is_new_round {
+            self.tokens = (self.tokens + 1.0 / rounds.backlog.max(1) as f64).min(SAVED_ORDERS);
+            self.pushed.update(monitor);
+            let in_need =
+                monitor.open().len().max(if is_urgent { self.trends.thin(monitor).len() } else { 0 });
+            let recruits = self.lenders.review(in_need, monitor, &scope.present);
+            let is_large = monitor.open().len() * scope.present.len() > LARGE_QUERY;
+            advice.sites.extend(&recruits);
+            if !recruits.is_empty() && (is_large || !monitor.is_blocked()) {
+                self.waits_until_ms = now.steady_ms + PATIENCE_MS;
+                return advice;
+            }
+        }
+
+        let next = tick + rounds.interval;
+        let idle_rounds = tick.since(*self.ordered.get_or_insert(tick)) / rounds.interval;
+        let is_affordable =
+            if rounds.backlog == 0 { idle_rounds >= MIN_SPACING } else { self.tokens >= 1.0 - 1e-9 };
+        let has_open = monitor.open().len() > 0;
+        advice.everyone = if monitor.is_blocked() || monitor.lacks_whole_cut(scope) {
+            self.prepare_order(monitor);
+            monitor.ask(now, 0, scope);
+            Some(tick)
+        } else if has_open && (is_affordable || monitor.is_blocked_at(next)) {
+            self.prepare_order(monitor);
+            monitor.ask(now, rounds.interval, scope);
+            Some(next)
+        } else if is_affordable
+            && (is_urgent || (is_new_round && self.is_order_worthwhile(idle_rounds, monitor)))
+        {
+            self.prepare_order(monitor).then_some(next)
+        } else if let Some(end) =
+            monitor.next_wait_end().filter(|end| rounds.backlog == 0 && *end > tick && *end < next)
+            && end < now.tick() + LEAD_TICKS
+        {
+            monitor.ask_between(now, end, scope);
+            (!monitor.is_idle()).then_some(end)
+        } else {
+            None
+        };
+        advice
+    }
+
+    /// Whether to send an order that only saves bytes, or silence.
+    fn is_order_worthwhile(&self, idle_rounds: u64, monitor: &KeyedMonitor) -> bool {
+        let (rounds, calm) = (monitor.rounds(), self.pushed.calm(monitor).count());
+        // Sites speak at every beat for as long as any key is pushed.
+        let ends_pushing = rounds.backlog == 0 && calm > 0 && calm == self.pushed.len();
+        let is_takeover_due = self.pushed.has_inherited() && idle_rounds * rounds.interval >= TAKEOVER_TICKS;
+        ends_pushing || is_takeover_due || calm as u64 * idle_rounds >= ORDER_COST
+    }
+
+    /// Gives all the directives that should ride on an order to every site. False if there are none.
+    fn prepare_order(&mut self, monitor: &mut KeyedMonitor) -> bool {
+        let version = monitor.directory().version();
+        if monitor.rounds().backlog == 0 {
+            self.trends.thin(monitor).into_iter().for_each(|slot| monitor.direct(slot, Mode::Push));
+        }
+        for (slot, margin) in self.pushed.direct(monitor) {
+            self.trends.release(slot, margin);
+        }
+        (self.ordered, self.tokens) = (Some(monitor.tick()), (self.tokens - 1.0).max(0.0));
+        monitor.directory().version() != version
+    }
+}

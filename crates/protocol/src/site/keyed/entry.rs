@@ -1,0 +1,176 @@
+//! One key at one site: what has been said of it, and where to put its floor.
+//!
+//! A floor may be anywhere under the margin. Near it, it breaks often; far from it, the leader cannot prove the key.
+
+use safezone_rules::GroupKey;
+
+use crate::message::keyed::{DIRECTIVE_TICKS, KeyFloor, KeyNumber, Mode, Serial, Stance, Update};
+use crate::{GroupSums, Tick};
+
+/// An earlier leader's directive to push is followed for this long, in which the new one takes it over.
+const ORPHAN_TICKS: u64 = 1_200;
+
+/// With no directive, a floor lies under the margin by this part of the margin's size…
+const GAP_PART: f64 = 0.4;
+
+/// …and by this many times the fall that broke the last floor. That fall is often one bad record, which tells the
+/// site the scale of its margin's steps, whatever the statistic.
+const GAP_FALLS: f64 = 1.5;
+
+/// A floor is raised once the margin is this many gaps above it.
+const LOOSE_GAPS: f64 = 3.0;
+
+/// The last statement that was sent.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) enum Said {
+    /// The key has no number in the stream.
+    #[default]
+    Nothing,
+    Floor(KeyFloor),
+    Sums(Box<[i128]>),
+}
+
+/// A key at one tick.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reading {
+    pub tick: Tick,
+    pub margin: f64,
+    /// How far the margin has fallen since the last check, if that broke the floor.
+    pub fall: Option<f64>,
+    pub records: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Entry {
+    pub said: Said,
+    pub serial: Option<Serial>,
+    /// The leader's directive, and when it ends.
+    directive: Option<(Mode, Tick)>,
+    /// How far under the margin the floor was put. It is `None` if the floor is to be chosen afresh.
+    gap: Option<f64>,
+    /// When the floor is next held against the lowest margin since the last review.
+    review: Tick,
+    lowest: f64,
+    /// The last tick at which it was more than the default.
+    needed: Tick,
+    /// Where the key was in the last table, and nearly always still is.
+    slot: usize,
+}
+
+impl Entry {
+    pub fn new(review: Tick) -> Self {
+        Self { review, lowest: f64::INFINITY, ..Self::default() }
+    }
+
+    pub fn locate(&mut self, key: &GroupKey, table: &GroupSums) -> Option<usize> {
+        if !table.at(self.slot).is_some_and(|(there, _)| std::ptr::eq(there.as_bytes(), key.as_bytes())) {
+            self.slot = table.slot_of(key)?;
+        }
+        Some(self.slot)
+    }
+
+    pub fn direct(&mut self, mode: Mode, now: Tick) {
+        let ends = if mode == Mode::Push { Tick(u64::MAX) } else { now + 2 * DIRECTIVE_TICKS };
+        if self.directive.replace((mode, ends)).is_none_or(|(old, _)| old != mode) {
+            self.gap = None;
+        }
+    }
+
+    /// The directive's leader is gone, or may have ended it while the site was away.
+    pub fn orphan(&mut self, now: Tick) {
+        self.serial = None;
+        if let Some((Mode::Push, ends)) = &mut self.directive {
+            *ends = now + ORPHAN_TICKS;
+        }
+    }
+
+    /// Ends a directive whose time is up, and returns its serial.
+    pub fn expire(&mut self, now: Tick) -> Option<Serial> {
+        self.directive.take_if(|(_, ends)| *ends < now)?;
+        self.serial.take()
+    }
+
+    pub fn is_directed(&self) -> bool {
+        self.directive.is_some()
+    }
+
+    pub fn is_pushed(&self) -> bool {
+        matches!(self.directive, Some((Mode::Push, _)))
+    }
+
+    /// A new stream starts, in which a floor is stated only if it is needed.
+    pub fn unsay(&mut self) {
+        (self.said, self.gap) = (Said::Nothing, None);
+    }
+
+    fn floor(&self) -> KeyFloor {
+        if let Said::Floor(floor) = self.said { floor } else { KeyFloor::ZERO }
+    }
+
+    pub fn is_broken_by(&self, margin: f64) -> bool {
+        !matches!(self.said, Said::Sums(_)) && margin < self.floor().value()
+    }
+
+    /// A floor that is not above the margin. With `None`, the sums are to be stated instead.
+    pub fn next_floor(&mut self, stance: Stance, reading: Reading, review_ticks: u64) -> Option<KeyFloor> {
+        let Reading { tick, margin, fall, records } = reading;
+        if records > 0.0 && (stance == Stance::Lend || self.floor() != KeyFloor::ZERO) {
+            self.needed = tick;
+        }
+        if stance == Stance::Push || self.is_pushed() {
+            self.gap = None;
+            return None;
+        }
+        let (mut gap, lends) = match self.directive {
+            Some((Mode::Floor(fixed, each), _)) => (fixed.value() + each.value() * records, true),
+            _ => (GAP_PART * margin.abs(), stance == Stance::Lend),
+        };
+        let floor = self.floor().value();
+        self.lowest = self.lowest.min(margin);
+        let mut is_loose = self.gap.is_none_or(|gap| margin - floor > LOOSE_GAPS * gap);
+        if tick >= self.review {
+            let lowest = std::mem::replace(&mut self.lowest, margin);
+            is_loose |= if floor > 0.0 { !lends } else { floor < LOOSE_GAPS * lowest.min(0.0) };
+            self.review = tick + review_ticks;
+        }
+        if margin >= floor && !is_loose {
+            return Some(self.floor());
+        }
+        gap += GAP_FALLS * fall.unwrap_or(0.0).max(0.0);
+        self.gap = Some(gap);
+        // The default costs no bytes, so it is taken wherever it is about as good.
+        if margin >= 0.0 && (!lends || margin < 2.0 * gap) {
+            return Some(KeyFloor::ZERO);
+        }
+        KeyFloor::under(margin - gap.max(0.0))
+    }
+
+    /// Whether it is at the default and likely to stay there, so that its number can be freed.
+    pub fn is_idle(&self, floor: Option<KeyFloor>, reading: Reading) -> bool {
+        // An exception that comes back need not be spelled out again, so a key is kept for longer while it has records.
+        let patience = if reading.records > 0.0 { DIRECTIVE_TICKS } else { ORPHAN_TICKS };
+        floor == Some(KeyFloor::ZERO) && !self.is_directed() && reading.tick.since(self.needed) > patience
+    }
+
+    pub fn say_floor(&mut self, number: KeyNumber, floor: KeyFloor, update: &mut Update) {
+        if !matches!(self.said, Said::Floor(said) if said == floor) {
+            self.said = Said::Floor(floor);
+            update.floored.push(number);
+            update.floors.push(floor);
+        }
+    }
+
+    pub fn say_sums(&mut self, number: KeyNumber, rank: u32, sums: &[i128], update: &mut Update) {
+        if !matches!(self.said, Said::Sums(_)) {
+            self.said = Said::Sums(vec![0; sums.len()].into());
+            update.pushed.push(number);
+        }
+        if let Said::Sums(said) = &mut self.said
+            && **said != *sums
+        {
+            update.moved.push(rank);
+            update.differences.extend(sums.iter().zip(&**said).map(|(sum, said)| sum.wrapping_sub(*said)));
+            said.copy_from_slice(sums);
+        }
+    }
+}

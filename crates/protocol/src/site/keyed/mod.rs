@@ -1,0 +1,121 @@
+//! A site's side of keyed rules: the streams that it owes, and the tables of groups that it keeps at hand.
+
+mod entry;
+mod snapshots;
+mod statements;
+mod stream;
+
+use std::collections::BTreeMap;
+
+use safezone_rules::RuleSet;
+
+use self::snapshots::Snapshots;
+use self::stream::Stream;
+use crate::message::RuleIndex;
+use crate::message::keyed::{KeyedOrder, KeyedReport};
+use crate::timing::Schedule;
+use crate::{CoordinatorId, SealedTick, Tick};
+
+/// Who a stream is for: a candidate, or with `None` the leader.
+type Asker = Option<CoordinatorId>;
+
+/// Whether keyed rules call for a report to the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// They do not.
+    Silent,
+    /// They do, and the leader is not waiting for it, so it must acknowledge it.
+    News,
+    /// The leader is waiting for one, as it does at every judged tick.
+    Routine,
+    /// The leader has asked for one.
+    Due,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct KeyedRules {
+    /// The last tick that was sealed.
+    sealed: Tick,
+    /// The highest number of any update. A new stream goes on from it, so that it cannot be taken for an old one.
+    number: u64,
+    /// By the rule's fingerprint, as are the streams, so that a rule that stays keeps them when others change.
+    snapshots: BTreeMap<u64, Snapshots>,
+    streams: BTreeMap<(Asker, u64), Stream>,
+}
+
+impl KeyedRules {
+    /// Takes the tables of groups out of a sealed tick, and checks every statement that is due.
+    pub fn handle_sealed(&mut self, sealed: &mut SealedTick, schedule: Schedule) {
+        self.sealed = sealed.tick;
+        let tables = std::mem::take(&mut sealed.groups);
+        if !tables.is_empty() {
+            let rules = sealed.rules.rules();
+            self.snapshots.retain(|fingerprint, _| rules.iter().any(|rule| rule.fingerprint == *fingerprint));
+        }
+        for (index, table) in tables {
+            let snapshots = self.snapshots.entry(sealed.rules.rules()[index].fingerprint).or_default();
+            snapshots.push(sealed, index, table, schedule);
+        }
+        self.streams.retain(|(asker, _), stream| asker.is_none() || !stream.is_abandoned(self.sealed));
+        self.advance();
+    }
+
+    /// A new leader has spoken, or brought new rules. What the site has told it as a candidate stands.
+    ///
+    /// The other streams pause. They only pass their directives on to the streams that the leader will ask for.
+    pub fn follow(&mut self, leader: CoordinatorId) {
+        self.streams.values_mut().for_each(Stream::pause);
+        let offered: Vec<_> = self.streams.extract_if(.., |(asker, _), _| asker.is_some()).collect();
+        let its_own = offered.into_iter().filter(|((asker, _), _)| *asker == Some(leader));
+        self.streams.extend(its_own.map(|((_, fingerprint), stream)| ((None, fingerprint), stream)));
+    }
+
+    /// Takes on the keyed sections of an order whose rules are `rules`. A probe has lost updates sent again.
+    pub fn handle_order(
+        &mut self,
+        asker: Asker,
+        rules: &RuleSet,
+        orders: &[(RuleIndex, KeyedOrder)],
+        probe: bool,
+    ) {
+        let orders =
+            orders.iter().filter_map(|(index, order)| Some((*index, rules.rules().get(*index)?, order)));
+        let mut ordered = BTreeMap::new();
+        for (index, rule, order) in orders.filter(|(_, rule, order)| rule.is_keyed() && order.interval > 0) {
+            let mut stream = (self.streams.remove(&(asker, rule.fingerprint)))
+                .or_else(|| self.streams.get(&(None, rule.fingerprint)).map(|old| old.successor(self.number)))
+                .unwrap_or_else(|| Stream::new(rule, self.number));
+            stream.handle_order(index, order, probe, self.sealed);
+            ordered.insert((asker, rule.fingerprint), stream);
+        }
+        self.streams.retain(|(other, _), _| *other != asker);
+        self.streams.append(&mut ordered);
+        self.advance();
+    }
+
+    fn advance(&mut self) {
+        let none = Snapshots::default();
+        for ((_, fingerprint), stream) in &mut self.streams {
+            stream.advance(self.snapshots.get(fingerprint).unwrap_or(&none), self.sealed);
+            self.number = self.number.max(stream.number());
+        }
+    }
+
+    /// Whether the leader is owed a report.
+    pub fn urgency(&self) -> Urgency {
+        let streams = self.streams.iter().filter(|((asker, _), _)| asker.is_none());
+        streams.map(|(_, stream)| stream.urgency()).max().unwrap_or(Urgency::Silent)
+    }
+
+    /// The candidates that are owed a report.
+    pub fn candidates(&self) -> impl Iterator<Item = CoordinatorId> {
+        let owing = self.streams.iter().filter(|(_, stream)| stream.urgency() > Urgency::Silent);
+        owing.filter_map(|((asker, _), _)| *asker)
+    }
+
+    /// The sections for a report. With `repeat`, the last report may have been lost.
+    pub fn take_reports(&mut self, asker: Asker, repeat: bool) -> Vec<(RuleIndex, KeyedReport)> {
+        let streams = self.streams.iter_mut().filter(|((other, _), _)| *other == asker);
+        streams.filter_map(|(_, stream)| stream.take_report(repeat)).collect()
+    }
+}

@@ -1,0 +1,214 @@
+//! Getting one rule's updates and answers to one leader or candidate, in order.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use safezone_rules::Rule;
+
+use super::Urgency;
+use super::snapshots::{Snapshot, Snapshots};
+use super::statements::Statements;
+use crate::message::RuleIndex;
+use crate::message::keyed::{Answer, KeyedOrder, KeyedReport, Query, Stance, Update};
+use crate::{Span, Tick};
+
+/// How many updates are kept to be sent again. A leader that lacks older ones gets a new stream.
+const KEPT_UPDATES: usize = 4;
+
+/// A candidate that has been silent for this long has lost.
+const ABANDONED_TICKS: u64 = 30;
+
+/// An acknowledgement doubles what a report costs. So a site that has news at more than about half of the judged
+/// ticks promises to speak at the next one. It weighs the last tick by this much.
+const NEWS_WEIGHT: f32 = 0.1;
+
+#[derive(Debug)]
+pub(super) struct Stream {
+    index: RuleIndex,
+    /// `None` until a leader or candidate asks for this stream.
+    session: Option<u64>,
+    /// The session before a pause, which a candidate that has won goes on with.
+    paused: Option<u64>,
+    interval: u64,
+    every_round: bool,
+    ordered: Tick,
+    statements: Statements,
+    /// The next tick at which to check the statements.
+    next: Tick,
+    /// Whether that is to start a stream.
+    starts: bool,
+    /// The tick and the span that the next update is measured from.
+    stated: (Tick, Span),
+    /// The last tick that was checked, and whether it must be checked again because the site has begun to lend.
+    checked: Option<Snapshot>,
+    recheck: bool,
+    news_rate: f32,
+    number: u64,
+    /// The latest updates, and the number of the last one that need not be sent.
+    updates: VecDeque<Arc<Update>>,
+    sent: u64,
+    query: Option<Arc<Query>>,
+    answer: Option<Arc<Answer>>,
+    urgency: Urgency,
+}
+
+impl Stream {
+    pub fn new(rule: &Rule, number: u64) -> Self {
+        Self::with(Statements::new(rule), number)
+    }
+
+    /// A stream that starts with this one's directives, so that a new leader's first round proves as much.
+    pub fn successor(&self, number: u64) -> Self {
+        Self::with(self.statements.clone(), number)
+    }
+
+    fn with(statements: Statements, number: u64) -> Self {
+        Self {
+            index: 0,
+            session: None,
+            paused: None,
+            interval: 1,
+            every_round: false,
+            ordered: Tick(0),
+            statements,
+            next: Tick(0),
+            starts: true,
+            stated: (Tick(0), Span { first: 0, last: 0 }),
+            checked: None,
+            recheck: false,
+            news_rate: 0.0,
+            number,
+            updates: VecDeque::new(),
+            sent: number,
+            query: None,
+            answer: None,
+            urgency: Urgency::Silent,
+        }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn pause(&mut self) {
+        self.paused = self.session.take().or(self.paused);
+    }
+
+    pub fn is_abandoned(&self, sealed: Tick) -> bool {
+        sealed.since(self.ordered) > ABANDONED_TICKS
+    }
+
+    pub fn handle_order(&mut self, index: RuleIndex, order: &KeyedOrder, probe: bool, sealed: Tick) {
+        if Some(order.session) < self.session {
+            return;
+        }
+        let is_new = self.session.replace(order.session).or(self.paused.take()) != Some(order.session);
+        (self.index, self.ordered) = (index, sealed);
+        (self.interval, self.every_round) = (order.interval, order.every_round);
+        if is_new {
+            (self.query, self.answer) = (None, None);
+            self.statements.begin_session(order, sealed);
+        }
+        let before = self.statements.stance();
+        self.statements.adopt(order, sealed);
+        let after = self.statements.stance();
+        self.recheck |= after == Stance::Lend && before != after;
+        self.query = order.query.clone().or(self.query.take());
+
+        let lacks_updates = (order.have == 0 || order.resend || probe) && order.have < self.number;
+        let changes_kind = (before == Stance::Push) != (after == Stance::Push);
+        if is_new || changes_kind || (lacks_updates && !self.send_again(order.have)) {
+            self.next = if is_new { order.from } else { order.from.min(self.next) };
+            (self.starts, self.sent) = (true, self.number);
+            self.updates.clear();
+        }
+    }
+
+    /// Goes back to the update after `have`, or to a later one that starts a stream. False if neither is at hand.
+    fn send_again(&mut self, have: u64) -> bool {
+        let follows = |update: &&Arc<Update>| {
+            if update.start.is_some() { update.number > have } else { have > 0 && update.number == have + 1 }
+        };
+        let Some(first) = self.updates.iter().find(follows) else { return false };
+        (self.sent, self.urgency) = (first.number - 1, Urgency::Due);
+        true
+    }
+
+    /// Checks the statements at each judged tick that has been sealed, and answers a query that has come due.
+    pub fn advance(&mut self, snapshots: &Snapshots, sealed: Tick) {
+        if self.session.is_none() {
+            return;
+        }
+        if std::mem::take(&mut self.recheck)
+            && !self.starts
+            && let Some(snapshot) = self.checked.clone()
+        {
+            self.check(snapshot, Urgency::Due);
+        }
+        if sealed.since(self.next) > KEPT_UPDATES as u64 * self.interval {
+            (self.starts, self.next) = (true, sealed - sealed.0 % self.interval);
+        }
+        while self.next <= sealed {
+            let urgency = match self.updates.back() {
+                None => Urgency::Due,
+                Some(last) if last.again => Urgency::Routine,
+                Some(_) => Urgency::News,
+            };
+            self.check(snapshots.at(self.next), urgency);
+            self.next = self.next + self.interval;
+        }
+        if let Some(query) = self.query.take_if(|query| query.tick + query.delay <= sealed) {
+            let ticks = (0..query.depth() as u64).map(|back| query.tick - back * self.interval);
+            let snapshots: Vec<_> = ticks.map(|tick| snapshots.at(tick)).collect();
+            self.answer = self.statements.answer(&query, &snapshots).map(Arc::new);
+            self.urgency = Urgency::Due;
+        }
+    }
+
+    fn check(&mut self, snapshot: Snapshot, urgency: Urgency) {
+        let starts = std::mem::take(&mut self.starts);
+        let mut update = self.statements.check(&snapshot, self.checked.as_ref(), starts);
+        let tick = self.checked.insert(snapshot).tick;
+        self.news_rate += NEWS_WEIGHT * (f32::from(update.has_news()) - self.news_rate);
+        let last = self.updates.back().map(|last| (&last.window.caveat, last.window.crowded, last.version));
+        let is_same = last == Some((&update.window.caveat, update.window.crowded, update.version));
+        if urgency == Urgency::News && !update.has_news() && is_same && update.dropped.is_empty() {
+            return;
+        }
+        if starts {
+            self.stated = (Tick(0), Span { first: 0, last: 0 });
+        }
+        self.number += 1;
+        update.number = self.number;
+        update.again |= self.every_round || self.news_rate > 0.5;
+        update.ticks = tick.since(std::mem::replace(&mut self.stated.0, tick));
+        if let Some(span) = &mut update.window.span {
+            let before = std::mem::replace(&mut self.stated.1, *span);
+            *span = Span {
+                first: span.first.wrapping_sub(before.first),
+                last: span.last.wrapping_sub(before.last),
+            };
+        }
+        if self.updates.len() > KEPT_UPDATES {
+            self.updates.pop_front();
+        }
+        self.updates.push_back(Arc::new(update));
+        self.urgency = self.urgency.max(urgency);
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        if self.session.is_some() { self.urgency } else { Urgency::Silent }
+    }
+
+    /// What has not been sent. With `repeat` it has the last update too, which shows the leader any that it lacks.
+    pub fn take_report(&mut self, repeat: bool) -> Option<(RuleIndex, KeyedReport)> {
+        let session = self.session?;
+        let sent =
+            std::mem::replace(&mut self.sent, self.number).min(self.number.saturating_sub(repeat.into()));
+        let updates: Vec<_> = self.updates.iter().filter(|update| update.number > sent).cloned().collect();
+        let answer = self.answer.take();
+        self.urgency = Urgency::Silent;
+        (answer.is_some() || !updates.is_empty())
+            .then_some((self.index, KeyedReport { session, updates, answer }))
+    }
+}
