@@ -23,16 +23,18 @@ impl Scope {
         Self { labels: Vec::new(), others: (0..record.sites).filter(|site| !counts(*site)).collect() }
     }
 
-    /// Those sites, sorted by the site labels in the rule's `by`.
+    /// Those sites, sorted by the site labels in the rule's `by`. A site that lacks one is in no group.
     pub fn of_groups(record: &Record, rule: &Rule) -> Vec<Self> {
         let (all, mut members) = (Self::of_rule(record, rule), BTreeMap::<_, BTreeSet<usize>>::new());
         for site in (0..record.sites).filter(|site| !all.others.contains(site)) {
             let labels = record.labels_of(site);
             let value = |entry: &GroupBy| match entry {
-                GroupBy::SiteLabel(name) => Some(labels.get(name).cloned().unwrap_or_default()),
+                GroupBy::SiteLabel(name) => Some(labels.get(name).cloned()),
                 GroupBy::Field(_) => None,
             };
-            members.entry(rule.by.iter().filter_map(value).collect::<Vec<_>>()).or_default().insert(site);
+            if let Some(values) = rule.by.iter().filter_map(value).collect::<Option<Vec<_>>>() {
+                members.entry(values).or_default().insert(site);
+            }
         }
         let scope = |(labels, members): (_, BTreeSet<usize>)| Self {
             labels,

@@ -24,6 +24,8 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const ROAMING_STAY: Duration = Duration::from_secs(2);
 /// A stream from a machine that was lost never ends by itself.
 const LOYAL_STAY: Duration = Duration::from_secs(30);
+/// How long a coordinator may take to open a stream.
+const OPENING_MS: u64 = 500;
 const CUT_PATIENCE: Duration = Duration::from_secs(2);
 const CUT_ATTEMPTS: usize = 100;
 
@@ -55,6 +57,7 @@ impl Seen {
 pub struct Clients {
     coordinators: Vec<Client>,
     rules: Vec<String>,
+    has_groups: bool,
     /// Clients are numbered from here, so that those of several hosts stay apart.
     first_id: usize,
     record: Box<dyn Fn(Seen) + Send + Sync>,
@@ -71,8 +74,17 @@ impl Clients {
         record: impl Fn(Seen) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (epochs_seen, fetches) = Default::default();
+        let has_groups = rules.rules().iter().any(|rule| rule.is_grouped());
         let rules = rules.rules().iter().map(|rule| rule.name.clone()).collect();
-        Arc::new(Self { coordinators, rules, first_id, record: Box::new(record), epochs_seen, fetches })
+        Arc::new(Self {
+            coordinators,
+            rules,
+            has_groups,
+            first_id,
+            record: Box::new(record),
+            epochs_seen,
+            fetches,
+        })
     }
 
     /// Watches until `stop`, then finishes fetching cuts.
@@ -122,8 +134,11 @@ impl Clients {
         if let Some(epoch) = *last_epoch {
             request = request.header("Last-Event-ID", epoch);
         }
-        // A fresh stream opens with each rule's last change, and those need not be consecutive.
-        let mut opening = if last_epoch.is_some() { 0 } else { self.rules.len() };
+        // A fresh stream opens with the last change of each rule and of each group that fires. Those need not be
+        // consecutive, and if a group has changed since them, the first change that is new does not follow directly.
+        let mut opening =
+            if last_epoch.is_some() { 0 } else { self.rules.len() + usize::from(self.has_groups) };
+        let asked_ms = clock::unix_ms();
         let mut response = coordinator.send(request).await.ok()?;
         let mut unread = Vec::new();
         loop {
@@ -133,8 +148,10 @@ impl Clients {
                 let Some(data) = line.strip_prefix(b"data:") else { continue };
                 let status: RuleStatus = serde_json::from_slice(data).ok()?;
                 *last_epoch = Some(status.epoch);
+                let is_old_group =
+                    !status.group.is_empty() && status.changed_at_unix_ms < asked_ms + OPENING_MS;
                 self.sight(client, Channel::Stream { resumed: opening == 0 }, status);
-                opening = opening.saturating_sub(1);
+                opening = opening.saturating_sub(usize::from(!is_old_group));
             }
         }
     }

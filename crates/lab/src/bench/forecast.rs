@@ -23,7 +23,7 @@ pub struct Crossing {
 pub fn crossings(traffic: &Arc<Traffic>) -> Vec<Crossing> {
     let panes = fleet_panes(traffic);
     let mut crossings = Vec::new();
-    for rule in traffic.rules().rules() {
+    for rule in traffic.rules().rules().iter().filter(|rule| !rule.is_keyed()) {
         let (mut window, mut was_across) = (vec![0; rule.pane_indexes.len()], false);
         for (tick, pane) in (0..).zip(&panes) {
             let leaving = u64::checked_sub(tick, rule.window_ticks).map(|tick| &panes[tick as usize]);

@@ -26,6 +26,10 @@ pub struct Args {
     #[arg(long, value_parser = humantime::parse_duration, conflicts_with_all = ["panes", "records"])]
     duration: Option<Duration>,
 
+    /// How many customers the scenario has, if it has any
+    #[arg(long, value_name = "N", requires = "scenario")]
+    customers: Option<usize>,
+
     /// Measure the traffic and delay targets: all of them, or the named rows. Fails on a miss
     #[arg(long, value_name = "ROW", num_args = 0.., group = "input")]
     #[arg(conflicts_with_all = ["statistic", "config", "RuleSettings", "step", "protocol", "lease", "rtt", "coordinators", "seed", "plot", "json"])]
@@ -54,9 +58,11 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn run_scenario(args: &Args, name: &str) -> Result<()> {
-    let (&Args { sites, duration, .. }, &Replay { seed, lease, settings, step, .. }) = (args, &args.replay);
+    let (&Args { sites, duration, customers, .. }, &Replay { seed, lease, settings, step, .. }) =
+        (args, &args.replay);
     let config = args.replay.config.as_deref().map(files::read).transpose()?;
-    let options = scenario::Options { seed, sites, duration, lease, config, settings, ..Default::default() };
+    let options =
+        scenario::Options { seed, sites, duration, lease, config, settings, customers, ..Default::default() };
     args.replay.run_on(&mut Story::stepped(Scenario::load(name)?.plan(&options)?, step))
 }
 

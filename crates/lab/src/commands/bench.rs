@@ -34,9 +34,11 @@ pub struct Args {
     /// How long the load runs before the story. Give the window's length to begin with it full
     #[arg(long, value_parser = humantime::parse_duration, default_value = "5s")]
     fill: Duration,
-    /// The window [default: the scenario's]
-    #[arg(long, value_parser = humantime::parse_duration)]
-    window: Option<Duration>,
+    /// How many customers there are, if the scenario has any [default: the scenario's]
+    #[arg(long, value_name = "N")]
+    customers: Option<usize>,
+    #[command(flatten)]
+    settings: safezone_backtest::RuleSettings,
     /// The busiest site's rate, over the mean [default: the scenario's]
     #[arg(long)]
     busiest: Option<f64>,
@@ -87,7 +89,8 @@ impl Args {
             rate: Some(self.rate),
             duration: self.duration,
             fill: Some(self.fill),
-            window: self.window,
+            customers: self.customers,
+            settings: self.settings,
             busiest: self.busiest,
             exact_counts: self.exact_counts,
             ..Options::default()

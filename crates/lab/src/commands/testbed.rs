@@ -52,9 +52,11 @@ struct PlanArgs {
     /// How long the story takes [default: the scenario's]
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
-    /// The window, which is filled before the story [default: the scenario's]
-    #[arg(long, value_parser = humantime::parse_duration)]
-    window: Option<Duration>,
+    /// How many customers there are, if the scenario has any [default: the scenario's]
+    #[arg(long, value_name = "N")]
+    customers: Option<usize>,
+    #[command(flatten)]
+    settings: safezone_backtest::RuleSettings,
     /// The first of the ports, one for each site and four for each coordinator
     #[arg(long, default_value_t = 9000)]
     first_port: u16,
@@ -119,7 +121,8 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
         rate: Some(args.rate),
         busiest: Some(args.busiest),
         duration: args.duration,
-        window: args.window,
+        customers: args.customers,
+        settings: args.settings,
         ..Options::default()
     };
     let story = Story { scenario: args.scenario, options };

@@ -148,7 +148,15 @@ fn is_final(error: &anyhow::Error) -> bool {
         if status.is_client_error() && *status != StatusCode::TOO_MANY_REQUESTS)
 }
 
-fn append(batch: &mut Batch, more: Batch) {
+fn append(batch: &mut Batch, mut more: Batch) {
+    batch.dictionaries.resize(batch.dictionaries.len().max(more.dictionaries.len()), Default::default());
+    for ((texts, new_texts), column) in
+        batch.dictionaries.iter_mut().zip(&more.dictionaries).zip(&mut more.columns)
+    {
+        let indexes: Vec<i64> = new_texts.iter().map(|text| texts.push(text)).collect();
+        let present = column.iter_mut().filter(|index| !indexes.is_empty() && **index != Batch::ABSENT);
+        present.for_each(|index| *index = indexes[*index as usize]);
+    }
     batch.records += more.records;
     batch.columns.iter_mut().zip(more.columns).for_each(|(column, more)| column.extend(more));
 }

@@ -16,11 +16,12 @@ macro_rules! embed {
 pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
     "kestrel", "calm", "drain", "slow", "surge", "step", "waves", "hover", "sites-down", "sites-down-crossing",
     "flapping", "blinking", "square-wave", "opposing", "pinned",
-    "many-rules", "many-calm", "failover", "failover-hover", "testbed"
+    "many-rules", "many-calm", "failover", "failover-hover", "testbed", "testbed-customers",
+    "customers", "customers-calm", "customers-sparse", "customers-bad-day", "customers-sparse-bad-day"
 );
 const STATISTICS: &[(&str, &str)] =
     embed!("scenarios/rules": "entropy", "correlation", "expression", "builtins");
-const OTHER_RULES: &[(&str, &str)] = embed!("scenarios/rules": "many");
+const OTHER_RULES: &[(&str, &str)] = embed!("scenarios/rules": "many", "customers", "full");
 const EXAMPLES: &[(&str, &str)] = embed!("examples": "kestrel");
 
 /// A scenario, and the text of its configuration.

@@ -48,8 +48,8 @@ impl Stage {
         };
         ensure!(script.sites > 0 && script.regions > 0, "a scenario needs at least one site and one region");
         ensure!(timeline.story_ticks >= STEP_TICKS, "a scenario must last at least a second");
-        let (facets, kinds) = facets_of(rules)?;
-        ensure!(!facets.is_empty(), "the configuration has no fields to generate");
+        let (facets, kinds) = facets_of(rules, script.customers.is_some())?;
+        ensure!(!rules.fields().is_empty(), "the configuration has no fields to generate");
         let sites = profiles(&script, timeline, options.seed);
         let (seed, pushes, steering) = (options.seed, Vec::new(), Vec::new());
         let mut stage = Self { script, seed, timeline, facets, kinds, sites, pushes, steering };

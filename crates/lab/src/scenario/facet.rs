@@ -42,9 +42,10 @@ impl Facet {
 }
 
 /// Every facet, and the kinds that their ranges index.
-pub fn facets_of(rules: &RuleSet) -> anyhow::Result<(Vec<Facet>, Vec<Kind>)> {
+pub fn facets_of(rules: &RuleSet, has_customers: bool) -> anyhow::Result<(Vec<Facet>, Vec<Kind>)> {
     let (mut facets, mut kinds) = (Vec::new(), Vec::new());
-    for fields in fields_read_together(rules) {
+    let is_taken = |field: &usize| has_customers && super::customers::owns(&rules.fields()[*field]);
+    for fields in fields_read_together(rules).into_iter().filter(|fields| !fields.iter().any(is_taken)) {
         let [good, bad] = [false, true].map(|bad| -> anyhow::Result<_> {
             let start = kinds.len();
             kinds.extend(kinds_of(rules, &fields, bad)?);

@@ -31,6 +31,7 @@ pub struct Script {
     pub push: Vec<Push>,
     pub steer: Vec<Steer>,
     pub outage: Vec<Outage>,
+    pub customers: Option<super::customers::Settings>,
 }
 
 impl Default for Script {
@@ -52,6 +53,7 @@ impl Default for Script {
             push: Vec::new(),
             steer: Vec::new(),
             outage: Vec::new(),
+            customers: None,
         }
     }
 }

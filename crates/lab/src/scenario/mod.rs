@@ -4,6 +4,7 @@
 //! [`Traffic`]. From that, each site's per-tick sums or records come from a [`SiteTraffic`] of its own.
 
 mod catalog;
+mod customers;
 mod demand;
 mod facet;
 mod file;
@@ -23,9 +24,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use safezone_backtest::RuleSettings;
 use safezone_protocol::TICK_MS;
-use safezone_rules::RuleSet;
+use safezone_rules::{GroupKey, RuleSet};
 use serde::{Deserialize, Serialize};
 
+use self::customers::Customers;
 use self::demand::Stage;
 use self::file::Script;
 pub use self::npy::write_npy;
@@ -53,6 +55,9 @@ pub struct Options {
     pub window: Option<Duration>,
     /// The configuration's lease.
     pub lease: Option<Duration>,
+    /// How many customers there are, in a scenario that has them.
+    #[serde(default)]
+    pub customers: Option<usize>,
     /// The busiest site's rate, over the mean.
     pub busiest: Option<f64>,
     /// Leaves out the chance in each tick's counts, which steering does not foresee. Far below a scenario's own
@@ -124,7 +129,11 @@ impl Scenario {
         stage.steering = survey.steer(&stage)?;
         survey.place_limits(&stage, &mut config)?;
         let rules = Arc::new(RuleSet::parse(&options.settings.apply(&toml::to_string(&config)?)?)?);
-        Ok(Arc::new(Traffic { stage, rules, rate }))
+        let customers = self.script.customers.clone().map(|settings| {
+            let count = options.customers.unwrap_or(settings.count);
+            Customers::new(customers::Settings { count, ..settings }, &stage, &rules)
+        });
+        Ok(Arc::new(Traffic { customers: customers.transpose()?, stage, rules, rate }))
     }
 }
 
@@ -132,6 +141,7 @@ impl Scenario {
 #[derive(Debug)]
 pub struct Traffic {
     stage: Stage,
+    customers: Option<Customers>,
     rules: Arc<RuleSet>,
     rate: f64,
 }
@@ -140,6 +150,11 @@ impl Traffic {
     /// The configuration, with each limit where the story needs it.
     pub fn rules(&self) -> &Arc<RuleSet> {
         &self.rules
+    }
+
+    /// The customers, if it has any.
+    pub fn keys(&self) -> &[GroupKey] {
+        self.customers.as_ref().map_or(&[], |customers| &customers.keys)
     }
 
     /// How many sites there are.

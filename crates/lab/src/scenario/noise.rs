@@ -42,7 +42,7 @@ impl Wander {
         for level in &mut self.levels {
             *level = self.keep * *level + kick * normal(&mut self.rng);
         }
-        if self.rng.random_ratio(1, BURST_GAP_STEPS) {
+        if self.rng.random_ratio(1, BURST_GAP_STEPS) && !self.levels.is_empty() {
             let hit = self.rng.random_range(0..self.levels.len());
             self.levels[hit] += BURST_HEIGHT * self.deviation;
         }

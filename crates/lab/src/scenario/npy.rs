@@ -4,8 +4,9 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use safezone_backtest::trace::{Shape, Trace};
 
-use super::{SiteTraffic, Traffic};
+use super::{SiteTraffic, Story, Traffic};
 
 /// How many ticks are generated at a time.
 const BLOCK_TICKS: u64 = 50;
@@ -13,13 +14,13 @@ const BLOCK_TICKS: u64 = 50;
 const HEADER_BYTES: usize = 128;
 
 /// Streams the first rule's sums over each tick, as little-endian int64 shaped (ticks, sites, dims).
+/// A keyed rule's are over each of the scenario's steps, as int32 shaped (steps, sites, keys, dims).
 pub fn write_npy(traffic: &Arc<Traffic>, mut out: impl Write) -> io::Result<()> {
+    if traffic.rules().rules()[0].is_keyed() {
+        return write_tables(&Story::new(traffic.clone()), out);
+    }
     let indexes = &traffic.rules().rules()[0].pane_indexes;
-    let shape = (traffic.ticks(), traffic.sites(), indexes.len());
-    let header = format!("{{'descr': '<i8', 'fortran_order': False, 'shape': {shape:?}, }}");
-    out.write_all(b"\x93NUMPY\x01\x00")?;
-    out.write_all(&(HEADER_BYTES as u16 - 10).to_le_bytes())?;
-    writeln!(out, "{header:<width$}", width = HEADER_BYTES - 11)?;
+    write_header(&mut out, "<i8", (traffic.ticks(), traffic.sites(), indexes.len()))?;
 
     let mut sites: Vec<SiteTraffic> = (0..traffic.sites()).map(|site| traffic.site(site)).collect();
     let row_bytes = 8 * indexes.len();
@@ -43,4 +44,31 @@ pub fn write_npy(traffic: &Arc<Traffic>, mut out: impl Write) -> io::Result<()> 
         }
     }
     out.flush()
+}
+
+fn write_tables(story: &Story, mut out: impl Write) -> io::Result<()> {
+    let (Shape { sites, ticks, .. }, step) = (story.shape(), story.step());
+    let (keys, dims) = (story.keys(0).len(), story.rules().rules()[0].windows.len());
+    write_header(&mut out, "<i4", (ticks / step.ticks(), sites, keys, dims))?;
+    for tick in (0..ticks).filter(|tick| step.ends_with(*tick)) {
+        let generate = |table: &mut Vec<i128>, site| {
+            story.read_groups(tick, site, 0, table).map_err(io::Error::other)?;
+            let mut bytes = Vec::with_capacity(table.len() * size_of::<i32>());
+            for sum in table {
+                bytes.extend(i32::try_from(*sum).map_err(io::Error::other)?.to_le_bytes());
+            }
+            Ok(bytes)
+        };
+        let rows: Vec<Vec<u8>> =
+            (0..sites).into_par_iter().map_init(Vec::new, generate).collect::<io::Result<_>>()?;
+        rows.iter().try_for_each(|bytes| out.write_all(bytes))?;
+    }
+    out.flush()
+}
+
+fn write_header(out: &mut impl Write, dtype: &str, shape: impl std::fmt::Debug) -> io::Result<()> {
+    let header = format!("{{'descr': '{dtype}', 'fortran_order': False, 'shape': {shape:?}, }}");
+    out.write_all(b"\x93NUMPY\x01\x00")?;
+    out.write_all(&(HEADER_BYTES as u16 - 10).to_le_bytes())?;
+    writeln!(out, "{header:<width$}", width = HEADER_BYTES - 11)
 }

@@ -13,6 +13,7 @@ use super::demand::Demand;
 use super::facet::Facet;
 use super::noise::{normal, rng_for};
 use super::{STEP_TICKS, Traffic};
+use crate::oracle::Rows;
 
 /// Below this mean, rounding at random varies a count enough, and a normal error could make it negative.
 const LEAST_NORMAL_COUNT: f64 = 9.0;
@@ -24,6 +25,7 @@ const LEAST_NORMAL_COUNT: f64 = 9.0;
 #[derive(Debug)]
 pub struct SiteTraffic {
     traffic: Arc<Traffic>,
+    site: usize,
     demand: Demand,
     rng: SmallRng,
     next_tick: u64,
@@ -42,6 +44,7 @@ impl SiteTraffic {
         let (mut rng, kinds) = (rng_for(traffic.stage.seed, "counts", site), traffic.stage.kinds.len());
         Self {
             demand: Demand::new(&traffic.stage, site),
+            site,
             next_tick: 0,
             parts: Vec::new(),
             records: 0,
@@ -87,7 +90,20 @@ impl SiteTraffic {
                 columns[*field] = kinds.iter().map(|kind| stage.kinds[*kind].values[nth]).collect();
             }
         }
-        Batch { records, columns, ..Batch::default() }
+        let mut batch = Batch { records, columns, ..Batch::default() };
+        if let Some(customers) = &self.traffic.customers {
+            customers.fill(stage, self.site, tick, &mut batch);
+        }
+        batch
+    }
+
+    /// The sums of those records under each keyed rule. A key's number is its place in [`Traffic::keys`].
+    pub fn rows(&mut self, tick: u64) -> Vec<Rows> {
+        self.draw_through(tick);
+        let customers = self.traffic.customers.as_ref();
+        customers.map_or_else(Vec::new, |customers| {
+            customers.rows(&self.traffic.stage, self.site, tick, self.records())
+        })
     }
 
     fn draw_through(&mut self, tick: u64) {

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use anyhow::Context;
 use rayon::prelude::*;
 use safezone_backtest::trace::{Shape, Step, Trace};
-use safezone_rules::RuleSet;
+use safezone_rules::{GroupKey, RuleSet};
 
 use super::{SiteTraffic, Traffic};
 
@@ -22,10 +23,16 @@ impl Story {
         Self::stepped(traffic, None)
     }
 
-    /// The same, with all of each step's input arriving in its last tick.
+    /// How often input arrives.
+    pub fn step(&self) -> Step {
+        self.step
+    }
+
+    /// The same as [`Self::new`], with all of each step's input arriving in its last tick.
     pub fn stepped(traffic: Arc<Traffic>, step: Option<Step>) -> Self {
         let sites = (0..traffic.sites()).map(|site| traffic.site(site)).collect();
-        Self { step: step.unwrap_or(Step::TICK), sites, traffic }
+        let usual = traffic.customers.as_ref().map_or(Step::TICK, |it| Step::of_ticks(it.settings.step.0));
+        Self { step: step.unwrap_or(usual), sites, traffic }
     }
 }
 
@@ -52,6 +59,22 @@ impl Trace for Story {
                 (last + 1 - self.step.ticks()..=last).for_each(|tick| site.add_to(tick, pane));
             }
         });
+        Ok(())
+    }
+
+    fn keys(&self, _rule: usize) -> &[GroupKey] {
+        self.traffic.keys()
+    }
+
+    fn read_groups(&self, tick: u64, site: usize, rule: usize, table: &mut Vec<i128>) -> anyhow::Result<()> {
+        let Traffic { stage, customers, rules, rate } = &*self.traffic;
+        let customers =
+            customers.as_ref().context("only a scenario with customers has input for a keyed rule")?;
+        table.clear();
+        if self.step.ends_with(tick) {
+            let nth = rules.rules()[..rule].iter().filter(|rule| rule.is_keyed()).count();
+            customers.table(stage, site, tick + 1 - self.step.ticks()..tick + 1, *rate, nth, table);
+        }
         Ok(())
     }
 

@@ -44,7 +44,11 @@ impl<'a> Survey<'a> {
             (pane_of(stage, rules, &counts), pane_of(stage, rules, &bad_counts))
         };
         let (panes, bad_panes) = (0..stage.timeline.ticks().div_ceil(STEP_TICKS)).map(survey_step).unzip();
-        let limits = rules.rules().iter().map(|rule| keep_limits.then(|| written_limit(rule))).collect();
+        let limits = rules
+            .rules()
+            .iter()
+            .map(|rule| (keep_limits || rule.is_keyed()).then(|| written_limit(rule)))
+            .collect();
         Self { rules, panes, bad_panes, limits }
     }
 

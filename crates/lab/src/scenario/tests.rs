@@ -122,3 +122,17 @@ fn with_exact_counts_a_hover_crosses_its_placed_limit_at_a_low_rate_from_an_empt
     let options = Options { config, fill: Some(Duration::ZERO), exact_counts: true, ..options };
     assert!(crate::bench::crossings(&hover.plan(&options).unwrap()).len() >= 40);
 }
+
+#[test]
+fn the_rows_of_a_tick_are_the_sums_of_its_customers_records() {
+    let options = Options { sites: Some(3), rate: Some(20_000.0), customers: Some(50), ..Options::default() };
+    let traffic = Scenario::load("customers-bad-day").unwrap().plan(&options).unwrap();
+    let (mut site, tick) = (traffic.site(1), traffic.tick_at(0.6));
+    let summarizer = crate::oracle::Summarizer::new(&[traffic.rules().source()]).unwrap();
+    let mut from_records = summarizer.summarize(&site.batch(tick)).groups.remove(0);
+    let named = |(key, sums): (u32, &[i128])| (vec![format!("customer-{key}")], sums.to_vec());
+    let mut from_rows: Vec<_> = site.rows(tick)[0].iter().map(named).collect();
+    from_records.sort();
+    from_rows.sort();
+    assert!(from_rows == from_records && from_rows.iter().any(|(_, sums)| sums[1] > 0));
+}

@@ -12,11 +12,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use safezone_backtest::trace::Trace;
-use safezone_backtest::{Options, Protocol, Report, replay};
+use safezone_backtest::{Options, Protocol, Report, RuleSettings, replay};
 use serde::{Deserialize, Serialize};
 
 pub use self::results::Results;
-use self::rows::{Case, Row, Target};
+use self::rows::{Case, Row};
 use crate::scenario::{self, Scenario, Story};
 
 /// Standbys' traffic counts too.
@@ -97,9 +97,11 @@ impl Suite {
             progress(runs.len(), all);
         };
         let tick_sums = |story: &Story| story.shape().sites * story.rules().pane_keys().len();
-        let (heavy, light) = jobs.into_iter().partition(|(story, _)| tick_sums(story) > HEAVY_TICK_SUMS);
+        let (keyed, plain): (_, Vec<_>) = jobs.into_iter().partition(|(story, _)| !story.keys(0).is_empty());
+        let (heavy, light) = plain.into_iter().partition(|(story, _)| tick_sums(story) > HEAVY_TICK_SUMS);
         self.work_through(light, self.threads, &done)?;
         self.work_through(heavy, self.threads / HEAVY_THREADS, &done)?;
+        self.work_through(keyed, 1, &done)?;
         Ok(runs.into_inner()?)
     }
 
@@ -130,7 +132,7 @@ impl Suite {
             let needed = |&protocol: &Protocol| {
                 self.compare
                     || protocol == Protocol::default()
-                    || row.targets.contains(&Target::Below(protocol))
+                    || row.targets.iter().any(|target| target.rival() == Some(protocol))
             };
             for case in &row.cases {
                 let known = cases.entry(case).or_default();
@@ -145,7 +147,9 @@ impl Suite {
 
     fn story(&self, &Job { ref case, seed, .. }: &Job) -> Result<Story> {
         let (sites, lease) = (case.sites.or(self.sites), Some(Duration::from_secs(case.lease_s)));
-        let options = scenario::Options { seed, sites, lease, duration: self.duration, ..Default::default() };
+        let settings = RuleSettings { wait: case.for_s.map(Duration::from_secs), ..RuleSettings::default() };
+        let options =
+            scenario::Options { seed, sites, lease, duration: self.duration, settings, ..Default::default() };
         Ok(Story::new(Scenario::load(&case.scenario)?.plan(&options)?))
     }
 

@@ -1,7 +1,7 @@
 //! The suite's runs, held against its targets.
 
 use super::Run;
-use super::rows::{Case, Measure, Row};
+use super::rows::{Measure, Row};
 use safezone_backtest::percentile;
 use safezone_backtest::text::seconds;
 use safezone_backtest::{Protocol, Report};
@@ -54,7 +54,7 @@ impl Results {
             self.runs.iter().flat_map(|run| run.shipped().broken_promises.iter().map(move |why| (run, why)));
         let broken: Vec<_> = broken.collect();
         let first =
-            broken.first().map(|(run, why)| format!(" ({}, seed {}: {why})", run.case.scenario, run.seed));
+            broken.first().map(|(run, why)| format!(" ({}, seed {}: {why})", run.case.name(), run.seed));
         let measured = format!("{} in {} runs{}", broken.len(), self.runs.len(), first.unwrap_or_default());
         Measure { target: "no promise broken".into(), measured, met: broken.is_empty() }
     }
@@ -66,7 +66,7 @@ fn summary(runs: &[Run], protocol: Protocol) -> Option<String> {
     let mean =
         |figure: fn(&Report) -> f64| reports.iter().map(|it| figure(it)).sum::<f64>() / reports.len() as f64;
     let delays_ms: Vec<_> = reports.iter().flat_map(|report| report.alert_delays_ms.clone()).collect();
-    let Case { scenario, lease_s, .. } = &runs[0].case;
+    let (scenario, lease_s) = (runs[0].case.name(), runs[0].case.lease_s);
     Some(format!(
         "| {scenario} | {} | {lease_s} s | {protocol} | {:.3} | {:.2} | {:.1} | {} | {} | {} |",
         reports[0].sites,

@@ -20,6 +20,15 @@ pub(super) struct Case {
     pub sites: Option<usize>,
     pub lease_s: u64,
     pub scenario: String,
+    /// Replaces the `for` of every rule.
+    pub for_s: Option<u64>,
+}
+
+impl Case {
+    /// The scenario, and what is changed in it.
+    pub fn name(&self) -> String {
+        self.for_s.map_or_else(|| self.scenario.clone(), |for_s| format!("{}, for {for_s} s", self.scenario))
+    }
 }
 
 /// What must hold over all of a row's runs. Rates are per site per second.
@@ -30,6 +39,8 @@ pub(super) enum Target {
     Bytes(f64),
     /// Fewer messages than this rival on the same traffic.
     Below(Protocol),
+    /// At most this many times the wire bytes of push on the same traffic.
+    TimesPushBytes(f64),
     /// Correlation as an expression costs at most this many times the built-in's messages.
     TimesBuiltIn(f64),
     /// Every run has an alert, and none is later than this.
@@ -50,8 +61,12 @@ pub(super) struct Row {
 impl Row {
     /// A row over scenarios as they are written.
     fn of(name: &str, scenarios: &[&str], targets: &[Target]) -> Self {
-        let case =
-            |scenario: &&str| Case { sites: None, lease_s: USUAL_LEASE_S, scenario: scenario.to_string() };
+        let case = |scenario: &&str| Case {
+            sites: None,
+            lease_s: USUAL_LEASE_S,
+            scenario: scenario.to_string(),
+            for_s: None,
+        };
         Self { name: name.into(), cases: scenarios.iter().map(case).collect(), targets: targets.into() }
     }
 
@@ -100,10 +115,24 @@ pub(super) fn all() -> Vec<Row> {
             &[MedianDelayMs { limit: 500, least_alerts: 200 }, Messages(0.73), Worst10s(2.0)],
         ),
     ];
+    let bad_days = &["customers-bad-day", "customers-sparse-bad-day"];
+    let waiting =
+        |name, scenarios, targets| Row::of(name, scenarios, targets).with(|case| case.for_s = Some(60));
+    let at_once =
+        |name, scenarios, targets| Row::of(name, scenarios, targets).with(|case| case.for_s = Some(0));
+    let customers = [
+        waiting("customers", &["customers"], &[Messages(0.17), TimesPushBytes(0.05)]),
+        waiting("customers-calm", &["customers-calm"], &[Messages(0.13), Bytes(50.0)]),
+        at_once("customers-3s", &["customers"], &[Messages(0.80), TimesPushBytes(0.05)]),
+        waiting("customers-sparse", &["customers-sparse"], &[Messages(0.17), TimesPushBytes(0.25)]),
+        at_once("customers-sparse-3s", &["customers-sparse"], &[Messages(0.80), TimesPushBytes(0.25)]),
+        waiting("customers-bad-day", bad_days, &[Messages(0.25), TimesPushBytes(0.5)]),
+        at_once("customers-bad-day-3s", bad_days, &[Messages(1.0), TimesPushBytes(0.5)]),
+    ];
     let large_fleet = any_fleet.clone().map(|row| {
         Row { name: format!("large-{}", row.name), ..row }.with(|case| case.sites = Some(LARGE_FLEET_SITES))
     });
-    any_fleet.into_iter().chain(usual_fleet).chain(large_fleet).collect()
+    any_fleet.into_iter().chain(usual_fleet).chain(customers).chain(large_fleet).collect()
 }
 
 /// A target, in words, against its worst run.
@@ -115,6 +144,15 @@ pub(super) struct Measure {
 }
 
 impl Target {
+    /// The rival that must play the same traffic for it to be measured.
+    pub fn rival(self) -> Option<Protocol> {
+        match self {
+            Self::Below(rival) => Some(rival),
+            Self::TimesPushBytes(_) => Some(Protocol::Push),
+            _ => None,
+        }
+    }
+
     pub fn measure(self, runs: &[&Run]) -> Measure {
         let at_most = |limit: f64, unit: &str, decimals: usize, figure: fn(&Report) -> f64| {
             let (worst, run) = worst(runs, |run| figure(run.shipped()));
@@ -136,6 +174,12 @@ impl Target {
                     measured: format!("{ratio:.2} × ({run})"),
                     met: ratio < 1.0,
                 }
+            }
+            Self::TimesPushBytes(limit) => {
+                let theirs = |run: &Run| run.report(Protocol::Push).map_or(0, |report| report.wire_bytes);
+                let (ratio, run) = worst(runs, |run| run.shipped().wire_bytes as f64 / theirs(run) as f64);
+                let target = format!("at most {limit} × the bytes of push");
+                Measure { target, measured: format!("{ratio:.3} × ({run})"), met: ratio <= limit }
             }
             Self::TimesBuiltIn(limit) => {
                 let (ratio, run) =
@@ -168,5 +212,5 @@ fn built_in(runs: &[&Run], run: &Run) -> u64 {
 /// The highest figure, and the run that has it.
 fn worst(runs: &[&Run], figure: impl Fn(&Run) -> f64) -> (f64, String) {
     let run = runs.iter().max_by(|a, b| figure(a).total_cmp(&figure(b))).expect("a row has runs");
-    (figure(run), format!("{}, seed {}", run.case.scenario, run.seed))
+    (figure(run), format!("{}, seed {}", run.case.name(), run.seed))
 }

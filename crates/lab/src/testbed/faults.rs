@@ -7,13 +7,32 @@ use serde::Deserialize;
 
 use super::Plan;
 use super::plan::on;
-use crate::promises::{Fault, FaultKind};
+use crate::promises::{Fault, FaultKind, Maintenance};
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct File {
+    pub fault: Vec<HostFault>,
+    pub maintenance: Vec<SiteLeave>,
+}
+
+/// A site that was given leave with `safezone sites maintenance`. Times are Unix seconds.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct File {
-    #[serde(default)]
-    fault: Vec<HostFault>,
+pub struct SiteLeave {
+    /// The number in its name.
+    site: usize,
+    /// When the command was run, to within two seconds.
+    from: f64,
+    /// When the leave expires, as the command printed it.
+    until: f64,
+}
+
+impl SiteLeave {
+    pub fn maintenance(&self) -> Maintenance {
+        let (asked_ms, stored_ms) = (ms(self.from - two_seconds()), ms(self.from + two_seconds()));
+        Maintenance { site: self.site, asked_ms, stored_ms, until_ms: ms(self.until) }
+    }
 }
 
 /// Hosts that were dead, paused or cut off. Times are Unix seconds.
@@ -35,9 +54,9 @@ fn two_seconds() -> f64 {
     2.0
 }
 
-pub fn read(path: &Path) -> anyhow::Result<Vec<HostFault>> {
+pub fn read(path: &Path) -> anyhow::Result<File> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(toml::from_str::<File>(&text).with_context(|| format!("in {}", path.display()))?.fault)
+    toml::from_str(&text).with_context(|| format!("in {}", path.display()))
 }
 
 impl HostFault {

@@ -58,12 +58,18 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
     }
     sightings.retain(|sighting| sighting.at_ms < until_ms);
 
-    let mut faults = Vec::new();
-    for fault in faults_file.map(faults::read).transpose()?.unwrap_or_default() {
+    let (file, mut faults) = (faults_file.map(faults::read).transpose()?.unwrap_or_default(), Vec::new());
+    for fault in file.fault {
         faults.extend(fault.faults(&plan)?);
         harms.push((fault.began_ms(), fault.what));
     }
-    let (ledger, intake) = regenerate(&traffic, &sent, Ledger::new(&[traffic.rules().source()])?)?;
+    let mut ledger = Ledger::new(&[traffic.rules().source()])?;
+    if !traffic.keys().is_empty() {
+        traffic.keys().iter().for_each(|key| _ = ledger.number(&key.values().map(String::from).collect()));
+        // Every site's own sums for every customer would take over 100 GB.
+        ledger.keep_sums_only_of(faults.iter().filter_map(|fault| fault.kind.site()).collect());
+    }
+    let (ledger, intake) = regenerate(&traffic, &sent, ledger)?;
     let (sites, coordinators, configs) = (plan.sites.len(), plan.coordinators.len(), vec![Applied::FIRST]);
     let from_ms = time_of(traffic.fill_ticks());
     let record = Record {
@@ -77,7 +83,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         cuts,
         faults,
         labels: Vec::new(),
-        maintenance: Vec::new(),
+        maintenance: file.maintenance.iter().map(faults::SiteLeave::maintenance).collect(),
     };
     let stretches =
         traffic.stretches().map(|(name, ticks)| (name.into(), time_of(ticks.start)..time_of(ticks.end)));
@@ -138,7 +144,7 @@ fn regenerate(
     let ticks = sent.values().flatten().map(|batch| batch.tick + 1).max().unwrap_or(0);
     let bar = clock::progress("replaying the load", ticks);
     let mut sites: Vec<_> = sent.iter().map(|(&site, batches)| (traffic.site(site), &batches[..])).collect();
-    let mut intake = Intake::default();
+    let (mut intake, summarizer) = (Intake::default(), ledger.summarizer().clone());
     let totals = Mutex::new((&mut ledger, &mut intake));
     for end in (1..=ticks.div_ceil(REPLAY_TICKS)).map(|block| block * REPLAY_TICKS) {
         sites.par_iter_mut().try_for_each(|(source, batches)| {
@@ -148,12 +154,15 @@ fn regenerate(
             for &Sent { tick, ack, digest } in due {
                 source.pane(tick, &mut pane);
                 ensure!(
-                    digest.is_none_or(|digest| digest == tape::digest(&pane)),
+                    digest.is_none_or(
+                        |digest| digest == tape::digest(&summarizer.summarize(&source.batch(tick)))
+                    ),
                     "site-{} was sent other records at tick {tick}; report with the hosts' own binary",
                     ack.site
                 );
+                let rows = source.rows(tick);
                 let (ledger, intake) = &mut *lock(&totals);
-                ledger.add_sums(ack, &pane, &[]);
+                ledger.add_sums(ack, &pane, &rows);
                 *intake.records.entry(ack.tick.0).or_default() += source.records() as u64;
             }
             Ok(())

@@ -105,7 +105,7 @@ impl Host {
         let (mut source, summarizer) =
             (self.traffic.site(site), Summarizer::new(&[self.traffic.rules().source()])?);
         let record = |Delivery { tick, batch, receipt, .. }: Delivery<'_>| {
-            lock(&self.tape).append_batch(tick, receipt.ack(site)?, || summarizer.summarize(batch).panes)
+            lock(&self.tape).append_batch(tick, receipt.ack(site)?, || summarizer.summarize(batch))
         };
         feed.run(|tick| source.batch(tick), &CancellationToken::new(), record).await
     }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Plan;
 use crate::bench::meter::Reading;
 use crate::cluster::Node;
-use crate::oracle::Ack;
+use crate::oracle::{Ack, Summary};
 
 pub const EXTENSION: &str = "tape";
 /// How often a batch's digest is kept, to show that the report regenerates what was sent.
@@ -57,7 +57,7 @@ pub struct Sent {
     pub digest: Option<u64>,
 }
 
-pub fn digest(sums: &[i128]) -> u64 {
+pub fn digest(sums: &Summary) -> u64 {
     let mut hasher = DefaultHasher::new();
     sums.hash(&mut hasher);
     hasher.finish()
@@ -179,7 +179,7 @@ impl Tape {
         &mut self,
         tick: u64,
         ack: Ack,
-        sums: impl FnOnce() -> Vec<i128>,
+        sums: impl FnOnce() -> Summary,
     ) -> anyhow::Result<()> {
         let sent = Sent { tick, ack, digest: tick.is_multiple_of(DIGEST_EVERY).then(|| digest(&sums())) };
         self.append(&self.heads.abbreviate(sent).unwrap_or(Entry::Batch(sent)))?;
@@ -210,7 +210,8 @@ mod tests {
         };
         let fill = |until| {
             let mut tape = Tape::open(dir.path(), &label).unwrap();
-            (tape.next_tick(9)..until).for_each(|tick| tape.append_batch(tick, ack(tick), Vec::new).unwrap());
+            (tape.next_tick(9)..until)
+                .for_each(|tick| tape.append_batch(tick, ack(tick), Summary::default).unwrap());
             tape.file
         };
         let file = fill(1000);
