@@ -22,6 +22,12 @@ const REQUEST_BYTES: usize = 32 << 10;
 const DRAIN_BODIES: usize = 8;
 /// Buffers are used again up to this much in all. Left to itself, the allocator keeps a few for each thread.
 const SPARE_BYTES: usize = 8 << 20;
+/// A body above this size gets a buffer of [`LARGE_BUFFER_BYTES`], and one such buffer is used again.
+const LARGE_BODY_BYTES: usize = 1 << 20;
+/// glibc keeps freed blocks below this size for the thread that took them, so a shipper of 20 MB batches came to
+/// hold four or five. A block of this size is mapped on its own: it costs only the pages that are written, and goes
+/// back to the system when it is freed. See `large_batches_cost_the_memory_of_one`.
+const LARGE_BUFFER_BYTES: usize = 32 << 20;
 /// An upload that has taken longer than this must give its room to a newer one that needs it.
 const SLOW_UPLOAD: Duration = Duration::from_secs(1);
 
@@ -45,6 +51,7 @@ pub struct Room {
     max_body_bytes: usize,
     free: Arc<Semaphore>,
     spare: Mutex<Vec<Vec<u8>>>,
+    large_spare: Mutex<Option<Vec<u8>>>,
     /// The bodies that are being read, oldest first.
     uploads: Mutex<BTreeMap<UploadId, CutOff>>,
     next_number: AtomicU64,
@@ -68,8 +75,8 @@ struct Listed<'a>(&'a Room, UploadId);
 impl Room {
     pub fn new(max_body_bytes: usize) -> Self {
         let free = Arc::new(Semaphore::new(2 * (max_body_bytes + REQUEST_BYTES)));
-        let (spare, uploads, next_number) = Default::default();
-        Self { max_body_bytes, free, spare, uploads, next_number }
+        let (spare, large_spare, uploads, next_number) = Default::default();
+        Self { max_body_bytes, free, spare, large_spare, uploads, next_number }
     }
 
     pub fn max_body_bytes(&self) -> usize {
@@ -110,6 +117,11 @@ impl Room {
             match self.charge(began, total, chunk.len()).await {
                 Ok(more) => {
                     permit.merge(more);
+                    // A body that is sent in chunks does not say how large it will be.
+                    if total > LARGE_BODY_BYTES && body.bytes.capacity() < LARGE_BUFFER_BYTES {
+                        let small = std::mem::replace(body, self.buffer(total));
+                        body.bytes.extend_from_slice(&small.bytes);
+                    }
                     body.bytes.extend_from_slice(&chunk);
                 }
                 Err(unread) => held = Err(unread),
@@ -152,7 +164,12 @@ impl Room {
     }
 
     fn buffer(&self, capacity: usize) -> Held<'_> {
-        let mut bytes = lock(&self.spare).pop().unwrap_or_default();
+        let mut bytes = if capacity > LARGE_BODY_BYTES {
+            let spare = lock(&self.large_spare).take();
+            spare.unwrap_or_else(|| Vec::with_capacity(LARGE_BUFFER_BYTES))
+        } else {
+            lock(&self.spare).pop().unwrap_or_default()
+        };
         bytes.clear();
         if bytes.capacity() < capacity {
             // With some to spare, or every body that is a little larger than the last would need a new one.
@@ -170,6 +187,12 @@ impl Drop for Listed<'_> {
 
 impl Drop for Held<'_> {
     fn drop(&mut self) {
+        if self.bytes.capacity() >= LARGE_BUFFER_BYTES {
+            if let vacant @ None = &mut *lock(&self.room.large_spare) {
+                *vacant = Some(std::mem::take(&mut self.bytes));
+            }
+            return;
+        }
         let mut spare = lock(&self.room.spare);
         if spare.iter().chain([&self.bytes]).map(Vec::capacity).sum::<usize>() <= SPARE_BYTES {
             spare.push(std::mem::take(&mut self.bytes));

@@ -101,3 +101,19 @@ async fn an_audit_cannot_bring_rules_that_the_site_has_never_run() {
     assert_eq!(ask(CONFIG).send().await.unwrap().status(), StatusCode::OK);
     refusal(ask(&CONFIG.replace("mean", "variance")), StatusCode::BAD_REQUEST, "never run").await;
 }
+
+#[tokio::test]
+async fn large_batches_cost_the_memory_of_one() {
+    let cluster = start(&[]).await;
+    let peak_mib = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster[SITE].entry.pid)).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    };
+    answer(record(&cluster, 1)).await;
+    let (before_mib, line) = (peak_mib(), format!("{{\"x\": 1, \"pad\": \"{}\"}}\n", "-".repeat(1000)));
+    for batch in 0..40 {
+        answer(post(&cluster, "/v1/records").body(line.repeat(14_000 + batch * 700 % 6000))).await;
+    }
+    assert!(peak_mib() < before_mib + 30, "from {before_mib} MiB to {} MiB", peak_mib());
+}
