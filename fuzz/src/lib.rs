@@ -4,12 +4,18 @@ use std::sync::LazyLock;
 
 use safezone_ingest::{Decoder, Encoding, Format, Limits};
 use safezone_rules::{Batch, Field, FieldKind, Rule, RuleSet};
+use safezone_site::window::Pane;
 
 const LIMITS: Limits = Limits { max_bytes: 1 << 16, max_records: 1 << 10 };
 
-/// The rules of the sample bodies, which seed the targets.
+/// The rules of the sample bodies, which seed the targets, and a keyed one over a string field.
 pub static RULES: LazyLock<RuleSet> =
-    LazyLock::new(|| RuleSet::parse(include_str!("../../crates/ingest/tests/samples/rules.toml")).unwrap());
+    LazyLock::new(|| {
+        let source = include_str!("../../crates/ingest/tests/samples/rules.toml")
+            .replace("[fields]", "[fields]\nsource = { type = 'string', path = 'origin' }");
+        let keyed = "[[rule]]\nname = 'keyed'\nvalue = 'mean(size)'\nby = ['source', 'origin']\nabove = 1\n";
+        RuleSet::parse(&(source + keyed)).unwrap()
+    });
 
 /// Decodes a body. Whatever is taken must be a whole batch within the limits.
 pub fn ingest(format: Format, encoding: Encoding, body: &[u8]) -> Option<Batch> {
@@ -17,7 +23,7 @@ pub fn ingest(format: Format, encoding: Encoding, body: &[u8]) -> Option<Batch> 
     let decoded = DECODER.decode(format, encoding, body).ok()?;
     assert!(decoded.batch.records + decoded.flaws.rejected <= LIMITS.max_records);
     assert!(decoded.batch.columns.iter().all(|column| column.len() == decoded.batch.records));
-    sum(&RULES, &decoded.batch);
+    Pane::of(&RULES, &decoded.batch);
     Some(decoded.batch)
 }
 

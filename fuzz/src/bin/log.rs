@@ -2,9 +2,10 @@
 
 #![no_main]
 
-use safezone_fuzz::{RULES, sum};
+use safezone_fuzz::RULES;
 use safezone_rules::Batch;
 use safezone_site::format::{Contents, Header};
+use safezone_site::window::Pane;
 use safezone_site::{columns, frame};
 
 libfuzzer_sys::fuzz_target!(|parts: (Vec<&[u8]>, &[u8])| {
@@ -30,7 +31,7 @@ fn read(file: &[u8]) {
             if columns::unpack(logged.columns, logged.accepted as usize, RULES.fields(), &mut batch)
                 .is_some()
             {
-                sum(&RULES, &batch);
+                Pane::of(&RULES, &batch);
             }
         }
     }

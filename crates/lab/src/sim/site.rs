@@ -249,6 +249,7 @@ impl SiteHost {
             SiteTimer::Fill => process.fill(&self.log),
             SiteTimer::AskTime | SiteTimer::Dial(_) => {}
         }
+        process.ledger.window().set_schedule(process.machine.schedule());
         while let Some(sealed) = process.ledger.poll_sealed(now) {
             self.log.sealed = sealed.tick;
             process.machine.handle_sealed(now, sealed);

@@ -8,7 +8,7 @@ use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::Lookback;
-use super::saved::{RuleSets, SavedRules};
+use super::saved::{MAX_COUNT, RuleSets, SavedRules};
 use super::track::{SavedPane, Track};
 
 #[derive(Clone, Debug)]
@@ -112,7 +112,7 @@ impl Era {
     pub fn restore(saved: SavedEra, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
         let SavedEra { rules, from, tracks, last_position } = saved;
         let mut era = Self { last_position, ..Self::new(sets.compile(&rules)?, from) };
-        (tracks.len() == era.tracks.len() && last_position <= position && from.0 < 1 << 53).then_some(())?;
+        (tracks.len() == era.tracks.len() && last_position <= position && from.0 < MAX_COUNT).then_some(())?;
         for (track, panes) in era.tracks.iter_mut().zip(tracks) {
             track.restore(&panes, tick, last_position)?;
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::era::{Era, SavedEra};
 use super::keyed::Tables;
-use super::saved::RuleSets;
+use super::saved::{MAX_COUNT, RuleSets};
 use super::{Gaps, Pane};
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
@@ -74,7 +74,7 @@ impl Fill {
 
     pub(super) fn restore(saved: SavedFill, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
         let SavedFill { era, ticks, gaps } = saved;
-        let era = Era::restore(era, sets, tick, position).filter(|_| ticks.end <= tick + 1)?;
+        let era = Era::restore(era, sets, tick, position).filter(|_| ticks.end.0 < MAX_COUNT)?;
         Some(Self { era, tables: Tables::default(), ticks, waiting: Vec::new(), gaps })
     }
 }

@@ -14,6 +14,9 @@ use super::fill::{Fill, SavedFill};
 use super::keyed::{SavedTables, Tables};
 use super::{Gaps, Window};
 
+/// A saved tick or position is below this, so that adding to it cannot overflow.
+pub(super) const MAX_COUNT: u64 = 1 << 53;
+
 /// All that a window knows.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SavedWindow {
@@ -53,7 +56,7 @@ impl Window {
     /// The window that was saved, unless that makes no sense to this release. `known` rules are not compiled again.
     pub fn restore(saved: SavedWindow, known: &Arc<RuleSet>, log: LogId) -> Option<Self> {
         let SavedWindow { tick, position, gaps, eras, fills, tables } = saved;
-        (tick.0.max(position) < 1 << 53).then_some(())?;
+        (tick.0.max(position) < MAX_COUNT).then_some(())?;
         let sets = &mut RuleSets(vec![Arc::clone(known)]);
         let eras: Vec<Era> =
             eras.into_iter().map(|era| Era::restore(era, sets, tick, position)).collect::<Option<_>>()?;

@@ -74,6 +74,7 @@ impl Writer {
         let now = lock(&self.shared.core).now().tick();
         self.checkpoints.progress = match std::mem::take(&mut self.checkpoints.progress) {
             Progress::Idle if self.is_checkpoint_due() => Progress::Held(Box::new(self.take_checkpoint())),
+            Progress::Held(checkpoint) if checkpoint.window.log() != self.state.get().log => Progress::Idle,
             Progress::Held(checkpoint) if now > checkpoint.window.tick() + CATCH_UP_TICKS => {
                 let (data, saved) = (self.data.clone(), Saved::of(&checkpoint, 0));
                 let write = move || checkpoint.write(&data).map(|bytes| Saved { bytes, ..saved });

@@ -77,3 +77,15 @@ fn rows_pushed_by_place_are_summed_by_key_even_if_the_places_change() {
     let table = window.seal(Tick(45)).groups.remove(0).1;
     assert_eq!([table.get(&a), table.get(&b)], [Some(&[3, 37][..]), Some(&[2, 21][..])]);
 }
+
+#[test]
+fn a_rule_that_fires_below_a_count_remembers_a_silent_key_for_the_stated_time() {
+    let mut site = Site::new(rules(&[("count()", 30, "by = ['key']\nbelow = 1\nforget_after = '1m'")]));
+    let (last_record, key) = (site.tick, GroupKey::new(["silent"]));
+    site.take("silent", 1);
+    for (ticks, sums) in [(15, Some(&[1][..])), (30, Some(&[0])), (615, Some(&[0])), (630, None)] {
+        site.tick = last_record + ticks;
+        site.save_and_restore();
+        assert_eq!(site.seal().groups[0].1.get(&key), sums, "after {ticks} ticks");
+    }
+}

@@ -3,12 +3,16 @@ mod groups;
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use safezone_rules::Batch;
+use safezone_rules::{Batch, ConfigError};
 
 use super::*;
 
 /// Rules over the numbers `x` and `y` and the string `key`, each a value, a window in ticks, and more settings.
 fn rules(rules: &[(&str, u64, &str)]) -> Arc<RuleSet> {
+    Arc::new(try_rules(rules).unwrap())
+}
+
+fn try_rules(rules: &[(&str, u64, &str)]) -> Result<RuleSet, ConfigError> {
     let mut source = String::from(
         "[fields]\nkey = { type = 'string' }\nx = { type = 'number' }\ny = { type = 'number' }\n",
     );
@@ -18,7 +22,7 @@ fn rules(rules: &[(&str, u64, &str)]) -> Arc<RuleSet> {
             "[[rule]]\nname = 'r{index}'\nvalue = '{value}'\nwindow = '{ticks}00ms'\n{limit}\n{more}\n"
         );
     }
-    Arc::new(RuleSet::parse(&source).unwrap())
+    RuleSet::parse(&source)
 }
 
 /// A window, beside a log of one record a batch from which everything can be summed afresh.
@@ -128,11 +132,19 @@ enum Step {
     SaveAndRestore,
 }
 
-const VALUES: &[&str] = &["mean(x)", "variance(x)", "correlation(x, y)"];
+const VALUES: &[&str] = &[
+    "mean(x)",
+    "variance(x)",
+    "correlation(x, y)",
+    "mean(x) offset 2s",
+    "mean(x) - mean(y)[11m]",
+    "count()[20s] - count()[20s] offset 10m",
+];
 
 fn step() -> impl Strategy<Value = Step> {
     let by = prop::sample::select(&["", "by = ['key']", "by = ['key']\nmax_groups = 4"][..]);
-    let rule = (prop::sample::select(VALUES), prop::sample::select(&[1, 7, 40, 6015][..]), by);
+    let rule = (prop::sample::select(VALUES), prop::sample::select(&[1, 7, 40, 6015][..]), by)
+        .prop_filter("it must be a valid rule", |&rule| try_rules(&[rule]).is_ok());
     prop_oneof![
         20 => prop::collection::vec((0..9u8, -1i64 << 30..1 << 30), 0..4).prop_map(Step::Tick),
         8 => Just(Step::SkipToBeat),
@@ -208,4 +220,21 @@ fn old_eras_and_fills_are_freed() {
         assert_eq!(site.seal().caveats, []);
         assert!(site.window.eras.len() <= 6 && site.window.fills.len() <= 5);
     }
+}
+
+#[test]
+fn two_hours_of_long_windows_and_offsets_are_exact_and_take_a_pane_for_each_step() {
+    let settings = [("rate() / rate() offset 1h", 3000, ""), ("mean(x)[1h] - mean(x)", 3000, "by = ['key']")];
+    let mut site = Site::new(rules(&settings));
+    while site.tick < Tick(972_000) {
+        site.take(["a", "b", "c"][site.log.len() % 3], site.tick.0 as i64 % 1000);
+        assert_eq!(site.seal().caveats, []);
+        site.tick = site.tick + [44, 4, 84][site.log.len() % 3];
+    }
+    let mut busy = Window::new(rules(&settings), LogId(1));
+    let pane = Pane::of(busy.rules(), &site.log[0].1);
+    (1..72_000).for_each(|tick| busy.push_pane(Tick(tick), Span { first: tick, last: tick }, &pane));
+    // A pane for each tick of the hour would take over 500 kB.
+    let saved_bytes = postcard::to_allocvec(&busy.save()).unwrap().len();
+    assert!(saved_bytes < 60_000, "{saved_bytes}");
 }

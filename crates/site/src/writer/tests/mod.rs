@@ -160,3 +160,15 @@ fn segments_go_after_the_window_and_the_retention_or_sooner_beyond_the_disk_limi
     site.restart();
     assert_eq!((site.segments().len(), site.take_x(1).position), (0, 11));
 }
+
+#[test]
+fn a_log_from_before_checkpoints_is_read() {
+    let dir = TempDir::new().unwrap();
+    let segment = dir.path().join("log/0000000000000001-17990905049.log");
+    std::fs::create_dir(dir.path().join("log")).unwrap();
+    std::fs::write(segment, include_bytes!("with-logged-sums.segment")).unwrap();
+    let now = Now { unix_ms: 1_799_090_510_000, steady_ms: 1_000_000 };
+    let mut site = Site::open(MEAN_OF_X, dir.into(), Mutex::new(now).into());
+    assert_eq!(site.window(), (vec![6, 36], None));
+    assert_eq!(site.offer(Some("k2"), "").unwrap().1.position, 2);
+}
