@@ -1,6 +1,6 @@
 //! Starts a coordinator's parts, on threads that keep them out of each other's way.
 //!
-//! The driver has a thread, and there are three runtimes. A runtime serves its tasks in turn, so whatever shares
+//! The driver has a thread, and there are four runtimes. A runtime serves its tasks in turn, so whatever shares
 //! one with thousands of sites or viewers waits behind them all. A pulse or a commit that waited so long
 //! would make a standby take over.
 
@@ -35,8 +35,10 @@ const EXIT_PATIENCE: Duration = Duration::from_secs(1);
 /// The runtimes besides that of the API's clients.
 #[derive(Clone)]
 struct Runtimes {
-    /// The store, the other coordinators, and pages.
+    /// The store, and the other coordinators.
     core: Handle,
+    /// Pages, of which there can be thousands at once.
+    pages: Handle,
     /// The link port, and the links to sites.
     sites: Handle,
 }
@@ -45,9 +47,15 @@ struct Runtimes {
 pub fn run(options: &Options) -> anyhow::Result<()> {
     options.assumptions.check()?;
     let (core, sites, clients) = (runtime("core")?, runtime("sites")?, runtime("clients")?);
-    let runtimes = Runtimes { core: core.handle().clone(), sites: sites.handle().clone() };
+    let pages = runtime("pages")?;
+    let runtimes = Runtimes {
+        core: core.handle().clone(),
+        pages: pages.handle().clone(),
+        sites: sites.handle().clone(),
+    };
     let outcome = clients.block_on(serve(options, runtimes));
     clients.shutdown_background();
+    pages.shutdown_background();
     sites.shutdown_background();
     core.shutdown_timeout(EXIT_PATIENCE);
     outcome
@@ -87,9 +95,10 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     tracing::info!(name = options.name, url = server.url(), link = %listener.local_addr(), "listening");
 
     tokio::spawn(replica.clone().keep_in_touch());
+    tokio::spawn(replica.site_views.clone().keep_fresh(replica.driver.clone()));
     tokio::spawn(trends.sample(replica.clone(), traffic.clone()));
     tokio::spawn(chores::run(replica.clone(), seed));
-    runtimes.core.spawn(notifier.run(Arc::new(replica.clone())));
+    runtimes.pages.spawn(notifier.run(Arc::new(replica.clone())));
     let protocol = Protocol { replica, mailbox, listener, security, traffic, site_urls, metrics };
     let driving = protocol.start(runtimes, shutdown.clone())?;
     server.serve(routes, shutdown).await;

@@ -19,6 +19,7 @@ mod refused_sites;
 pub mod render;
 mod replica;
 mod served_rule;
+mod site_views;
 mod store;
 mod trends;
 

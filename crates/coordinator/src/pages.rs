@@ -1,8 +1,7 @@
 //! What the sender of pages may know of this coordinator.
 
-use anyhow::ensure;
-use safezone_notify::{News, Source};
-use safezone_protocol::{Change, Epoch, Term};
+use safezone_notify::{Health, News, Source};
+use safezone_protocol::{Epoch, Reason, SiteId, Term};
 
 use crate::render;
 use crate::replica::Replica;
@@ -22,23 +21,24 @@ impl Source for Replica {
 
     fn news(&self, after: Epoch) -> News {
         let copy = self.store.copy();
-        News {
-            rules: copy.stored.rules.set.clone(),
-            fleet: copy.stored.fleet.clone(),
-            changes: copy.history.held_after(after).map(|published| published.change.clone()).collect(),
-        }
+        let changes = copy.history.held_after(after).map(|published| published.change.clone());
+        News { stored: copy.stored.clone(), changes: changes.collect() }
     }
 
-    fn explain(&self, change: &Change) -> Option<String> {
-        render::change(change, &self.store.stored().fleet).reason
+    fn health(&self) -> Option<Health> {
+        let view = self.driver.standing.borrow().view.clone()?;
+        Some(Health { sites: self.site_views.of_term(view.term)?, view })
     }
 
-    async fn load(&self) -> anyhow::Result<Option<Vec<u8>>> {
-        Ok(self.store.note("pages").await)
+    fn explain(&self, reason: &Reason, missing: &[SiteId]) -> String {
+        render::explain(reason, missing, &self.store.stored().fleet)
     }
 
-    async fn save(&self, term: Term, ledger: Vec<u8>) -> anyhow::Result<()> {
-        ensure!(self.store.set_note(term, "pages", ledger).await, "term {term} is over");
-        Ok(())
+    async fn load(&self, name: &str) -> Option<Vec<u8>> {
+        self.store.note(name).await
+    }
+
+    async fn save(&self, term: Term, name: &str, bytes: Vec<u8>) -> bool {
+        self.store.set_note(term, name, bytes).await
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::driver::Handle;
 use crate::links::Peer;
 use crate::refused_sites::RefusedSites;
+use crate::site_views::SiteViews;
 use crate::store::{LocalCopy, Store};
 
 /// How long a request waits for this replica to be able to vouch, before it gets a 503.
@@ -37,6 +38,7 @@ pub struct Replica {
     pub store: Store,
     pub driver: Handle,
     pub refused_sites: RefusedSites,
+    pub site_views: SiteViews,
     /// Whether this replica could vouch at some time in the last [`STREAM_GRACE`].
     pub in_touch: watch::Sender<bool>,
 }
@@ -55,6 +57,7 @@ impl Replica {
             store,
             driver,
             refused_sites: RefusedSites::default(),
+            site_views: SiteViews::default(),
             in_touch: watch::Sender::new(false),
         }
     }

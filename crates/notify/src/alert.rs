@@ -2,60 +2,69 @@
 
 use std::collections::BTreeMap;
 
-use safezone_protocol::store::Fleet;
-use safezone_protocol::{Change, Epoch, SiteId, Status, Tick};
+use safezone_protocol::{Group, Status};
 use safezone_rules::Rule;
-use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
-use crate::damper::Delays;
+use crate::labels::{self, Labels};
+use crate::{Evidence, template};
 
-/// A page is read on a phone. The cut has the full lists.
-const MAX_NAMED_SITES: usize = 5;
-
-/// Each rule has one alert of each kind, and they fire and resolve apart from each other.
+/// What an alert is about. Alerts of different kinds fire and resolve apart from each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
-    /// The whole fleet's value is across the limit.
+    /// A rule or a group is FIRING.
     Crossing,
-    /// The status is UNCERTAIN.
-    Uncertain,
-    /// The status is UNCERTAIN, and the value over the data at hand is across the limit.
+    /// A rule or a group is UNCERTAIN, and would fire on the data at hand.
     PartialFinding,
+    /// A rule is UNCERTAIN for a reason of its own, such as too few records.
+    Uncertain,
+    /// A site is away without leave, or keeps dropping out.
+    SiteMissing,
+    /// A site answers, but its sums cannot be relied on.
+    SiteFaulty,
+    /// A site has taken no record for a while.
+    InputStopped,
+    /// A site is turning records away, as malformed or as late.
+    RecordsRejected,
 }
 
 impl Kind {
-    pub(crate) const ALL: [Self; 3] = [Self::Crossing, Self::Uncertain, Self::PartialFinding];
+    /// The kinds that follow the changes of status.
+    pub(crate) const FINDINGS: [Self; 2] = [Self::Crossing, Self::PartialFinding];
 
-    /// Whether a status calls for this alert. `None` if it cannot tell.
-    pub(crate) fn called_for(self, status: &Status) -> Option<bool> {
-        match (self, status) {
-            (Self::Crossing, Status::Uncertain { .. }) => None,
-            (Self::Crossing, _) => Some(matches!(status, Status::Firing(_))),
-            (Self::Uncertain, Status::Uncertain { .. }) => Some(true),
-            (Self::PartialFinding, Status::Uncertain { partial, .. }) => {
-                partial.as_ref().map(|found| found.across)
-            }
-            (Self::Uncertain | Self::PartialFinding, _) => Some(false),
+    pub(crate) const OF_SITES: [Self; 4] =
+        [Self::SiteMissing, Self::SiteFaulty, Self::InputStopped, Self::RecordsRejected];
+
+    pub(crate) fn is_finding(self) -> bool {
+        Self::FINDINGS.contains(&self)
+    }
+
+    /// Its `alertname`. A crossing has none of its own, and takes its rule's name.
+    pub(crate) fn alertname(self) -> Option<&'static str> {
+        match self {
+            Self::Crossing => None,
+            Self::PartialFinding => Some("SafezonePartialFinding"),
+            Self::Uncertain => Some("SafezoneUncertain"),
+            Self::SiteMissing => Some("SafezoneSiteMissing"),
+            Self::SiteFaulty => Some("SafezoneSiteFaulty"),
+            Self::InputStopped => Some("SafezoneInputStopped"),
+            Self::RecordsRejected => Some("SafezoneRecordsRejected"),
         }
     }
 
-    pub(crate) fn delays(self, rule: &Rule) -> Delays {
-        let on_ms = if self == Self::Uncertain { rule.uncertain_for_ms } else { rule.for_ms };
-        Delays { on_ms, off_ms: rule.keep_firing_for_ms }
-    }
-
-    pub(crate) fn labels(self, rule: &Rule) -> BTreeMap<String, String> {
-        let alertname = match self {
-            Self::Crossing => &rule.name,
-            Self::Uncertain => "SafezoneUncertain",
-            Self::PartialFinding => "SafezonePartialFinding",
-        };
-        let mut labels = rule.labels.clone();
-        labels.insert("alertname".into(), alertname.into());
-        labels.insert("rule".into(), rule.name.clone());
-        labels
+    /// Whether a status calls for an alert of this kind. `None` if it cannot tell, and then the alert stays as it is:
+    /// that is why losing a site never resolves anything.
+    pub(crate) fn is_called_for(self, status: &Status) -> Option<bool> {
+        match (self, status) {
+            (Self::Crossing, Status::Firing(_)) => Some(true),
+            (Self::Crossing, Status::Safe(_)) => Some(false),
+            (Self::PartialFinding, Status::Safe(_) | Status::Firing(_)) => Some(false),
+            (Self::PartialFinding, Status::Uncertain { partial, .. }) => {
+                partial.as_ref().map(|found| found.across)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -64,9 +73,12 @@ impl Kind {
 pub struct Alert {
     /// What it is about.
     pub kind: Kind,
-    /// Its identity: `alertname`, `rule`, and the rule's own labels.
+    /// Its identity: `alertname`, and either `site`, or `rule` with the labels of the rule and of the group.
     pub labels: BTreeMap<String, String>,
-    /// The rule's own annotations.
+    /// Its group, by the names in the rule's `by`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub group: BTreeMap<String, String>,
+    /// The rule's own annotations, with their templates filled in.
     pub annotations: BTreeMap<String, String>,
     /// When it began to fire.
     pub starts_at_unix_ms: u64,
@@ -76,68 +88,54 @@ pub struct Alert {
     pub evidence: Evidence,
 }
 
-/// A change, in brief.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Evidence {
-    /// The change's epoch, which also names its cut.
-    pub epoch: Epoch,
-    /// `SAFE`, `FIRING` or `UNCERTAIN`.
-    pub status: String,
-    /// One sentence for people.
-    pub summary: String,
-    /// The tick of the cut, if there is one.
-    pub cut_tick: Option<Tick>,
-    /// The value at that cut.
-    pub value: Option<f64>,
-    /// The first few of the sites that moved the value most.
-    pub movers: Vec<String>,
-    /// The first few of the sites that were missing.
-    pub missing_sites: Vec<String>,
-}
-
-impl Evidence {
-    pub(crate) fn new(change: &Change, rule: &Rule, fleet: &Fleet, reason: Option<String>) -> Self {
-        let decision = change.status.decision();
-        let (status, missing) = match &change.status {
-            Status::Safe(_) => ("SAFE", &[][..]),
-            Status::Firing(_) => ("FIRING", &[][..]),
-            Status::Uncertain { missing, .. } => ("UNCERTAIN", &missing[..]),
-        };
-        let finding = decision.and_then(|decision| Some(finding(rule, decision.value?, decision.across)));
-        let detail = match (reason, finding) {
-            (Some(reason), Some(finding)) => format!("{reason}; over the data at hand, {finding}"),
-            (reason, finding) => reason.or(finding).unwrap_or_default(),
-        };
+impl Alert {
+    /// A firing alert about a rule, or about one of its groups.
+    pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, since_ms: u64, evidence: Evidence) -> Self {
+        let labels = labels::of_rule(kind, rule, group);
+        let fill =
+            |(name, text): (&String, &String)| (name.clone(), template::fill(text, &labels, evidence.value));
+        let annotations = rule.annotations.iter().map(fill).collect();
         Self {
-            epoch: change.epoch,
-            status: status.into(),
-            summary: format!("{} is {status}: {detail}", rule.name),
-            cut_tick: decision.map(|decision| decision.cut.tick),
-            value: decision.and_then(|decision| decision.value),
-            movers: names(
-                fleet,
-                decision.iter().flat_map(|decision| &decision.movers).map(|mover| mover.site),
-            ),
-            missing_sites: names(fleet, missing.iter().copied()),
+            group: group.0.iter().cloned().collect(),
+            annotations,
+            ..Self::new(kind, labels, since_ms, evidence)
         }
     }
 
-    /// Where the cut can be fetched, from the coordinator at `base_url`.
-    pub(crate) fn cut_url(&self, base_url: &str) -> Option<String> {
-        self.cut_tick.map(|_| format!("{base_url}/v1/cuts/{}", self.epoch))
+    /// A firing alert with no group and no annotations.
+    pub(crate) fn new(kind: Kind, labels: Labels, since_ms: u64, evidence: Evidence) -> Self {
+        let (group, annotations) = Default::default();
+        Self {
+            kind,
+            labels,
+            group,
+            annotations,
+            starts_at_unix_ms: since_ms,
+            ends_at_unix_ms: None,
+            evidence,
+        }
     }
-}
 
-fn finding(rule: &Rule, value: f64, across: bool) -> String {
-    let (side, limit) = match rule.condition.limit {
-        Limit::Above(limit) => ("above", limit),
-        Limit::Below(limit) => ("below", limit),
-    };
-    let not = if across { "" } else { "not " };
-    format!("{} = {}, {not}{side} {limit}", rule.value, value as f32)
-}
+    pub(crate) fn is_firing(&self) -> bool {
+        self.ends_at_unix_ms.is_none()
+    }
 
-fn names(fleet: &Fleet, sites: impl Iterator<Item = SiteId>) -> Vec<String> {
-    let members = sites.filter_map(|site| fleet.sites.get(site.0 as usize));
-    members.take(MAX_NAMED_SITES).map(|member| member.name.clone()).collect()
+    /// When it last fired or resolved.
+    pub(crate) fn turned_at_ms(&self) -> u64 {
+        self.ends_at_unix_ms.unwrap_or(self.starts_at_unix_ms)
+    }
+
+    pub(crate) fn resolved(&self, now_ms: u64, evidence: Evidence) -> Self {
+        // Alertmanager refuses an alert that ends before it starts, and the last leader's clock may have been ahead.
+        Self { ends_at_unix_ms: Some(now_ms.max(self.starts_at_unix_ms)), evidence, ..self.clone() }
+    }
+
+    /// The dashboard's page for its rule or its site, on the coordinator at `base_url`.
+    pub(crate) fn page_url(&self, base_url: &str) -> String {
+        match (self.labels.get("rule"), self.labels.get("site")) {
+            (Some(rule), _) => format!("{base_url}/#/rules/{rule}"),
+            (None, Some(site)) => format!("{base_url}/#/sites/{site}"),
+            (None, None) => base_url.to_owned(),
+        }
+    }
 }

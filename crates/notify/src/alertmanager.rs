@@ -1,21 +1,30 @@
-//! Alertmanager's v2 API. It knows no epochs and the last word wins, so it is sent the whole state, again and again.
+//! Alertmanager's v2 API. It knows no epochs and the last request wins, so it is sent every alert again and again.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use reqwest::header::HeaderMap;
 use safezone_net::now;
+use safezone_protocol::Epoch;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::destination::Destination;
-use crate::fence::Fence;
+use crate::evidence::short;
 use crate::ledger::ALERT_LIFETIME_MS;
-use crate::{Alert, Ledger};
+use crate::notifier::Session;
+use crate::{Alert, CategoryShare, Ledger, OwnValue, Source};
 
-/// A stale leader's word, or a restarted Alertmanager's ignorance, lasts no longer than this.
+/// Up to one request's worth of alerts, what a stale leader said or a restart made Alertmanager forget is wrong for
+/// no longer than this. More alerts than that take turns.
 const RESEND: Duration = Duration::from_secs(1);
+
+const ALERTS_PER_REQUEST: usize = 500;
+
+const RETRY: Duration = Duration::from_millis(250);
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -31,53 +40,83 @@ struct Held {
 }
 
 /// Keeps one Alertmanager's picture fresh. It never returns.
-pub(crate) async fn keep_informed(
-    to: &Destination,
-    ledger: watch::Receiver<Ledger>,
-    url: &str,
-    fence: &Fence,
-) {
-    tokio::join!(resolve_forgotten(to, ledger.clone(), fence), keep_sending(to, ledger, url, fence));
+pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl Source>) {
+    tokio::join!(resolve_forgotten(to, session), keep_sending(to, session));
 }
 
 /// A store that came back old or empty has forgotten alerts, which would go on firing until they lapse.
-async fn resolve_forgotten(to: &Destination, ledger: watch::Receiver<Ledger>, fence: &Fence) {
+async fn resolve_forgotten(to: &Destination, session: &Session<'_, impl Source>) {
     let mut held: Vec<Held> = loop {
         match to.get(TIMEOUT).await {
             Some(answer) => break serde_json::from_slice(&answer).unwrap_or_default(),
-            None => tokio::time::sleep(RESEND).await,
+            None => sleep(RESEND).await,
         }
     };
-    held.retain(|alert| alert.labels.contains_key("rule"));
+    held.retain(|alert| alert.labels.contains_key("rule") || alert.labels.contains_key("site"));
     while !held.is_empty() {
-        held.retain(|held| ledger.borrow().alerts().iter().all(|known| known.labels != held.labels));
-        let (over, open): (Vec<_>, _) =
-            held.into_iter().partition(|held| ledger.borrow().is_at_rest(&held.labels));
-        held = open;
+        let stored = session.source.news(Epoch(u64::MAX)).stored;
+        held.retain(|held| !session.ledger.borrow().knows(&held.labels));
+        let is_over = |held: &mut Held| session.ledger.borrow().is_at_rest(&held.labels, &stored);
+        let over: Vec<_> = held.extract_if(.., is_over).take(ALERTS_PER_REQUEST).collect();
         let ends_at = timestamp(now().unix_ms);
         let resolved =
             |held: &Held| json!({"labels": held.labels, "startsAt": held.starts_at, "endsAt": ends_at});
-        let body = Value::from_iter(over.iter().map(resolved)).to_string().into_bytes();
-        if !over.is_empty() && !to.post(body, HeaderMap::new(), TIMEOUT, fence).await {
+        if !over.is_empty() && !post(to, over.iter().map(resolved).collect(), session).await {
             held.extend(over);
         }
-        tokio::time::sleep(RESEND).await;
+        sleep(RESEND).await;
     }
 }
 
-async fn keep_sending(to: &Destination, mut ledger: watch::Receiver<Ledger>, url: &str, fence: &Fence) {
+async fn keep_sending(to: &Destination, session: &Session<'_, impl Source>) {
+    let (mut ledger, mut sent) = (session.ledger.subscribe(), Sent::default());
     loop {
-        let body = body(now().unix_ms, ledger.borrow_and_update().alerts(), url);
-        let resend = tokio::time::sleep(RESEND);
-        to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, fence).await;
-        tokio::select! {
-            () = resend => {}
-            Ok(()) = ledger.changed() => {}
+        let (alerts, has_more_news) = sent.most_urgent(&ledger.borrow_and_update());
+        let mut resend = Instant::now() + RESEND;
+        if post(to, body(now().unix_ms, &alerts, session.url), session).await {
+            sent.note(alerts);
+            if has_more_news {
+                continue;
+            }
+        } else {
+            resend = Instant::now() + RETRY;
         }
+        let _ = timeout_at(resend, ledger.changed()).await;
     }
 }
 
-fn body(now_ms: u64, alerts: &[Alert], url: &str) -> Value {
+async fn post(to: &Destination, body: Value, session: &Session<'_, impl Source>) -> bool {
+    to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence).await
+}
+
+/// When one Alertmanager was last sent each alert. An alert that changes is a new `Arc`, so they go by address,
+/// and holding the `Arc` keeps its address from being reused.
+#[derive(Default)]
+struct Sent(HashMap<usize, (Instant, Arc<Alert>)>);
+
+impl Sent {
+    /// What to send next: the news, latest first, and then whatever has gone longest without being repeated.
+    /// It also says whether there is more news than that.
+    fn most_urgent(&mut self, ledger: &Ledger) -> (Vec<Arc<Alert>>, bool) {
+        let mut known = std::mem::take(&mut self.0);
+        let mut queue = Vec::new();
+        for alert in ledger.alerts() {
+            let entry = known.remove_entry(&Arc::as_ptr(alert).addr());
+            queue.push((entry.as_ref().map(|(_, (at, _))| *at), alert));
+            self.0.extend(entry);
+        }
+        queue.sort_by_key(|(sent_at, alert)| (*sent_at, Reverse(alert.turned_at_ms())));
+        let has_more_news = queue.get(ALERTS_PER_REQUEST).is_some_and(|(sent_at, _)| sent_at.is_none());
+        (queue.into_iter().take(ALERTS_PER_REQUEST).map(|(_, alert)| alert.clone()).collect(), has_more_news)
+    }
+
+    fn note(&mut self, alerts: Vec<Arc<Alert>>) {
+        let now = Instant::now();
+        self.0.extend(alerts.into_iter().map(|alert| (Arc::as_ptr(&alert).addr(), (now, alert))));
+    }
+}
+
+fn body(now_ms: u64, alerts: &[Arc<Alert>], url: &str) -> Value {
     let watchdog = json!({
         "labels": {"alertname": "SafezoneWatchdog"},
         "annotations": {"summary": "This fires for as long as safezone can page. Be paged when it stops."},
@@ -91,7 +130,7 @@ fn body(now_ms: u64, alerts: &[Alert], url: &str) -> Value {
             "annotations": annotations(alert, url),
             "startsAt": timestamp(alert.starts_at_unix_ms),
             "endsAt": timestamp(alert.ends_at_unix_ms.unwrap_or(now_ms + ALERT_LIFETIME_MS)),
-            "generatorURL": url,
+            "generatorURL": alert.page_url(url),
         })
     });
     alerts.chain([watchdog]).collect()
@@ -100,20 +139,38 @@ fn body(now_ms: u64, alerts: &[Alert], url: &str) -> Value {
 /// Labels are identity, so all that changes while an alert fires goes here. A rule may word its own summary.
 fn annotations(alert: &Alert, url: &str) -> BTreeMap<String, String> {
     let evidence = &alert.evidence;
-    let list = |sites: &[String]| (!sites.is_empty()).then(|| sites.join(", "));
     let facts = [
         ("epoch", Some(evidence.epoch.to_string())),
-        ("status", Some(evidence.status.clone())),
+        ("status", evidence.status.clone()),
         ("value", evidence.value.map(|value| value.to_string())),
+        ("where", evidence.filter.clone()),
+        ("dashboard", Some(alert.page_url(url))),
         ("cut", evidence.cut_url(url)),
         ("cut_tick", evidence.cut_tick.map(|tick| tick.to_string())),
-        ("movers", list(&evidence.movers)),
-        ("missing_sites", list(&evidence.missing_sites)),
+        ("movers", list(&evidence.movers, String::clone)),
+        ("sites", list(&evidence.sites, own_value)),
+        ("regions", list(&evidence.regions, own_value)),
+        ("categories", list(&evidence.categories, share)),
+        ("missing_sites", list(&evidence.missing_sites, String::clone)),
+        ("excluded_sites", list(&evidence.excluded_sites, String::clone)),
     ];
     let mut annotations = BTreeMap::from([("summary".to_owned(), evidence.summary.clone())]);
     annotations.extend(alert.annotations.clone());
     annotations.extend(facts.into_iter().filter_map(|(name, fact)| Some((name.to_owned(), fact?))));
     annotations
+}
+
+fn list<T>(items: &[T], show: impl Fn(&T) -> String) -> Option<String> {
+    (!items.is_empty()).then(|| items.iter().map(show).collect::<Vec<_>>().join(", "))
+}
+
+fn own_value(OwnValue { name, value }: &OwnValue) -> String {
+    value.map_or_else(|| name.clone(), |value| format!("{name} = {}", short(value)))
+}
+
+fn share(CategoryShare { name, share, earlier_share }: &CategoryShare) -> String {
+    let earlier = earlier_share.map_or(String::new(), |earlier| format!(" (was {:.1}%)", 100.0 * earlier));
+    format!("{name} {:.1}%{earlier}", 100.0 * share)
 }
 
 fn timestamp(unix_ms: u64) -> String {

@@ -12,6 +12,7 @@ use safezone_net::now;
 use safezone_protocol::Term;
 
 use crate::Source;
+use crate::notifier::STEP;
 
 /// An older answer from the store may be from before a pause. No standby takes over this quickly.
 const FRESH_MS: u64 = 250;
@@ -32,13 +33,16 @@ impl Fence {
     }
 }
 
-/// The request's timeout bounds this.
+/// Waits while no leader is known. The request's timeout bounds that.
 async fn still_leads(source: Arc<impl Source>, term: Term) -> bool {
     loop {
         let asked_ms = now().steady_ms;
         source.confirm().await;
-        if now().steady_ms - asked_ms <= FRESH_MS {
-            return source.leading() == Some(term);
+        let is_fresh = now().steady_ms - asked_ms <= FRESH_MS;
+        match source.leading() {
+            Some(current) if is_fresh => return current == term,
+            Some(_) => {}
+            None => tokio::time::sleep(STEP).await,
         }
     }
 }

@@ -1,35 +1,40 @@
 //! Pages for Alertmanager and webhooks.
 //!
-//! A status is the truth, and changes as often as the truth does. An [`Alert`] is what on-call is told: a status,
-//! damped. The leader folds the stored changes into alerts ([`Ledger`]), keeps Alertmanager's picture of them fresh,
-//! and sends webhooks a [`Page`] when one fires or resolves. Nothing here can delay or alter a status.
+//! An [`Alert`] is what on-call is told. The leader folds the stored changes of status, and the troubles of sites and
+//! rules, into alerts ([`Ledger`]). It keeps Alertmanager's picture of them fresh, and sends webhooks a [`Page`] when
+//! one fires or resolves. Nothing here can delay or alter a status.
 
 mod alert;
 mod alertmanager;
 mod categories;
-mod damper;
 mod destination;
+mod evidence;
 mod fence;
+mod labels;
 mod ledger;
 mod notifier;
+mod options;
+mod template;
+mod troubles;
 mod webhook;
 
 use std::sync::Arc;
 
-pub use alert::{Alert, Evidence, Kind};
+pub use alert::{Alert, Kind};
 pub use categories::{CategoryShare, category_shares};
+pub use evidence::{Evidence, OwnValue};
 pub use ledger::{Ledger, Page};
-pub use notifier::{Notifier, NotifyArgs};
-use safezone_protocol::store::Fleet;
-use safezone_protocol::{Change, Epoch, Term};
-use safezone_rules::RuleSet;
+pub use notifier::Notifier;
+pub use options::NotifyArgs;
+use safezone_protocol::store::Stored;
+use safezone_protocol::{Change, Epoch, Reason, SiteId, SiteView, Term, View};
 
 /// What a [`Notifier`] needs of its coordinator.
 pub trait Source: Send + Sync + 'static {
-    /// The term in which this coordinator leads and can vouch for statuses, as far as it knows.
+    /// The term in which this coordinator leads and holds the read lease, as far as it knows.
     fn leading(&self) -> Option<Term>;
 
-    /// Whether it holds another leader's word.
+    /// Whether it holds a read lease from another leader.
     fn is_following(&self) -> bool;
 
     /// Waits until it knows of everything that was stored before this call.
@@ -38,23 +43,33 @@ pub trait Source: Send + Sync + 'static {
     /// What has been committed after an epoch. It is called at every step, so it must be cheap.
     fn news(&self, after: Epoch) -> News;
 
-    /// Why a change is UNCERTAIN, for people.
-    fn explain(&self, change: &Change) -> Option<String>;
+    /// How the sites and the rules are faring now, if it knows.
+    fn health(&self) -> Option<Health>;
 
-    /// What was last saved, by any leader.
-    fn load(&self) -> impl Future<Output = anyhow::Result<Option<Vec<u8>>>> + Send;
+    /// Why a status is UNCERTAIN, for people.
+    fn explain(&self, reason: &Reason, missing: &[SiteId]) -> String;
 
-    /// Makes one attempt to replace it durably, which must fail unless `term` is the stored term.
-    fn save(&self, term: Term, ledger: Vec<u8>) -> impl Future<Output = anyhow::Result<()>> + Send;
+    /// What was last saved under a name, by any leader.
+    fn load(&self, name: &str) -> impl Future<Output = Option<Vec<u8>>> + Send;
+
+    /// Makes one attempt to replace it durably, which must fail unless `term` is the stored term. True if it did.
+    fn save(&self, term: Term, name: &str, bytes: Vec<u8>) -> impl Future<Output = bool> + Send;
 }
 
 /// The store at one moment.
 #[derive(Clone, Debug)]
 pub struct News {
-    /// The running rules.
-    pub rules: Arc<RuleSet>,
-    /// The fleet.
-    pub fleet: Arc<Fleet>,
-    /// The changes, in order. If some are no longer kept, at least each rule's last.
+    /// The rules, the fleet and the alerts' states, as they are after `changes`.
+    pub stored: Stored,
+    /// The changes that are still retained, in order.
     pub changes: Vec<Arc<Change>>,
+}
+
+/// What the leader knows between changes.
+#[derive(Clone, Debug)]
+pub struct Health {
+    /// Its view of the rules.
+    pub view: Arc<View>,
+    /// Its view of the sites, which may be a second old.
+    pub sites: Arc<[SiteView]>,
 }

@@ -1,67 +1,61 @@
 //! Pages for as long as this coordinator leads.
 
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
-use reqwest::{Certificate, Url, redirect};
+use reqwest::Url;
 use safezone_net::now;
-use safezone_protocol::coordinator::STEP_MS;
 use safezone_protocol::{Epoch, Term};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::destination::{Destination, Metrics};
 use crate::fence::Fence;
-use crate::webhook::{Secret, Webhook, fingerprint};
-use crate::{Ledger, Source, alertmanager};
+use crate::ledger::Saved;
+use crate::troubles::Inspector;
+use crate::webhook::{Webhook, fingerprint};
+use crate::{Ledger, NotifyArgs, Source, alertmanager};
 
-const STEP: Duration = Duration::from_millis(STEP_MS);
+/// How often it looks for new changes, and for a new leader.
+pub(crate) const STEP: Duration = Duration::from_millis(10);
+
+/// How often it looks for troubles.
+const INSPECT_EVERY: Duration = Duration::from_millis(500);
+
 const STORE_RETRY: Duration = Duration::from_millis(50);
 
 /// A spell without a leader that is longer than any failover, and in which the store may have been put back.
 const OUTAGE: Duration = Duration::from_secs(2);
 
-/// Where pages go. Every coordinator must be given the same.
-#[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Pages")]
-pub struct NotifyArgs {
-    /// An Alertmanager to send alerts to. Give each replica, not a load balancer
-    #[arg(long, value_name = "URL")]
-    pub alertmanager: Vec<Url>,
-    /// A receiver to post each page to
-    #[arg(long, value_name = "URL")]
-    pub webhook: Vec<Url>,
-    /// A file with the secret that signs webhooks. Needed for any receiver beyond loopback
-    #[arg(long, value_name = "FILE")]
-    pub webhook_secret_file: Option<PathBuf>,
-    /// An authority to trust for Alertmanagers and webhooks, besides the public ones
-    #[arg(long, value_name = "FILE")]
-    pub pages_ca: Option<PathBuf>,
-}
+/// The ledger's name in the store.
+const LEDGER: &str = "pages";
 
 /// Sends pages. Each destination has a loop of its own, so a dead one holds up no other.
 pub struct Notifier {
+    args: NotifyArgs,
     alertmanagers: Vec<Destination>,
     webhooks: Vec<Webhook>,
     url: String,
 }
 
+/// What the loops of one term share.
+pub(crate) struct Session<'a, S> {
+    pub source: &'a S,
+    pub term: Term,
+    pub fence: Fence,
+    /// What links in pages begin with.
+    pub url: &'a str,
+    pub ledger: watch::Sender<Ledger>,
+    /// The number of the last page that is in the saved ledger.
+    pub saved_page: watch::Sender<u64>,
+}
+
 impl Notifier {
-    /// A notifier whose pages link to the coordinator at `url`.
+    /// A notifier whose pages link to the coordinator at `url`, unless the flags name another place.
     pub fn new(args: &NotifyArgs, url: &str, registry: &mut Registry) -> anyhow::Result<Self> {
-        for url in args.alertmanager.iter().chain(&args.webhook) {
-            ensure!(["http", "https"].contains(&url.scheme()), "{url} must begin with http:// or https://");
-        }
-        let secret = args.webhook_secret_file.as_deref().map(read_secret).transpose()?;
-        ensure!(
-            secret.is_some() || args.webhook.iter().all(is_loopback),
-            "a --webhook beyond loopback must be signed: pass --webhook-secret-file"
-        );
-        let (http, metrics) = (client(args)?, Metrics::register(registry));
+        let (http, secret, metrics) = (args.client()?, args.secret()?, Metrics::register(registry));
         let alertmanager = |url: &Url| {
             let mut url = url.clone();
             url.set_path(&format!("{}/api/v2/alerts", url.path().trim_end_matches('/')));
@@ -73,9 +67,10 @@ impl Notifier {
             secret: secret.clone(),
         };
         Ok(Self {
+            args: args.clone(),
             alertmanagers: args.alertmanager.iter().map(alertmanager).collect(),
             webhooks: args.webhook.iter().map(webhook).collect(),
-            url: url.trim_end_matches('/').to_owned(),
+            url: args.external_url.as_ref().map_or(url, Url::as_str).trim_end_matches('/').to_owned(),
         })
     }
 
@@ -94,103 +89,127 @@ impl Notifier {
                 continue;
             };
             let after_outage = last_led.is_none_or(|at| at.elapsed() > OUTAGE);
-            let fence = Fence::new(source.clone(), term);
             tokio::select! {
                 biased;
-                () = async { while source.leading() == Some(term) { sleep(STEP).await } } => {}
-                () = self.lead(&*source, term, after_outage, &fence) => {}
+                until = end_of_term(&*source, term) => last_led = Some(until),
+                () = self.lead(&source, term, after_outage) => {}
             }
-            last_led = Some(Instant::now());
             self.webhooks.iter().for_each(|webhook| _ = webhook.destination.undelivered.set(0));
         }
     }
 
-    async fn lead(&self, source: &impl Source, term: Term, after_outage: bool, fence: &Fence) {
-        let mut loaded = load(source).await;
+    async fn lead(&self, source: &Arc<impl Source>, term: Term, after_outage: bool) {
+        let mut ledger = self.load(&**source).await;
         if after_outage {
-            loaded.doubt_before(Epoch::start_of(term));
+            ledger.doubt_before(Epoch::start_of(term));
         }
-        catch_up(&mut loaded, source);
-        loaded.set_receivers(self.webhooks.iter().map(|webhook| webhook.receiver.as_str()));
-        let (ledger, saved) = (watch::Sender::new(loaded), watch::Sender::new(Ledger::default()));
-        let inform = |to| alertmanager::keep_informed(to, ledger.subscribe(), &self.url, fence);
+        catch_up(&mut ledger, &**source);
+        ledger.set_receivers(self.webhooks.iter().map(|webhook| webhook.receiver.as_str()));
+        let session = &Session {
+            source: &**source,
+            term,
+            fence: Fence::new(source.clone(), term),
+            url: &self.url,
+            ledger: watch::Sender::new(ledger),
+            saved_page: watch::Sender::new(0),
+        };
         tokio::join!(
-            keep_following(&ledger, source),
-            keep_saving(ledger.subscribe(), &saved, source, term),
-            join_all(self.alertmanagers.iter().map(inform)),
-            join_all(self.webhooks.iter().map(|to| to.keep_delivering(
-                &ledger,
-                saved.subscribe(),
-                &self.url,
-                fence
-            ))),
+            session.keep_following(),
+            session.keep_inspecting(Inspector::new(&self.args)),
+            session.keep_saving(),
+            join_all(self.alertmanagers.iter().map(|to| alertmanager::keep_informed(to, session))),
+            join_all(self.webhooks.iter().map(|to| to.keep_delivering(session))),
         );
     }
+
+    async fn load(&self, source: &impl Source) -> Ledger {
+        let deliveries = join_all(self.webhooks.iter().map(|webhook| webhook.load_delivered(source)));
+        let (bytes, deliveries) = tokio::join!(source.load(LEDGER), deliveries);
+        let saved = off_the_runtime(move || serde_json::from_slice(bytes.as_deref().unwrap_or(b"{}"))).await;
+        let mut ledger = Ledger::restore(saved.unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read the saved alerts; rebuilding them from the history");
+            Saved::default()
+        }));
+        for (webhook, number) in self.webhooks.iter().zip(deliveries) {
+            ledger.delivered(&webhook.receiver, number);
+        }
+        ledger
+    }
+}
+
+/// Waits until the term is over, and gives the last time at which some leader was known.
+///
+/// The read lease lapses for a moment whenever a commit is slow, as that of thousands of groups may be. Starting
+/// afresh then would delay the very pages that it brings, so the fence holds them for that moment instead.
+async fn end_of_term(source: &impl Source, term: Term) -> Instant {
+    let mut last_led = Instant::now();
+    while last_led.elapsed() <= OUTAGE && !source.is_following() {
+        match source.leading() {
+            Some(current) if current == term => last_led = Instant::now(),
+            Some(_) => break,
+            None => {}
+        }
+        sleep(STEP).await;
+    }
+    last_led
 }
 
 fn catch_up(ledger: &mut Ledger, source: &impl Source) -> bool {
-    ledger.catch_up(now().unix_ms, &source.news(ledger.epoch()), |change| source.explain(change))
+    ledger.catch_up(now().unix_ms, &source.news(ledger.epoch()), |reason, missing| {
+        source.explain(reason, missing)
+    })
 }
 
-async fn keep_following(ledger: &watch::Sender<Ledger>, source: &impl Source) {
-    loop {
-        sleep(STEP).await;
-        ledger.send_if_modified(|ledger| catch_up(ledger, source));
+/// Thousands of alerts take a while to encode, and Alertmanager should not wait for that.
+async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(outcome) => outcome,
+        // The runtime is stopping.
+        Err(_) => std::future::pending().await,
     }
 }
 
-async fn load(source: &impl Source) -> Ledger {
-    loop {
-        match source.load().await {
-            Ok(None) => return Ledger::default(),
-            Ok(Some(bytes)) => {
-                return serde_json::from_slice(&bytes).unwrap_or_else(|error| {
-                    tracing::error!(%error, "cannot read the saved alerts; rebuilding them from the history");
-                    Ledger::default()
-                });
-            }
-            Err(error) => tracing::debug!(%error, "cannot load the alerts yet"),
-        }
-        sleep(STORE_RETRY).await;
-    }
-}
-
-async fn keep_saving(
-    mut ledger: watch::Receiver<Ledger>,
-    saved: &watch::Sender<Ledger>,
-    source: &impl Source,
-    term: Term,
-) {
-    ledger.mark_changed();
-    while ledger.changed().await.is_ok() {
-        let snapshot = ledger.borrow_and_update().clone();
-        let bytes = serde_json::to_vec(&snapshot).expect("a ledger is plain data");
-        while let Err(error) = source.save(term, bytes.clone()).await {
-            tracing::debug!(%error, "cannot save the alerts yet");
+impl<S: Source> Session<'_, S> {
+    /// Tries until the value is saved. If the term is over, the session is about to be dropped.
+    pub async fn save(&self, name: &str, bytes: &[u8]) {
+        while !self.source.save(self.term, name, bytes.to_vec()).await {
+            tracing::debug!(name, "cannot save the state of the pages yet");
             sleep(STORE_RETRY).await;
         }
-        saved.send_replace(snapshot);
     }
-}
 
-fn client(args: &NotifyArgs) -> anyhow::Result<reqwest::Client> {
-    // A redirect would turn the POST into a GET, whose success would pass for a delivery.
-    let mut http = reqwest::Client::builder().redirect(redirect::Policy::none()).no_proxy();
-    if let Some(path) = &args.pages_ca {
-        let pem =
-            std::fs::read(path).with_context(|| format!("cannot read --pages-ca {}", path.display()))?;
-        http = http.add_root_certificate(Certificate::from_pem(&pem)?);
+    async fn keep_following(&self) {
+        loop {
+            sleep(STEP).await;
+            self.ledger.send_if_modified(|ledger| catch_up(ledger, self.source));
+        }
     }
-    Ok(http.build()?)
-}
 
-fn read_secret(path: &Path) -> anyhow::Result<Secret> {
-    let secret =
-        std::fs::read_to_string(path).map_err(anyhow::Error::from).and_then(|text| Secret::parse(&text));
-    secret.with_context(|| format!("cannot use --webhook-secret-file {}", path.display()))
-}
+    async fn keep_inspecting(&self, mut inspector: Inspector) {
+        loop {
+            if let Some(health) = self.source.health() {
+                let (now_ms, stored) = (now().unix_ms, self.source.news(Epoch(u64::MAX)).stored);
+                let explain = |reason: &_, missing: &_| self.source.explain(reason, missing);
+                let troubles = inspector.inspect(now_ms, &stored, &health, explain);
+                // Catching up first gives these pages an epoch of this term.
+                self.ledger.send_if_modified(|ledger| {
+                    catch_up(ledger, self.source) | ledger.see_troubles(now_ms, troubles)
+                });
+            }
+            sleep(INSPECT_EVERY).await;
+        }
+    }
 
-fn is_loopback(url: &Url) -> bool {
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback())
+    async fn keep_saving(&self) {
+        let mut ledger = self.ledger.subscribe();
+        ledger.mark_changed();
+        while ledger.changed().await.is_ok() {
+            let saved = ledger.borrow_and_update().save(now().unix_ms);
+            let last_page = saved.last_page;
+            let bytes =
+                off_the_runtime(move || serde_json::to_vec(&saved).expect("a ledger is plain data")).await;
+            self.save(LEDGER, &bytes).await;
+            self.saved_page.send_replace(last_page);
+        }
+    }
 }

@@ -12,11 +12,11 @@ use reqwest::header::{HeaderMap, HeaderValue};
 use ring::{digest, hmac};
 use safezone_net::now;
 use serde_json::json;
-use tokio::sync::watch;
 
 use crate::destination::Destination;
 use crate::fence::Fence;
-use crate::{Ledger, Page};
+use crate::notifier::Session;
+use crate::{Page, Source};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
@@ -54,36 +54,49 @@ pub(crate) struct Webhook {
 }
 
 impl Webhook {
+    /// The number of the last page that any leader is known to have delivered.
+    pub async fn load_delivered(&self, source: &impl Source) -> u64 {
+        let saved = source.load(&self.delivered_name()).await;
+        saved.and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or(0)
+    }
+
     /// Delivers pages in order, each until it is taken. It never returns.
-    pub async fn keep_delivering(
-        &self,
-        ledger: &watch::Sender<Ledger>,
-        mut saved: watch::Receiver<Ledger>,
-        url: &str,
-        fence: &Fence,
-    ) {
-        let mut delivered = None;
+    pub async fn keep_delivering(&self, session: &Session<'_, impl Source>) {
         let mut pause = FIRST_RETRY;
         loop {
-            let page = self.next_page(&mut saved, delivered.as_ref()).await;
-            if self.post(&page, url, fence).await {
-                ledger.send_modify(|ledger| ledger.delivered(&self.receiver, &page));
-                (delivered, pause) = (Some(page), FIRST_RETRY);
-            } else {
+            let page = self.next_page(session).await;
+            if !self.post(&page, session.url, &session.fence).await {
                 tokio::time::sleep(pause).await;
                 pause = SLOWEST_RETRY.min(2 * pause);
+                continue;
             }
+            pause = FIRST_RETRY;
+            // Only this number is saved. Saving the whole ledger after each of a thousand pages would be quadratic.
+            session.ledger.send_if_modified(|ledger| {
+                ledger.delivered(&self.receiver, page.number);
+                false
+            });
+            session.save(&self.delivered_name(), page.number.to_string().as_bytes()).await;
         }
     }
 
-    async fn next_page(&self, saved: &mut watch::Receiver<Ledger>, delivered: Option<&Page>) -> Page {
-        let has_next = |ledger: &Ledger| {
-            let pages = ledger.undelivered(&self.receiver);
-            self.destination.undelivered.set(pages.len() as i64);
-            pages.first().is_some_and(|page| Some(page) != delivered)
-        };
-        let saved = saved.wait_for(has_next).await.expect("the ledger outlives its webhooks");
-        saved.undelivered(&self.receiver)[0].clone()
+    fn delivered_name(&self) -> String {
+        format!("delivered/{}", self.receiver)
+    }
+
+    async fn next_page(&self, session: &Session<'_, impl Source>) -> Page {
+        let mut saved_page = session.saved_page.subscribe();
+        loop {
+            let saved = *saved_page.borrow_and_update();
+            if let Some(pages) = session.ledger.borrow().undelivered(&self.receiver) {
+                self.destination.undelivered.set(i64::try_from(pages.len()).unwrap_or(i64::MAX));
+                if let Some(page) = pages.front().filter(|page| page.number <= saved) {
+                    return page.clone();
+                }
+            }
+            // This fails only once the sender is gone, and the session holds that.
+            let _ = saved_page.changed().await;
+        }
     }
 
     async fn post(&self, page: &Page, url: &str, fence: &Fence) -> bool {
@@ -93,6 +106,7 @@ impl Webhook {
             "state": if page.alert.ends_at_unix_ms.is_some() { "resolved" } else { "firing" },
             "epoch": page.epoch,
             "cut": page.alert.evidence.cut_url(url),
+            "url": page.alert.page_url(url),
             "alert": page.alert,
         });
         let (body, unix_s) = (body.to_string(), now().unix_ms / 1000);

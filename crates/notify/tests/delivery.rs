@@ -1,5 +1,6 @@
 //! Notifiers that share a pretend store, and page real HTTP receivers.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -9,9 +10,9 @@ use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use reqwest::Url;
-use safezone_notify::{News, Notifier, NotifyArgs, Source};
-use safezone_protocol::store::Fleet;
-use safezone_protocol::{Change, Cut, Decision, Epoch, Status, Term, Tick};
+use safezone_notify::{Health, News, Notifier, NotifyArgs, Source};
+use safezone_protocol::store::{Rules, Stored};
+use safezone_protocol::{Change, Cut, Decision, Epoch, Reason, SiteId, Status, Term, Tick};
 use safezone_rules::RuleSet;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -29,7 +30,7 @@ struct Store {
     term: AtomicU64,
     down: AtomicBool,
     changes: Mutex<Vec<Arc<Change>>>,
-    saved: Mutex<Option<Vec<u8>>>,
+    saved: Mutex<HashMap<String, Vec<u8>>>,
 }
 
 impl Store {
@@ -88,21 +89,27 @@ impl Source for Leader {
             .filter(|change| change.epoch > after)
             .cloned()
             .collect();
-        News { rules: self.rules.clone(), fleet: Arc::new(Fleet::default()), changes }
+        News { stored: Stored::new(Rules { version: 1, set: self.rules.clone() }, Arc::default()), changes }
     }
 
-    fn explain(&self, _: &Change) -> Option<String> {
+    fn health(&self) -> Option<Health> {
         None
     }
 
-    async fn load(&self) -> anyhow::Result<Option<Vec<u8>>> {
-        Ok(self.store.saved.lock().unwrap().clone())
+    fn explain(&self, _: &Reason, _: &[SiteId]) -> String {
+        String::new()
     }
 
-    async fn save(&self, term: Term, ledger: Vec<u8>) -> anyhow::Result<()> {
-        anyhow::ensure!(self.leading() == Some(term) && !self.store.down.load(SeqCst), "not saved");
-        *self.store.saved.lock().unwrap() = Some(ledger);
-        Ok(())
+    async fn load(&self, name: &str) -> Option<Vec<u8>> {
+        self.store.saved.lock().unwrap().get(name).cloned()
+    }
+
+    async fn save(&self, term: Term, name: &str, bytes: Vec<u8>) -> bool {
+        let may_save = self.leading() == Some(term) && !self.store.down.load(SeqCst);
+        if may_save {
+            self.store.saved.lock().unwrap().insert(name.into(), bytes);
+        }
+        may_save
     }
 }
 

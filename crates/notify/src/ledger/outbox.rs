@@ -1,59 +1,70 @@
 //! The pages that wait for one receiver.
 
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+
 use safezone_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::Alert;
 
-/// The ledger is stored as one value, which must stay well under etcd's limit of 1.5 MiB.
-pub(super) const MAX_PAGES: usize = 256;
+/// An outbox that grows beyond this gives up the pages that later ones outdate. It is enough for 10,000 groups to
+/// fire and resolve twice over before the receiver has taken any.
+pub(super) const PAGES_MAX: usize = 50_000;
 
 /// The news that an alert has fired or resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Page {
+    /// Rises with each page.
+    pub number: u64,
     /// The last change of any rule when this page was made, or taken over by a new leader. Its evidence may be older.
     pub epoch: Epoch,
     /// The alert.
-    pub alert: Alert,
-}
-
-impl Page {
-    pub(super) fn new(epoch: Epoch, alert: &Alert) -> Self {
-        Self { epoch, alert: alert.clone() }
-    }
+    pub alert: Arc<Alert>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Outbox(Vec<Page>);
+pub(super) struct Outbox {
+    pages: VecDeque<Page>,
+    /// Its length after it last gave pages up. Waiting for twice as many keeps the cost of that in proportion.
+    #[serde(skip)]
+    shed_to: usize,
+}
 
 impl Outbox {
-    pub fn pages(&self) -> &[Page] {
-        &self.0
+    pub fn pages(&self) -> &VecDeque<Page> {
+        &self.pages
     }
 
-    /// When full, it gives up the oldest page that a later one outdates, so the receiver still ends up right.
     pub fn push(&mut self, page: Page) {
-        self.0.push(page);
-        if self.0.len() > MAX_PAGES {
-            let outdated = |index: &usize| {
-                self.0[index + 1..].iter().any(|later| later.alert.labels == self.0[*index].alert.labels)
-            };
-            let index = (0..MAX_PAGES).find(outdated).unwrap_or(0);
-            self.0.remove(index);
+        self.pages.push_back(page);
+        if self.pages.len() > PAGES_MAX.max(2 * self.shed_to) {
+            self.shed();
         }
     }
 
     pub fn raise_to(&mut self, epoch: Epoch) {
-        self.0.iter_mut().for_each(|page| page.epoch = page.epoch.max(epoch));
+        self.pages.iter_mut().for_each(|page| page.epoch = page.epoch.max(epoch));
     }
 
-    pub fn remove(&mut self, page: &Page) {
-        self.0.retain(|waiting| waiting != page);
+    /// The receiver has taken every page up to this number.
+    pub fn remove_through(&mut self, number: u64) {
+        while self.pages.pop_front_if(|page| page.number <= number).is_some() {}
     }
-}
 
-impl FromIterator<Page> for Outbox {
-    fn from_iter<I: IntoIterator<Item = Page>>(pages: I) -> Self {
-        Self(pages.into_iter().take(MAX_PAGES).collect())
+    /// Keeps the last page of each alert, so that the receiver still ends up right. Keys can come and go without end,
+    /// so resolutions are bounded too. A page for an alert that still fires is never given up.
+    fn shed(&mut self) {
+        let (mut later, mut resolutions) = (HashSet::new(), 0);
+        let mut kept = VecDeque::new();
+        for page in self.pages.iter().rev().filter(|page| later.insert(&page.alert.labels)) {
+            resolutions += usize::from(!page.alert.is_firing());
+            if page.alert.is_firing() || resolutions <= PAGES_MAX / 2 {
+                kept.push_front(page.clone());
+            }
+        }
+        let pages = self.pages.len() - kept.len();
+        tracing::warn!(pages, "a webhook is far behind, so pages that are out of date were dropped");
+        (self.shed_to, self.pages) = (kept.len(), kept);
     }
 }

@@ -1,15 +1,22 @@
-use std::sync::Arc;
+use std::time::Duration;
 
 use proptest::prelude::*;
-use safezone_protocol::store::Fleet;
-use safezone_protocol::{Cut, Decision, Reason, SiteId, Status, Term, Tick};
+use safezone_protocol::store::{AlertState, Fleet, Maintenance, Rules, Track};
+use safezone_protocol::{
+    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, InputHealth, Mode, Mover, RegionMover, RuleView,
+    SiteView, Status, Term, Tick, View,
+};
+use safezone_rules::RuleSet;
+use safezone_zones::Undefined;
 
 use super::*;
+use crate::troubles::Inspector;
+use crate::{Health, NotifyArgs};
 
 const RECEIVER: &str = "pager";
 
 fn rules(rule_tail: &str) -> Arc<RuleSet> {
-    let fields = "[fields]\norigin = { type = \"category\", values = [\"east\", \"west\"] }";
+    let fields = "[fields]\norigin = { type = \"category\", values = [\"east\", \"west\"] }\nkey = { type = \"string\" }";
     let rule = "[[rule]]\nname = \"narrow\"\nvalue = \"entropy(origin)\"\nbelow = 0.5";
     Arc::new(RuleSet::parse(&format!("{fields}\n{rule}\n{rule_tail}")).unwrap())
 }
@@ -26,22 +33,24 @@ fn status(word: &str) -> Status {
         "safe" => Status::Safe(decision(false)),
         "firing" => Status::Firing(decision(true)),
         "uncertain" => uncertain(None),
-        "filling" => Status::Uncertain {
-            reason: Reason::Incomplete(SiteId(0), Caveat::Filling),
-            missing: Vec::new(),
-            partial: None,
-        },
         "partly-safe" => uncertain(Some(decision(false))),
         "partly-across" => uncertain(Some(decision(true))),
         _ => panic!("no such status: {word}"),
     }
 }
 
+fn key(value: &str) -> Group {
+    Group(vec![("key".into(), value.into())])
+}
+
 /// A leader and its store, in seconds.
-#[derive(Clone)]
 struct Story {
     ledger: Ledger,
     news: News,
+    inspector: Inspector,
+    /// How the leader sees the one site, and why it finds the rules UNCERTAIN.
+    oslo: SiteView,
+    reason: Option<Reason>,
 }
 
 impl Story {
@@ -49,24 +58,90 @@ impl Story {
         let mut ledger = Ledger::default();
         ledger.set_receivers([RECEIVER]);
         let fleet = Arc::new(Fleet::of(["oslo".to_owned()]));
-        Self { ledger, news: News { rules: rules(rule_tail), fleet, changes: Vec::new() } }
+        let stored = Stored::new(Rules { version: 1, set: rules(rule_tail) }, fleet);
+        let args =
+            NotifyArgs { input_stopped_after: Duration::from_secs(30).into(), ..NotifyArgs::default() };
+        let oslo = SiteView {
+            site: SiteId(0),
+            present: true,
+            silent_ms: None,
+            lag_ms: None,
+            via: None,
+            log: None,
+            position: 0,
+            records: 6_000_000,
+            input: Some(InputHealth::default()),
+        };
+        Self {
+            ledger,
+            news: News { stored, changes: Vec::new() },
+            inspector: Inspector::new(&args),
+            oslo,
+            reason: None,
+        }
+    }
+
+    /// A new leader, which starts from what this one would save.
+    fn successor(&self, now_s: u64) -> Self {
+        let saved = serde_json::to_string(&self.ledger.save(now_s * 1000)).unwrap();
+        let ledger = Ledger::restore(serde_json::from_str(&saved).unwrap());
+        Self {
+            ledger,
+            news: self.news.clone(),
+            oslo: self.oslo.clone(),
+            reason: self.reason.clone(),
+            ..Self::new("")
+        }
     }
 
     fn store(&mut self, at_s: u64, word: &str) {
+        self.store_change(at_s, Group::default(), status(word));
+    }
+
+    fn store_change(&mut self, at_s: u64, group: Group, status: Status) {
         let epoch = Epoch(self.news.changes.len() as u64 + 1);
-        let (rule, at_unix_ms) = ("narrow".into(), at_s * 1000);
-        self.news.changes.push(Arc::new(Change {
-            epoch,
-            rule,
-            group: Default::default(),
-            rules_version: 1,
-            at_unix_ms,
-            status: status(word),
-        }));
+        let change =
+            Change { epoch, rule: "narrow".into(), group, rules_version: 1, at_unix_ms: at_s * 1000, status };
+        self.news.changes.push(Arc::new(change));
+    }
+
+    /// A group's change, with the state that the leader stores beside it.
+    fn store_group(&mut self, at_s: u64, value: &str, word: &str) {
+        self.store_change(at_s, key(value), status(word));
+        let fingerprint = self.news.stored.rules.set.rules()[0].fingerprint;
+        let firing = Track { firing: true, wait: None };
+        let state = (word == "firing").then_some(AlertState { fingerprint, whole: firing, partial: firing });
+        self.news.stored.update_alerts([(AlertId { rule: "narrow".into(), group: key(value) }, state)]);
     }
 
     fn catch_up(&mut self, now_s: u64) {
-        self.ledger.catch_up(now_s * 1000, &self.news, |_| None);
+        let explain = |reason: &Reason, _: &[SiteId]| format!("{reason:?}");
+        self.ledger.catch_up(now_s * 1000, &self.news, explain);
+        let live = |rule: &safezone_rules::Rule| RuleView {
+            name: rule.name.clone(),
+            checked_through: Tick(0),
+            reason: self.reason.clone(),
+            missing: Vec::new(),
+            excluded: Vec::new(),
+            exact: None,
+            estimate: None,
+            mode: Mode::Zone,
+        };
+        let view = View {
+            leader: CoordinatorId(0),
+            term: Term(0),
+            epoch: Epoch(0),
+            until_unix_ms: 0,
+            missing: Vec::new(),
+            rules: self.news.stored.rules.set.rules().iter().map(live).collect(),
+        };
+        let health = Health { view: Arc::new(view), sites: [self.oslo.clone()].into() };
+        let troubles = self.inspector.inspect(now_s * 1000, &self.news.stored, &health, explain);
+        self.ledger.see_troubles(now_s * 1000, troubles);
+    }
+
+    fn waiting(&self, receiver: &str) -> Vec<Page> {
+        self.ledger.undelivered(receiver).unwrap().iter().cloned().collect()
     }
 
     /// The pages that leave at this second, after the change if there is one.
@@ -75,8 +150,8 @@ impl Story {
             self.store(now_s, word);
         }
         self.catch_up(now_s);
-        let pages = self.ledger.undelivered(RECEIVER).to_vec();
-        pages.iter().for_each(|page| self.ledger.delivered(RECEIVER, page));
+        let pages = self.waiting(RECEIVER);
+        pages.iter().for_each(|page| self.ledger.delivered(RECEIVER, page.number));
         pages.iter().map(describe).collect()
     }
 
@@ -84,22 +159,24 @@ impl Story {
     fn expect(&mut self, now_s: u64, word: &str, pages: &[&str]) {
         assert_eq!(self.at(now_s, Some(word).filter(|word| !word.is_empty())), pages);
     }
+
+    fn first_alert(&self) -> &Alert {
+        self.ledger.alerts().next().unwrap()
+    }
 }
 
-fn describe(page: &Page) -> String {
-    format!(
-        "{}{}",
-        if page.alert.ends_at_unix_ms.is_some() { '-' } else { '+' },
-        page.alert.labels["alertname"]
-    )
+fn describe(Page { alert, .. }: &Page) -> String {
+    let subject = ["key", "site"].iter().find_map(|name| alert.labels.get(*name));
+    let subject = subject.map_or(String::new(), |subject| format!(" {subject}"));
+    format!("{}{}{subject}", if alert.is_firing() { '+' } else { '-' }, alert.labels["alertname"])
 }
 
 #[test]
-fn an_undamped_crossing_pages_at_once_and_names_its_cut() {
+fn a_crossing_pages_at_once_and_names_its_cut() {
     let mut story = Story::new("");
     story.expect(0, "safe", &[]);
     story.expect(1, "firing", &["+narrow"]);
-    let evidence = &story.ledger.alerts()[0].evidence;
+    let evidence = &story.first_alert().evidence;
     assert_eq!((evidence.epoch, evidence.cut_tick), (Epoch(2), Some(Tick(7))));
     assert_eq!(evidence.summary, "narrow is FIRING: entropy(origin) = 0.25, below 0.5");
     story.expect(2, "firing", &[]);
@@ -107,32 +184,146 @@ fn an_undamped_crossing_pages_at_once_and_names_its_cut() {
 }
 
 #[test]
-fn neither_uncertainty_nor_a_partial_finding_resolves_a_firing_alert() {
-    let mut story = Story::new("uncertain_for = \"0s\"");
+fn a_status_has_its_waits_applied_so_a_page_does_not_wait_again() {
+    let mut story = Story::new("for = '1m'\nkeep_firing_for = '1m'");
     story.expect(0, "firing", &["+narrow"]);
-    story.expect(1, "partly-safe", &["+SafezoneUncertain"]);
+    story.expect(1, "safe", &["-narrow"]);
+}
+
+#[test]
+fn only_safe_resolves_a_crossing_while_a_partial_finding_comes_and_goes_by_itself() {
+    let mut story = Story::new("");
+    story.expect(0, "firing", &["+narrow"]);
+    story.expect(1, "partly-safe", &[]);
     story.expect(2, "partly-across", &["+SafezonePartialFinding"]);
-    story.expect(3, "uncertain", &[]);
+    story.expect(3, "partly-safe", &["-SafezonePartialFinding"]);
+    story.expect(4, "partly-across", &["+SafezonePartialFinding"]);
+    story.expect(5, "uncertain", &[]);
     story.expect(9000, "", &[]);
-    story.expect(9001, "safe", &["-narrow", "-SafezoneUncertain", "-SafezonePartialFinding"]);
+    story.expect(9001, "safe", &["-narrow", "-SafezonePartialFinding"]);
+}
+
+#[test]
+fn a_page_says_what_broke() {
+    let mut story = Story::new(
+        "where = \"key != 'test'\"\nannotations = { note = '{{ $labels.rule }} is at {{ $value }}' }",
+    );
+    let decision = Decision {
+        movers: vec![Mover { site: SiteId(0), moved_by: -0.5, own_value: Some(0.125) }],
+        regions: vec![RegionMover { region: "eu".into(), moved_by: -0.5, own_value: Some(0.2) }],
+        sums: vec![90, 10, 0],
+        earlier_sums: Some(vec![40, 50, 10]),
+        ..decision(true)
+    };
+    story.store_change(0, Group::default(), Status::Firing(decision));
+    story.catch_up(0);
+    let Alert { evidence, annotations, .. } = story.first_alert();
+    assert_eq!(annotations["note"], "narrow is at 0.25");
+    assert_eq!(evidence.summary, "narrow is FIRING: entropy(origin) = 0.25, below 0.5 (where key != 'test')");
+    assert_eq!((&*evidence.sites[0].name, evidence.sites[0].value), ("oslo", Some(0.125)));
+    assert_eq!((&*evidence.regions[0].name, evidence.regions[0].value), ("eu", Some(0.2)));
+    let shares: Vec<_> =
+        evidence.categories.iter().map(|it| (&*it.name, it.earlier_share, it.share)).collect();
+    assert_eq!(shares, [("east", Some(0.4), 0.9), ("west", Some(0.5), 0.1), ("other", Some(0.1), 0.0)]);
+}
+
+#[test]
+fn each_group_pages_with_its_labels_and_its_rule_does_not() {
+    let mut story = Story::new("by = ['key']");
+    ["acme", "bolt"].into_iter().for_each(|key| story.store_group(0, key, "firing"));
+    story.expect(0, "firing", &["+narrow acme", "+narrow bolt"]);
+    story.store_group(1, "acme", "safe");
+    story.store_change(1, key("bolt"), status("partly-across"));
+    story.expect(1, "partly-across", &["-narrow acme", "+SafezonePartialFinding bolt"]);
+}
+
+#[test]
+fn a_key_cannot_replace_a_label_of_its_rule_or_garble_a_summary() {
+    let mut story = Story::new("by = ['key', 'site.region']\nlabels = { key = 'ours' }");
+    let group = Group(vec![("key".into(), "a\n\u{1b}".into()), ("site.region".into(), "eu".into())]);
+    story.store_change(0, group, status("firing"));
+    story.catch_up(0);
+    let Alert { labels, evidence, .. } = story.first_alert();
+    assert_eq!([&labels["key"], &labels["group_key"], &labels["site_region"]], ["ours", "a\n\u{1b}", "eu"]);
+    assert!(!evidence.summary.contains(char::is_control), "{:?}", evidence.summary);
+}
+
+#[test]
+fn a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain() {
+    let mut story = Story::new("by = ['key']");
+    story.store_group(0, "acme", "firing");
+    story.expect(0, "firing", &["+narrow acme"]);
+    story.expect(1, "firing", &[]);
+    story.news.stored.rules.set = rules("by = ['key']\nmin_records = 7");
+    story.expect(2, "uncertain", &[]);
+    story.expect(3, "safe", &["-narrow acme"]);
+}
+
+#[test]
+fn a_missing_site_is_one_alert_however_many_rules_it_makes_uncertain() {
+    let mut story = Story::new("[[rule]]\nname = 'second'\nvalue = 'entropy(origin)'\nbelow = 0.1");
+    (story.oslo.present, story.reason) = (false, Some(Reason::MissingSites));
+    story.expect(0, "uncertain", &[]);
+    story = story.successor(4);
+    story.expect(5, "", &["+SafezoneSiteMissing oslo"]);
+    story = story.successor(60);
+    story.expect(60, "uncertain", &[]);
+    (story.oslo.present, story.reason) = (true, None);
+    story.expect(61, "safe", &[]);
+    story.expect(63, "", &["-SafezoneSiteMissing oslo"]);
+}
+
+#[test]
+fn a_site_in_maintenance_is_no_alert_until_that_expires() {
+    let mut story = Story::new("");
+    let maintenance = Maintenance { until_unix_ms: 100_000, reason: String::new() };
+    Arc::make_mut(&mut story.news.stored.fleet).sites[0].maintenance = Some(maintenance);
+    story.oslo.present = false;
+    [0, 99, 100].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.expect(105, "", &["+SafezoneSiteMissing oslo"]);
+}
+
+#[test]
+fn a_fault_of_a_site_is_its_alert_and_a_fault_of_a_rule_is_the_rules() {
+    let mut story = Story::new("uncertain_for = '20s'");
+    story.reason = Some(Reason::Incomplete(SiteId(0), Caveat::InputBlocked));
+    story.expect(0, "", &["+SafezoneSiteFaulty oslo"]);
+    story.reason = Some(Reason::Undefined(Undefined::TooFewRecords));
+    story.expect(10, "", &["-SafezoneSiteFaulty oslo"]);
+    story.expect(30, "", &["+SafezoneUncertain"]);
+    story.reason = None;
+    story.expect(31, "", &["-SafezoneUncertain"]);
 }
 
 #[test]
 fn applying_a_rule_pages_only_if_its_window_is_slow_to_fill() {
     let mut story = Story::new("");
-    story.expect(0, "filling", &[]);
-    story.expect(2, "safe", &[]);
-    story.expect(20, "filling", &[]);
-    story.expect(29, "", &[]);
+    let filling = Some(Reason::Incomplete(SiteId(0), Caveat::Filling));
+    for (at_s, reason) in [(0, &filling), (2, &None), (20, &filling), (29, &filling)] {
+        story.reason.clone_from(reason);
+        story.expect(at_s, "", &[]);
+    }
     story.expect(30, "", &["+SafezoneUncertain"]);
-    story.expect(31, "safe", &["-SafezoneUncertain"]);
-    story.expect(40, "filling", &[]);
-    story.expect(41, "uncertain", &["+SafezoneUncertain"]);
+}
+
+#[test]
+fn input_that_stops_or_is_turned_away_is_an_alert_but_a_stray_bad_record_is_not() {
+    let mut story = Story::new("");
+    let mut report = |at_s, rejected, idle_ticks, pages| {
+        story.oslo.input = Some(InputHealth { rejected, idle_ticks, ..InputHealth::default() });
+        story.expect(at_s, "", pages);
+    };
+    report(0, 9000, 0, &[]);
+    report(10, 9010, 0, &[]);
+    report(20, 20_000, 0, &["+SafezoneRecordsRejected oslo"]);
+    report(319, 20_000, 299, &[]);
+    report(320, 20_000, 300, &["-SafezoneRecordsRejected oslo", "+SafezoneInputStopped oslo"]);
+    report(330, 0, 0, &["-SafezoneInputStopped oslo"]);
 }
 
 #[test]
 fn after_an_outage_an_alert_is_paged_once_more_when_it_is_found_to_hold() {
-    let mut story = Story::new("uncertain_for = \"1m\"");
+    let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);
     story.ledger.doubt_before(Epoch(2));
     story.expect(10, "uncertain", &[]);
@@ -141,44 +332,14 @@ fn after_an_outage_an_alert_is_paged_once_more_when_it_is_found_to_hold() {
 }
 
 #[test]
-fn a_crossing_shorter_than_for_does_not_page() {
-    let mut story = Story::new("for = \"10s\"");
-    story.expect(0, "firing", &[]);
-    story.expect(9, "safe", &[]);
-    story.expect(10, "firing", &[]);
-    story.expect(19, "", &[]);
-    story.expect(20, "", &["+narrow"]);
-}
-
-#[test]
-fn a_site_that_keeps_dropping_out_cannot_keep_a_crossing_from_paging() {
-    let mut story = Story::new("for = \"10s\"\nuncertain_for = \"1m\"");
-    story.expect(0, "firing", &[]);
-    story.expect(6, "uncertain", &[]);
-    story.expect(11, "", &[]);
-    story.expect(12, "firing", &["+narrow"]);
-}
-
-#[test]
-fn a_recovery_shorter_than_keep_firing_for_does_not_resolve() {
-    let mut story = Story::new("keep_firing_for = \"1m\"");
-    story.expect(0, "firing", &["+narrow"]);
-    story.expect(1, "safe", &[]);
-    story.expect(60, "firing", &[]);
-    story.expect(61, "safe", &[]);
-    story.expect(120, "", &[]);
-    story.expect(121, "", &["-narrow"]);
-}
-
-#[test]
 fn a_removed_rule_resolves_and_new_labels_make_a_new_alert() {
     let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);
-    story.news.rules = rules("labels = { team = \"edge\" }");
+    story.news.stored.rules.set = rules("labels = { team = \"edge\" }");
     story.expect(1, "", &["+narrow", "-narrow"]);
-    story.news.rules = Arc::new(RuleSet::parse(&rules("").source().replace("narrow", "other")).unwrap());
+    story.news.stored.rules.set =
+        Arc::new(RuleSet::parse(&rules("").source().replace("narrow", "other")).unwrap());
     story.expect(2, "", &["-narrow"]);
-    assert!(story.ledger.watches.is_empty());
 }
 
 #[test]
@@ -188,7 +349,7 @@ fn a_new_receiver_is_told_what_fires_and_not_the_history() {
         story.at(at_s, Some(word));
     }
     story.ledger.set_receivers([RECEIVER, "new"]);
-    assert_eq!(story.ledger.undelivered("new").iter().map(describe).collect::<Vec<_>>(), ["+narrow"]);
+    assert_eq!(story.waiting("new").iter().map(describe).collect::<Vec<_>>(), ["+narrow"]);
     story.expect(3, "", &[]);
 }
 
@@ -197,48 +358,54 @@ fn a_page_from_an_old_disk_does_not_take_the_epoch_back() {
     let mut story = Story::new("");
     story.store(0, "firing");
     story.catch_up(0);
-    let mut old_disk = story.clone();
+    let mut old_disk = story.successor(0);
     story.expect(1, "safe", &["+narrow", "-narrow"]);
 
     old_disk.store(2, "safe");
     let restated = Epoch(Epoch::start_of(Term(1)).0 + 1);
     Arc::make_mut(&mut old_disk.news.changes[1]).epoch = restated;
     old_disk.catch_up(2);
-    let epochs: Vec<_> = old_disk.ledger.undelivered(RECEIVER).iter().map(|page| page.epoch).collect();
+    let epochs: Vec<_> = old_disk.waiting(RECEIVER).iter().map(|page| page.epoch).collect();
     assert_eq!(epochs, [restated; 2]);
 }
 
 #[test]
+fn ten_thousand_groups_that_fire_and_resolve_before_any_page_leaves_lose_none() {
+    let mut story = Story::new("by = ['key']");
+    for word in ["firing", "safe"] {
+        (0..10_000).for_each(|key| story.store_group(0, &key.to_string(), word));
+    }
+    story.catch_up(0);
+    assert_eq!(story.successor(0).at(0, None).len(), 20_000);
+}
+
+#[test]
 fn a_dead_receivers_pages_are_bounded_and_still_end_right() {
-    let mut story = Story::new("uncertain_for = \"0s\"");
+    let mut story = Story::new("");
     story.store(0, "firing");
-    (1..1000).for_each(|at_s| story.store(at_s, ["firing", "uncertain"][at_s as usize % 2]));
-    let pages = story.at(1000, None);
-    assert_eq!(pages.len(), outbox::MAX_PAGES);
-    assert_eq!([&pages[0], &pages[pages.len() - 1]], ["+narrow", "+SafezoneUncertain"]);
+    (0..outbox::PAGES_MAX + 1).for_each(|nth| story.store(1, ["partly-across", "partly-safe"][nth % 2]));
+    assert_eq!(story.at(1, None), ["+narrow", "-SafezonePartialFinding", "+SafezonePartialFinding"]);
 }
 
 proptest! {
     #[test]
     fn a_new_leader_that_replays_from_any_saved_ledger_pages_as_the_old_one_would_have(
-        steps in prop::collection::vec(
-            (0..20u64, prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across"][..])),
+        words in prop::collection::vec(
+            prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across"][..]),
             1..40,
         ),
         saved_after in any::<prop::sample::Index>(),
     ) {
-        let mut old = Story::new("for = \"5s\"\nkeep_firing_for = \"12s\"\nuncertain_for = \"8s\"");
-        let (mut now_s, mut saved) = (0, String::new());
-        for (index, (gap_s, word)) in steps.iter().enumerate() {
+        let (mut old, mut new) = (Story::new(""), Story::new(""));
+        for (now_s, word) in (0..).zip(&words) {
             old.store(now_s, word);
-            (now_s..=now_s + gap_s).for_each(|second| old.catch_up(second));
-            now_s += gap_s;
-            if index == saved_after.index(steps.len()) {
-                saved = serde_json::to_string(&old.ledger).unwrap();
+            old.catch_up(now_s);
+            if now_s == saved_after.index(words.len()) as u64 {
+                new = old.successor(now_s);
             }
         }
-        let mut new = Story { ledger: serde_json::from_str(&saved).unwrap(), ..old.clone() };
-        new.catch_up(now_s);
-        prop_assert_eq!(new.ledger, old.ledger);
+        new.news = old.news.clone();
+        new.catch_up(40);
+        prop_assert_eq!(new.ledger.save(40_000), old.ledger.save(40_000));
     }
 }

@@ -1,0 +1,55 @@
+//! The labels that identify an alert. Their names are those that every Alertmanager accepts.
+
+use std::collections::BTreeMap;
+
+use safezone_protocol::Group;
+use safezone_protocol::store::Member;
+use safezone_rules::Rule;
+
+use crate::Kind;
+
+pub(crate) type Labels = BTreeMap<String, String>;
+
+pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group) -> Labels {
+    let mut labels = rule.labels.clone();
+    labels.insert("alertname".into(), kind.alertname().unwrap_or(&rule.name).into());
+    labels.insert("rule".into(), rule.name.clone());
+    // As in Prometheus, a label with an empty value is the same as no label.
+    let values =
+        group_label_names(rule).into_iter().zip(&group.0).filter(|(_, (_, value))| !value.is_empty());
+    labels.extend(values.map(|(name, (_, value))| (name, value.clone())));
+    labels
+}
+
+/// The group of `rule` that an alert with these labels would be about.
+pub(crate) fn group_in(labels: &Labels, rule: &Rule) -> Group {
+    let values =
+        group_label_names(rule).into_iter().map(|name| labels.get(&name).cloned().unwrap_or_default());
+    Group(rule.by_names.iter().cloned().zip(values).collect())
+}
+
+/// A site's own labels come along as `site_region` and so on, so that its tickets can be routed.
+pub(crate) fn of_site(kind: Kind, site: &Member) -> Labels {
+    let mut labels: Labels =
+        site.labels.iter().map(|(name, value)| (format!("site_{name}"), value.clone())).collect();
+    labels.insert("alertname".into(), kind.alertname().unwrap_or_default().into());
+    labels.insert("site".into(), site.name.clone());
+    labels
+}
+
+/// A label's name for each entry of `by`. `site.region` becomes `site_region`. A name that is taken gets `group_` in
+/// front, since two groups must never have the same labels, and a record must never choose an alert's `severity`.
+fn group_label_names(rule: &Rule) -> Vec<String> {
+    let mut names: Vec<String> = Vec::new();
+    for written in &rule.by_names {
+        let mut name = written.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
+        while ["alertname", "rule"].contains(&name.as_str())
+            || rule.labels.contains_key(&name)
+            || names.contains(&name)
+        {
+            name.insert_str(0, "group_");
+        }
+        names.push(name);
+    }
+    names
+}

@@ -1,0 +1,88 @@
+//! The flags that say where pages go, and the checks on them.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use reqwest::{Certificate, Url, redirect};
+
+use crate::webhook::Secret;
+
+/// Where pages go. Every coordinator must be given the same.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Pages")]
+pub struct NotifyArgs {
+    /// An Alertmanager to send alerts to. Give each replica, not a load balancer
+    #[arg(long, value_name = "URL")]
+    pub alertmanager: Vec<Url>,
+    /// A receiver to post each page to
+    #[arg(long, value_name = "URL")]
+    pub webhook: Vec<Url>,
+    /// A file with the secret that signs webhooks. Needed for any receiver beyond loopback
+    #[arg(long, value_name = "FILE")]
+    pub webhook_secret_file: Option<PathBuf>,
+    /// An authority to trust for Alertmanagers and webhooks, besides the public ones
+    #[arg(long, value_name = "FILE")]
+    pub pages_ca: Option<PathBuf>,
+    /// Where people reach the dashboard, for the links in pages. By default it is the leader's own URL
+    #[arg(long, value_name = "URL")]
+    pub external_url: Option<Url>,
+    /// How long a site may be missing, beyond its lease, before that is an alert
+    #[arg(long, value_name = "DURATION", default_value_t = NotifyArgs::default().site_missing_after)]
+    pub site_missing_after: humantime::Duration,
+    /// How long a site may go without a record before that is an alert
+    #[arg(long, value_name = "DURATION", default_value_t = NotifyArgs::default().input_stopped_after)]
+    pub input_stopped_after: humantime::Duration,
+}
+
+impl Default for NotifyArgs {
+    fn default() -> Self {
+        Self {
+            alertmanager: Vec::new(),
+            webhook: Vec::new(),
+            webhook_secret_file: None,
+            pages_ca: None,
+            external_url: None,
+            site_missing_after: Duration::from_secs(5).into(),
+            input_stopped_after: Duration::from_secs(30).into(),
+        }
+    }
+}
+
+impl NotifyArgs {
+    /// The secret that signs webhooks, if they need one or have one.
+    pub(crate) fn secret(&self) -> anyhow::Result<Option<Secret>> {
+        let secret = self.webhook_secret_file.as_deref().map(read_secret).transpose()?;
+        ensure!(
+            secret.is_some() || self.webhook.iter().all(is_loopback),
+            "a --webhook beyond loopback must be signed: pass --webhook-secret-file"
+        );
+        Ok(secret)
+    }
+
+    /// The client that reaches the destinations.
+    pub(crate) fn client(&self) -> anyhow::Result<reqwest::Client> {
+        for url in self.alertmanager.iter().chain(&self.webhook) {
+            ensure!(["http", "https"].contains(&url.scheme()), "{url} must begin with http:// or https://");
+        }
+        // A redirect would turn the POST into a GET, whose success would pass for a delivery.
+        let mut http = reqwest::Client::builder().redirect(redirect::Policy::none()).no_proxy();
+        if let Some(path) = &self.pages_ca {
+            let pem =
+                std::fs::read(path).with_context(|| format!("cannot read --pages-ca {}", path.display()))?;
+            http = http.add_root_certificate(Certificate::from_pem(&pem)?);
+        }
+        Ok(http.build()?)
+    }
+}
+
+fn read_secret(path: &Path) -> anyhow::Result<Secret> {
+    let secret =
+        std::fs::read_to_string(path).map_err(anyhow::Error::from).and_then(|text| Secret::parse(&text));
+    secret.with_context(|| format!("cannot use --webhook-secret-file {}", path.display()))
+}
+
+fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback())
+}

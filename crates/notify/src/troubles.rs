@@ -1,0 +1,152 @@
+//! What is wrong with the monitoring itself: with a site, its input, or a rule.
+//!
+//! One missing site makes every rule UNCERTAIN. It is still one trouble, of that site, and none of any rule.
+
+use std::collections::{BTreeMap, HashMap};
+
+use safezone_protocol::store::{Member, Stored};
+use safezone_protocol::{Caveat, Group, InputHealth, Reason, RuleView, SiteId, SiteView, TICK_MS};
+use safezone_rules::Rule;
+
+use crate::labels::{self, Labels};
+use crate::{Alert, Evidence, Health, Kind, NotifyArgs};
+
+/// A rule that has just been applied is UNCERTAIN until its first cut. That alone pages nobody for this long.
+const FILL_GRACE_MS: u64 = 10_000;
+
+/// Some records of any large stream are malformed. An alert takes this share of a site's input.
+const REJECTED_SHARE_MIN: f64 = 0.001;
+
+/// A rise in a site's counts happened since its last report, which is at most about this long ago.
+const REPORT_GAP_MS: u64 = 10_000;
+
+/// Something that is wrong now. Its alert fires if it stays wrong for `delay_ms`.
+#[derive(Clone, Debug)]
+pub(crate) struct Trouble {
+    pub alert: Alert,
+    pub delay_ms: u64,
+}
+
+impl Kind {
+    /// How long a trouble must stay away before its alert resolves. A new leader takes a moment to hear of each one,
+    /// and a site that keeps dropping out should have one ticket.
+    pub(crate) fn clears_after_ms(self) -> u64 {
+        match self {
+            Self::Crossing | Self::PartialFinding | Self::Uncertain => 0,
+            Self::SiteMissing | Self::SiteFaulty | Self::InputStopped => 3000,
+            Self::RecordsRejected => 300_000,
+        }
+    }
+}
+
+/// Finds the troubles in the leader's views.
+pub(crate) struct Inspector {
+    site_missing_after_ms: u64,
+    input_stopped_after_ms: u64,
+    /// Each site's counts when they were last looked at.
+    inputs: HashMap<SiteId, InputHealth>,
+}
+
+impl Inspector {
+    pub fn new(args: &NotifyArgs) -> Self {
+        let ms = |duration: humantime::Duration| u64::try_from(duration.as_millis()).unwrap_or(u64::MAX);
+        Self {
+            site_missing_after_ms: ms(args.site_missing_after),
+            input_stopped_after_ms: ms(args.input_stopped_after),
+            inputs: HashMap::new(),
+        }
+    }
+
+    /// The troubles that there are now, by the labels of their alerts.
+    pub fn inspect(
+        &mut self,
+        now_ms: u64,
+        stored: &Stored,
+        health: &Health,
+        explain: impl Fn(&Reason, &[SiteId]) -> String,
+    ) -> BTreeMap<Labels, Trouble> {
+        let mut of_sites: Vec<(SiteId, Kind, String)> = Vec::new();
+        let mut troubles = Vec::new();
+        let rules: HashMap<_, _> = stored.rules.set.rules().iter().map(|rule| (&rule.name, rule)).collect();
+        for RuleView { name, reason, .. } in &health.view.rules {
+            let (Some(rule), Some(reason)) = (rules.get(name), reason) else { continue };
+            match *reason {
+                Reason::MissingSites => {}
+                Reason::Flapping(site) => of_sites.push((site, Kind::SiteMissing, explain(reason, &[]))),
+                Reason::DuplicateSite(site)
+                | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked) => {
+                    of_sites.push((site, Kind::SiteFaulty, explain(reason, &[])));
+                }
+                _ => troubles.push(of_rule(now_ms, rule, reason, &explain(reason, &[]))),
+            }
+        }
+        for view in health.sites.iter() {
+            let Some(member) = stored.fleet.sites.get(view.site.index()) else { continue };
+            let found = self.inspect_site(view, member, stored.rules.set.longest_window_ticks());
+            of_sites.extend(found.into_iter().map(|(kind, summary)| (view.site, kind, summary)));
+        }
+        for (site, kind, summary) in of_sites {
+            let is_watched = |member: &&Member| !member.retired && member.maintenance_at(now_ms).is_none();
+            let Some(member) = stored.fleet.sites.get(site.index()).filter(is_watched) else { continue };
+            let alert = Alert::new(
+                kind,
+                labels::of_site(kind, member),
+                now_ms,
+                Evidence { summary, ..Evidence::default() },
+            );
+            let delay_ms = if kind == Kind::SiteMissing { self.site_missing_after_ms } else { 0 };
+            troubles.push(Trouble { alert, delay_ms });
+        }
+        troubles.into_iter().map(|trouble| (trouble.alert.labels.clone(), trouble)).collect()
+    }
+
+    fn inspect_site(
+        &mut self,
+        view: &SiteView,
+        Member { name, .. }: &Member,
+        window_ticks: u64,
+    ) -> Vec<(Kind, String)> {
+        if !view.present {
+            return vec![(
+                Kind::SiteMissing,
+                format!("{name} is missing, so the rules that it counts for are UNCERTAIN"),
+            )];
+        }
+        let Some(input) = view.input else { return Vec::new() };
+        let mut found = Vec::new();
+        if input.idle_ticks.saturating_mul(TICK_MS) >= self.input_stopped_after_ms {
+            found.push((Kind::InputStopped, format!("{name} is running, but no records are reaching it")));
+        }
+        let before = self.inputs.insert(view.site, input).unwrap_or(input);
+        let (rejected, late) = (rise(before.rejected, input.rejected), rise(before.late, input.late));
+        let turned_away = rejected.saturating_add(late) as f64;
+        let accepted = view.records as f64 * REPORT_GAP_MS as f64 / (window_ticks * TICK_MS).max(1) as f64;
+        if turned_away > REJECTED_SHARE_MIN * (turned_away + accepted) {
+            let summary = format!(
+                "{name} is turning records away: lately {rejected} as malformed, and {late} as too old"
+            );
+            found.push((Kind::RecordsRejected, summary));
+        }
+        found
+    }
+}
+
+fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trouble {
+    let summary = format!("{} is UNCERTAIN: {explanation}", rule.name);
+    let evidence = Evidence {
+        status: Some("UNCERTAIN".into()),
+        summary,
+        filter: rule.filter.clone(),
+        ..Evidence::default()
+    };
+    let grace_ms = if matches!(reason, Reason::Incomplete(_, Caveat::Filling)) { FILL_GRACE_MS } else { 0 };
+    Trouble {
+        alert: Alert::of_rule(Kind::Uncertain, rule, &Group::default(), now_ms, evidence),
+        delay_ms: rule.uncertain_for_ms.max(grace_ms),
+    }
+}
+
+/// How far a count has risen. One that has fallen began again from zero, because its site restarted.
+fn rise(before: u64, after: u64) -> u64 {
+    after.checked_sub(before).unwrap_or(after)
+}
