@@ -80,7 +80,7 @@ def a_new_rule_is_decided_within_3_s(record, truth):
         if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span) and not truth.may_hold_safe_back(span[1]):
             said = {event["status"]["status"] for event in first_events(record, applied["rule"]) if event["at"] <= span[1]}
             yield verdict(applied["at"], applied["code"] == 0 and said - {"UNCERTAIN"}, f"{applied} was followed by {said}")
-            pages = [page for page in record["page"] if page["page"]["alert"]["labels"]["rule"] == applied["rule"] and page["at"] <= span[1]]
+            pages = [page for page in record["page"] if page["page"]["alert"]["labels"].get("rule") == applied["rule"] and page["at"] <= span[1]]
             yield verdict(applied["at"], all(page["page"]["alert"]["kind"] != "uncertain" for page in pages), f"{applied} paged on-call")
 
 

@@ -10,15 +10,13 @@ route:
       receiver: dead-mans-switch
       group_interval: 30s
       repeat_interval: 30s
-    # In a large fleet some site is often away. That is work for the morning; a partial finding is not.
-    - matchers: [alertname = SafezoneUncertain]
+    # In a large fleet some site is often away. That is work for the morning, with one ticket for each site.
+    - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain)"]
       receiver: tickets
+      group_by: [alertname, site, rule]
 
-# Whoever has been woken for a rule need not be woken again for its partial finding.
-inhibit_rules:
-  - source_matchers: [alertname !~ Safezone.*]
-    target_matchers: [alertname = SafezonePartialFinding]
-    equal: [rule]
+# SafezonePartialFinding goes to on-call with its rule's labels, as the rule would. Do not let the rule's own alert
+# inhibit it: that alert cannot resolve while a site is missing, so it would mute every later incident.
 
 receivers:
   - name: on-call

@@ -19,12 +19,13 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::api::Api;
+use crate::charts::Charts;
 use crate::driver::{self, Driver, Mailbox};
 use crate::links::{Acceptor, Peer, Peers, SiteUrls};
 use crate::metrics::{Metrics, Scrape};
 use crate::replica::Replica;
 use crate::store::{Etcd, Store};
-use crate::trends::Trends;
+use crate::traffic_meter::TrafficMeter;
 use crate::{Options, chores};
 
 const THREADS_PER_RUNTIME: usize = 2;
@@ -81,11 +82,13 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     let (driver, mailbox) = driver::channel();
     let replica = Replica::new(id, options.coordinators(server.url()), store, driver);
     let notifier = Notifier::new(&options.pages, &replica.me().url, &mut registry)?;
-    let (trends, site_urls) = (Trends::default(), SiteUrls::default());
+    let (charts, traffic_meter, site_urls) =
+        (Charts::default(), TrafficMeter::default(), SiteUrls::default());
     let to_leader = security.peer_client().build()?;
     let api = Api::new(
         replica.clone(),
-        trends.clone(),
+        charts.clone(),
+        traffic_meter.clone(),
         site_urls.clone(),
         metrics.clone(),
         to_leader,
@@ -96,7 +99,8 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
 
     tokio::spawn(replica.clone().keep_in_touch());
     tokio::spawn(replica.site_views.clone().keep_fresh(replica.driver.clone()));
-    tokio::spawn(trends.sample(replica.clone(), traffic.clone()));
+    tokio::spawn(charts.run(replica.clone()));
+    tokio::spawn(traffic_meter.keep_reading(traffic.clone()));
     tokio::spawn(chores::run(replica.clone(), seed));
     runtimes.pages.spawn(notifier.run(Arc::new(replica.clone())));
     let protocol = Protocol { replica, mailbox, listener, security, traffic, site_urls, metrics };

@@ -5,6 +5,7 @@
 //! (`replica`, `api`).
 
 mod api;
+mod charts;
 mod chores;
 pub mod client;
 mod daemon;
@@ -21,7 +22,7 @@ mod replica;
 mod served_rule;
 mod site_views;
 mod store;
-mod trends;
+mod traffic_meter;
 
 pub use daemon::run;
 pub use links::Peer;

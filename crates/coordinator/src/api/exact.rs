@@ -9,8 +9,8 @@ use safezone_protocol::Point;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Shared, rules};
+use crate::charts::FRESH_TICKS;
 use crate::driver::Standing;
-use crate::trends::FRESH_TICKS;
 use crate::{json, render};
 
 /// All viewers of all rules together get at most one cut in this time.

@@ -23,15 +23,17 @@ use safezone_net::{Scope, Security};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
+use crate::charts::Charts;
 use crate::links::SiteUrls;
 use crate::metrics::Metrics;
 use crate::replica::Replica;
-use crate::trends::Trends;
+use crate::traffic_meter::TrafficMeter;
 
 /// What the handlers share.
 pub struct Api {
     replica: Replica,
-    trends: Trends,
+    charts: Charts,
+    traffic_meter: TrafficMeter,
     site_urls: SiteUrls,
     metrics: Metrics,
     to_leader: reqwest::Client,
@@ -60,14 +62,25 @@ struct Document;
 impl Api {
     pub fn new(
         replica: Replica,
-        trends: Trends,
+        charts: Charts,
+        traffic_meter: TrafficMeter,
         site_urls: SiteUrls,
         metrics: Metrics,
         to_leader: reqwest::Client,
         user_header: Option<HeaderName>,
     ) -> Self {
         let (administering, last_ask) = Default::default();
-        Self { replica, trends, site_urls, metrics, to_leader, user_header, administering, last_ask }
+        Self {
+            replica,
+            charts,
+            traffic_meter,
+            site_urls,
+            metrics,
+            to_leader,
+            user_header,
+            administering,
+            last_ask,
+        }
     }
 
     pub fn router(self, security: &Security) -> Router {

@@ -58,7 +58,7 @@ pub struct SeriesQuery {
     since_tick: Option<u64>,
 }
 
-/// A rule's value over the last hour, or since this replica started.
+/// A rule's value over the last day. Beyond the last hour, it has each minute's lowest and highest points.
 #[utoipa::path(get, path = "/v1/rules/{name}/series", params(("name" = String, Path), SeriesQuery), responses(
     (status = 200, body = json::Series), (status = 404, description = "No such rule is running"),
 ))]
@@ -68,15 +68,16 @@ pub async fn series(
     Query(query): Query<SeriesQuery>,
 ) -> Answer<json::Series> {
     let fingerprint = find(&api.replica.store.stored(), &name)?.fingerprint;
-    Ok(Json(api.trends.series(fingerprint, Tick(query.since_tick.unwrap_or(0)))))
+    api.charts.loaded().await;
+    Ok(Json(api.charts.series(fingerprint, Tick(query.since_tick.unwrap_or(0)))))
 }
 
-/// A rough line of every rule's value over the last ten minutes, or since this replica started.
+/// A rough line of every rule's value over the last ten minutes.
 #[utoipa::path(get, path = "/v1/sparklines", responses((status = 200, body = Vec<json::Sparkline>)))]
 pub async fn sparklines(State(api): Shared) -> Json<Vec<json::Sparkline>> {
     let since = now().tick() - SPARKLINE_TICKS;
     let sparkline = |rule: &Rule| {
-        let json::Series { mut exact, estimates } = api.trends.series(rule.fingerprint, since);
+        let json::Series { mut exact, estimates } = api.charts.series(rule.fingerprint, since);
         exact.extend(estimates);
         json::Sparkline { rule: rule.name.clone(), points: thin(exact) }
     };

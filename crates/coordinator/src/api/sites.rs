@@ -134,7 +134,7 @@ pub async fn traffic(State(api): Shared) -> Answer<Traffic> {
     let per_site_s = |count: u64, ms: u64| count as f64 * 1000.0 / (ms.max(1) * sites as u64) as f64;
     let window_ticks = rules.set.longest_window_ticks();
     let records = views.iter().map(|view| view.records).sum();
-    let spent = api.trends.spent_lately();
+    let spent = api.traffic_meter.spent_lately();
     Ok(Json(Traffic {
         sites,
         seconds: spent.ms as f64 / 1000.0,

@@ -51,17 +51,29 @@ impl Embedded {
         T: Send + 'static,
         F: Fn(&WriteTransaction) -> anyhow::Result<T> + Clone + Send + 'static,
     {
+        let copy = self.copy.clone();
+        self.with_database(move |database| {
+            let transaction = database.begin_write()?;
+            let outcome = work(&transaction)?;
+            transaction.commit()?;
+            // Here, because the caller may have stopped waiting.
+            feed(&copy, database).map(|()| outcome)
+        })
+        .await
+    }
+
+    /// Does some work off the runtime, until it succeeds.
+    async fn with_database<T, F>(&self, work: F) -> T
+    where
+        T: Send + 'static,
+        F: Fn(&Database) -> anyhow::Result<T> + Clone + Send + 'static,
+    {
         loop {
             let (slot, path, work) = (self.database.clone(), self.path.clone(), work.clone());
-            let copy = self.copy.clone();
             let attempt = tokio::task::spawn_blocking(move || {
                 let mut slot = slot.lock().expect("no transaction panics");
                 let database = slot.take().map_or_else(|| open_database(&path), Ok)?;
-                let transaction = database.begin_write()?;
-                let outcome = work(&transaction)?;
-                transaction.commit()?;
-                // Here, because the caller may have stopped waiting.
-                feed(&copy, &database)?;
+                let outcome = work(&database)?;
                 *slot = Some(database);
                 anyhow::Ok(outcome)
             });
@@ -80,6 +92,7 @@ fn open_database(path: &Path) -> anyhow::Result<Database> {
     let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
     let transaction = database.begin_write()?;
     transaction.open_table(RECORDS)?;
+    transaction.open_table(NOTES)?;
     transaction.commit()?;
     Ok(database)
 }
@@ -133,8 +146,8 @@ impl Backend for Embedded {
 
     async fn note(&self, name: &str) -> Option<Vec<u8>> {
         let name = name.to_owned();
-        self.transact(move |transaction| {
-            Ok(transaction.open_table(NOTES)?.get(name.as_str())?.map(|row| row.value().to_vec()))
+        self.with_database(move |database| {
+            Ok(database.begin_read()?.open_table(NOTES)?.get(name.as_str())?.map(|row| row.value().to_vec()))
         })
         .await
     }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use axum::extract::DefaultBodyLimit;
 use axum::http::Uri;
 use axum::{Json, Router};
 use safezone_lab::cluster::{Cluster, Node, Spec, wait_until};
@@ -19,7 +20,7 @@ use crate::harness::{BINARY, RULE};
 pub const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Each request's path and body.
-type Received = Arc<Mutex<Vec<(String, Value)>>>;
+pub type Received = Arc<Mutex<Vec<(String, Value)>>>;
 
 pub struct Chain {
     pub cluster: Cluster,
@@ -53,9 +54,14 @@ impl Chain {
         Ok(Self { cluster, alerts_url: format!("{alertmanager}/api/v2/alerts"), received, collapsed })
     }
 
-    /// Sends all traffic to one origin or spreads it, and waits until a coordinator says so.
+    /// Sends all traffic to one origin, or spreads it.
+    pub fn collapse(&self, collapsed: bool) {
+        self.collapsed.store(collapsed, Ordering::Relaxed);
+    }
+
+    /// Does the same, and waits until a coordinator says so.
     pub async fn turn(&self, firing: bool, witness: Node) -> Result<()> {
-        self.collapsed.store(firing, Ordering::Relaxed);
+        self.collapse(firing);
         let expected = if firing { "FIRING" } else { "SAFE" };
         wait_until(&format!("the status is {expected}"), PATIENCE, async || {
             (self.cluster.get(witness, &format!("/v1/rules/{RULE}")).await?["status"] == expected)
@@ -77,16 +83,18 @@ impl Chain {
     }
 }
 
-async fn start_receiver() -> Result<(String, Received)> {
+pub async fn start_receiver() -> Result<(String, Received)> {
     let (listener, received) = (TcpListener::bind("127.0.0.1:0").await?, Received::default());
     let (url, log) = (format!("http://{}", listener.local_addr()?), received.clone());
     let take =
         async move |uri: Uri, Json(body): Json<Value>| log.lock().unwrap().push((uri.path().into(), body));
-    tokio::spawn(axum::serve(listener, Router::new().fallback(take)).into_future());
+    tokio::spawn(
+        axum::serve(listener, Router::new().fallback(take).layer(DefaultBodyLimit::disable())).into_future(),
+    );
     Ok((url, received))
 }
 
-fn start_alertmanager(cluster: &mut Cluster, receiver: &str) -> Result<String> {
+pub fn start_alertmanager(cluster: &mut Cluster, receiver: &str) -> Result<String> {
     let config = include_str!("../../../../../deploy/alertmanager/alertmanager.yml");
     fs::write(cluster.dir().join("alertmanager.yml"), config.replace("http://pager.example.com", receiver))?;
     let address = cluster.free_address()?;
@@ -116,7 +124,7 @@ fn start_nginx(cluster: &mut Cluster) -> Result<SocketAddr> {
     Ok(address)
 }
 
-fn spawn(cluster: &Cluster, name: &str, command: &mut Command) -> Result<()> {
+pub fn spawn(cluster: &Cluster, name: &str, command: &mut Command) -> Result<()> {
     let log = File::create(cluster.dir().join(format!("{name}.log")))?;
     cluster.group().spawn(command.current_dir(cluster.dir()).stdout(log.try_clone()?).stderr(log)).map(drop)
 }

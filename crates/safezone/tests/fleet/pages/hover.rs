@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use safezone_notify::{Ledger, News};
-use safezone_protocol::store::Fleet;
+use safezone_protocol::store::{Rules, Stored};
 use safezone_protocol::{Change, Cut, Decision, Epoch, Status, Tick};
 use safezone_rules::RuleSet;
 use serde_json::Value;
@@ -15,15 +15,16 @@ fn twenty_minutes_of_hover_send_at_most_ten_pages_when_damped() {
     for scenario in ["hover", "hover-correlation"] {
         let fleet = ["--sites", "40", "--duration", "20m", "--seed", "1"];
         let config = lab(&[&["scenario", scenario, "--config"], &fleet[..]].concat());
-        let report = lab(&[&["backtest", "--scenario", scenario, "--json"], &fleet[..]].concat());
-        let report: Value = serde_json::from_str(&report).unwrap();
-        let changes: Vec<_> = report["changes"].as_array().unwrap().iter().map(change).collect();
-
-        let dampings = ["", "for = '10s'", "for = '1m'", "keep_firing_for = '10s'", "keep_firing_for = '5m'"];
-        let pages = dampings.map(|damping| pages(&format!("{config}\n{damping}"), &changes));
-        eprintln!("{scenario}: {} changes; pages with {dampings:?}: {pages:?}", changes.len());
-        assert!(pages[0] > 50, "the value does not hover");
-        assert!((1..=10).contains(&pages[4]));
+        let pages = |options: &[&str]| {
+            let report =
+                lab(&[&["backtest", "--scenario", scenario, "--json"], &fleet[..], options].concat());
+            let report: Value = serde_json::from_str(&report).unwrap();
+            pages(&config, &report["changes"].as_array().unwrap().iter().map(change).collect::<Vec<_>>())
+        };
+        let (plain, damped) = (pages(&[]), pages(&["--keep-firing-for", "5m"]));
+        eprintln!("{scenario}: {plain} pages, and {damped} with keep_firing_for");
+        assert!(plain > 50, "the value does not hover");
+        assert!((1..=10).contains(&damped));
     }
 }
 
@@ -44,17 +45,10 @@ fn change(reported: &Value) -> Arc<Change> {
 }
 
 fn pages(config: &str, changes: &[Arc<Change>]) -> usize {
-    let (rules, fleet) = (Arc::new(RuleSet::parse(config).unwrap()), Arc::new(Fleet::default()));
+    let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(config).unwrap()) };
     let mut ledger = Ledger::default();
     ledger.set_receivers(["on-call"]);
-    let mut pages = 0;
-    for change in changes {
-        let news = News { rules: rules.clone(), fleet: fleet.clone(), changes: vec![change.clone()] };
-        ledger.catch_up(change.at_unix_ms, &news, |_| None);
-        while let Some(page) = ledger.undelivered("on-call").first().cloned() {
-            ledger.delivered("on-call", &page);
-            pages += 1;
-        }
-    }
-    pages
+    let news = News { stored: Stored::new(rules, Arc::default()), changes: changes.to_vec() };
+    ledger.catch_up(0, &news, |_, _| String::new());
+    ledger.undelivered("on-call").unwrap().len()
 }

@@ -1,6 +1,7 @@
 //! What on-call receives while leaders come and go.
 
-mod chain;
+mod bad_day;
+pub mod chain;
 mod hover;
 
 use std::time::{Duration, Instant};
@@ -88,14 +89,21 @@ async fn a_leader_that_can_reach_only_alertmanager_falls_silent() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn damping_holds_across_a_failover_and_leaves_the_status_alone() -> Result<()> {
+async fn keep_firing_for_holds_across_a_failover() -> Result<()> {
     let mut chain = Chain::start("keep_firing_for = \"5m\"").await?;
     chain.turn(true, Node::Coordinator(0)).await?;
-    chain.turn(false, Node::Coordinator(0)).await?;
     let leader = chain.cluster.leader().await?;
-    chain.cluster[Node::Coordinator(leader)].kill();
-    for firing in [false, true, false] {
-        chain.turn(firing, Node::Coordinator((leader + 1) % 3)).await?;
+    let survivor = Node::Coordinator((leader + 1) % 3);
+    for (nth, collapsed) in [false, false, true, false].into_iter().enumerate() {
+        chain.collapse(collapsed);
+        wait_until("the value is on the other side of the limit", PATIENCE, async || {
+            let rule = chain.cluster.get(survivor, "/v1/rules").await?["rules"][0].take();
+            ((rule["estimate"].as_f64()? < rule["below"].as_f64()?) == collapsed).then_some(())
+        })
+        .await?;
+        if nth == 0 {
+            chain.cluster[Node::Coordinator(leader)].kill();
+        }
     }
     assert_eq!(last_wrong(&chain, true).await?, None);
     assert_eq!(webhook_states(&chain), ["firing"]);

@@ -1,0 +1,158 @@
+//! Each rule's value over the last day.
+//!
+//! Every replica samples the leader's view, so a failover loses nothing. The leader also saves what it samples, for
+//! replicas that restart or have been cut off.
+
+mod line;
+mod saved;
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use safezone_net::now;
+use safezone_protocol::{TICK_MS, Term, Tick};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::line::{DAY, Line, MINUTE};
+use self::saved::{HOURS, MINUTES};
+use crate::json::Series;
+use crate::replica::{Replica, Vouched};
+use crate::store::Store;
+
+/// An exact value this recent is as good as a new one, and better than any estimate.
+pub const FRESH_TICKS: u64 = 20;
+
+const SAVE_EVERY: Duration = Duration::from_secs(5);
+
+/// A replica that has had no view for this long reads from the store what it has missed.
+const GAP_WORTH_LOADING: Duration = Duration::from_secs(10);
+
+/// How long a request waits for the first load, before it is answered with what there is.
+const LOAD_PATIENCE: Duration = Duration::from_secs(2);
+
+/// With more rules than this, only each minute's extremes are saved, to keep the load on the store small.
+const DETAILED_RULES_MAX: usize = 200;
+
+#[derive(Clone, Default)]
+pub struct Charts {
+    /// By fingerprint, so that a rule that is redefined starts afresh.
+    lines: watch::Sender<HashMap<u64, Line>>,
+    /// Whether the lines hold all that the store does. Saving without that would overwrite it.
+    is_loaded: watch::Sender<bool>,
+}
+
+impl Charts {
+    /// The points after `since` of the rule with this fingerprint.
+    pub fn series(&self, fingerprint: u64, since: Tick) -> Series {
+        self.lines
+            .borrow()
+            .get(&fingerprint)
+            .map(|line| line.points(&((since + 1).0..u64::MAX)))
+            .unwrap_or_default()
+    }
+
+    /// Waits briefly for the saved points.
+    pub async fn loaded(&self) {
+        let _ = timeout(LOAD_PATIENCE, self.is_loaded.subscribe().wait_for(|is_loaded| *is_loaded)).await;
+    }
+
+    /// Runs for ever.
+    pub async fn run(self, replica: Replica) {
+        tokio::join!(
+            self.keep_sampling(&replica),
+            self.keep_loading(&replica.store),
+            self.keep_saving(&replica)
+        );
+    }
+
+    async fn keep_sampling(&self, replica: &Replica) {
+        let (mut sampled, mut aged) = (None::<Instant>, Tick(0));
+        loop {
+            sleep(Duration::from_millis(TICK_MS)).await;
+            let tick = now().tick();
+            if replica.glance(|vouched| self.sample(vouched, tick)).is_some()
+                && sampled.replace(Instant::now()).is_some_and(|last| last.elapsed() > GAP_WORTH_LOADING)
+            {
+                self.is_loaded.send_replace(false);
+            }
+            if tick.since(aged) >= MINUTE {
+                self.lines.send_modify(|lines| lines.values_mut().for_each(|line| line.age(tick)));
+                aged = tick;
+            }
+        }
+    }
+
+    fn sample(&self, vouched: &Vouched, tick: Tick) {
+        let running: HashSet<_> =
+            vouched.copy.stored.rules.set.rules().iter().map(|rule| rule.fingerprint).collect();
+        self.lines.send_modify(|lines| {
+            lines.retain(|fingerprint, _| running.contains(fingerprint));
+            for served in vouched.rules() {
+                lines.entry(served.rule.fingerprint).or_default().sample(served.live, tick);
+            }
+        });
+    }
+
+    async fn keep_loading(&self, store: &Store) {
+        while self.is_loaded.subscribe().wait_for(|is_loaded| !is_loaded).await.is_ok() {
+            let (tick, mut found) = (now().tick(), HashMap::<u64, Series>::new());
+            for (name, _) in [MINUTES, HOURS].into_iter().flat_map(|ring| ring.notes_between(Tick(0), tick)) {
+                for (fingerprint, series) in saved::decode(&store.note(&name).await.unwrap_or_default()) {
+                    let all = found.entry(fingerprint).or_default();
+                    all.exact.extend(series.exact);
+                    all.estimates.extend(series.estimates);
+                }
+            }
+            self.lines.send_modify(|lines| {
+                for (fingerprint, series) in found {
+                    let line = lines.entry(fingerprint).or_default();
+                    line.merge(series);
+                    line.age(now().tick());
+                }
+            });
+            self.is_loaded.send_replace(true);
+        }
+    }
+
+    async fn keep_saving(&self, replica: &Replica) {
+        // A coordinator that has just begun to lead saves the minute before too, which the last leader may not have.
+        let (mut minutes_saved, mut hours_saved) = (None, None);
+        loop {
+            sleep(SAVE_EVERY).await;
+            let leading =
+                replica.glance(|vouched| (vouched.view.leader == replica.id).then_some(vouched.view.term));
+            let Some(term) = leading.flatten().filter(|_| *self.is_loaded.borrow()) else {
+                (minutes_saved, hours_saved) = (None, None);
+                continue;
+            };
+            let tick = now().tick();
+            // A cut reaches the view a moment after its tick, and so may belong to a note that has been saved.
+            let since = |saved: Option<Tick>| saved.unwrap_or(tick - MINUTE).max(tick - DAY) - FRESH_TICKS;
+            let is_detailed = self.lines.borrow().len() <= DETAILED_RULES_MAX;
+            self.save(&replica.store, term, MINUTES.notes_between(since(minutes_saved), tick), is_detailed)
+                .await;
+            minutes_saved = Some(tick);
+            if hours_saved.is_none_or(|saved| tick.since(saved) >= MINUTE) {
+                self.save(&replica.store, term, HOURS.notes_between(since(hours_saved), tick), false).await;
+                hours_saved = Some(tick);
+            }
+        }
+    }
+
+    async fn save(
+        &self,
+        store: &Store,
+        term: Term,
+        notes: impl Iterator<Item = (String, std::ops::Range<u64>)>,
+        is_detailed: bool,
+    ) {
+        let select = if is_detailed { Line::points } else { Line::thinned_points };
+        for (name, ticks) in notes {
+            let note = saved::encode(
+                self.lines.borrow().iter().map(|(fingerprint, line)| (*fingerprint, select(line, &ticks))),
+            );
+            store.set_note(term, &name, note).await;
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! The figures that are read at each scrape. docs/metrics.md lists them for operators.
+//!
+//! A replica with no read lease leaves out those of rules and sites, so that a stale value is a gap and not a flat line.
+//! Groups are only counted: their keys come from outside, and could make any number of series.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use safezone_net::now;
+use safezone_protocol::store::Member;
+use safezone_protocol::{Now, SiteView, TICK_MS, Tick};
+
+use crate::charts::FRESH_TICKS;
+use crate::json::State;
+use crate::replica::{Replica, Vouched};
+use crate::served_rule::ServedRule;
+
+pub struct Scrape(pub Replica);
+
+impl fmt::Debug for Scrape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Scrape")
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (Self(replica), mut families) = (self, Families::default());
+        let is_serving = replica.glance(|vouched| families.add_fleet(replica, vouched, now())).is_some();
+        let (stored, leads) = (replica.store.stored(), replica.leader() == Some(replica.id));
+        let mut add = |name, help, value| families.add(name, help, Vec::new(), Some(value));
+        add("safezone_leader", "Whether this coordinator leads", f64::from(leads));
+        add(
+            "safezone_vouching",
+            "Whether it has a read lease, and so serves statuses",
+            f64::from(is_serving),
+        );
+        add("safezone_term", "The last term in its copy of the store", stored.term.0 as f64);
+        add("safezone_epoch", "The last epoch in its copy of the store", stored.epoch.0 as f64);
+        add("safezone_rules_version", "The version of the running rules", stored.rules.version as f64);
+        add("safezone_fleet_sites", "Sites in the fleet", stored.fleet.members().count() as f64);
+        let standing = replica.driver.standing.borrow().clone();
+        let beat_ticks = standing.distance.beat_ticks();
+        let mut add_ms = |name, help, ms| add(name, help, Duration::from_millis(ms).as_secs_f64());
+        add_ms("safezone_coordinator_round_trip_seconds", "The longest round trip between two coordinators", standing.round_trip_ms);
+        add_ms("safezone_beat_seconds", "The longest beat that this distance allows", beat_ticks * TICK_MS);
+        add_ms("safezone_worst_case_alert_seconds", "How long an alert can take at this distance if the leader is lost", standing.distance.worst_case_ms(beat_ticks));
+        families.encode(&mut encoder)
+    }
+}
+
+/// The values are names of rules and sites, or fixed words, none of which needs escaping.
+type Labels = Vec<(&'static str, String)>;
+
+/// Samples by the name of their metric. A name that ends in `_total` is a counter, and any other a gauge.
+#[derive(Default)]
+struct Families(BTreeMap<&'static str, Family>);
+
+struct Family {
+    help: &'static str,
+    samples: Vec<(Labels, f64)>,
+}
+
+impl Families {
+    fn add(&mut self, name: &'static str, help: &'static str, labels: Labels, value: Option<f64>) {
+        if let Some(value) = value {
+            self.0.entry(name).or_insert(Family { help, samples: Vec::new() }).samples.push((labels, value));
+        }
+    }
+
+    fn add_fleet(&mut self, replica: &Replica, vouched: &Vouched, now: Now) {
+        self.add(
+            "safezone_missing_sites",
+            "Sites that are missing",
+            Vec::new(),
+            Some(vouched.view.missing.len() as f64),
+        );
+        vouched.rules().for_each(|served| self.add_rule(&served, now));
+        for view in replica.site_views.of_term(vouched.view.term).iter().flat_map(|views| views.iter()) {
+            if let Some(member) = vouched.copy.stored.fleet.sites.get(view.site.index()) {
+                self.add_site(member, view, now);
+            }
+        }
+    }
+
+    fn add_rule(&mut self, served: &ServedRule, now: Now) {
+        let (status, exact, estimate) = (served.status(), served.live.exact, served.live.estimate);
+        let rule = ("rule", status.rule);
+        for state in [State::Safe, State::Firing, State::Uncertain] {
+            let labels = vec![rule.clone(), ("status", state.to_string())];
+            self.add(
+                "safezone_rule_status",
+                "1 for the status that a rule has",
+                labels,
+                Some(f64::from(state == status.status)),
+            );
+        }
+        if served.rule.is_grouped() {
+            let counts = served.group_counts();
+            for (state, count) in
+                [("firing", counts.firing), ("partial", counts.partial), ("pending", counts.pending)]
+            {
+                let labels = vec![rule.clone(), ("state", state.into())];
+                self.add(
+                    "safezone_rule_groups",
+                    "A rule's groups that fire, are across in part, or wait",
+                    labels,
+                    Some(count as f64),
+                );
+            }
+        }
+        let age_s = |tick: Tick| now.unix_ms.saturating_sub(tick.end_ms()) as f64 / 1000.0;
+        let exact_value = exact.map(|exact| exact.value);
+        let is_fresh = exact.is_some_and(|exact| now.tick().since(exact.tick) <= FRESH_TICKS);
+        let value = if is_fresh { exact_value } else { estimate };
+        let partial = status.partial;
+        let mut add = |name, help, value| self.add(name, help, vec![rule.clone()], value);
+        add("safezone_rule_value", "The exact value if it is fresh, and otherwise the estimate", value);
+        add("safezone_rule_estimate", "The value over each site's newest known sums", estimate);
+        add("safezone_rule_exact_value", "The value at the latest cut, however old", exact_value);
+        add("safezone_rule_exact_age_seconds", "How old that cut is", exact.map(|exact| age_s(exact.tick)));
+        add("safezone_rule_limit", "The limit", Some(served.rule.condition.limit.threshold()));
+        add(
+            "safezone_rule_pending",
+            "Whether it is waiting out its for",
+            Some(f64::from(status.pending_since_tick.is_some())),
+        );
+        add(
+            "safezone_rule_partial_across",
+            "Whether it would fire on the data at hand",
+            partial.map(|it| f64::from(it.across)),
+        );
+        add("safezone_rule_partial_value", "The value behind that finding", partial.and_then(|it| it.value));
+        add(
+            "safezone_rule_evidence_age_seconds",
+            "How long ago every present site was last checked",
+            Some(age_s(Tick(status.checked_through_tick))),
+        );
+    }
+
+    fn add_site(&mut self, member: &Member, view: &SiteView, now: Now) {
+        let in_maintenance = member.maintenance_at(now.unix_ms).is_some();
+        let input = view.input;
+        let mut add = |name, help, value| self.add(name, help, vec![("site", member.name.clone())], value);
+        add("safezone_fleet_site_present", "Whether statuses cover a site", Some(f64::from(view.present)));
+        add("safezone_fleet_site_maintenance", "Whether it may be away", Some(f64::from(in_maintenance)));
+        add(
+            "safezone_fleet_site_idle_seconds",
+            "How long it had gone without a record",
+            input.map(|it| it.idle_ticks as f64 * TICK_MS as f64 / 1000.0),
+        );
+        add(
+            "safezone_fleet_site_rejected_total",
+            "Its records that were malformed",
+            input.map(|it| it.rejected as f64),
+        );
+        add(
+            "safezone_fleet_site_late_total",
+            "Its records that were too old",
+            input.map(|it| it.late as f64),
+        );
+        add(
+            "safezone_fleet_site_unreadable_total",
+            "Its fields that were taken as absent",
+            input.map(|it| it.unreadable as f64),
+        );
+    }
+
+    fn encode(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        for (name, Family { help, samples }) in &self.0 {
+            let counter = name.strip_suffix("_total");
+            let kind = if counter.is_some() { MetricType::Counter } else { MetricType::Gauge };
+            let mut family = encoder.encode_descriptor(counter.unwrap_or(name), help, None, kind)?;
+            if let [(labels, value)] = &samples[..]
+                && labels.is_empty()
+            {
+                ConstGauge::new(*value).encode(family)?;
+                continue;
+            }
+            for (labels, value) in samples {
+                let sample = family.encode_family(labels)?;
+                match counter {
+                    Some(_) => ConstCounter::new(*value).encode(sample)?,
+                    None => ConstGauge::new(*value).encode(sample)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}

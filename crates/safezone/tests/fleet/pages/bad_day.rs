@@ -1,0 +1,135 @@
+//! What on-call receives when sites are away, input stops, or very many alerts fire together.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use safezone_lab::cluster::{Node, Spec, wait_until};
+use serde_json::Value;
+
+use super::PROMISE;
+use crate::harness::{BINARY, on_etcd};
+use crate::small_fleet::{SmallFleet, let_alertmanager_settle};
+
+const FIELDS: &str = "lease = '2s'\n[fields]\nx = { type = 'number' }\ncustomer = { type = 'string' }\n";
+
+/// Sites that a test leaves without records are not what it is about.
+const NO_IDLE_TICKETS: (&str, &str) = ("--input-stopped-after", "1h");
+
+fn rule(name: &str, limit: u32) -> String {
+    format!("[[rule]]\nname = '{name}'\nvalue = 'mean(x)'\nabove = {limit}\nuncertain_for = '1m'\n")
+}
+
+/// Each swing takes the mean to the other side of 10, and the first takes it above.
+async fn swing(fleet: &SmallFleet, nth: u32) -> Result<()> {
+    fleet.send(0, format!("{{\"x\": {}}}\n", 100 * (-3i64).pow(nth))).await
+}
+
+async fn three_sites_and_many_rules() -> Result<SmallFleet> {
+    let calm: String = (0..8).map(|nth| rule(&format!("calm-{nth}"), 1_000_000)).collect();
+    let config = format!("{FIELDS}{}{calm}", rule("high", 10)).replace("uncertain_for = '1m'", "");
+    let fleet =
+        SmallFleet::start(Spec::new(BINARY, config.replace("mean(x)", "sum(x)"), 3), &[NO_IDLE_TICKETS])
+            .await?;
+    fleet.until("/v1/rules/high", |status| status["status"] == "SAFE").await?;
+    Ok(fleet)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_a_site_down_throughout_two_incidents_page_twice_and_the_site_opens_one_ticket() -> Result<()> {
+    let mut fleet = three_sites_and_many_rules().await?;
+    fleet.cluster[Node::Site(2)].kill();
+    fleet.notifications("/tickets", 1).await?;
+    for nth in 0..3 {
+        swing(&fleet, nth).await?;
+        fleet.notifications("/on-call", nth as usize + 1).await?;
+    }
+    let_alertmanager_settle().await;
+
+    let incident = |status| format!("{status} SafezonePartialFinding high");
+    assert_eq!(fleet.notifications("/on-call", 3).await?, ["firing", "resolved", "firing"].map(incident));
+    assert_eq!(fleet.notifications("/tickets", 1).await?, ["firing SafezoneSiteMissing site-2"]);
+    fleet.cluster.restart(Node::Site(2)).await?;
+    assert_eq!(fleet.notifications("/tickets", 2).await?[1], "resolved SafezoneSiteMissing site-2");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_alert_that_cannot_resolve_while_a_site_is_down_does_not_mute_the_next_incident() -> Result<()> {
+    let mut fleet = three_sites_and_many_rules().await?;
+    swing(&fleet, 0).await?;
+    assert_eq!(fleet.notifications("/on-call", 1).await?, ["firing high high"]);
+    fleet.cluster[Node::Site(2)].kill();
+    fleet.notifications("/on-call", 2).await?;
+    for nth in 1..3 {
+        swing(&fleet, nth).await?;
+        fleet.notifications("/on-call", nth as usize + 2).await?;
+    }
+    let partial = |status| format!("{status} SafezonePartialFinding high");
+    assert_eq!(fleet.notifications("/on-call", 4).await?[1..], ["firing", "resolved", "firing"].map(partial));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_site_that_rejects_its_records_and_one_whose_shipper_died_each_open_a_ticket() -> Result<()> {
+    let config = format!("{FIELDS}{}", rule("high", 10));
+    let fleet = SmallFleet::start(Spec::new(BINARY, config, 3), &[("--input-stopped-after", "4s")]).await?;
+    let ship = async {
+        loop {
+            let _ = tokio::join!(fleet.send(0, "{\"x\": 1}\n"), fleet.send(1, "{\"x\": 1}\nnot JSON\n"));
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let tickets = tokio::select! { () = ship => unreachable!(), tickets = fleet.notifications("/tickets", 2) => tickets? };
+    let expected = ["firing SafezoneInputStopped site-2", "firing SafezoneRecordsRejected site-1"];
+    assert_eq!(BTreeSet::from_iter(tickets), expected.map(String::from).into());
+    fleet.until("/v1/sites/site-1", |site| site["input"]["rejected"].as_u64() > Some(0)).await?;
+    assert!(fleet.command(&["sites", "list"]).contains("rejected"));
+    Ok(())
+}
+
+/// The values of a label among the alerts that on-call, and the webhook, have been told are firing.
+fn paged(fleet: &SmallFleet, label: &str) -> [BTreeSet<String>; 2] {
+    let value = |alert: &Value| Some(alert["labels"][label].as_str()?.to_owned());
+    let (notifications, pages) = (fleet.received("/on-call"), fleet.received("/webhook"));
+    let alerts = notifications.iter().flat_map(|notification| notification["alerts"].as_array().unwrap());
+    [
+        alerts.filter(|alert| alert["status"] == "firing").filter_map(value).collect(),
+        pages
+            .iter()
+            .filter(|page| page["state"] == "firing")
+            .filter_map(|page| value(&page["alert"]))
+            .collect(),
+    ]
+}
+
+/// Waits for `count` alerts at both receivers, of which the first must have come within the promise.
+async fn all_are_paged(fleet: &SmallFleet, label: &str, count: usize, crossed: Instant) -> Result<()> {
+    let has_any = |path| fleet.received.lock().unwrap().iter().any(|(at, _)| at == path);
+    let first = async || (has_any("/on-call") && has_any("/webhook")).then_some(());
+    wait_until("both receivers have their first page", PROMISE.saturating_sub(crossed.elapsed()), first)
+        .await?;
+    println!("the first pages came after {:.2?}", crossed.elapsed());
+    for (nth, receiver) in ["Alertmanager's receiver", "the webhook"].into_iter().enumerate() {
+        let all = async || {
+            tokio::time::sleep(Duration::from_millis(250)).await;
+            (paged(fleet, label)[nth].len() == count).then_some(())
+        };
+        wait_until(&format!("{receiver} has every page"), Duration::from_secs(60), all).await?;
+        println!("{receiver} had all {count} after {:.2?}", crossed.elapsed());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_thousand_rules_with_long_annotations_fire_together_and_every_one_is_paged() -> Result<()> {
+    let wordy = |nth| {
+        format!("{}annotations = {{ description = '{}' }}\n", rule(&format!("r{nth}"), 10), "x".repeat(300))
+    };
+    let config = format!("{FIELDS}{}", (0..1000).map(wordy).collect::<String>()).replace("'2s'", "'10s'");
+    let fleet = SmallFleet::start(on_etcd(Spec::new(BINARY, config, 1)), &[NO_IDLE_TICKETS]).await?;
+    fleet.send(0, "{\"x\": 1}\n").await?;
+    fleet.until("/v1/rules/r999", |status| status["status"] == "SAFE").await?;
+    swing(&fleet, 0).await?;
+    all_are_paged(&fleet, "rule", 1000, Instant::now()).await
+}
