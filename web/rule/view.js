@@ -85,7 +85,7 @@ function Facts({ rule, changes, nowMs, leaseMs }) {
       <${Fact} name="Value" note=${reading && `${reading.kind}${reading.atMs ? `, at ${clock(reading.atMs)}` : ""}`}>
         <${Value} rule=${rule} />
       <//>
-      <${Fact} name="Fires" note=${current && (rule.mode === "paced" ? "sites send their sums" : "sites check it, in silence")}>
+      <${Fact} name="Fires" note=${current && (rule.mode === "pushing" ? "sites send their sums" : "sites check it, in silence")}>
         ${rule.condition}
       <//>
       <${Fact} name="In this status" note=${current ? `since ${moment(sinceMs)}` : rule.was && `was ${rule.was.toLowerCase()}`}>

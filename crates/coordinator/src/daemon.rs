@@ -26,7 +26,7 @@ use crate::metrics::{Metrics, Scrape};
 use crate::replica::Replica;
 use crate::store::{Etcd, Store};
 use crate::traffic_meter::TrafficMeter;
-use crate::{Options, chores};
+use crate::{Options, housekeeping};
 
 const THREADS_PER_RUNTIME: usize = 2;
 
@@ -101,7 +101,7 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     tokio::spawn(replica.site_views.clone().keep_fresh(replica.driver.clone()));
     tokio::spawn(charts.run(replica.clone()));
     tokio::spawn(traffic_meter.keep_reading(traffic.clone()));
-    tokio::spawn(chores::run(replica.clone(), seed));
+    tokio::spawn(housekeeping::run(replica.clone(), seed));
     runtimes.pages.spawn(notifier.run(Arc::new(replica.clone())));
     let protocol = Protocol { replica, mailbox, listener, security, traffic, site_urls, metrics };
     let driving = protocol.start(runtimes, shutdown.clone())?;
@@ -118,7 +118,7 @@ fn on<T>(runtime: &Handle, make: impl FnOnce() -> T) -> T {
 
 fn operations_of(replica: Replica, security: &Security, mut registry: Registry) -> axum::Router {
     registry.register_collector(Box::new(Scrape(replica.clone())));
-    let ready = move || replica.glance(|_| ()).ok_or_else(|| "no current word from a leader".to_owned());
+    let ready = move || replica.read_local(|_| ()).ok_or_else(|| "no read lease from a leader".to_owned());
     operations(security, Arc::new(registry), ready)
 }
 

@@ -6,10 +6,10 @@
 
 mod api;
 mod charts;
-mod chores;
 pub mod client;
 mod daemon;
 mod driver;
+mod housekeeping;
 pub mod json;
 mod links;
 mod membership;

@@ -8,11 +8,11 @@ use crate::replica::Replica;
 
 impl Source for Replica {
     fn leading(&self) -> Option<Term> {
-        self.glance(|vouched| (vouched.view.leader == self.id).then_some(vouched.view.term)).flatten()
+        self.read_local(|leased| (leased.view.leader == self.id).then_some(leased.view.term)).flatten()
     }
 
     fn is_following(&self) -> bool {
-        self.glance(|vouched| vouched.view.leader != self.id) == Some(true)
+        self.read_local(|leased| leased.view.leader != self.id) == Some(true)
     }
 
     async fn confirm(&self) {

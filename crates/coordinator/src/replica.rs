@@ -1,7 +1,7 @@
 //! What this coordinator can tell clients, and when it may.
 //!
-//! A stored status is only the last thing that was decided. Serving it takes two more things: the leader's
-//! unexpired word that it is still right, and proof that no other replica has served a later one.
+//! A stored status is only the last thing that was decided. Serving it takes two more things: an unexpired read
+//! lease, in which the leader says that it is still right, and proof that no other replica has served a later one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,14 +18,14 @@ use crate::refused_sites::RefusedSites;
 use crate::site_views::SiteViews;
 use crate::store::{LocalCopy, Store};
 
-/// How long a request waits for this replica to be able to vouch, before it gets a 503.
+/// How long a request waits for a read lease, before it gets a 503.
 const PATIENCE: Duration = Duration::from_millis(250);
 
 /// It waits this many round trips longer where coordinators are far apart. A linearizable read takes two, it may
 /// queue behind another, the copy may then have to catch up, and a lost packet is sent again.
 const PATIENCE_ROUND_TRIPS: u64 = 8;
 
-/// How long event streams outlive the leader's word. A failover within its budget ends none.
+/// How long event streams outlive the read lease. A failover within its budget ends none.
 const STREAM_GRACE: Duration = Duration::from_secs(2);
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
@@ -39,12 +39,12 @@ pub struct Replica {
     pub driver: Handle,
     pub refused_sites: RefusedSites,
     pub site_views: SiteViews,
-    /// Whether this replica could vouch at some time in the last [`STREAM_GRACE`].
+    /// Whether this replica had a read lease at some time in the last [`STREAM_GRACE`].
     pub in_touch: watch::Sender<bool>,
 }
 
-/// A copy of the store, and the leader's word that covers it.
-pub struct Vouched<'a> {
+/// A copy of the store, and the read lease that covers it.
+pub struct Leased<'a> {
     pub view: &'a View,
     pub copy: &'a LocalCopy,
 }
@@ -78,25 +78,25 @@ impl Replica {
         self.peers.get(usize::from(id.0)).map_or_else(|| format!("#{id}"), |peer| peer.name.clone())
     }
 
-    /// Reads what the leader's word covers at this instant. Another replica may know of later changes.
-    pub fn glance<T>(&self, read: impl FnOnce(&Vouched) -> T) -> Option<T> {
+    /// Reads what the read lease covers at this instant. Another replica may know of later changes.
+    pub fn read_local<T>(&self, read: impl FnOnce(&Leased) -> T) -> Option<T> {
         let view = self.driver.standing.borrow().view.clone()?;
         let copy = self.store.copy();
         let covered = copy.stored.term == view.term && copy.stored.epoch >= view.epoch;
-        (covered && now().unix_ms < view.until_unix_ms).then(|| read(&Vouched { view: &view, copy: &copy }))
+        (covered && now().unix_ms < view.until_unix_ms).then(|| read(&Leased { view: &view, copy: &copy }))
     }
 
     /// Reads what is no older than anything that any replica served before this call. Waits briefly for that,
     /// and for `read` to find what it wants.
-    pub async fn vouch<T>(&self, read: impl Fn(&Vouched) -> Option<T>) -> Result<T, ApiError> {
+    pub async fn read_linearizable<T>(&self, read: impl Fn(&Leased) -> Option<T>) -> Result<T, ApiError> {
         let deadline = Instant::now() + self.patience();
         self.confirm().await?;
         let (mut standing, mut copy) = (self.driver.standing.clone(), self.store.watch_copy());
         loop {
-            let why_not = match self.glance(&read) {
+            let why_not = match self.read_local(&read) {
                 Some(Some(answer)) => return Ok(answer),
                 Some(None) => "the leader has no status for this rule yet; ask again",
-                None => "this replica has no current word from a leader; ask again, or ask another",
+                None => "this replica has no read lease from a leader; ask again, or ask another",
             };
             let news = async {
                 tokio::select! {
@@ -125,15 +125,14 @@ impl Replica {
 
     /// Keeps `in_touch` right.
     pub async fn keep_in_touch(self) {
-        let mut last_vouched_ms = None;
+        let mut last_leased_ms = None;
         let mut checks = tokio::time::interval(CHECK_EVERY);
         checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
         loop {
             checks.tick().await;
             let now_ms = now().steady_ms;
-            last_vouched_ms = self.glance(|_| now_ms).or(last_vouched_ms);
-            let in_touch =
-                last_vouched_ms.is_some_and(|ms| Duration::from_millis(now_ms - ms) < STREAM_GRACE);
+            last_leased_ms = self.read_local(|_| now_ms).or(last_leased_ms);
+            let in_touch = last_leased_ms.is_some_and(|ms| Duration::from_millis(now_ms - ms) < STREAM_GRACE);
             self.in_touch.send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
         }
     }

@@ -8,7 +8,7 @@ use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
 use crate::render;
-use crate::replica::Vouched;
+use crate::replica::Leased;
 use crate::store::{LocalCopy, Published};
 
 /// A rule that has a status in the leader's term.
@@ -20,7 +20,7 @@ pub struct ServedRule<'a> {
     copy: &'a LocalCopy,
 }
 
-impl<'a> Vouched<'a> {
+impl<'a> Leased<'a> {
     /// One rule, if it has a status yet.
     pub fn rule(&self, rule: &'a Rule) -> Option<ServedRule<'a>> {
         self.serve(rule, self.view.rules.iter().find(|live| live.name == rule.name)?)

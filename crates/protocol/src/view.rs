@@ -28,7 +28,7 @@ pub enum Mode {
     /// Sites check a safe zone, and are silent.
     Zone,
     /// Sites send their sums unasked.
-    Paced,
+    Pushing,
 }
 
 /// An exact value.

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use utoipa::IntoParams;
 
 use super::{Api, Shared};
-use crate::replica::Vouched;
+use crate::replica::Leased;
 use crate::store::{Gone, LocalCopy, Published};
 use crate::{json, render};
 
@@ -41,13 +41,13 @@ pub struct EventsQuery {
 /// Each change of status, with its epoch as the event's id.
 ///
 /// Without `Last-Event-ID`, the stream begins with the current status of each rule, and of each group that is across
-/// or is one of site labels. It ends when this replica has been unable to vouch for 2 s.
+/// or is one of site labels. It ends when this replica has had no read lease for 2 s.
 #[utoipa::path(get, path = "/v1/events",
     params(EventsQuery, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch")),
     responses(
         (status = 200, content_type = "text/event-stream", body = json::RuleStatus),
         (status = 410, description = "Some change after that epoch is no longer retained"),
-        (status = 503, description = "This replica cannot vouch"),
+        (status = 503, description = "This replica has no read lease"),
     ),
 )]
 pub async fn stream(
@@ -57,7 +57,7 @@ pub async fn stream(
 ) -> Result<Response, ApiError> {
     let (backlog, cursor) = match last_event_id(&headers)? {
         Some(cursor) => (Vec::new(), resume(&api, cursor).await?),
-        None => api.replica.vouch(|vouched| Some(current(vouched))).await?,
+        None => api.replica.read_linearizable(|leased| Some(current(leased))).await?,
     };
     let stream = futures::stream::unfold(
         Stream::new(api, backlog, cursor, query.groups.unwrap_or(true)),
@@ -74,18 +74,18 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
     Ok(Some(Epoch(epoch.ok_or_else(|| ApiError::bad_request("Last-Event-ID must be an epoch"))?)))
 }
 
-fn current(vouched: &Vouched) -> (Vec<Arc<Published>>, Epoch) {
-    let of_this_term = vouched.copy.statuses.all().filter(|last| last.stamp.term == vouched.view.term);
+fn current(leased: &Leased) -> (Vec<Arc<Published>>, Epoch) {
+    let of_this_term = leased.copy.statuses.all().filter(|last| last.stamp.term == leased.view.term);
     let mut statuses: Vec<_> = of_this_term.cloned().collect();
     statuses.sort_by_key(|last| last.change.epoch);
-    (statuses, vouched.copy.stored.epoch)
+    (statuses, leased.copy.stored.epoch)
 }
 
 /// A client that lost the leader comes here in the middle of the failover, and should be here for its end.
 /// So a stream may resume whenever one that was already open would go on.
 async fn resume(api: &Api, cursor: Epoch) -> Result<Epoch, ApiError> {
     if !*api.replica.in_touch.borrow() {
-        api.replica.vouch(|_| Some(())).await?;
+        api.replica.read_linearizable(|_| Some(())).await?;
     }
     match api.replica.store.copy().history.after(cursor, usize::MAX) {
         Ok(_) => Ok(cursor),
@@ -134,7 +134,7 @@ impl Stream {
             let replica = &self.api.replica;
             let mut in_touch = replica.in_touch.subscribe();
             // The flag lags a little behind a replica that has just come back.
-            if !*in_touch.borrow() && replica.glance(|_| ()).is_none() {
+            if !*in_touch.borrow() && replica.read_local(|_| ()).is_none() {
                 return None;
             }
             tokio::select! {

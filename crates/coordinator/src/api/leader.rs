@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::{Answer, Api, Shared};
 use crate::json;
-use crate::replica::Vouched;
+use crate::replica::Leased;
 
 /// Marks a call that has been forwarded, so that two replicas that disagree do not pass it back and forth.
 const FORWARDED: &str = "safezone-forwarded";
@@ -34,12 +34,12 @@ const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 ))]
 pub async fn name(State(api): Shared) -> Answer<json::Leader> {
     let replica = &api.replica;
-    let leader = |vouched: &Vouched| {
-        Some(json::Leader { name: replica.name_of(vouched.view.leader), term: vouched.view.term.0 })
+    let leader = |leased: &Leased| {
+        Some(json::Leader { name: replica.name_of(leased.view.leader), term: leased.view.term.0 })
     };
-    match replica.glance(leader).flatten() {
+    match replica.read_local(leader).flatten() {
         Some(leader) => Ok(Json(leader)),
-        None => replica.vouch(leader).await.map(Json),
+        None => replica.read_linearizable(leader).await.map(Json),
     }
 }
 

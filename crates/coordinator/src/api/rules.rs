@@ -14,7 +14,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{Answer, Api, Shared};
-use crate::replica::Vouched;
+use crate::replica::Leased;
 use crate::served_rule::ServedRule;
 use crate::{json, render};
 
@@ -25,12 +25,12 @@ const SPARKLINE_POINTS: usize = 40;
 
 /// Every running rule, with its definition and its status.
 #[utoipa::path(get, path = "/v1/rules", operation_id = "list_rules", responses(
-    (status = 200, body = json::Rules), (status = 503, description = "This replica cannot vouch"),
+    (status = 200, body = json::Rules), (status = 503, description = "This replica has no read lease"),
 ))]
 pub async fn list(State(api): Shared) -> Answer<json::Rules> {
-    let list = |vouched: &Vouched| {
-        let running = &vouched.copy.stored.rules;
-        let served: HashMap<_, _> = vouched.rules().map(|served| (&served.rule.name, served)).collect();
+    let list = |leased: &Leased| {
+        let running = &leased.copy.stored.rules;
+        let served: HashMap<_, _> = leased.rules().map(|served| (&served.rule.name, served)).collect();
         Some(json::Rules {
             version: running.version,
             lease_ms: running.set.lease_ms(),
@@ -38,14 +38,14 @@ pub async fn list(State(api): Shared) -> Answer<json::Rules> {
             rules: running.set.rules().iter().map(|rule| describe(rule, served.get(&rule.name))).collect(),
         })
     };
-    api.replica.vouch(list).await.map(Json)
+    api.replica.read_linearizable(list).await.map(Json)
 }
 
 /// One rule's status.
 #[utoipa::path(get, path = "/v1/rules/{name}", params(("name" = String, Path)), responses(
     (status = 200, body = json::RuleStatus),
     (status = 404, description = "No such rule is running"),
-    (status = 503, description = "This replica cannot vouch"),
+    (status = 503, description = "This replica has no read lease"),
 ))]
 pub async fn status(State(api): Shared, Path(name): Path<String>) -> Answer<json::RuleStatus> {
     api.read_rule(&name, |served| Ok(served.status())).await
@@ -104,7 +104,7 @@ pub struct HistoryQuery {
 
 /// A rule's retained changes, newest first. The rule need not be running any more.
 #[utoipa::path(get, path = "/v1/rules/{name}/history", params(("name" = String, Path), HistoryQuery), responses(
-    (status = 200, body = Vec<json::RuleStatus>), (status = 503, description = "This replica cannot vouch"),
+    (status = 200, body = Vec<json::RuleStatus>), (status = 503, description = "This replica has no read lease"),
 ))]
 pub async fn history(
     State(api): Shared,
@@ -124,11 +124,11 @@ impl Api {
         name: &str,
         read: impl Fn(&ServedRule) -> Result<T, ApiError>,
     ) -> Answer<T> {
-        let answer = |vouched: &Vouched| match find(&vouched.copy.stored, name) {
-            Ok(rule) => vouched.rule(rule).as_ref().map(&read),
+        let answer = |leased: &Leased| match find(&leased.copy.stored, name) {
+            Ok(rule) => leased.rule(rule).as_ref().map(&read),
             Err(unknown) => Some(Err(unknown)),
         };
-        self.replica.vouch(answer).await?.map(Json)
+        self.replica.read_linearizable(answer).await?.map(Json)
     }
 
     /// The latest retained changes that are wanted, newest first.
@@ -138,11 +138,11 @@ impl Api {
         is_wanted: impl Fn(&Change) -> bool,
     ) -> Result<Vec<json::RuleStatus>, ApiError> {
         let limit = limit.unwrap_or(HISTORY_DEFAULT).min(HISTORY_MAX);
-        let select = |vouched: &Vouched| {
-            let wanted = vouched.copy.newest_first().filter(|past| is_wanted(&past.change));
-            Some((wanted.take(limit).cloned().collect::<Vec<_>>(), vouched.copy.stored.fleet.clone()))
+        let select = |leased: &Leased| {
+            let wanted = leased.copy.newest_first().filter(|past| is_wanted(&past.change));
+            Some((wanted.take(limit).cloned().collect::<Vec<_>>(), leased.copy.stored.fleet.clone()))
         };
-        let (changes, fleet) = self.replica.vouch(select).await?;
+        let (changes, fleet) = self.replica.read_linearizable(select).await?;
         Ok(changes.iter().map(|past| render::change(&past.change, &fleet)).collect())
     }
 }
@@ -176,7 +176,7 @@ fn describe(rule: &Rule, served: Option<&ServedRule>) -> json::Rule {
         groups: served.filter(|_| rule.is_grouped()).map(ServedRule::group_counts),
         mode: live.map(|live| match live.mode {
             Mode::Zone => json::Mode::Zone,
-            Mode::Paced => json::Mode::Paced,
+            Mode::Pushing => json::Mode::Pushing,
         }),
         exact: live.and_then(|live| live.exact).map(render::point),
         estimate: live.and_then(|live| live.estimate),

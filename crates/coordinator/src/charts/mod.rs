@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::line::{DAY, Line, MINUTE};
 use self::saved::{HOURS, MINUTES};
 use crate::json::Series;
-use crate::replica::{Replica, Vouched};
+use crate::replica::{Leased, Replica};
 use crate::store::Store;
 
 /// An exact value this recent is as good as a new one, and better than any estimate.
@@ -71,7 +71,7 @@ impl Charts {
         loop {
             sleep(Duration::from_millis(TICK_MS)).await;
             let tick = now().tick();
-            if replica.glance(|vouched| self.sample(vouched, tick)).is_some()
+            if replica.read_local(|leased| self.sample(leased, tick)).is_some()
                 && sampled.replace(Instant::now()).is_some_and(|last| last.elapsed() > GAP_WORTH_LOADING)
             {
                 self.is_loaded.send_replace(false);
@@ -83,12 +83,12 @@ impl Charts {
         }
     }
 
-    fn sample(&self, vouched: &Vouched, tick: Tick) {
+    fn sample(&self, leased: &Leased, tick: Tick) {
         let running: HashSet<_> =
-            vouched.copy.stored.rules.set.rules().iter().map(|rule| rule.fingerprint).collect();
+            leased.copy.stored.rules.set.rules().iter().map(|rule| rule.fingerprint).collect();
         self.lines.send_modify(|lines| {
             lines.retain(|fingerprint, _| running.contains(fingerprint));
-            for served in vouched.rules() {
+            for served in leased.rules() {
                 lines.entry(served.rule.fingerprint).or_default().sample(served.live, tick);
             }
         });
@@ -121,7 +121,7 @@ impl Charts {
         loop {
             sleep(SAVE_EVERY).await;
             let leading =
-                replica.glance(|vouched| (vouched.view.leader == replica.id).then_some(vouched.view.term));
+                replica.read_local(|leased| (leased.view.leader == replica.id).then_some(leased.view.term));
             let Some(term) = leading.flatten().filter(|_| *self.is_loaded.borrow()) else {
                 (minutes_saved, hours_saved) = (None, None);
                 continue;

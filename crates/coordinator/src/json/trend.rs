@@ -80,7 +80,7 @@ pub enum Mode {
     /// Sites check a safe zone, and are silent.
     Zone,
     /// Sites send their sums unasked.
-    Paced,
+    Pushing,
 }
 
 /// A value at a tick.

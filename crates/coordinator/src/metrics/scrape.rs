@@ -18,7 +18,7 @@ use safezone_protocol::{Now, SiteView, TICK_MS, Tick};
 
 use crate::charts::FRESH_TICKS;
 use crate::json::State;
-use crate::replica::{Replica, Vouched};
+use crate::replica::{Leased, Replica};
 use crate::served_rule::ServedRule;
 
 pub struct Scrape(pub Replica);
@@ -32,15 +32,11 @@ impl fmt::Debug for Scrape {
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let (Self(replica), mut families) = (self, Families::default());
-        let is_serving = replica.glance(|vouched| families.add_fleet(replica, vouched, now())).is_some();
+        let is_serving = replica.read_local(|leased| families.add_fleet(replica, leased, now())).is_some();
         let (stored, leads) = (replica.store.stored(), replica.leader() == Some(replica.id));
         let mut add = |name, help, value| families.add(name, help, Vec::new(), Some(value));
         add("safezone_leader", "Whether this coordinator leads", f64::from(leads));
-        add(
-            "safezone_vouching",
-            "Whether it has a read lease, and so serves statuses",
-            f64::from(is_serving),
-        );
+        add("safezone_serving", "Whether it has a read lease, and so serves statuses", f64::from(is_serving));
         add("safezone_term", "The last term in its copy of the store", stored.term.0 as f64);
         add("safezone_epoch", "The last epoch in its copy of the store", stored.epoch.0 as f64);
         add("safezone_rules_version", "The version of the running rules", stored.rules.version as f64);
@@ -48,9 +44,17 @@ impl Collector for Scrape {
         let standing = replica.driver.standing.borrow().clone();
         let beat_ticks = standing.distance.beat_ticks();
         let mut add_ms = |name, help, ms| add(name, help, Duration::from_millis(ms).as_secs_f64());
-        add_ms("safezone_coordinator_round_trip_seconds", "The longest round trip between two coordinators", standing.round_trip_ms);
+        add_ms(
+            "safezone_coordinator_round_trip_seconds",
+            "The longest round trip between two coordinators",
+            standing.round_trip_ms,
+        );
         add_ms("safezone_beat_seconds", "The longest beat that this distance allows", beat_ticks * TICK_MS);
-        add_ms("safezone_worst_case_alert_seconds", "How long an alert can take at this distance if the leader is lost", standing.distance.worst_case_ms(beat_ticks));
+        add_ms(
+            "safezone_worst_case_alert_seconds",
+            "How long an alert can take at this distance if the leader is lost",
+            standing.distance.worst_case_ms(beat_ticks),
+        );
         families.encode(&mut encoder)
     }
 }
@@ -74,16 +78,16 @@ impl Families {
         }
     }
 
-    fn add_fleet(&mut self, replica: &Replica, vouched: &Vouched, now: Now) {
+    fn add_fleet(&mut self, replica: &Replica, leased: &Leased, now: Now) {
         self.add(
             "safezone_missing_sites",
             "Sites that are missing",
             Vec::new(),
-            Some(vouched.view.missing.len() as f64),
+            Some(leased.view.missing.len() as f64),
         );
-        vouched.rules().for_each(|served| self.add_rule(&served, now));
-        for view in replica.site_views.of_term(vouched.view.term).iter().flat_map(|views| views.iter()) {
-            if let Some(member) = vouched.copy.stored.fleet.sites.get(view.site.index()) {
+        leased.rules().for_each(|served| self.add_rule(&served, now));
+        for view in replica.site_views.of_term(leased.view.term).iter().flat_map(|views| views.iter()) {
+            if let Some(member) = leased.copy.stored.fleet.sites.get(view.site.index()) {
                 self.add_site(member, view, now);
             }
         }

@@ -74,7 +74,7 @@ impl Store {
         self.copy.whole.borrow()
     }
 
-    /// The copy, with word of each record.
+    /// The copy, with notice of each new record.
     pub fn watch_copy(&self) -> watch::Receiver<LocalCopy> {
         self.copy.whole.subscribe()
     }
@@ -84,7 +84,7 @@ impl Store {
         self.copy.stored.borrow().clone()
     }
 
-    /// The same, with word of each record.
+    /// The same, with notice of each new record.
     pub fn watch_stored(&self) -> watch::Receiver<Stored> {
         self.copy.stored.subscribe()
     }

@@ -92,6 +92,6 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
             .cloned(),
         exact: cut.and_then(|cut| Some(Point { tick: cut.tick, value: cut.value.ok()? })),
         estimate: only.and_then(|only| only.tuner.estimate()),
-        mode: if has_floors { Mode::Zone } else { Mode::Paced },
+        mode: if has_floors { Mode::Zone } else { Mode::Pushing },
     })
 }

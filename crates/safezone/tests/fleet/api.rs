@@ -15,6 +15,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const CONFIG: &str = "window = '10m'\nlease = '2s'\n[fields]\nx = { type = 'number' }\n\
                       [[rule]]\nname = 'high'\nvalue = 'mean(x)'\nabove = 10\n";
 
+const BY_REGION: &str = "[[rule]]\nname = 'regions'\nvalue = 'mean(x)'\nabove = 10\nby = ['site.region']\n";
+
 async fn send(cluster: &Cluster, site: Node, x: i64) {
     let request = cluster.http().post(format!("{}/v1/records", cluster.url(site)));
     let request = request.header("content-type", "application/x-ndjson").body(format!("{{\"x\": {x}}}\n"));
@@ -81,10 +83,17 @@ async fn every_replica_serves_every_call() {
 
 #[tokio::test]
 async fn every_path_in_the_openapi_document_is_served() {
-    let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await.unwrap();
+    let cluster = Cluster::start(Spec::new(BINARY, format!("{CONFIG}{BY_REGION}"), 1)).await.unwrap();
     let epoch = swing(&cluster, 1).await.epoch.to_string();
     let document = cluster.get(Node::Coordinator(0), "/openapi.json").await.unwrap();
     for (path, methods) in document["paths"].as_object().unwrap() {
+        let path = match path.split_once("{name}") {
+            Some(("/v1/sites/", _)) => "/v1/sites/site-0".into(),
+            Some((_, rest)) if rest.starts_with("/group") => {
+                format!("/v1/rules/regions{rest}?site.region=eu")
+            }
+            _ => path.clone(),
+        };
         let path = path.replace("{name}", "high").replace("{version}", "1").replace("{epoch}", &epoch);
         let expected = if methods.get("get").is_some() { 200 } else { 405 };
         assert_eq!(code(&cluster, &path, "").await, expected, "{path}");

@@ -184,6 +184,25 @@ async fn a_renewal_brings_a_new_certificate_and_new_tokens_without_a_restart() -
 }
 
 #[tokio::test]
+async fn a_change_records_the_name_of_the_token_that_made_it() -> Result<()> {
+    let fleet = Secured::start(1).await?;
+    fs::write(fleet.pki.join("admin-alice.token"), "a-new-token-of-more-than-32-characters")?;
+    fleet.certs(&["renew", "--all"]);
+    let request = ["-X", "PUT", "--data-binary", &CONFIG.replace("above = 100", "above = 200")];
+    let apply = async || {
+        (fleet.curl(COORDINATOR, "/v1/config", Some("admin-alice.token"), &request).0 == 200).then_some(())
+    };
+    wait_until("the new token works", PATIENCE, apply).await?;
+    let edits: Value =
+        serde_json::from_str(&fleet.curl(COORDINATOR, "/v1/edits", Some("read.token"), &[]).1)?;
+    assert_eq!(
+        [&edits[0]["author"]["token"], &edits[0]["summary"]],
+        ["admin-alice", "changed the rule slow"]
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn each_call_needs_the_token_of_its_scope() -> Result<()> {
     let fleet = Secured::start(1).await?;
     let tokens = [None, INGEST, Some("nodes/site-1/ingest.token"), Some("read.token"), Some("admin.token")];
