@@ -4,6 +4,7 @@ Every parser of outside bytes has a target in `fuzz/`. `fuzz/run.sh [SECONDS [TA
 libFuzzer on the stable compiler and with overflow checks on.
 
 A panic is not the only failure. A decoded batch must be whole and within its limits. The two JSON readers must agree.
+A line of an access log that is rewritten must give exactly one record.
 A configuration's mistakes must render, or its rules must sum extreme records and derive their zones. A wire message must
 come unchanged through a second link. The log's target frames the fuzzer's payloads itself, since a fuzzer would never
 get past the checksum.
@@ -12,10 +13,11 @@ Each target's last run: ten minutes on one core of a busy machine. **None failed
 
 | Target | Commit | Inputs | Edges covered |
 |---|---|---|---|
-| `arrow` | the decoder of 2bab0b6 | 45.8 million | 2056 |
-| `otlp` | the decoder of 2bab0b6 | 44.2 million | 2079 |
+| `arrow` | 61a9cfd | 27.8 million | 1983 |
+| `otlp` | 61a9cfd | 27.7 million | 2196 |
+| `log_format` | 61a9cfd | 6.1 million | 3270 |
 | `gzip` | the decoder of 2bab0b6 | 20.0 million | 861 |
-| `json` | 20e7e15 | 11.1 million | 1787 |
+| `json` | 61a9cfd | 9.3 million | 1901 |
 | `expression` | 20e7e15 | 2.6 million | 9457 |
 | `config` | b427bb3 | 7.1 million | 9295 |
 | `log` | 097f4e5 | 46.9 million | 870 |

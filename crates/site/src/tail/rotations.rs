@@ -26,13 +26,19 @@ pub fn list(log: &Path, since: SystemTime) -> io::Result<Vec<Rotation>> {
         if !is_rotation(&entry.file_name(), log) {
             continue;
         }
-        let Some(source) = Source::open(&entry.path())? else { continue };
-        let metadata = source.metadata()?;
+        // One that has just been renamed, or that this user may not read, must not stop the log itself from being sent.
+        let Ok(metadata) = fs::metadata(entry.path()) else { continue };
         let modified = metadata.modified()?;
-        if metadata.is_file() && modified >= since {
-            let (first_line, is_compressed) = (FirstLine::of(&source)?, source.is_compressed()?);
-            found.push((Reverse(metadata.len()), Rotation { source, first_line, modified, is_compressed }));
+        if !metadata.is_file() || modified < since {
+            continue;
         }
+        let source = match Source::open(&entry.path()) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => None,
+            opened => opened?,
+        };
+        let Some(source) = source else { continue };
+        let (first_line, is_compressed) = (FirstLine::of(&source)?, source.is_compressed()?);
+        found.push((Reverse(metadata.len()), Rotation { source, first_line, modified, is_compressed }));
     }
     found.sort_by_key(|(length, rotation)| (rotation.is_compressed, *length));
     Ok(found.into_iter().map(|(_, rotation)| rotation).collect())
