@@ -54,7 +54,7 @@ impl Coordinator {
             leader: None,
             lease: None,
             link_probes: LinkProbes::new(now),
-            screen: Screen::default(),
+            screen: Screen::new(now),
             clock: CoordinatorClock::new(now),
             adviser: None,
         }

@@ -68,6 +68,8 @@ pub struct SiteView {
     pub site: SiteId,
     /// Whether cuts and proofs cover it.
     pub present: bool,
+    /// Whether a second process with its name has been running lately.
+    pub duplicate: bool,
     /// The time since its last valid message, if this leader has had one.
     pub silent_ms: Option<u64>,
     /// How far its last message's tick was behind the leader's clock; negative if ahead.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
+use safezone_rules::{Rule, RuleSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,6 +17,20 @@ pub const VERSION: u16 = 2;
 
 /// The most numbers that one link remembers. It then starts afresh, at both ends alike.
 const MAX_REMEMBERED: usize = 1 << 16;
+
+/// The most bytes that an honest site's message can take under these rules, with room to spare.
+pub fn max_report_bytes(rules: &RuleSet) -> usize {
+    /// The longest encoding of one sum, and of all else in a sample.
+    const SUM_BYTES: usize = 19;
+    const SAMPLE_BYTES: usize = 128;
+    /// A report holds one rule's sums for at most this many ticks.
+    const TICKS: usize = 16;
+    /// A keyed rule speaks only of its exceptions, which take about a megabyte at worst.
+    const KEYED_BYTES: usize = 4 << 20;
+    let plain = |rule: &Rule| TICKS * (SAMPLE_BYTES + SUM_BYTES * rule.condition.dims());
+    let bytes = rules.rules().iter().map(|rule| if rule.is_keyed() { KEYED_BYTES } else { plain(rule) });
+    bytes.fold(64 << 10, usize::saturating_add)
+}
 
 /// Bytes that are not a message. The link must be closed.
 #[derive(Debug, thiserror::Error)]

@@ -1,15 +1,16 @@
 //! Where a site gets the fleet's time when it starts, and what it does if it had to guess and guessed wrong.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
-use safezone_net::link::{Dialer, Link};
+use safezone_net::link::{Dialer, Link, LinkError};
 use safezone_net::machine_now;
 use safezone_protocol::clock::{ASK_AGAIN_MS, ASK_FOR_MS, Clock, SiteClock};
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::{CoordinatorId, Now, Tick};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::ledger::horizon::AHEAD_TICKS;
 use crate::shared::Core;
@@ -32,7 +33,14 @@ pub async fn find_time(state_file: &Path, dialers: Vec<Dialer>) -> std::io::Resu
     }
     let coordinators = (0..).map(CoordinatorId).zip(dialers);
     let mut questions: JoinSet<_> = coordinators.map(|(id, dialer)| ask(id, dialer, guess)).collect();
-    let Ok(Some(Ok(clock))) = timeout(Duration::from_millis(ASK_FOR_MS), questions.join_next()).await else {
+    let first_answer = async {
+        loop {
+            if let Ok(Some(clock)) = questions.join_next().await? {
+                return Some(clock);
+            }
+        }
+    };
+    let Ok(Some(clock)) = timeout(Duration::from_millis(ASK_FOR_MS), first_answer).await else {
         tracing::warn!("no coordinator has confirmed the time, so this site goes by its own until one does");
         return Ok(SiteClock::guess(guess));
     };
@@ -57,30 +65,42 @@ pub fn guess(state: &State, machine: Now) -> (Clock, bool) {
     (Clock::from_wall(Now { unix_ms, ..machine }), false)
 }
 
-/// Asks one coordinator until it has confirmed the guess or corrected it.
-async fn ask(coordinator: CoordinatorId, mut dialer: Dialer, guess: Clock) -> SiteClock {
-    let mut clock = SiteClock::guess(guess);
-    while !clock.is_confirmed() {
-        let link: Link<FromSite, ToSite> = dialer.connect().await;
-        let (mut sender, mut receiver) = link.split();
-        let mut to_send = Some(clock.ask(machine_now()));
-        while !clock.is_confirmed() {
-            if let Some(message) = to_send.take()
-                && sender.send(&message).await.is_err()
-            {
-                break;
-            }
-            to_send = match timeout(Duration::from_millis(ASK_AGAIN_MS), receiver.recv()).await {
-                Ok(Ok(message)) => clock.handle_message(machine_now(), coordinator, &message),
-                Ok(Err(_)) => break,
-                Err(_) => Some(clock.ask(machine_now())),
-            };
+/// Asks one coordinator until it has confirmed the guess or corrected it. Gives nothing if it turns the site away.
+async fn ask(coordinator: CoordinatorId, dialer: Dialer, guess: Clock) -> Option<SiteClock> {
+    let pause = Duration::from_millis(ASK_AGAIN_MS);
+    let link: Link<FromSite, ToSite> = loop {
+        match dialer.try_connect().await {
+            Ok(link) => break link,
+            Err(LinkError::Refused(_)) => return None,
+            Err(LinkError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => return None,
+            Err(_) => sleep(pause).await,
         }
+    };
+    let ((mut sender, mut receiver), mut clock) = (link.split(), SiteClock::guess(guess));
+    let mut to_send = Some(clock.ask(machine_now()));
+    while !clock.is_confirmed() {
+        if let Some(message) = to_send {
+            sender.send(&message).await.ok()?;
+        }
+        to_send = match timeout(pause, receiver.recv()).await {
+            Ok(message) => clock.handle_message(machine_now(), coordinator, &message.ok()?),
+            Err(_) => Some(clock.ask(machine_now())),
+        };
     }
-    clock
+    Some(clock)
 }
 
 impl Core {
+    /// Whether this ledger has stamped a batch.
+    pub fn has_stamped(&self) -> bool {
+        self.ledger.position() > self.start.position
+    }
+
+    /// Whether the time is still a guess that could be taken back at no cost.
+    pub fn may_rewind(&self) -> bool {
+        !self.clock.is_confirmed() && !self.has_stamped()
+    }
+
     /// Shows a coordinator's message to the clock. Gives the answer to send, and the tick through which input now
     /// counts as lost, which the caller must save.
     pub fn correct_clock(
@@ -100,8 +120,7 @@ impl Core {
                 "this site's time was not the fleet's, and has been put right"
             );
         }
-        let has_stamped = self.ledger.position() > self.boot_position;
-        let lost_through = (was_guess && has_stamped && step_ms > HARMLESS_STEP_MS).then_some(now.tick());
+        let lost_through = (was_guess && self.has_stamped() && step_ms > HARMLESS_STEP_MS).then_some(now.tick());
         lost_through.into_iter().for_each(|tick| self.ledger.window().note_loss(tick));
         (answer, lost_through)
     }

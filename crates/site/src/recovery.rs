@@ -14,7 +14,7 @@ use crate::keys::{Keys, Receipt};
 use crate::ledger::Ledger;
 use crate::log::format::{Contents, Group, Header, Tail};
 use crate::log::{Catalog, Place, Segment, columns};
-use crate::shared::{Core, Machine};
+use crate::shared::{Core, Machine, Start};
 use crate::state::{self, State, StateFile};
 use crate::window::{Pane, Window};
 
@@ -86,8 +86,8 @@ pub fn recover(
         term: state.term,
         rules: Arc::clone(ledger.rules(now)),
     });
-    let boot_position = ledger.position();
-    Ok(Recovered { core: Core { machine, ledger, clock, boot_position, boot }, keys, catalog, unread })
+    let start = Start { sealed, position: ledger.position() };
+    Ok(Recovered { core: Core { machine, ledger, clock, start, boot }, keys, catalog, unread })
 }
 
 /// The last tick that an earlier process can have sealed.

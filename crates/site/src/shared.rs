@@ -49,10 +49,17 @@ pub struct Core {
     pub machine: Machine,
     pub ledger: Ledger,
     pub clock: SiteClock,
-    /// The last position that the log held when the ledger was made.
-    pub boot_position: u64,
+    pub start: Start,
     /// Set whenever the ledger is a new one. The uplink takes it, and starts the protocol afresh.
     pub boot: Option<Boot>,
+}
+
+/// Where the ledger stood when it was recovered.
+#[derive(Clone, Copy, Debug)]
+pub struct Start {
+    /// The last tick that an earlier process can have sealed.
+    pub sealed: Tick,
+    pub position: u64,
 }
 
 impl Core {

@@ -133,8 +133,9 @@ impl Uplink {
             Event::Message(message) => {
                 let (answer, lost_through) = lock(&self.shared.core).correct_clock(from, &message);
                 outbox.take_if(|link| answer.is_some_and(|answer| link.try_send(answer).is_err()));
-                if lost_through.is_some() {
-                    self.shared.inbox.ask(|wishes| wishes.lost_through = lost_through);
+                if matches!(message, ToSite::Clock(_)) {
+                    // This also wakes the writer, which may have a wrong guess to undo.
+                    self.shared.inbox.ask(|wishes| wishes.lost_through = wishes.lost_through.max(lost_through));
                 }
                 self.site.handle_message(now, from, message);
             }

@@ -65,6 +65,7 @@ impl Api {
                 name: member.name.clone(),
                 url: urls.get(&view.site).cloned(),
                 present: view.present,
+                duplicate: view.duplicate,
                 silent_ms: view.silent_ms,
                 lag_ms: view.lag_ms,
                 via: view.via.map(|standby| self.replica.name_of(standby)),

@@ -36,6 +36,9 @@ pub struct Site {
     pub url: Option<String>,
     /// Whether cuts and proofs cover it.
     pub present: bool,
+    /// Whether a second process with its name has been running lately.
+    #[serde(default)]
+    pub duplicate: bool,
     /// The time since its last valid message, if this leader has had one.
     pub silent_ms: Option<u64>,
     /// How far its last message's tick was behind the leader's clock; negative if ahead.

@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
+use super::allowance::{Allowance, SizeLimit};
 use super::{LinkId, SiteUrls, peers, site};
 use crate::driver::Input;
 use crate::refused_sites::RefusedSites;
@@ -28,6 +29,8 @@ pub struct Acceptor {
     fleet: Arc<Fleet>,
     site_ids: HashMap<String, SiteId>,
     links_made: u64,
+    size_limit: SizeLimit,
+    allowances: HashMap<SiteId, Allowance>,
 }
 
 impl Acceptor {
@@ -46,12 +49,26 @@ impl Acceptor {
             fleet,
             site_ids,
             links_made: 0,
+            size_limit: SizeLimit::default(),
+            allowances: HashMap::new(),
         }
     }
 
     pub async fn run(mut self, mut listener: Listener) {
+        let mut stored = self.store.watch_stored();
+        let mut rules = stored.borrow_and_update().rules.set.clone();
+        self.size_limit.allow_for(&rules);
         loop {
-            let incoming = listener.accept().await;
+            let incoming = tokio::select! {
+                incoming = listener.accept() => incoming,
+                Ok(()) = stored.changed() => {
+                    let old = std::mem::replace(&mut rules, stored.borrow_and_update().rules.set.clone());
+                    if !Arc::ptr_eq(&old, &rules) {
+                        self.size_limit.allow_for(&rules);
+                    }
+                    continue;
+                }
+            };
             match incoming.hello.role {
                 Role::Site => self.greet_site(incoming),
                 Role::Peer => self.greet_peer(incoming),
@@ -71,7 +88,8 @@ impl Acceptor {
             self.urls.lock().expect("nothing panics with the URLs locked").insert(site, url.clone());
         }
         self.links_made += 1;
-        tokio::spawn(site::serve(incoming, site, LinkId(self.links_made), self.inputs.clone()));
+        let allowance = self.allowances.entry(site).or_insert_with(|| Allowance::new(self.size_limit.clone()));
+        tokio::spawn(site::serve(incoming, site, LinkId(self.links_made), allowance.clone(), self.inputs.clone()));
     }
 
     fn greet_peer(&mut self, incoming: Incoming) {

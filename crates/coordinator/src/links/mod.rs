@@ -1,6 +1,7 @@
 //! The links to sites and to other coordinators.
 
 mod accept;
+mod allowance;
 mod peers;
 mod site;
 

@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use safezone_net::link::Incoming;
+use safezone_net::link::{Incoming, Link, LinkError};
 use safezone_protocol::SiteId;
-use safezone_protocol::message::ToSite;
+use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::store::Fleet;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::allowance::Allowance;
 use crate::driver::Input;
 
 /// A site that is this far behind gains nothing from the backlog. A new link starts it afresh.
@@ -43,16 +44,50 @@ impl SiteLink {
 }
 
 /// Admits a site, and carries its messages until either end closes the link.
-pub async fn serve(incoming: Incoming, site: SiteId, id: LinkId, inputs: mpsc::Sender<Input>) {
-    let (outbox, mut queued) = mpsc::channel(OUTBOX_MAX);
+pub async fn serve(incoming: Incoming, site: SiteId, id: LinkId, allowance: Allowance, inputs: mpsc::Sender<Input>) {
+    allowance.wait().await;
+    allowance.charge(allowance.max_bytes());
+    let (outbox, queued) = mpsc::channel(OUTBOX_MAX);
     let closed = CancellationToken::new();
     let name = incoming.hello.name.clone();
     let Ok(link) = incoming.admit().await else { return };
     let handle = SiteLink { id, name, outbox, _open: closed.clone().drop_guard() };
     let _ = inputs.send(Input::LinkUp(site, handle)).await;
-    let running = link.run(&mut queued, &inputs, |message| Input::Site(site, id, message));
+    let running = carry(link, queued, &allowance, &inputs, |message| Input::Site(site, id, message));
     if let Some(error) = closed.run_until_cancelled(running).await {
         let _ = inputs.send(Input::LinkDown(site, id)).await;
         tracing::debug!(%site, %error, "a link ended");
     }
+}
+
+/// Sends what is `queued`, and puts what arrives into `inputs`, no faster than the site's allowance.
+async fn carry(
+    link: Link<ToSite, FromSite>,
+    mut queued: mpsc::Receiver<ToSite>,
+    allowance: &Allowance,
+    inputs: &mpsc::Sender<Input>,
+    input: impl Fn(FromSite) -> Input,
+) -> LinkError {
+    let (mut sender, mut receiver) = link.split();
+    let sending = async {
+        while let Some(message) = queued.recv().await {
+            sender.send(&message).await?;
+        }
+        Ok(())
+    };
+    let receiving = async {
+        loop {
+            let (message, bytes) = receiver.recv_within(|| allowance.max_bytes()).await?;
+            allowance.charge(bytes);
+            if inputs.send(input(message)).await.is_err() {
+                return Ok(());
+            }
+            allowance.wait().await;
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = sending => outcome,
+        outcome = receiving => outcome,
+    };
+    outcome.err().unwrap_or(LinkError::Closed)
 }

@@ -79,12 +79,18 @@ pub struct Receiver<M> {
 impl<M: Message> Receiver<M> {
     /// The next message. Cancelling this loses nothing. After an error, the link must be dropped.
     pub async fn recv(&mut self) -> Result<M, LinkError> {
+        Ok(self.recv_within(|| MAX_MESSAGE_BYTES).await?.0)
+    }
+
+    /// The same, with the bytes that it took. A message that is longer than `max_bytes` says when its length arrives is
+    /// an error, and is not read.
+    pub async fn recv_within(&mut self, max_bytes: impl Fn() -> usize) -> Result<(M, usize), LinkError> {
         let revoked = OptionFuture::from(self.remote.as_mut().map(Certified::revoked));
         let payload = tokio::select! {
             biased;
             Some(why) = revoked => return Err(LinkError::Revoked(why)),
-            payload = self.frames.read(MAX_MESSAGE_BYTES) => payload?,
+            payload = self.frames.read_within(|| max_bytes().min(MAX_MESSAGE_BYTES)) => payload?,
         };
-        Ok(self.codec.decode(&payload)?)
+        Ok((self.codec.decode(&payload)?, payload.len()))
     }
 }

@@ -44,8 +44,13 @@ pub(super) struct FrameReader {
 impl FrameReader {
     /// The next payload. Cancelling this loses nothing.
     pub async fn read(&mut self, max_bytes: usize) -> Result<BytesMut, LinkError> {
+        self.read_within(|| max_bytes).await
+    }
+
+    /// The same, with a limit that may change while the link is idle.
+    pub async fn read_within(&mut self, max_bytes: impl Fn() -> usize) -> Result<BytesMut, LinkError> {
         loop {
-            if let Some(payload) = self.take(max_bytes)? {
+            if let Some(payload) = self.take(max_bytes())? {
                 return Ok(payload);
             }
             // The buffer grows with the bytes that arrive, never with the length that was claimed.

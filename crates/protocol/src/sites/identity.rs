@@ -41,6 +41,9 @@ pub(super) struct Identity {
     incumbent: Option<Speaker>,
     /// Whether the incumbent closed its link or went missing, and has not been heard since.
     has_left: bool,
+    is_linked: bool,
+    /// Whether a link has ever taken the place of one that was up.
+    was_displaced: bool,
     /// The process that last spoke on the direct link.
     link_holder: Option<u64>,
     /// When a challenger was first heard, since the incumbent last was.
@@ -51,6 +54,8 @@ pub(super) struct Identity {
 
 impl Identity {
     pub fn handle_link(&mut self, up: bool) {
+        self.was_displaced |= up && self.is_linked;
+        self.is_linked = up;
         let holder = self.link_holder.take();
         self.has_left |= !up && holder.is_some() && holder == self.incumbent_id();
     }
@@ -61,8 +66,8 @@ impl Identity {
     }
 
     /// Takes a timely report, and says whether it counts. `marked` is the process that the store names, which a
-    /// leader has believed already.
-    pub fn admit(&mut self, now: Now, report: &Report, is_direct: bool, marked: Option<u64>) -> bool {
+    /// leader has believed already, and `started_ms` is when this coordinator began to take links.
+    pub fn admit(&mut self, now: Now, report: &Report, is_direct: bool, marked: Option<u64>, started_ms: u64) -> bool {
         let (id, mut speaker) =
             (report.process.incarnation, Speaker { process: report.process, through: report.through });
         if is_direct {
@@ -82,7 +87,11 @@ impl Identity {
             // A last message of a process that has been replaced.
             Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,
             Some(_) => self.has_left || marked == Some(id) || self.outlasts_probation(now),
-            None => self.has_left || marked.is_none_or(|marked| marked == id) || self.outlasts_probation(now),
+            None => {
+                // The marked process has been dialing since this coordinator started, if it is alive.
+                let had_time = !self.was_displaced && now.steady_ms >= started_ms + PROBATION_MS;
+                self.has_left || marked.is_none_or(|marked| marked == id) || had_time || self.outlasts_probation(now)
+            }
         };
         if is_believed {
             (self.incumbent, self.has_left, self.challenged_ms) = (Some(speaker), false, None);

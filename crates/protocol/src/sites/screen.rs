@@ -24,8 +24,9 @@ const DEPOSE_GAP_MS: u64 = 600_000;
 const MAX_CAVEAT_BYTES: usize = 256;
 
 /// What one coordinator believes of all sites. It outlives terms.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Screen {
+    started_ms: u64,
     sites: BTreeMap<SiteId, Witness>,
     /// The sites for which a second process has been heard lately.
     contested: BTreeSet<SiteId>,
@@ -51,6 +52,10 @@ pub(super) struct Contest {
 }
 
 impl Screen {
+    pub fn new(now: Now) -> Self {
+        Self { started_ms: now.steady_ms, sites: BTreeMap::new(), contested: BTreeSet::new() }
+    }
+
     /// The direct link to a site has come up, perhaps in place of another, or has closed.
     pub fn handle_link(&mut self, site: SiteId, up: bool) {
         self.sites.entry(site).or_default().identity.handle_link(up);
@@ -91,7 +96,7 @@ impl Screen {
             return true;
         }
         let marked = stored.marks.get(&site).map(|mark| mark.incarnation);
-        let is_admitted = self.sites.entry(site).or_default().identity.admit(now, report, is_direct, marked);
+        let is_admitted = self.sites.entry(site).or_default().identity.admit(now, report, is_direct, marked, self.started_ms);
         if !is_admitted {
             self.contested.insert(site);
         }

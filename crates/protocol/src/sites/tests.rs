@@ -40,7 +40,7 @@ impl Coordinator {
         let fleet = Fleet::of((0..3).map(|site| format!("site-{site}")));
         let stored = Stored::new(Rules { version: 1, set: rules("10s") }, Arc::new(fleet));
         let tracker = SiteTracker::new(at(0), &stored, &[]);
-        let mut coordinator = Self { stored, screen: Screen::default(), tracker, reports: 0 };
+        let mut coordinator = Self { stored, screen: Screen::new(at(0)), tracker, reports: 0 };
         coordinator.take_over(0);
         coordinator
     }
@@ -102,7 +102,7 @@ fn a_clone_that_answers_a_new_leader_first_is_not_believed() {
         assert!(coordinator.hears(1000, real, 5));
         coordinator.take_over(20_000);
         if restarts {
-            coordinator.screen = Screen::default();
+            coordinator.screen = Screen::new(at(20_000));
         }
         assert!(!coordinator.hears(20_100, clone, 5));
         assert!(coordinator.hears(20_900, real, 9));

@@ -374,6 +374,7 @@ impl SiteTracker {
             Some(SiteView {
                 site,
                 present: progress.presence == Presence::Present,
+                duplicate: progress.is_duplicate,
                 silent_ms: progress.heard_ms.map(|ms| now.steady_ms.saturating_sub(ms)),
                 lag_ms: progress.lag_ms,
                 input: progress.input,

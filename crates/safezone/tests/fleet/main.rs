@@ -4,6 +4,7 @@
 mod api;
 mod basics;
 mod changes;
+mod clocks;
 mod commands;
 mod dashboard;
 mod failover;
@@ -25,3 +26,4 @@ mod stragglers;
 mod testbed;
 mod torn_reference;
 mod viewers;
+mod wrong_sites;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use safezone_protocol::clock::SiteClock;
-use safezone_protocol::{Now, Tick};
+use safezone_protocol::Tick;
 use safezone_rules::{Rule, RuleSet};
 
 use super::Writer;
@@ -22,13 +22,9 @@ use crate::shared::{Machine, Shared};
 use crate::state::{self, State, StateFile};
 use crate::{files, known_rules, lock};
 
-const LOG_DIR: &str = "log";
-const SET_ASIDE_DIR: &str = "log.set-aside";
+pub(super) const LOG_DIR: &str = "log";
 const RULES_FILE: &str = "rules.toml";
 pub const STATE_FILE: &str = "state";
-
-/// If the clock is further behind the last seal than this and a window, waiting costs more than a new log does.
-const MAX_WAIT_TICKS: u64 = 6000;
 
 /// How much of the past is kept.
 #[derive(Clone, Copy, Debug)]
@@ -118,7 +114,10 @@ impl Writer {
             repaired => self.complain("repair the log, so no more ticks are sealed", repaired),
         }
         self.save_rules();
-        self.leave_future_log().context("cannot begin a new log")?;
+        // On a guess that is ahead, everything would look old.
+        if lock(&self.shared.core).may_rewind() {
+            return Ok(());
+        }
         self.advance_checkpoint();
         self.remove_old_segments(self.retention.max_log_bytes, self.last_removable_position());
 
@@ -180,12 +179,12 @@ impl Writer {
         lock(&self.shared.core).now().tick() - longest - 2 * CATCH_UP_TICKS
     }
 
-    fn durable_position(&self) -> u64 {
+    pub(super) fn durable_position(&self) -> u64 {
         let logged = lock(&self.shared.catalog).segments.back().map(|segment| segment.last.position);
         logged.unwrap_or(0).max(self.state.get().position)
     }
 
-    fn renew_horizon(&mut self, current: Horizon) -> io::Result<()> {
+    pub(super) fn renew_horizon(&mut self, current: Horizon) -> io::Result<()> {
         let (now, open) = {
             let core = lock(&self.shared.core);
             (core.now(), core.ledger.open_tick())
@@ -205,43 +204,6 @@ impl Writer {
             self.rules_are_saved = saved.is_ok();
             self.complain("save the rules", saved);
         }
-    }
-
-    /// Begins a new log if the site has sealed ticks on a wrong guess of the time, and cannot wait for them to pass.
-    fn leave_future_log(&mut self) -> anyhow::Result<()> {
-        let (now, open, is_set) = {
-            let core = lock(&self.shared.core);
-            (core.now(), core.ledger.open_tick(), core.clock.is_set())
-        };
-        let is_far_ahead = now.tick() + self.rules.longest_window_ticks().max(MAX_WAIT_TICKS) < open;
-        if is_set && is_far_ahead { self.begin_new_log(now) } else { Ok(()) }
-    }
-
-    /// Gives up a log whose ticks lie far in the future. They cannot change, so the ticks to come get a new one.
-    ///
-    /// The old one is linked aside and not moved, so that a crash before the state is saved finds it whole.
-    fn begin_new_log(&mut self, now: Now) -> anyhow::Result<()> {
-        self.repair()?;
-        let aside = self.data.join(SET_ASIDE_DIR);
-        files::link_all(&self.data.join(LOG_DIR), &aside)
-            .with_context(|| format!("cannot set the log aside in {}", aside.display()))?;
-        tracing::error!(
-            old_log = %aside.display(),
-            "the sealed ticks are far ahead of the clock; beginning a new log, and keeping the old one until this happens again"
-        );
-        let end = Some(Place { tick: now.tick(), position: self.durable_position() });
-        self.state.save(|state| {
-            *state = State { term: state.term, removed: end, lost: end, ..State::default() };
-            state.renew_log();
-        })?;
-        let (dir, machine) = (self.data.join(LOG_DIR), Arc::clone(&lock(&self.shared.core).machine));
-        let clock = lock(&self.shared.core).clock.clone();
-        let Recovered { core, keys, catalog, .. } =
-            recovery::recover(&dir, None, &self.rules, &mut self.state, machine, clock)?;
-        (*lock(&self.shared.catalog), self.keys) = (catalog, keys);
-        self.log = Log::new(dir, Arc::clone(&self.shared.catalog));
-        *lock(&self.shared.core) = core;
-        Ok(self.renew_horizon(Horizon::default())?)
     }
 
     pub(super) fn complain(&self, task: &str, outcome: io::Result<()>) {

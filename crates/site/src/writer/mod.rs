@@ -3,6 +3,7 @@
 mod checkpoints;
 mod chores;
 mod inbox;
+mod rewind;
 #[cfg(test)]
 mod tests;
 
@@ -56,6 +57,7 @@ impl Writer {
         let mut tidied = Instant::now();
         loop {
             let wishes = self.shared.inbox.take(CHORE_INTERVAL);
+            self.rewind()?;
             self.keep_state(&wishes);
             self.commit_all(wishes.batches);
             if wishes.stop {

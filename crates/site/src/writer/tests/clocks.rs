@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use safezone_protocol::clock::{Purpose, Reading};
+use safezone_protocol::clock::{Purpose, Reading, SiteClock};
 use safezone_protocol::message::ToSite;
 use safezone_protocol::{Caveat, CoordinatorId, Tick};
 
@@ -29,6 +29,12 @@ fn reboot(site: &mut Site) {
     site.writer.state.save(|state| state.boot = Some("another".into())).unwrap();
     lock(&site.now).steady_ms = 5000;
     site.restart();
+}
+
+/// Makes the site's time a guess, as after a start with nobody to ask.
+fn doubt(site: &Site) {
+    let mut core = lock(&site.writer.shared.core);
+    core.clock = SiteClock::guess(core.clock.clock());
 }
 
 /// A coordinator says that the fleet's time is `by_ms` ahead of the site's.
@@ -89,10 +95,24 @@ fn a_step_of_the_wall_clock_changes_nothing_even_across_a_restart() {
 }
 
 #[test]
+fn a_wrong_guess_that_no_batch_was_stamped_on_loses_nothing() {
+    let (mut site, _) = site();
+    let log = site.writer.state.get().log;
+    step(&site, YEAR_MS);
+    reboot(&mut site);
+    doubt(&site);
+    site.pass(20_000);
+    assert_eq!(site.window(), (vec![0, 0], None));
+    correct(&mut site, -YEAR_MS);
+    assert_eq!((site.window(), site.writer.state.get().log), ((vec![1, 7], None), log));
+}
+
+#[test]
 fn input_that_was_stamped_on_a_guess_that_was_far_off_counts_as_lost() {
     for by_ms in [YEAR_MS, -YEAR_MS] {
         let (mut site, _) = site();
         let first_log = site.writer.state.get().log;
+        doubt(&site);
         correct(&mut site, by_ms);
         assert_eq!(site.writer.state.get().log == first_log, by_ms > 0, "future ticks need a new log");
         assert_eq!(site.take_x(2).tick, lock(&site.writer.shared.core).now().tick());
@@ -114,6 +134,7 @@ fn a_log_in_the_future_is_set_aside_and_only_the_last_such_log_is_kept() {
         site.take_x(x);
         let old = contents(site.dir.path().join("log"));
         assert!(!old.is_empty());
+        doubt(&site);
         correct(&mut site, -YEAR_MS);
         assert!(site.segments().is_empty());
         site.restart();

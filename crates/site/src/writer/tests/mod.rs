@@ -45,7 +45,7 @@ impl Site {
         let retention = Retention { audit_ticks: 1200, max_log_bytes: u64::MAX, max_keys: 100 };
         let (rules, metrics) = (RuleSet::parse(config).unwrap(), Metrics::register(&mut Default::default()));
         let state = StateFile::open(&dir.path().join(STATE_FILE)).unwrap();
-        let clock = SiteClock::guess(crate::clock::guess(state.get(), *lock(&now)).0);
+        let clock = SiteClock::set(crate::clock::guess(state.get(), *lock(&now)).0);
         let machine = Arc::clone(&now);
         let writer =
             Writer::open(dir.path(), rules, retention, metrics, Arc::new(move || *lock(&machine)), clock);
@@ -60,6 +60,7 @@ impl Site {
     fn pass(&mut self, ms: u64) {
         let now = *lock(&self.now);
         *lock(&self.now) = Now { unix_ms: now.unix_ms + ms, steady_ms: now.steady_ms + ms };
+        self.writer.rewind().unwrap();
         self.writer.keep_state(&Wishes::default());
         self.writer.tidy().unwrap();
         self.writer.checkpoints.wait();

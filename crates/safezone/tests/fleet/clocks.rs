@@ -1,0 +1,98 @@
+//! Wall clocks that step, or are wrong from the start. No test here declares a fault for that, so nothing is excused.
+#![cfg(target_os = "linux")]
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::sync::Arc;
+
+use safezone_coordinator::json::{RuleStatus, State};
+use safezone_lab::bench::{Blow, Harm, Trial};
+use safezone_lab::clock;
+use safezone_lab::cluster::{Cluster, Node, Role, Spec};
+use safezone_lab::load::Format;
+use safezone_lab::scenario::Traffic;
+
+use crate::harness::{crossing_ms, crossing_traffic, is_certain, judge, lone, next_cut, replicated};
+
+const HOUR_MS: i64 = 3_600_000;
+const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
+
+/// Lays out a cluster whose sites and coordinators each have a wall clock that [`set_clock`] can move.
+fn lay_out(spec: Spec) -> Cluster {
+    let mut cluster = Cluster::lay_out(spec).unwrap();
+    let (source, library) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fleet/clock.c"), cluster.dir().join("clock.so"));
+    let compiled = Command::new("cc").args([source, "-shared", "-fPIC", "-ldl", "-o"]).arg(&library).status();
+    assert!(compiled.unwrap().success());
+    for node in [Role::Site, Role::Coordinator].map(|role| cluster.nodes(role)).concat() {
+        set_clock(&cluster, node, 0);
+        let offset = format!("CLOCK_OFFSET={}", cluster[node].entry.data.with_extension("clock").display());
+        cluster[node].entry.argv.splice(..0, ["env".into(), format!("LD_PRELOAD={}", library.display()), offset]);
+    }
+    cluster
+}
+
+fn set_clock(cluster: &Cluster, node: Node, offset_ms: i64) {
+    let path = cluster[node].entry.data.with_extension("clock");
+    let file = File::options().create(true).truncate(false).write(true).open(path).unwrap();
+    file.write_all_at(&offset_ms.to_ne_bytes(), 0).unwrap();
+}
+
+async fn launch(mut cluster: Cluster, traffic: &Arc<Traffic>) -> Trial {
+    cluster.launch().await.unwrap();
+    let mut trial = Trial::over(cluster, Arc::clone(traffic), Format::Ndjson, &[]).unwrap();
+    trial.run_until(trial.time_of(traffic.fill_ticks())).await.unwrap();
+    trial
+}
+
+/// Steps one node's clock just before each crossing, and lets the recovery come before the next.
+async fn no_step_costs_anything(mut trial: Trial, traffic: &Arc<Traffic>, node: Node) {
+    let offsets_ms = [HOUR_MS, 0, -500, -YEAR_MS];
+    for (nth, offset_ms) in offsets_ms.into_iter().enumerate() {
+        trial.run_until(crossing_ms(&trial, traffic, nth) - 1000).await.unwrap();
+        set_clock(&trial.cluster, node, offset_ms);
+    }
+    trial.run_until(crossing_ms(&trial, traffic, offsets_ms.len() - 1) + 4000).await.unwrap();
+    let (report, _) = judge(trial).await;
+    assert!(report.verdict.alert_delays_ms.len() >= offsets_ms.len(), "{report}");
+}
+
+#[tokio::test]
+async fn no_step_of_the_leaders_clock_delays_an_alert() {
+    let traffic = crossing_traffic(4);
+    let trial = launch(lay_out(replicated(&traffic)), &traffic).await;
+    let leader = Node::Coordinator(trial.cluster.leader().await.unwrap());
+    no_step_costs_anything(trial, &traffic, leader).await;
+}
+
+#[tokio::test]
+async fn no_step_of_a_lone_coordinators_clock_delays_an_alert() {
+    let traffic = crossing_traffic(4);
+    no_step_costs_anything(launch(lay_out(lone(&traffic)), &traffic).await, &traffic, Node::Coordinator(0)).await;
+}
+
+#[tokio::test]
+async fn no_step_of_a_sites_clock_loses_a_batch_or_delays_an_alert() {
+    let traffic = crossing_traffic(4);
+    no_step_costs_anything(launch(lay_out(lone(&traffic)), &traffic).await, &traffic, Node::Site(1)).await;
+}
+
+/// The checker's own clock is right, so it finds nothing amiss only if the fleet's is too.
+#[tokio::test]
+async fn nodes_that_start_a_year_off_take_the_time_of_the_others() {
+    let traffic = crossing_traffic(4);
+    let cluster = lay_out(lone(&traffic));
+    set_clock(&cluster, Node::Coordinator(0), YEAR_MS);
+    set_clock(&cluster, Node::Site(0), YEAR_MS / 2);
+    let mut trial = launch(cluster, &traffic).await;
+    let first = next_cut(&trial, "the fleet agrees", is_certain).await;
+    assert!(first.epoch / 1_000_000 <= clock::unix_ms() / 1000 + 1, "the term came from the wrong clock");
+
+    for (harm, node) in [(Harm::Site(Blow::Kill, 1), Node::Site(1)), (Harm::Leader(Blow::Kill), Node::Coordinator(0))] {
+        let wound = trial.hurt(harm).await.unwrap();
+        set_clock(&trial.cluster, node, -YEAR_MS);
+        trial.mend(wound).await.unwrap();
+        next_cut(&trial, "the node is back", |status: &RuleStatus| status.status == State::Firing).await;
+    }
+    judge(trial).await;
+}

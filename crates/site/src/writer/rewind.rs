@@ -1,0 +1,83 @@
+//! Undoing a wrong guess of the time. A site that starts with nobody to ask may seal ticks that lie in the future.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use safezone_protocol::Tick;
+
+use super::Writer;
+use super::chores::LOG_DIR;
+use crate::ledger::Horizon;
+use crate::log::{Log, Place};
+use crate::recovery::{self, Recovered};
+use crate::state::State;
+use crate::{files, lock};
+
+const SET_ASIDE_DIR: &str = "log.set-aside";
+
+/// No leader takes a report of a tick that is this far ahead, so nobody has relied on such a seal.
+const UNHEARD_TICKS: u64 = 10;
+
+/// If the last batch is further ahead than this and a window, waiting costs more than a new log does.
+const MAX_WAIT_TICKS: u64 = 6000;
+
+impl Writer {
+    /// Brings the ledger back to the present, if the fleet's time has turned out to be behind it.
+    pub(super) fn rewind(&mut self) -> anyhow::Result<()> {
+        let core = lock(&self.shared.core);
+        let (now, open, sealed_at_start) = (core.now().tick(), core.ledger.open_tick(), core.start.sealed);
+        let (is_set, has_stamped) = (core.clock.is_set(), core.has_stamped());
+        drop(core);
+        if !is_set || open <= now + UNHEARD_TICKS {
+            Ok(())
+        } else if !has_stamped && open > sealed_at_start + 1 {
+            self.unseal_after(sealed_at_start).context("cannot take back the ticks that were sealed too soon")
+        } else if now + self.rules.longest_window_ticks().max(MAX_WAIT_TICKS) < open {
+            self.begin_new_log(now).context("cannot begin a new log")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Starts again from the log as this process found it. Nothing is lost, as it has added and removed nothing.
+    fn unseal_after(&mut self, sealed: Tick) -> anyhow::Result<()> {
+        tracing::warn!("ticks were sealed on a wrong guess of the time and hold no batch; reading the log again");
+        self.state.save(|state| (state.boot, state.horizon, state.open) = (None, Horizon::default(), sealed + 1))?;
+        self.recover_again()
+    }
+
+    /// Gives up a log whose batches lie far in the future. They cannot change, so the ticks to come get a new one.
+    ///
+    /// The old one is linked aside and not moved, so that a crash before the state is saved finds it whole.
+    fn begin_new_log(&mut self, now: Tick) -> anyhow::Result<()> {
+        self.repair()?;
+        let aside = self.data.join(SET_ASIDE_DIR);
+        files::link_all(&self.data.join(LOG_DIR), &aside)
+            .with_context(|| format!("cannot set the log aside in {}", aside.display()))?;
+        tracing::error!(
+            old_log = %aside.display(),
+            "the log's ticks are far ahead of the fleet's time; beginning a new log, and keeping the old one until this happens again"
+        );
+        let end = Some(Place { tick: now, position: self.durable_position() });
+        self.state.save(|state| {
+            *state = State { term: state.term, removed: end, lost: end, ..State::default() };
+            state.renew_log();
+        })?;
+        self.recover_again()
+    }
+
+    fn recover_again(&mut self) -> anyhow::Result<()> {
+        let (machine, clock) = {
+            let core = lock(&self.shared.core);
+            (Arc::clone(&core.machine), core.clock.clone())
+        };
+        let checkpoint = recovery::usable_checkpoint(&self.data, &self.rules, self.state.get());
+        let (dir, checkpoint) = (self.data.join(LOG_DIR), checkpoint.map(|(checkpoint, _)| checkpoint));
+        let Recovered { core, keys, catalog, .. } =
+            recovery::recover(&dir, checkpoint, &self.rules, &mut self.state, machine, clock)?;
+        (*lock(&self.shared.catalog), self.keys) = (catalog, keys);
+        self.log = Log::new(dir, Arc::clone(&self.shared.catalog));
+        *lock(&self.shared.core) = core;
+        Ok(self.renew_horizon(Horizon::default())?)
+    }
+}
