@@ -48,8 +48,6 @@ def waits(record, truth):
             span = (start, start + PROMISE_MS)
             if due not in ("SAFE", "FIRING") or not (truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span)):
                 continue
-            if due == "SAFE" and truth.may_hold_safe_back(start):
-                continue
             held = max(bisect.bisect_right(events, start, key=lambda event: event["at"]) - 1, 0)
             at = next((event["at"] for event in events[held:] if event["status"]["status"] == due), float("inf"))
             yield rule, tick, due, max(at - start, 0)
@@ -77,7 +75,7 @@ def partial_findings_come_within_3_s(record, truth):
 def a_new_rule_is_decided_within_3_s(record, truth):
     for applied in record["apply"]:
         span = (applied["sent"], applied["at"] + PROMISE_MS)
-        if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span) and not truth.may_hold_safe_back(span[1]):
+        if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span):
             said = {event["status"]["status"] for event in first_events(record, applied["rule"]) if event["at"] <= span[1]}
             yield verdict(applied["at"], applied["code"] == 0 and said - {"UNCERTAIN"}, f"{applied} was followed by {said}")
             pages = [page for page in record["page"] if page["page"]["alert"]["labels"].get("rule") == applied["rule"] and page["at"] <= span[1]]
@@ -263,8 +261,7 @@ def a_healthy_fleet_is_never_uncertain(record, truth):
         at = sighting.get("sent") or status["changed_at_unix_ms"]
         span = (at - PROMISE_MS, sighting["at"])
         if status["rule"] in workload.RULES and at < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span):
-            is_held_back = status.get("reason_code") == "flapping" and truth.may_hold_safe_back(at)
-            yield verdict(at, status["status"] != "UNCERTAIN" or is_held_back, f"UNCERTAIN: {status['reason']}")
+            yield verdict(at, status["status"] != "UNCERTAIN", f"UNCERTAIN: {status['reason']}")
 
 
 def lasting_sides(record, truth, rule):

@@ -82,11 +82,3 @@ class Truth:
         may_lose = 0 if self.record.setup["coordinators"] == 1 else 1
         lost = ({outage["node"] for outage in self.outages(role, start, end)} for role in ("coordinator", "etcd"))
         return all(len(nodes) <= may_lose for nodes in lost)
-
-    def may_hold_safe_back(self, at):
-        """Some site was lost three times in three minutes, the last time within a minute."""
-        for site in self.record.setup["sites"]:
-            losses = [o for o in self.outages("site", at - 240_000, at) if o["node"] == site]
-            if len(losses) >= 3 and at < losses[-1]["back"] + 60_000:
-                return True
-        return False

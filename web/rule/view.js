@@ -14,7 +14,6 @@ const ADVICE = {
   missing_sites: "Check the process, its network and its clock. If it will be away for long, retire it.",
   duplicate_site:
     "Stop the process that should not use the name. If you cannot account for it, revoke the site.",
-  flapping: "Mend the site's network or its crashes, or retire it. A crossing still fires.",
   filling: "Wait. It takes longest at the busiest site.",
   lacks_field: "Wait one window.",
   short_log: "Wait until the log is as long as the window.",

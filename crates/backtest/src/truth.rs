@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use safezone_checker::oracle::{Ack, Key, Ledger, Oracle, Rows};
 use safezone_checker::promises::{self, Applied, Channel, Fault, FaultKind, Record, Sighting, Verdict};
-use safezone_coordinator::json::{Partial, ReasonCode, RuleStatus};
+use safezone_coordinator::json::{Partial, RuleStatus};
 use safezone_protocol::{LogId, TICK_MS, Tick};
 
 use super::report::{Change, State};
@@ -177,8 +177,7 @@ fn sighting(change: &Change, client: usize, channel: Channel, at_ms: u64) -> Sig
         status: change.status,
         epoch: change.epoch,
         value: change.value.filter(|_| !is_uncertain),
-        // A change does not say why it goes on being UNCERTAIN. The checker allows this reason only after a site flapped.
-        reason_code: is_uncertain.then_some(ReasonCode::Flapping),
+        reason_code: None,
         partial: change.across.filter(|_| is_uncertain).map(|across| Partial {
             across,
             value: change.value,

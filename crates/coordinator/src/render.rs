@@ -154,7 +154,6 @@ fn code(reason: &Reason) -> ReasonCode {
         Reason::Incomplete(_, Caveat::InputBlocked) => ReasonCode::InputBlocked,
         Reason::Incomplete(_, Caveat::TooManyGroups) => ReasonCode::TooManyGroups,
         Reason::Unrecognized => ReasonCode::Unrecognized,
-        Reason::Flapping(_) => ReasonCode::Flapping,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
         Reason::Undefined(Undefined::NoVariance) => ReasonCode::NoVariance,
         Reason::Undefined(Undefined::OutOfDomain) => ReasonCode::OutOfDomain,
@@ -185,7 +184,6 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
             format!("{} has been unable to take records for a lease", name(site))
         }
         Reason::Unrecognized => "the leader runs a newer release; ask it why".into(),
-        Reason::Flapping(site) => format!("{} keeps dropping out, so SAFE is held back", name(site)),
         Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),
         Reason::Undefined(Undefined::NoVariance) => "a field that must vary has no variance".into(),
         Reason::Undefined(Undefined::OutOfDomain) => {

@@ -129,8 +129,6 @@ pub enum Reason {
     DuplicateSite(SiteId),
     /// This site's sums are incomplete. Others' may be too.
     Incomplete(SiteId, Caveat),
-    /// This site keeps dropping out, so SAFE is held back.
-    Flapping(SiteId),
     /// The statistic has no value.
     Undefined(Undefined),
     /// The store holds a reason that a newer release wrote, and that this one does not know.

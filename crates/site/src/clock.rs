@@ -120,7 +120,8 @@ impl Core {
                 "this site's time was not the fleet's, and has been put right"
             );
         }
-        let lost_through = (was_guess && self.has_stamped() && step_ms > HARMLESS_STEP_MS).then_some(now.tick());
+        let lost_through =
+            (was_guess && self.has_stamped() && step_ms > HARMLESS_STEP_MS).then_some(now.tick());
         lost_through.into_iter().for_each(|tick| self.ledger.window().note_loss(tick));
         (answer, lost_through)
     }

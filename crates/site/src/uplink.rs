@@ -135,7 +135,9 @@ impl Uplink {
                 outbox.take_if(|link| answer.is_some_and(|answer| link.try_send(answer).is_err()));
                 if matches!(message, ToSite::Clock(_)) {
                     // This also wakes the writer, which may have a wrong guess to undo.
-                    self.shared.inbox.ask(|wishes| wishes.lost_through = wishes.lost_through.max(lost_through));
+                    self.shared
+                        .inbox
+                        .ask(|wishes| wishes.lost_through = wishes.lost_through.max(lost_through));
                 }
                 self.site.handle_message(now, from, message);
             }

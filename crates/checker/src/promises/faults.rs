@@ -5,9 +5,6 @@ use std::collections::BTreeSet;
 use super::leases::SLACK_MS;
 use super::{DEADLINE_MS, Fault, FaultKind, Record};
 
-/// How long SAFE may be held back after a site has dropped out repeatedly.
-const HOLD_BACK_MS: u64 = 60_000;
-
 /// The record's faults, and the spans in which its lost coordinators take the run outside the model.
 pub fn with_consequences(record: &Record) -> Vec<Fault> {
     let coordinator = |fault: &Fault| match fault.kind {
@@ -74,21 +71,4 @@ impl Health {
         });
         health
     }
-}
-
-/// Whether some site may have dropped out more than once, and not long ago.
-pub fn may_hold_back(faults: &[Fault], at_ms: u64) -> bool {
-    let could_drop = |fault: &&Fault| {
-        fault.from_ms <= at_ms
-            && !matches!(fault.kind, FaultKind::CoordinatorLost(_) | FaultKind::NotInFleet(_))
-    };
-    let recent = |fault: &&Fault| fault.touches(at_ms.saturating_sub(HOLD_BACK_MS + DEADLINE_MS), at_ms);
-    faults.iter().filter(could_drop).filter(recent).any(|last| match last.kind {
-        FaultKind::Unreachable(site) => {
-            let of_site = |fault: &&Fault| fault.kind.site().is_none_or(|other| other == site);
-            faults.iter().filter(could_drop).filter(of_site).count() > 1
-        }
-        // One spell of a slow disk or a bad network can drop a site many times.
-        _ => true,
-    })
 }

@@ -69,6 +69,9 @@ pub struct Broken {
     pub at_ms: u64,
     /// What was seen, and what should have been.
     pub evidence: String,
+    /// If a status came too late: the epoch that clients held in its place, or 0 if they held none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale_epoch: Option<u64>,
 }
 
 impl fmt::Display for Broken {
@@ -98,7 +101,7 @@ pub struct Verdict {
 
 impl Verdict {
     fn report(&mut self, promise: Promise, at_ms: u64, evidence: String) {
-        self.broken.push(Broken { promise, at_ms, evidence });
+        self.broken.push(Broken { promise, at_ms, evidence, stale_epoch: None });
     }
 
     fn add(&mut self, other: Self) {

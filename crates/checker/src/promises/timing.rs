@@ -2,12 +2,11 @@
 
 use std::ops::Range;
 
-use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
+use safezone_coordinator::json::{RuleStatus, State};
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::faults::may_hold_back;
 use super::timeline::{Side, Stretch};
-use super::{Alert, Case, DEADLINE_TICKS, Promise, Sighting, Verdict, fires};
+use super::{Alert, Broken, Case, DEADLINE_TICKS, Promise, Sighting, Verdict, fires};
 
 /// What the truth calls for. With sites missing, the first two are about the partial finding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,7 +127,9 @@ impl<'a> Held<'a> {
                 "{name} has owed {due:?}{of_rest} since tick {}; clients hold {held_text}",
                 ticks.start
             );
-            verdict.report(due.promise(held, self.stretch.is_whole), Tick(tick).end_ms(), evidence);
+            let (promise, at_ms) = (due.promise(held, self.stretch.is_whole), Tick(tick).end_ms());
+            let stale_epoch = Some(held.map_or(0, |held| held.epoch));
+            verdict.broken.push(Broken { promise, at_ms, evidence, stale_epoch });
         }
     }
 
@@ -158,19 +159,10 @@ impl<'a> Held<'a> {
 
     fn is_excused(&self, status: &RuleStatus, tick: u64, due: Due) -> bool {
         // Sites whose clocks run ahead can already have reported the tick that is just ending.
-        let is_fresher = match status.cut_tick {
+        match status.cut_tick {
             Some(cut) => cut >= tick && due != Due::Either,
             None => !self.case.oracle.rule.is_grouped() && !self.stretch.side(0, tick).has_status,
-        };
-        // The reason can move on without a new epoch, so any sighting of the epoch may be the one to give it.
-        let says_so = |seen: &&Sighting| {
-            (seen.status.epoch, seen.status.reason_code) == (status.epoch, Some(ReasonCode::Flapping))
-        };
-        is_fresher
-            || self.stretch.is_whole
-                && matches!(due, Due::Safe | Due::Either)
-                && may_hold_back(&self.case.faults, Tick(tick).end_ms())
-                && self.alert.sightings.iter().any(says_so)
+        }
     }
 
     /// The time from the end of a run's first tick until clients were told of it, if that was news.

@@ -48,8 +48,6 @@ pub enum ReasonCode {
     InputBlocked,
     /// Some groups are not watched, as their keys are too many or too long.
     TooManyGroups,
-    /// A site keeps dropping out, so SAFE is held back.
-    Flapping,
     /// The window holds too few records.
     TooFewRecords,
     /// A field that must vary is constant.

@@ -88,8 +88,15 @@ impl Acceptor {
             self.urls.lock().expect("nothing panics with the URLs locked").insert(site, url.clone());
         }
         self.links_made += 1;
-        let allowance = self.allowances.entry(site).or_insert_with(|| Allowance::new(self.size_limit.clone()));
-        tokio::spawn(site::serve(incoming, site, LinkId(self.links_made), allowance.clone(), self.inputs.clone()));
+        let allowance =
+            self.allowances.entry(site).or_insert_with(|| Allowance::new(self.size_limit.clone()));
+        tokio::spawn(site::serve(
+            incoming,
+            site,
+            LinkId(self.links_made),
+            allowance.clone(),
+            self.inputs.clone(),
+        ));
     }
 
     fn greet_peer(&mut self, incoming: Incoming) {

@@ -44,7 +44,13 @@ impl SiteLink {
 }
 
 /// Admits a site, and carries its messages until either end closes the link.
-pub async fn serve(incoming: Incoming, site: SiteId, id: LinkId, allowance: Allowance, inputs: mpsc::Sender<Input>) {
+pub async fn serve(
+    incoming: Incoming,
+    site: SiteId,
+    id: LinkId,
+    allowance: Allowance,
+    inputs: mpsc::Sender<Input>,
+) {
     allowance.wait().await;
     allowance.charge(allowance.max_bytes());
     let (outbox, queued) = mpsc::channel(OUTBOX_MAX);

@@ -8,7 +8,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use safezone_lab::promises::{Broken, Verdict};
-use safezone_lab::sim::{self, Detail, Plan};
+use safezone_lab::sim::{self, Detail, Plan, Policy};
 
 /// Run the protocol through seeded faults in simulated time, and check every promise
 #[derive(clap::Args)]
@@ -22,14 +22,19 @@ pub struct Args {
     /// With --seed, show every link and message too
     #[arg(long, requires = "seed")]
     messages: bool,
+    /// Who advises the kernel. Under any but the shipped policy, a status may be late but never wrong
+    #[arg(long, value_enum, default_value_t)]
+    policy: Policy,
 }
 
 thread_local!(static RUNNING_SEED: Cell<Option<u64>> = const { Cell::new(None) });
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let verdicts = match args.seed {
-        Some(seed) => vec![replay(seed, if args.messages { Detail::Messages } else { Detail::Story })],
-        None => sweep(args.seeds)?,
+        Some(seed) => {
+            vec![replay(seed, args.policy, if args.messages { Detail::Messages } else { Detail::Story })]
+        }
+        None => sweep(args.seeds, args.policy)?,
     };
     summarize(&verdicts);
     let failed = verdicts.iter().filter(|verdict| !verdict.broken.is_empty()).count();
@@ -46,8 +51,8 @@ fn parse_range(text: &str) -> anyhow::Result<Range<u64>> {
     Ok(first.parse()?..end.parse()?)
 }
 
-fn replay(seed: u64, detail: Detail) -> Verdict {
-    let plan = Plan::draw(seed);
+fn replay(seed: u64, policy: Policy, detail: Detail) -> Verdict {
+    let plan = Plan { policy, ..Plan::draw(seed) };
     println!(
         "seed {seed}: {} sites, {} coordinators, round trips of {:?} ms, a lease of {} ms",
         plan.traffic.sites(),
@@ -61,7 +66,7 @@ fn replay(seed: u64, detail: Detail) -> Verdict {
     outcome.verdict
 }
 
-fn sweep(seeds: Range<u64>) -> anyhow::Result<Vec<Verdict>> {
+fn sweep(seeds: Range<u64>, policy: Policy) -> anyhow::Result<Vec<Verdict>> {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         RUNNING_SEED.get().inspect(|seed| eprintln!("seed {seed} panicked"));
@@ -70,7 +75,7 @@ fn sweep(seeds: Range<u64>) -> anyhow::Result<Vec<Verdict>> {
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seeds, {eta} left")?;
     let progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start)).with_style(style);
     let judge = |seed| {
-        let plan = Plan::draw(seed);
+        let plan = Plan { policy, ..Plan::draw(seed) };
         RUNNING_SEED.set(Some(seed));
         let outcome = sim::run(&plan);
         if let Some(broken) = outcome.verdict.broken.first() {

@@ -238,14 +238,15 @@ impl World<'_> {
         self.sites.push(SiteHost::new(&mut self.outside, node, site));
         self.outside.site_of_host.push(site);
         self.start(node);
-        // Two leases must show that it is gone, and its empty log looks like a loss of input.
-        let doubt_ms = self.longest_window_ms().max(2 * self.outside.plan.traffic.rules().lease_ms());
+        // Only a lease of silence shows that it is gone.
+        let doubt_ms = self.outside.plan.traffic.rules().lease_ms();
+        self.healed_ms = self.healed_ms.max(when.end + self.longest_window_ms());
         self.doubts.push((self.outside.record.faults.len(), when.end));
         self.note_fault(when.start..when.end + doubt_ms, FaultKind::Twin(site));
         node
     }
 
-    fn longest_window_ms(&self) -> u64 {
+    pub fn longest_window_ms(&self) -> u64 {
         self.outside
             .plan
             .traffic

@@ -11,6 +11,7 @@ mod mishaps;
 mod network;
 mod operator;
 mod plan;
+mod policies;
 mod reach;
 mod replica;
 mod site;
@@ -25,6 +26,7 @@ pub use self::agenda::Detail;
 use self::agenda::Trace;
 pub use self::lies::Lie;
 pub use self::plan::{Cue, Disk, Episode, Mishap, Plan, Target, Way};
+pub use self::policies::Policy;
 use self::world::World;
 use crate::promises::{self, Record, Verdict};
 
@@ -52,5 +54,7 @@ pub fn replay(plan: &Plan, detail: Detail, out: Box<dyn Write>) -> Outcome {
 fn judge(mut world: World) -> Outcome {
     world.run();
     let (record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
-    Outcome { verdict: promises::check(&record), record, start_ms }
+    let mut verdict = promises::check(&record);
+    verdict.broken.retain(|broken| world.outside.plan.policy.counts(broken, &record));
+    Outcome { verdict, record, start_ms }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::Lie;
+use super::{Lie, Policy};
 use crate::scenario::Traffic;
 
 /// One run. Times count from its start.
@@ -25,6 +25,8 @@ pub struct Plan {
     pub skew_ms: u64,
     /// The configuration that [`Mishap::ApplyRules`] applies.
     pub next_config: Option<String>,
+    /// Who advises the kernel.
+    pub policy: Policy,
     /// What goes wrong.
     pub episodes: Vec<Episode>,
     /// Has the sites' machines answer clients before the fsync, which the checker must catch.
@@ -43,6 +45,7 @@ impl Plan {
             round_trip_ms: 20..=200,
             skew_ms: 100,
             next_config: None,
+            policy: Policy::Shipped,
             episodes: Vec::new(),
             acks_before_fsync: false,
         }

@@ -53,7 +53,8 @@ impl World<'_> {
         let is_mute = self.stopped.contains(&node) || self.sites[site].lie.is_some();
         if is_mute || !running().any(|other| network.passes(node, other)) {
             // A twin can renew the lease that is in its name.
-            let has_twin = (self.reach.len()..self.sites.len()).any(|host| self.sites[host].site == site);
+            let has_twin = (self.reach.len()..self.sites.len())
+                .any(|host| self.sites[host].site == site && !self.stopped.contains(&Node::Site(host)));
             return Some(if has_twin { FaultKind::Impaired(site) } else { FaultKind::Unreachable(site) });
         }
         let is_sound = |other: &Node| !self.active.values().any(|active| active.lost == Some(*other));
@@ -66,6 +67,30 @@ impl World<'_> {
                 && matches!(other, Node::Coordinator(index) if self.sites[site].is_deceived_about(index, network))
         };
         ways.all(is_dead_end).then_some(FaultKind::Impaired(site))
+    }
+
+    /// A twin is believed only if the real site cannot be heard. Its empty log then looks like a loss of input.
+    pub fn prolong_believed_twins(&mut self) {
+        let (faults, window_ms) = (self.outside.record.faults.clone(), self.longest_window_ms());
+        for (index, ended_ms) in self.doubts.clone() {
+            let Fault { kind: FaultKind::Twin(site), from_ms, until_ms } =
+                &mut self.outside.record.faults[index]
+            else {
+                continue;
+            };
+            let hides_site = |other: &Fault| {
+                let concerns = match other.kind {
+                    FaultKind::Unreachable(other) | FaultKind::Impaired(other) | FaultKind::Moving(other) => {
+                        other == *site
+                    }
+                    _ => other.kind == FaultKind::OutsideModel,
+                };
+                concerns && other.from_ms <= ended_ms + RELINK_MS && *from_ms <= other.until_ms + RELINK_MS
+            };
+            if faults.iter().any(hides_site) {
+                *until_ms = (ended_ms + window_ms).max(*until_ms);
+            }
+        }
     }
 
     /// A loss or a twin is found out only when the site is next heard, and the doubt runs from then.

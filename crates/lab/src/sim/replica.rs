@@ -82,7 +82,10 @@ impl Replica {
             return outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Boot));
         };
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
-        let machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
+        let mut machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
+        if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {
+            machine.set_adviser(adviser);
+        }
         let (view, vouched_ms, request, sent, claimed, sites, sockets, dialed, accepted) = Default::default();
         let told = copy.stamp;
         self.process = Some(Process {

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use safezone_protocol::TICK_MS;
 use safezone_protocol::store::{Fleet, Rules};
-use safezone_protocol::{Reason, TICK_MS};
 
 use super::agenda::{Agenda, Clock, Trace};
 use super::clients::{CLIENTS, Clients};
@@ -23,7 +23,7 @@ use crate::scenario::SiteTraffic;
 pub const BOOT_MS: u64 = 3000;
 /// A run goes on for this long after everything has healed, which is time enough for the status to be due.
 const SETTLE_MS: u64 = 6000;
-/// Or for up to this long while SAFE is held back, or a change of rules or fleet is not stored.
+/// Or for up to this long while a change of rules or fleet is not stored.
 const MAX_SETTLE_MS: u64 = 70_000;
 /// An episode begins without its cue if that has not come after this long.
 const CUE_PATIENCE_MS: u64 = 10_000;
@@ -182,6 +182,7 @@ impl<'a> World<'a> {
             self.handle(event);
             self.follow_cue();
         }
+        self.prolong_believed_twins();
         self.prolong_doubts();
         self.settle_losses();
     }
@@ -259,10 +260,7 @@ impl<'a> World<'a> {
     fn review(&mut self) {
         self.watch_reach();
         let now_ms = self.outside.agenda.now_ms;
-        let mut views = self.replicas.iter().filter_map(|replica| replica.process.as_ref()?.view.as_ref());
-        let is_held_back =
-            views.any(|view| view.rules.iter().any(|rule| matches!(rule.reason, Some(Reason::Flapping(_)))));
-        let settle_ms = if is_held_back || !self.operator.is_idle() { MAX_SETTLE_MS } else { SETTLE_MS };
+        let settle_ms = if self.operator.is_idle() { SETTLE_MS } else { MAX_SETTLE_MS };
         if self.episodes_left == 0
             && self.reach.iter().all(Option::is_none)
             && now_ms >= self.healed_ms + settle_ms

@@ -67,7 +67,14 @@ impl Identity {
 
     /// Takes a timely report, and says whether it counts. `marked` is the process that the store names, which a
     /// leader has believed already, and `started_ms` is when this coordinator began to take links.
-    pub fn admit(&mut self, now: Now, report: &Report, is_direct: bool, marked: Option<u64>, started_ms: u64) -> bool {
+    pub fn admit(
+        &mut self,
+        now: Now,
+        report: &Report,
+        is_direct: bool,
+        marked: Option<u64>,
+        started_ms: u64,
+    ) -> bool {
         let (id, mut speaker) =
             (report.process.incarnation, Speaker { process: report.process, through: report.through });
         if is_direct {
@@ -90,7 +97,10 @@ impl Identity {
             None => {
                 // The marked process has been dialing since this coordinator started, if it is alive.
                 let had_time = !self.was_displaced && now.steady_ms >= started_ms + PROBATION_MS;
-                self.has_left || marked.is_none_or(|marked| marked == id) || had_time || self.outlasts_probation(now)
+                self.has_left
+                    || marked.is_none_or(|marked| marked == id)
+                    || had_time
+                    || self.outlasts_probation(now)
             }
         };
         if is_believed {

@@ -96,7 +96,13 @@ impl Screen {
             return true;
         }
         let marked = stored.marks.get(&site).map(|mark| mark.incarnation);
-        let is_admitted = self.sites.entry(site).or_default().identity.admit(now, report, is_direct, marked, self.started_ms);
+        let is_admitted = self.sites.entry(site).or_default().identity.admit(
+            now,
+            report,
+            is_direct,
+            marked,
+            self.started_ms,
+        );
         if !is_admitted {
             self.contested.insert(site);
         }

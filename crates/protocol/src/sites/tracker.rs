@@ -21,8 +21,8 @@ const FLAPS: usize = 3;
 /// …within this long…
 const FLAP_SPAN_MS: u64 = 180_000;
 
-/// …holds SAFE back until this long after it was last lost. Each return to SAFE costs a cut.
-const HOLD_MS: u64 = 45_000;
+/// …is flapping until this long after it was last lost. Its returns are then proved by floors, to save a cut each.
+const FLAPPING_MS: u64 = 45_000;
 
 /// One candidate's or leader's record of every site.
 #[derive(Debug)]
@@ -409,5 +409,5 @@ impl SiteTracker {
 
 fn is_flapping(now: Now, losses_ms: &[u64]) -> bool {
     matches!(*losses_ms, [first, .., last]
-        if losses_ms.len() == FLAPS && last - first <= FLAP_SPAN_MS && now.steady_ms < last + HOLD_MS)
+        if losses_ms.len() == FLAPS && last - first <= FLAP_SPAN_MS && now.steady_ms < last + FLAPPING_MS)
 }

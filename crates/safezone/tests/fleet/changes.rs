@@ -77,8 +77,8 @@ async fn two_processes_with_one_name_make_the_status_uncertain() {
     assert!(caught.status.reason.unwrap().contains("site-1"));
     trial.cluster[twin].kill();
 
-    // Until a window has passed, the twin's empty log cannot be told from a loss.
-    let doubted_ms = traffic.rules().lease_ms() + 10_000;
+    // Only a lease of silence shows that it is gone.
+    let doubted_ms = traffic.rules().lease_ms();
     trial.note_fault(FaultKind::Twin(1), from_ms..clock::unix_ms() + doubted_ms);
     next_cut(&trial, "the status is certain again", is_certain).await;
     judge(trial).await;

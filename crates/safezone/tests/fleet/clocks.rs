@@ -21,13 +21,17 @@ const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 /// Lays out a cluster whose sites and coordinators each have a wall clock that [`set_clock`] can move.
 fn lay_out(spec: Spec) -> Cluster {
     let mut cluster = Cluster::lay_out(spec).unwrap();
-    let (source, library) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fleet/clock.c"), cluster.dir().join("clock.so"));
+    let (source, library) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fleet/clock.c"), cluster.dir().join("clock.so"));
     let compiled = Command::new("cc").args([source, "-shared", "-fPIC", "-ldl", "-o"]).arg(&library).status();
     assert!(compiled.unwrap().success());
     for node in [Role::Site, Role::Coordinator].map(|role| cluster.nodes(role)).concat() {
         set_clock(&cluster, node, 0);
         let offset = format!("CLOCK_OFFSET={}", cluster[node].entry.data.with_extension("clock").display());
-        cluster[node].entry.argv.splice(..0, ["env".into(), format!("LD_PRELOAD={}", library.display()), offset]);
+        cluster[node]
+            .entry
+            .argv
+            .splice(..0, ["env".into(), format!("LD_PRELOAD={}", library.display()), offset]);
     }
     cluster
 }
@@ -68,7 +72,8 @@ async fn no_step_of_the_leaders_clock_delays_an_alert() {
 #[tokio::test]
 async fn no_step_of_a_lone_coordinators_clock_delays_an_alert() {
     let traffic = crossing_traffic(4);
-    no_step_costs_anything(launch(lay_out(lone(&traffic)), &traffic).await, &traffic, Node::Coordinator(0)).await;
+    no_step_costs_anything(launch(lay_out(lone(&traffic)), &traffic).await, &traffic, Node::Coordinator(0))
+        .await;
 }
 
 #[tokio::test]
@@ -88,7 +93,9 @@ async fn nodes_that_start_a_year_off_take_the_time_of_the_others() {
     let first = next_cut(&trial, "the fleet agrees", is_certain).await;
     assert!(first.epoch / 1_000_000 <= clock::unix_ms() / 1000 + 1, "the term came from the wrong clock");
 
-    for (harm, node) in [(Harm::Site(Blow::Kill, 1), Node::Site(1)), (Harm::Leader(Blow::Kill), Node::Coordinator(0))] {
+    for (harm, node) in
+        [(Harm::Site(Blow::Kill, 1), Node::Site(1)), (Harm::Leader(Blow::Kill), Node::Coordinator(0))]
+    {
         let wound = trial.hurt(harm).await.unwrap();
         set_clock(&trial.cluster, node, -YEAR_MS);
         trial.mend(wound).await.unwrap();

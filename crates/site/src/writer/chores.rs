@@ -7,8 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use safezone_protocol::clock::SiteClock;
 use safezone_protocol::Tick;
+use safezone_protocol::clock::SiteClock;
 use safezone_rules::{Rule, RuleSet};
 
 use super::Writer;

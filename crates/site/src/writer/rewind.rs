@@ -41,8 +41,11 @@ impl Writer {
 
     /// Starts again from the log as this process found it. Nothing is lost, as it has added and removed nothing.
     fn unseal_after(&mut self, sealed: Tick) -> anyhow::Result<()> {
-        tracing::warn!("ticks were sealed on a wrong guess of the time and hold no batch; reading the log again");
-        self.state.save(|state| (state.boot, state.horizon, state.open) = (None, Horizon::default(), sealed + 1))?;
+        tracing::warn!(
+            "ticks were sealed on a wrong guess of the time and hold no batch; reading the log again"
+        );
+        self.state
+            .save(|state| (state.boot, state.horizon, state.open) = (None, Horizon::default(), sealed + 1))?;
         self.recover_again()
     }
 

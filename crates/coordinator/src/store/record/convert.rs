@@ -155,7 +155,6 @@ impl From<&Reason> for schema::Reason {
         match reason {
             Reason::MissingSites => plain("missing_sites"),
             Reason::DuplicateSite(site) => of_site("duplicate_site", site),
-            Reason::Flapping(site) => of_site("flapping", site),
             Reason::Incomplete(site, Caveat::Filling) => of_site("filling", site),
             Reason::Incomplete(site, Caveat::LacksField(field)) => {
                 Self { field: field.clone(), ..of_site("lacks_field", site) }
@@ -178,7 +177,6 @@ impl From<schema::Reason> for Reason {
         match stored.code.as_str() {
             "missing_sites" => Self::MissingSites,
             "duplicate_site" => Self::DuplicateSite(site),
-            "flapping" => Self::Flapping(site),
             "filling" => Self::Incomplete(site, Caveat::Filling),
             "lacks_field" => Self::Incomplete(site, Caveat::LacksField(stored.field)),
             "short_log" => Self::Incomplete(site, Caveat::ShortLog),

@@ -61,6 +61,19 @@ fn seeds_that_found_bugs_break_no_promise() {
 }
 
 #[test]
+fn no_advice_and_random_advice_cause_no_wrong_status() {
+    (0..60).into_par_iter().for_each(|seed| {
+        for policy in [Policy::None, Policy::Random] {
+            assert_eq!(
+                run(&Plan { policy, ..Plan::draw(seed) }).verdict.broken,
+                [],
+                "{policy:?}, seed {seed}"
+            );
+        }
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let [first, second] = [(); 2].map(|()| serde_json::to_string(&run(&Plan::draw(7)).record).unwrap());
     assert!(first == second);

@@ -1,0 +1,91 @@
+//! Policies that are worse than the product's, to show that no advice can make the kernel serve a wrong status.
+
+use std::sync::{Arc, Mutex};
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use safezone_protocol::SiteId;
+use safezone_protocol::advice::{Advice, Adviser, Situation, Why};
+use safezone_protocol::message::{Aim, Goal, Share};
+use safezone_zones::Side;
+
+use crate::promises::{Broken, Channel, Record, Sighting};
+use safezone_coordinator::json::State;
+
+/// A stale status counts as served if a replica gave it in answer to a question this soon after it went stale.
+const SERVED_WITHIN_MS: u64 = 200;
+
+/// Who advises the kernel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Policy {
+    /// The product's own policy
+    #[default]
+    Shipped,
+    /// Nobody
+    None,
+    /// Dice, which order anything for any tick, with any reference, shares and slack
+    Random,
+}
+
+impl Policy {
+    pub(super) fn adviser(self, seed: u64) -> Option<Adviser> {
+        let rng = Mutex::new(SmallRng::seed_from_u64(seed));
+        match self {
+            Self::Shipped => None,
+            Self::None => Some(Adviser(Arc::new(|_| None))),
+            Self::Random => {
+                Some(Adviser(Arc::new(move |situation| advise(&mut *rng.lock().ok()?, situation))))
+            }
+        }
+    }
+
+    /// Whether a promise counts as broken. Under bad advice a status may be late, as long as the old one is not served.
+    pub(super) fn counts(self, broken: &Broken, record: &Record) -> bool {
+        let is_served = |epoch: u64, seen: &Sighting| {
+            let just_after = broken.at_ms..broken.at_ms + SERVED_WITHIN_MS;
+            matches!(seen.channel, Channel::Poll { asked_ms } if just_after.contains(&asked_ms))
+                && seen.status.epoch == epoch
+                && seen.status.status != State::Uncertain
+        };
+        self == Self::Shipped
+            || broken
+                .stale_epoch
+                .is_none_or(|epoch| record.sightings.iter().any(|seen| is_served(epoch, seen)))
+    }
+}
+
+/// It is asked a hundred times a second, and speaks about once in three.
+fn advise(rng: &mut SmallRng, Situation { now, sites, sums, .. }: Situation<'_>) -> Option<Advice> {
+    if !rng.random_ratio(1, 300) {
+        return None;
+    }
+    let tick = now.tick() - 40 + *[0, 30, 39, 39, 40, 41, 41, 55, 100_000].choose(rng)?;
+    let why = Why::Doubt;
+    Some(match rng.random_range(0..6) {
+        0 => Advice::Push { tick, why },
+        1 | 2 => {
+            let mut sites: Vec<SiteId> = sites.iter().copied().filter(|_| rng.random()).collect();
+            sites.push(SiteId(rng.random_range(0..2000)));
+            Advice::Poll { tick, sites, aim: aim(rng).filter(|_| rng.random()) }
+        }
+        _ => {
+            // Mostly it is nearly sound, since only floors that do prove something can prove something wrong.
+            let error = *[0.0, 0.0, 0.02, 0.5, 3.0].choose(rng)?;
+            let distort = |sum: &i128| (*sum as f64 * (1.0 + error * rng.random_range(-1.0..1.0))) as i128;
+            let sums = sums.iter().map(distort).collect();
+            let fair = u32::MAX / u32::try_from(sites.len().max(1)).ok()?;
+            let most = fair.saturating_mul(*[1, 2, 2, 100].choose(rng)?);
+            let shares = sites.iter().map(|site| (*site, Share(rng.random_range(0..=most)))).collect();
+            let aims = (0..rng.random_range(0..4)).filter_map(|_| aim(rng)).collect();
+            Advice::Resync { tick, sums, aims, shares, why }
+        }
+    })
+}
+
+fn aim(rng: &mut SmallRng) -> Option<Aim> {
+    let goal =
+        Goal { recovery: rng.random_ratio(1, 8), side: *[Side::Safe, Side::Safe, Side::Across].choose(rng)? };
+    let slack = *[0.001, 0.02, 0.1, 0.1, 0.5, 1e9, 0.0, -1.0, f32::NAN, f32::INFINITY].choose(rng)?;
+    Some(Aim { goal, slack })
+}
