@@ -5,8 +5,10 @@ use std::io::Write;
 use safezone_rules::{Batch, Dictionary, Field, FieldKind};
 
 /// What a real line has besides the declared fields. A site must read past all of it.
+///
+/// Bodies are made once and sent for as long as a run lasts, so their time is one that never makes them late.
 const FILLER: [(&str, [&str; SHAPES]); 6] = [
-    ("time", ["2027-01-04T10:15:32.481Z", "2027-01-04T10:15:32.507Z", "2027-01-04T10:15:32.519Z"]),
+    ("time", ["2127-01-04T10:15:32.481Z", "2127-01-04T10:15:32.507Z", "2127-01-04T10:15:32.519Z"]),
     ("client", ["203.0.113.87", "198.51.100.4", "2001:db8::9e1"]),
     ("method", ["GET", "GET", "POST"]),
     (
