@@ -301,7 +301,7 @@ impl Monitor {
     fn publish(&mut self, scope: &Scope, doubt: Option<&Reason>) -> Option<Status> {
         let Some(cut) = self.cut.as_ref().filter(|cut| !cut.void) else {
             // With no cut to go by, a status that is already uncertain waits for the one that is on its way.
-            let reason = doubt.or(self.cut.as_ref()?.flaw.as_ref())?.clone();
+            let reason = doubt.or_else(|| self.cut.as_ref()?.flaw.as_ref())?.clone();
             let is_news = !matches!(self.alert.shown(), Some(Gist::Uncertain(..)));
             let reason = self.reason.insert(reason);
             let publish = || self.alert.publish(Some((reason, &scope.missing)), None::<fn() -> _>);

@@ -7,6 +7,7 @@
 //! no mark. See `a_clone_that_answers_a_new_leader_first_is_not_believed`.
 
 use crate::message::{Process, Report};
+use crate::store::Mark;
 use crate::timing::MAX_ROUND_TRIP_MS;
 use crate::{Now, Tick};
 
@@ -39,8 +40,10 @@ impl Speaker {
 #[derive(Debug, Default)]
 pub(super) struct Identity {
     incumbent: Option<Speaker>,
-    /// Whether the incumbent closed its link or went missing, and has not been heard since.
-    has_left: bool,
+    /// Whether the incumbent's link to this coordinator closed, and it has not been heard since.
+    has_hung_up: bool,
+    /// Whether the leader counts it as missing.
+    is_missing: bool,
     is_linked: bool,
     /// Whether a link has ever taken the place of one that was up.
     was_displaced: bool,
@@ -54,25 +57,28 @@ pub(super) struct Identity {
 
 impl Identity {
     pub fn handle_link(&mut self, up: bool) {
-        self.was_displaced |= up && self.is_linked;
+        if up && self.is_linked {
+            // Whoever held the link may be the incumbent, and must be given the time to dial again.
+            (self.was_displaced, self.challenged_ms) = (true, None);
+        }
         self.is_linked = up;
         let holder = self.link_holder.take();
-        self.has_left |= !up && holder.is_some() && holder == self.incumbent_id();
+        self.has_hung_up |= !up && holder.is_some() && holder == self.incumbent_id();
     }
 
     /// The leader has given up on the incumbent.
     pub fn handle_missing(&mut self) {
-        self.has_left = true;
+        self.is_missing = true;
     }
 
-    /// Takes a timely report, and says whether it counts. `marked` is the process that the store names, which a
+    /// Takes a timely report, and says whether it counts. `mark` names the process that a
     /// leader has believed already, and `started_ms` is when this coordinator began to take links.
     pub fn admit(
         &mut self,
         now: Now,
         report: &Report,
         is_direct: bool,
-        marked: Option<u64>,
+        mark: Option<&Mark>,
         started_ms: u64,
     ) -> bool {
         let (id, mut speaker) =
@@ -80,6 +86,7 @@ impl Identity {
         if is_direct {
             self.link_holder = Some(id);
         }
+        let is_marked = mark.map(|mark| mark.incarnation == id);
         let is_believed = match self.incumbent {
             Some(known) if known.process.incarnation == id => {
                 speaker = Speaker { through: known.through.max(speaker.through), ..known };
@@ -87,24 +94,26 @@ impl Identity {
             }
             Some(known) if known.overlaps(speaker) => {
                 self.duplicate_through = self.duplicate_through.max(Some(known.through.min(speaker.through)));
-                // While two processes take each other's links, a closed link says nothing.
-                let is_gone = self.has_left && known.through.end_ms() + PROBATION_MS < now.unix_ms;
-                is_gone || marked == Some(id) || self.outlasts_probation(now)
+                self.is_missing || is_marked == Some(true) || self.outlasts_probation(now)
             }
             // A last message of a process that has been replaced.
             Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,
-            Some(_) => self.has_left || marked == Some(id) || self.outlasts_probation(now),
+            Some(_) => {
+                // A link also closes when it is cut. So that is enough only for what looks just like a restart.
+                let has_same_log =
+                    |mark: &Mark| mark.log == report.log && mark.position <= report.process.boot_position;
+                let has_restarted = self.has_hung_up && mark.is_none_or(has_same_log);
+                has_restarted || self.is_missing || is_marked == Some(true) || self.outlasts_probation(now)
+            }
             None => {
                 // The marked process has been dialing since this coordinator started, if it is alive.
                 let had_time = !self.was_displaced && now.steady_ms >= started_ms + PROBATION_MS;
-                self.has_left
-                    || marked.is_none_or(|marked| marked == id)
-                    || had_time
-                    || self.outlasts_probation(now)
+                had_time || self.is_missing || is_marked != Some(false) || self.outlasts_probation(now)
             }
         };
         if is_believed {
-            (self.incumbent, self.has_left, self.challenged_ms) = (Some(speaker), false, None);
+            (self.incumbent, self.challenged_ms) = (Some(speaker), None);
+            (self.has_hung_up, self.is_missing) = (false, false);
         }
         is_believed
     }

@@ -95,12 +95,12 @@ impl Screen {
         if !is_timely(now, report) {
             return true;
         }
-        let marked = stored.marks.get(&site).map(|mark| mark.incarnation);
+        let mark = stored.marks.get(&site);
         let is_admitted = self.sites.entry(site).or_default().identity.admit(
             now,
             report,
             is_direct,
-            marked,
+            mark,
             self.started_ms,
         );
         if !is_admitted {
