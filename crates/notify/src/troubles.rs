@@ -72,7 +72,6 @@ impl Inspector {
             let (Some(rule), Some(reason)) = (rules.get(name), reason) else { continue };
             match *reason {
                 Reason::MissingSites => {}
-                Reason::Flapping(site) => of_sites.push((site, Kind::SiteMissing, explain(reason, &[]))),
                 Reason::DuplicateSite(site)
                 | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked) => {
                     of_sites.push((site, Kind::SiteFaulty, explain(reason, &[])));

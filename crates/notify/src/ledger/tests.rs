@@ -62,6 +62,7 @@ impl Story {
         let args =
             NotifyArgs { input_stopped_after: Duration::from_secs(30).into(), ..NotifyArgs::default() };
         let oslo = SiteView {
+            duplicate: false,
             site: SiteId(0),
             present: true,
             silent_ms: None,

@@ -96,13 +96,8 @@ impl Screen {
             return true;
         }
         let mark = stored.marks.get(&site);
-        let is_admitted = self.sites.entry(site).or_default().identity.admit(
-            now,
-            report,
-            is_direct,
-            mark,
-            self.started_ms,
-        );
+        let is_admitted =
+            self.sites.entry(site).or_default().identity.admit(now, report, is_direct, mark, self.started_ms);
         if !is_admitted {
             self.contested.insert(site);
         }
