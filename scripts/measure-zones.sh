@@ -42,13 +42,16 @@ expression() {
 
 # Counts, and rules with two windows. Each limit is 5% beyond the worst value of a rule with one window.
 totals() {
+    local burn='min(mean(x > 50), mean(x > 50)[1m])'
     for scenario in calm drain surge; do
         echo 'rules = "rules.toml"' | cat - "scenarios/$scenario.toml" >"$work/$scenario.toml"
-        for rule in 'above mean(x > 50)' 'above rate()' 'below rate()' 'above rate(x)' \
-            'above min(mean(x > 50), mean(x > 50)[1m])' 'below (rate() / rate() offset 8m)[2m]'; do
+        # The power of 1 stops the limit from moving inward, and so shows what that is worth.
+        for rule in 'above mean(x > 50)' 'above rate(x > 50)' 'below rate(x >= 0)' "above $burn" "above $burn^1" \
+            'below (rate(x >= 0) / rate(x >= 0) offset 8m)[2m]'; do
             printf '[fields]\nx = { type = "number" }\n[[rule]]\nname = "measured"\nvalue = "%s"\n%s = 0.5\n' \
                 "${rule#* }" "${rule%% *}" >"$work/rules.toml"
-            backtest "$scenario, $rule" --scenario "$work/$scenario.toml" || true
+            # Bad traffic cannot lower a rate, so a surge has no story for those rules.
+            [[ $scenario == surge && $rule == below* ]] || backtest "$scenario, $rule" --scenario "$work/$scenario.toml"
         done
     done
 }
