@@ -9,6 +9,8 @@ that each names. [docs/](../docs) says how things are now.
 | [floors](floors.md) | Why sites check at beats and write their own floors |
 | [silence](silence.md) | What each mechanism earns, and how the tuning went |
 | [zones](zones.md), [expression zones](expression-zones.md) | Safe functions that are proved, for any statistic |
+| [totals and windows](totals-and-windows.md), [default zones](default-zones.md) | Zones for counts, for several windows, and for keys that nobody has mentioned |
+| [exact values](exact-values.md) | Judging quickly, and never guessing |
 
 | The site | |
 |---|---|

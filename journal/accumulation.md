@@ -31,9 +31,28 @@ limit is the largest value for which all terms that read it fit: 1.5 × 10¹² u
 mean. One fixed limit for all fields would have been simpler, but would either forbid fourth powers or reject ordinary
 byte counts.
 
-A new rule can lower a limit when the logs already hold larger records. At first only the oversized term was clamped, to
-2⁸¹, which cannot overflow but gives a wrong value in silence. Now the site checks old records against the new limits as
-it fills the window, and says that the log lacks the field. The clamp stays as a last defence.
+The limit belongs to a rule, which takes a larger number as absent. It used to belong to the field: the site rejected such a record for
+all rules, so adding a rule with a fourth power made an unrelated error ratio miss every large response. Now each rule's count of records
+tests the range too. The price is one more pass for each field that a rule squares, and that `mean(x)` and `variance(x)` no longer share
+their count, since they may count different records.
+
+## Sums for each key
+
+A keyed rule has a graph of its own, and adds each batch into a dense table with one row for each key in the batch. A string's column holds
+indexes into the batch's dictionary, so a row is found without hashing, and a regular expression runs once for each distinct text.
+From `cargo bench -p safezone-rules` at 89eaf5c, on batches of 1,500 records with 10,000 customers drawn by Zipf's law:
+
+| Rule | ns a record |
+|---|--:|
+| An error ratio, a rate, or a burn rate, by one field | 22 |
+| A quantile of 9 buckets, by one field | 32 |
+| An error ratio by two fields, whose rows are found in a tree | 192 |
+
+Three rules by customer then take about 0.01 core at 150,000 records a second. So I did not make keyed rules share their work, as the others
+do, or speed up the tree. The table is handed on at 65,536 sums, so a batch of nothing but distinct keys needs no more memory than that.
+
+Compiling each rule apart also removed the work that was quadratic in the number of rules. Compiling, explaining and comparing 250 rules takes
+5.1 ms, and 2,500 take 58 ms.
 
 ## What a term may hold
 

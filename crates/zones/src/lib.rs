@@ -148,6 +148,16 @@ impl Condition {
         }
     }
 
+    /// About the value at `sums`, for ranking and forecasts. No status may rest on it.
+    ///
+    /// Proving that logarithms cancel exactly takes [`Self::judge`] milliseconds. This never tries to, so it
+    /// can be called for every site.
+    pub fn estimate(&self, sums: &[i128]) -> Option<f64> {
+        let rough = judge::enclose_logarithms(&self.statistic, sums);
+        let rough = rough.filter(|_| self.count(sums) >= self.least_records().into());
+        rough.map(|value| value.mid()).or_else(|| self.judge(sums).value())
+    }
+
     /// A zone that keeps the finding at `reference`: safe, across, or too few records.
     ///
     /// `None` if no zone can be proved there. Every machine derives the same zone from the same reference.

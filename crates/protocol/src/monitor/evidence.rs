@@ -82,12 +82,12 @@ impl CompletedCut {
             if let Some(earlier) = earlier {
                 unmoved = add_up(own.len(), [&unmoved[..], &earlier.sums_of(&sites)]);
             }
-            let moved_by = value - condition.judge(&unmoved).value()?;
+            let moved_by = value - condition.estimate(&unmoved)?;
             (moved_by != 0.0 && (moved_by > 0.0) == (value > before)).then_some((key, moved_by, own))
         };
         let mut sets: Vec<_> = sets.into_iter().filter_map(moved).collect();
         sets.sort_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
-        let alone = Condition { min_records: 1, ..condition.clone() };
+        let alone = Condition { min_records: 0, ..condition.clone() };
         sets.into_iter()
             .take(MOVERS)
             .map(move |(key, moved_by, own)| (key, moved_by, alone.judge(&own).value()))

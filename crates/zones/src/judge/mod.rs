@@ -7,9 +7,11 @@ mod enclosure;
 mod real;
 mod shortcut;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use self::real::Real;
+pub(crate) use self::shortcut::enclose_logarithms;
 use crate::statistic::buckets;
 use crate::{Binary, Expr, Statistic, Unary, Undefined};
 
@@ -27,7 +29,7 @@ pub(crate) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Result<
 
 fn exact_value(statistic: &Statistic, sums: &[i128]) -> Result<f64, Undefined> {
     let n = sums[..statistic.counted_dims()].iter().map(|count| Real::from(*count)).sum();
-    let mut window = Window { sums, n, bits: BITS[0] };
+    let mut window = Window { sums, n, bits: BITS[0], in_doubt: Cell::new(false) };
     let varies = |x, xx| window.covariance(x, x, xx).is_some_and(|variance| variance.is_positive());
     match statistic {
         Statistic::Correlation if !(varies(1, 3) && varies(2, 4)) => return Err(Undefined::NoVariance),
@@ -38,7 +40,8 @@ fn exact_value(statistic: &Statistic, sums: &[i128]) -> Result<f64, Undefined> {
     for bits in BITS {
         window.bits = bits;
         ends = window.exact(statistic).map(|value| value.ends());
-        if ends.is_some_and(|[least, most]| least == most) {
+        let in_doubt = window.in_doubt.take();
+        if ends.map_or(!in_doubt, |[least, most]| least == most) {
             break;
         }
     }
@@ -52,6 +55,8 @@ struct Window<'a> {
     sums: &'a [i128],
     n: Real,
     bits: usize,
+    /// Whether some part of a formula may or may not be 0. If none is, more bits cannot give it a value.
+    in_doubt: Cell<bool>,
 }
 
 /// `10^-decimals`.
@@ -134,6 +139,12 @@ impl Window<'_> {
     }
 
     fn evaluate(&self, formula: &Expr, decimals: &[u32]) -> Option<Real> {
+        let part = self.evaluate_part(formula, decimals)?;
+        self.in_doubt.set(self.in_doubt.get() || part.is_in_doubt());
+        Some(part)
+    }
+
+    fn evaluate_part(&self, formula: &Expr, decimals: &[u32]) -> Option<Real> {
         match formula {
             Expr::Constant(value) => Real::decimal(*value),
             Expr::Mean(term) => Some(unit(*decimals.get(*term)?) * self.mean(term + 1)?),

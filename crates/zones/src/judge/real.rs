@@ -63,6 +63,11 @@ impl Real {
         }
     }
 
+    /// Whether it is an enclosure that holds 0, so that more bits might show its sign.
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self, Self::Within(_)) && !self.clone().abs().is_positive()
+    }
+
     pub fn max(self, other: Self) -> Self {
         self.combine(other, RBig::max, Enclosure::max)
     }
@@ -126,8 +131,7 @@ impl Real {
             // one that is too small for an `f64` is first widened to that size.
             Self::Within(enclosure) => {
                 let size = enclosure.ends().map(f64::abs).into_iter().fold(f64::MIN_POSITIVE, f64::max);
-                let may_be_zero = !self.clone().abs().is_positive();
-                if !may_be_zero || exponent > MAX_FACTORS || size.is_infinite() {
+                if !self.is_in_doubt() || exponent > MAX_FACTORS || size.is_infinite() {
                     return None;
                 }
                 let base = Self::from(Enclosure::around_zero(size, enclosure.bits)?);

@@ -27,20 +27,26 @@ pub(super) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Option<
         Statistic::Ratio { decimals: [x, y] } => return quotient(scaled(sums[1], *y)?, scaled(sums[2], *x)?),
         Statistic::Entropy { .. } => entropy_nats(sums, n) / Interval::around(LN_2),
         Statistic::Divergence { mix } => divergence_nats(sums, n, mix)? / Interval::around(LN_2),
-        Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. }
-            if needs_logarithms(formula) =>
-        {
-            let divisor = if statistic.is_per_record() { around(n) } else { Interval::ONE };
-            formula.enclose(&|leaf| {
-                let (index, decimals) = leaf.as_sum(decimals)?;
-                Some(Interval::unit(decimals) * around(*sums.get(index)?) / divisor)
-            })?
-        }
-        _ => return None,
+        _ => enclose_logarithms(statistic, sums)?,
     };
     let is_narrow = value.hi - value.lo < MAX_RELATIVE_WIDTH * value.mid().abs();
     (value == Interval::ZERO || is_narrow && (limit < value.lo || value.hi < limit))
         .then(|| value.mid() + 0.0)
+}
+
+/// Encloses the value of a formula that needs logarithms, however widely. `None` for any other statistic.
+pub(crate) fn enclose_logarithms(statistic: &Statistic, sums: &[i128]) -> Option<Interval> {
+    let (Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. }) =
+        statistic
+    else {
+        return None;
+    };
+    let divisor = if statistic.is_per_record() { around(*sums.first()?) } else { Interval::ONE };
+    let leaf = |leaf: &Expr| {
+        let (index, decimals) = leaf.as_sum(decimals)?;
+        Some(Interval::unit(decimals) * around(*sums.get(index)?) / divisor)
+    };
+    needs_logarithms(formula).then(|| formula.enclose(&leaf)).flatten()
 }
 
 fn around(integer: i128) -> Interval {

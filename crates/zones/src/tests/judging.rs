@@ -76,6 +76,16 @@ fn exp_has_no_cut_off_that_could_change_a_finding() {
 }
 
 #[test]
+fn an_estimate_does_not_wait_for_logarithms_to_cancel() {
+    let log = || Expr::Mean(0).unary(Unary::Log);
+    let zero = condition(&of_one_mean(log().binary(Binary::Sub, log())), Limit::Above(1.0));
+    assert_eq!(zero.judge(&[7, 100]), Finding::Safe(0.0));
+    assert!(crate::judge::enclose_logarithms(&zero.statistic, &[7, 100]).is_some());
+    assert!(zero.estimate(&[7, 100]).is_some_and(|value| value.abs() < 1e-12));
+    assert_eq!(zero.estimate(&[7, 0]), None);
+}
+
+#[test]
 fn an_undefined_value_says_why() {
     let reason = |statistic: Statistic, min_records, sums: &[i128]| match (Condition {
         statistic,
