@@ -11,7 +11,7 @@ use crate::pages::chain::{PATIENCE, Received, start_alertmanager, start_receiver
 
 pub struct SmallFleet {
     pub cluster: Cluster,
-    pub received: Received,
+    received: Received,
 }
 
 impl SmallFleet {

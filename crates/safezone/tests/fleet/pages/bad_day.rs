@@ -4,11 +4,16 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use safezone_lab::cluster::{Node, Spec, wait_until};
+use safezone_coordinator::client::Event;
+use safezone_coordinator::json::State;
+use safezone_lab::clock;
+use safezone_lab::cluster::{Node, Role, Spec, wait_until};
+use safezone_protocol::Tick;
 use serde_json::Value;
 
 use super::PROMISE;
-use crate::harness::{BINARY, on_etcd};
+use super::chain::PATIENCE;
+use crate::harness::{BINARY, client, on_etcd};
 use crate::small_fleet::{SmallFleet, let_alertmanager_settle};
 
 const FIELDS: &str = "lease = '2s'\n[fields]\nx = { type = 'number' }\ncustomer = { type = 'string' }\n";
@@ -27,6 +32,7 @@ async fn swing(fleet: &SmallFleet, nth: u32) -> Result<()> {
 
 async fn three_sites_and_many_rules() -> Result<SmallFleet> {
     let calm: String = (0..8).map(|nth| rule(&format!("calm-{nth}"), 1_000_000)).collect();
+    // A sum has a value with no records, so these rules need no `uncertain_for` to keep quiet at the start.
     let config = format!("{FIELDS}{}{calm}", rule("high", 10)).replace("uncertain_for = '1m'", "");
     let fleet =
         SmallFleet::start(Spec::new(BINARY, config.replace("mean(x)", "sum(x)"), 3), &[NO_IDLE_TICKETS])
@@ -105,8 +111,7 @@ fn paged(fleet: &SmallFleet, label: &str) -> [BTreeSet<String>; 2] {
 
 /// Waits for `count` alerts at both receivers, of which the first must have come within the promise.
 async fn all_are_paged(fleet: &SmallFleet, label: &str, count: usize, crossed: Instant) -> Result<()> {
-    let has_any = |path| fleet.received.lock().unwrap().iter().any(|(at, _)| at == path);
-    let first = async || (has_any("/on-call") && has_any("/webhook")).then_some(());
+    let first = async || paged(fleet, label).iter().all(|paged| !paged.is_empty()).then_some(());
     wait_until("both receivers have their first page", PROMISE.saturating_sub(crossed.elapsed()), first)
         .await?;
     println!("the first pages came after {:.2?}", crossed.elapsed());
@@ -132,4 +137,93 @@ async fn a_thousand_rules_with_long_annotations_fire_together_and_every_one_is_p
     fleet.until("/v1/rules/r999", |status| status["status"] == "SAFE").await?;
     swing(&fleet, 0).await?;
     all_are_paged(&fleet, "rule", 1000, Instant::now()).await
+}
+
+/// Three coordinators and four sites, with one alert for each of 1,000 customers, all of them calm.
+async fn a_thousand_customers() -> Result<SmallFleet> {
+    let tail =
+        "by = ['customer']\nannotations = { description = '{{ $labels.customer }} is at {{ $value }}' }\n";
+    let config = format!("{FIELDS}{}{tail}", rule("errors", 10)).replace("'2s'", "'10s'");
+    let round_trips = [20, 200].map(Duration::from_millis).into();
+    let spec = on_etcd(Spec { round_trips, ..Spec::new(BINARY, config, 4) });
+    let fleet = SmallFleet::start(spec, &[NO_IDLE_TICKETS]).await?;
+    for site in 0..4 {
+        fleet.send(site, one_for_each_customer(0)).await?;
+    }
+    let sent = Tick::at(clock::unix_ms()).0;
+    let is_checked =
+        |status: &Value| status["status"] == "SAFE" && status["checked_through_tick"].as_u64() > Some(sent);
+    fleet.until("/v1/rules/errors", is_checked).await?;
+    Ok(fleet)
+}
+
+fn one_for_each_customer(x: i64) -> String {
+    (0..1000).map(|nth| format!("{{\"x\": {x}, \"customer\": \"customer-{nth}\"}}\n")).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_thousand_groups_fire_together_and_every_one_is_paged_listed_and_streamed() -> Result<()> {
+    let fleet = a_thousand_customers().await?;
+    let before = fleet.until("/v1/rules/errors", |_| true).await?["epoch"].as_u64();
+    fleet.send(0, one_for_each_customer(100)).await?;
+    all_are_paged(&fleet, "customer", 1000, Instant::now()).await?;
+
+    let page = fleet.received("/webhook")[0]["alert"].take();
+    let customer = page["labels"]["customer"].as_str().unwrap();
+    assert_eq!(page["annotations"]["description"], format!("{customer} is at 20"));
+    assert_eq!(fleet.received("/webhook").len(), 1000, "the rule itself does not page");
+    let listed = fleet.until("/v1/rules/errors/groups", |_| true).await?;
+    assert_eq!(listed["groups"].as_array().unwrap().len(), 1000);
+    let found = fleet.until("/v1/rules/errors/groups?search=MER-99&limit=2", |_| true).await?;
+    assert_eq!((&found["total"], found["groups"].as_array().unwrap().len()), (&11.into(), 2));
+    assert_eq!(fleet.until("/v1/rules/errors/group?customer=unheard-of", |_| true).await?["status"], "SAFE");
+    assert!(fleet.command(&["status"]).contains("and 990 more"));
+
+    fleet.send(0, one_for_each_customer(-100)).await?;
+    let client = client(&fleet.cluster.urls(Role::Coordinator));
+    let (mut events, mut states) = (client.events(before), Vec::new());
+    while states.len() < 2000 {
+        match tokio::time::timeout(PROMISE, events.next()).await?? {
+            Event::Change(change) if change.group.is_empty() => {}
+            Event::Change(change) => states.push(change.status),
+            other => anyhow::bail!("the stream gave {other:?}"),
+        }
+    }
+    assert!(states == [[State::Firing; 1000], [State::Safe; 1000]].concat());
+    let recovered = fleet.until("/v1/rules/errors/group?customer=customer-7", |_| true).await?;
+    assert_eq!(recovered["status"], "SAFE");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_thousand_groups_are_paged_in_time_through_the_loss_of_the_leader_and_of_etcds_leader() -> Result<()>
+{
+    let mut fleet = a_thousand_customers().await?;
+    let leaders =
+        [Node::Coordinator(fleet.cluster.leader().await?), Node::Etcd(fleet.cluster.etcd_leader().await?)];
+    fleet.send(0, one_for_each_customer(100)).await?;
+    let crossed = Instant::now();
+    leaders.into_iter().for_each(|node| fleet.cluster[node].kill());
+    all_are_paged(&fleet, "customer", 1000, crossed).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_dies_half_way_through_a_thousand_pages_loses_none_and_repeats_one_at_most()
+-> Result<()> {
+    let mut fleet = a_thousand_customers().await?;
+    let leader = Node::Coordinator(fleet.cluster.leader().await?);
+    fleet.send(0, one_for_each_customer(100)).await?;
+    let has = |fleet: &SmallFleet, pages| (paged(fleet, "customer")[1].len() >= pages).then_some(());
+    wait_until("the pages have begun", PATIENCE, async || has(&fleet, 100)).await?;
+    fleet.cluster[leader].kill();
+    assert!(has(&fleet, 1000).is_none(), "the leader had finished");
+    wait_until("the new leader has sent the rest", PATIENCE, async || has(&fleet, 1000)).await?;
+    let_alertmanager_settle().await;
+    let pages = fleet.received("/webhook");
+    assert!(
+        pages.len() <= 1001 && pages.iter().all(|page| page["state"] == "firing"),
+        "{} pages",
+        pages.len()
+    );
+    Ok(())
 }
