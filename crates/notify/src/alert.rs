@@ -19,7 +19,7 @@ pub enum Kind {
     PartialFinding,
     /// A rule is UNCERTAIN for a reason of its own, such as too few records.
     Uncertain,
-    /// A site is away without leave, or keeps dropping out.
+    /// A site is away without maintenance.
     SiteMissing,
     /// A site answers, but its sums cannot be relied on.
     SiteFaulty,

@@ -28,8 +28,7 @@ pub(crate) struct Trouble {
 }
 
 impl Kind {
-    /// How long a trouble must stay away before its alert resolves. A new leader takes a moment to hear of each one,
-    /// and a site that keeps dropping out should have one ticket.
+    /// How long a trouble must stay away before its alert resolves. A new leader takes a moment to hear of each one.
     pub(crate) fn clears_after_ms(self) -> u64 {
         match self {
             Self::Crossing | Self::PartialFinding | Self::Uncertain => 0,

@@ -114,6 +114,7 @@ async fn all_are_paged(fleet: &SmallFleet, label: &str, count: usize, crossed: I
     let first = async || paged(fleet, label).iter().all(|paged| !paged.is_empty()).then_some(());
     wait_until("both receivers have their first page", PROMISE.saturating_sub(crossed.elapsed()), first)
         .await?;
+    assert!(crossed.elapsed() <= PROMISE);
     println!("the first pages came after {:.2?}", crossed.elapsed());
     for (nth, receiver) in ["Alertmanager's receiver", "the webhook"].into_iter().enumerate() {
         let all = async || {
