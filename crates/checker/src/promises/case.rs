@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use safezone_protocol::{TICK_MS, Tick};
+use safezone_coordinator::json::RuleStatus;
+use safezone_protocol::{Epoch, TICK_MS, Tick};
 
 use super::scope::Scope;
 use super::{DEADLINE_MS, DEADLINE_TICKS, Fault, FaultKind, Promise, Record, Sighting, Verdict};
@@ -17,6 +18,8 @@ pub struct Case<'a> {
     pub faults: Vec<Fault>,
     /// The index of its configuration.
     config: usize,
+    /// Whether the configuration before this one had the same rule.
+    is_old: bool,
     /// Of the rule's own status, under any version of the rule, in order of time.
     sightings: Vec<&'a Sighting>,
 }
@@ -52,7 +55,7 @@ impl<'a> Case<'a> {
             config == 0 || earlier.any(|earlier| earlier.rule.fingerprint == oracle.rule.fingerprint);
         let mut faults = scope.faults(faults, &record.maintenance, oracle.lease_ms);
         faults.retain(|fault| !(is_old && matches!(fault.kind, FaultKind::Filling(_))));
-        Self { record, oracle, scope, faults, config, sightings }
+        Self { record, oracle, scope, faults, config, is_old, sightings }
     }
 
     /// The version that statuses name its configuration by.
@@ -87,6 +90,22 @@ impl<'a> Case<'a> {
     /// How long after its wait a change may take.
     pub fn grace_ticks(&self) -> u64 {
         (if self.is_slow() { 2 * self.oracle.lease_ms } else { DEADLINE_MS }) / TICK_MS
+    }
+
+    /// From when a key's status no longer stands, although nothing has replaced it. A redefined rule starts afresh,
+    /// and a store that went backward may have forgotten that the group ever fired. Clients see both in the rule's
+    /// own status.
+    pub fn lapses_at_ms(&self, status: &RuleStatus) -> Option<u64> {
+        let ends_it = |own: &&&Sighting| {
+            let is_redefined = !self.is_old && own.status.rules_version != status.rules_version;
+            let mut outside = self.faults.iter().filter(|fault| fault.kind == FaultKind::OutsideModel);
+            let is_new_term = Epoch(own.status.epoch).term() != Epoch(status.epoch).term();
+            own.status.epoch > status.epoch
+                && (is_redefined
+                    || is_new_term
+                        && outside.any(|fault| fault.touches(status.changed_at_unix_ms, own.at_ms)))
+        };
+        self.sightings.iter().find(ends_it).map(|own| own.at_ms)
     }
 
     /// Checks that no status waits for a site that has leave to be away, or that is not one of the rule's own.

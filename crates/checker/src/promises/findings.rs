@@ -64,9 +64,12 @@ pub fn check(
     }
     for (gaps, mut findings) in by_gaps {
         let Some((&first, &last)) = findings.keys().next().zip(findings.keys().next_back()) else { continue };
+        // A wait goes on while sites come and go, and a new leader judges past ticks over the sites that it has.
+        // So only ticks with the same sites as the cut can show that a wait was too short.
+        let alike: Vec<&Stretch> = stretches.iter().filter(|stretch| stretch.gaps == gaps).collect();
         case.oracle.sweep(first..=last, &gaps, |tick, table| {
             for finding in findings.remove(&tick).into_iter().flatten() {
-                match finding.check(case, stretches, table.sums(finding.key)) {
+                match finding.check(case, &alike, table.sums(finding.key)) {
                     Ok(()) => verdict.cuts_checked += 1,
                     Err((promise, why)) => {
                         verdict.report(
@@ -106,7 +109,7 @@ fn changes<'a>(case: &Case, alert: &Alert<'a>) -> Vec<(&'a Sighting, Before)> {
 }
 
 impl Finding<'_> {
-    fn check(&self, case: &Case, stretches: &[Stretch], sums: &[i128]) -> Result<(), (Promise, String)> {
+    fn check(&self, case: &Case, stretches: &[&Stretch], sums: &[i128]) -> Result<(), (Promise, String)> {
         let (rule, status, tick) = (case.oracle.rule, &self.seen.status, self.tick);
         let exact = Truth::at(&rule.condition, sums).value;
         let value = status.partial.map_or(status.value, |partial| partial.value);
@@ -119,9 +122,9 @@ impl Finding<'_> {
             return Err((Promise::ConsistentCut, why));
         }
 
-        let (side, Before { may_fire, may_rest }) = (Side::of(rule, sums), self.before);
-        let past =
-            Past { case, stretches, key: self.key, cut: tick.0, is_whole: status.status != State::Uncertain };
+        let side = if Side::rests_on_memory(rule, sums) { Side::UNKNOWN } else { Side::of(rule, sums) };
+        let Before { may_fire, may_rest } = self.before;
+        let past = Past { case, stretches, key: self.key, cut: tick.0 };
         let (fire_ticks, keep_ticks) =
             (rule.for_ms.div_ceil(TICK_MS), rule.keep_firing_for_ms.div_ceil(TICK_MS));
         let is_across = |side: Side| side.across != Some(false);
@@ -153,10 +156,9 @@ impl Finding<'_> {
 /// One alert's sides before a cut, as far as a leader can be held to have seen them.
 struct Past<'a> {
     case: &'a Case<'a>,
-    stretches: &'a [Stretch],
+    stretches: &'a [&'a Stretch],
     key: usize,
     cut: u64,
-    is_whole: bool,
 }
 
 impl Past<'_> {
@@ -164,14 +166,12 @@ impl Past<'_> {
     fn side(&self, tick: u64) -> Side {
         let (case, lease_ticks) = (self.case, self.case.oracle.lease_ms / TICK_MS);
         let is_starting = case.changing_ticks().contains(&tick);
-        let is_settled = |stretch: &&Stretch| {
+        let is_settled = |stretch: &&&Stretch| {
             let is_last = stretch.ticks.end == case.judged_ticks().end;
             stretch.ticks.start + case.grace_ticks() <= tick
                 && tick + if is_last { 0 } else { lease_ticks } < stretch.ticks.end
         };
-        // The wait of the alert itself goes on through a partial finding that has been on the other side throughout.
-        let stretch =
-            self.stretches.iter().find(is_settled).filter(|stretch| stretch.is_whole || !self.is_whole);
+        let stretch = self.stretches.iter().find(is_settled);
         stretch.filter(|_| !is_starting).map_or(Side::UNKNOWN, |stretch| stretch.side(self.key, tick))
     }
 

@@ -65,7 +65,7 @@ impl Groups {
             }
         }
         let judged = case.judged_ticks();
-        for (stretch, _) in Stretch::outlines(case, judged.start + super::DEADLINE_TICKS..judged.end) {
+        for stretch in Stretch::outlines(case, judged.start + super::DEADLINE_TICKS..judged.end) {
             let held = Held::new(case, own, &stretch);
             held.expect_either(verdict);
             for (ticks, due) in dues.iter().filter_map(|(ticks, due)| Some((ticks, (*due)?))) {

@@ -87,10 +87,12 @@ pub struct Verdict {
     pub broken: Vec<Broken>,
     /// From the end of a crossing's first tick until a client held FIRING, with all sites reachable.
     pub alert_delays_ms: Vec<u64>,
-    /// The same, for recoveries and SAFE.
+    /// The same, for recoveries that were due within 3 s.
     pub recovery_delays_ms: Vec<u64>,
     /// The same, for crossings of the rest while sites are missing.
     pub partial_delays_ms: Vec<u64>,
+    /// The same for alerts and partial findings of rules with `for`, which none of the other lists has.
+    pub waited_delays_ms: Vec<u64>,
     /// How many cuts were recomputed.
     pub cuts_checked: u64,
     /// How many could not be, because the ledger had not kept the sums of the sites that they left out.
@@ -109,6 +111,7 @@ impl Verdict {
         self.alert_delays_ms.extend(other.alert_delays_ms);
         self.recovery_delays_ms.extend(other.recovery_delays_ms);
         self.partial_delays_ms.extend(other.partial_delays_ms);
+        self.waited_delays_ms.extend(other.waited_delays_ms);
         self.cuts_checked += other.cuts_checked;
         self.cuts_unjudged += other.cuts_unjudged;
         self.ticks_checked += other.ticks_checked;
@@ -173,7 +176,7 @@ fn judge_rule(
             sightings: by_group.remove(&Some((scope.labels.clone(), key.clone()))).unwrap_or_default(),
         };
         let alerts: Vec<Alert> = oracle.keys().iter().map(alert).collect();
-        let case = Case::new(record, faults, config, oracle, scope, Vec::new());
+        let case = Case::new(record, faults, config, oracle, scope, own.sightings.clone());
         judge_alerts(&case, &alerts, evidence, &mut groups, &mut verdict);
     }
     for seen in by_group

@@ -17,24 +17,24 @@ pub struct Scope {
 }
 
 impl Scope {
-    /// The sites that the rule's `sites` selects.
+    /// The sites that the rule's `sites` selects, and that have every label in its `by`.
     pub fn of_rule(record: &Record, rule: &Rule) -> Self {
-        let counts = |site| rule.sites.as_ref().is_none_or(|sites| sites.matches(&record.labels_of(site)));
+        let counts = |site| {
+            let labels = record.labels_of(site);
+            rule.sites.as_ref().is_none_or(|sites| sites.matches(&labels))
+                && values_of(rule, &labels).is_some()
+        };
         Self { labels: Vec::new(), others: (0..record.sites).filter(|site| !counts(*site)).collect() }
     }
 
-    /// Those sites, sorted by the site labels in the rule's `by`. A site that lacks one is in no group.
+    /// Those sites, sorted by the site labels in the rule's `by`.
     pub fn of_groups(record: &Record, rule: &Rule) -> Vec<Self> {
         let (all, mut members) = (Self::of_rule(record, rule), BTreeMap::<_, BTreeSet<usize>>::new());
         for site in (0..record.sites).filter(|site| !all.others.contains(site)) {
-            let labels = record.labels_of(site);
-            let value = |entry: &GroupBy| match entry {
-                GroupBy::SiteLabel(name) => Some(labels.get(name).cloned()),
-                GroupBy::Field(_) => None,
-            };
-            if let Some(values) = rule.by.iter().filter_map(value).collect::<Option<Vec<_>>>() {
-                members.entry(values).or_default().insert(site);
-            }
+            members
+                .entry(values_of(rule, &record.labels_of(site)).unwrap_or_default())
+                .or_default()
+                .insert(site);
         }
         let scope = |(labels, members): (_, BTreeSet<usize>)| Self {
             labels,
@@ -51,6 +51,15 @@ impl Scope {
         let absences = leaves.flat_map(|leave| own().flat_map(move |fault| absence(leave, fault, lease_ms)));
         own().cloned().chain(absences).collect()
     }
+}
+
+/// The values of the site labels in a rule's `by`, unless the site lacks one.
+fn values_of(rule: &Rule, labels: &BTreeMap<String, String>) -> Option<Vec<String>> {
+    let value = |entry: &GroupBy| match entry {
+        GroupBy::SiteLabel(name) => Some(labels.get(name).cloned()),
+        GroupBy::Field(_) => None,
+    };
+    rule.by.iter().filter_map(value).collect()
 }
 
 /// While it has leave and cannot be reached, a site is as good as out of the fleet. While it has leave and

@@ -28,14 +28,16 @@ impl Side {
     /// A group that has had no records.
     const UNSEEN: Self = Self { has_status: true, across: Some(false), keeps_firing: Some(false) };
 
+    /// Whether a group has no records, and is across for that very reason. Such a key is remembered only for a
+    /// time, and only if a site has seen it.
+    pub fn rests_on_memory(rule: &Rule, sums: &[i128]) -> bool {
+        rule.is_keyed() && rule.key_limits.forget_after_ticks > 0 && sums.iter().all(|sum| *sum == 0)
+    }
+
     pub fn of(rule: &Rule, sums: &[i128]) -> Self {
         let Truth { value: Some(value), across } = Truth::at(&rule.condition, sums) else {
             return Self { has_status: rule.is_grouped(), ..Self::UNSEEN };
         };
-        // A key that has gone silent is remembered only for a time, and after that it is no longer across.
-        if rule.key_limits.forget_after_ticks > 0 && rule.is_keyed() && sums.iter().all(|sum| *sum == 0) {
-            return Self::UNKNOWN;
-        }
         let keeps_firing = match (rule.recover_at, rule.condition.limit) {
             (None, _) => across,
             (Some(threshold), Limit::Above(_)) => is_beyond(value, Limit::Above(threshold)),
@@ -50,13 +52,15 @@ pub struct Stretch {
     pub ticks: Range<u64>,
     /// Whether no site is missing.
     pub is_whole: bool,
+    /// The input of the sites that are missing or do not count, in order.
+    pub gaps: Vec<Gap>,
     /// For each key, the ticks at which its side changed. The first is the stretch's own.
     turns: Vec<Vec<(u64, Side)>>,
 }
 
 impl Stretch {
     /// The stretches of some ticks, without the sides of any key.
-    pub fn outlines(case: &Case, ticks: Range<u64>) -> Vec<(Self, Vec<Gap>)> {
+    pub fn outlines(case: &Case, ticks: Range<u64>) -> Vec<Self> {
         let health = |tick| (tick, Health::at(&case.faults, case.oracle.lease_ms, Tick(tick).end_ms()));
         let ticks: Vec<(u64, Health)> = ticks.map(health).collect();
         let outline = |run: &[(u64, Health)]| {
@@ -66,8 +70,8 @@ impl Stretch {
             let ticks = run[0].0.saturating_sub(DEADLINE_TICKS)..run[run.len() - 1].0 + 1;
             // With all of its sites away, an alert has no fleet to be judged over.
             let is_manned = away.len() < case.record.sites || !missing.is_empty();
-            let stretch = Self { ticks, is_whole: missing.is_empty(), turns: Vec::new() };
-            is_manned.then(|| (stretch, away.into_iter().map(Gap::whole).collect()))
+            let gaps = away.into_iter().map(Gap::whole).collect();
+            is_manned.then(|| Self { ticks, is_whole: missing.is_empty(), gaps, turns: Vec::new() })
         };
         ticks.chunk_by(|a, b| a.1 == b.1).filter(|run| !run[0].1.is_disturbed).filter_map(outline).collect()
     }
@@ -78,24 +82,36 @@ impl Stretch {
         let (rule, judged) = (case.oracle.rule, case.judged_ticks());
         let wait_ms = rule.for_ms.max(rule.keep_firing_for_ms);
         let lead_ticks = if wait_ms == 0 { 0 } else { (wait_ms + 4 * case.oracle.lease_ms) / TICK_MS };
-        let fill = |(mut stretch, gaps): (Self, Vec<Gap>)| {
-            stretch.turns = vec![vec![(stretch.ticks.start, Side::UNSEEN)]; case.oracle.keys().len()];
-            case.oracle.sweep(
-                Tick(stretch.ticks.start)..=Tick(stretch.ticks.end - 1),
-                &gaps,
-                |tick, table| {
-                    for &key in table.changed() {
-                        let (turns, side) = (&mut stretch.turns[key], Side::of(rule, table.sums(key)));
-                        turns.pop_if(|last| last.0 == tick.0);
-                        turns
-                            .extend(turns.last().is_none_or(|last| last.1 != side).then_some((tick.0, side)));
+        let fill = |mut stretch: Self| {
+            let first = if Side::rests_on_memory(rule, &[]) { Side::UNKNOWN } else { Side::UNSEEN };
+            stretch.turns = vec![vec![(stretch.ticks.start, first)]; case.oracle.keys().len()];
+            let mut had_records = vec![false; stretch.turns.len()];
+            let ticks = Tick(stretch.ticks.start)..=Tick(stretch.ticks.end - 1);
+            case.oracle.sweep(ticks, &stretch.gaps.clone(), |Tick(tick), table| {
+                for &key in table.changed() {
+                    let (sums, had_records) = (table.sums(key), &mut had_records[key]);
+                    let is_silent = Side::rests_on_memory(rule, sums);
+                    if std::mem::replace(had_records, !is_silent) || !is_silent {
+                        stretch.turn(key, tick, Side::of(rule, sums));
+                        let forgotten =
+                            tick + rule.key_limits.forget_after_ticks.saturating_sub(case.grace_ticks());
+                        if is_silent && forgotten < stretch.ticks.end {
+                            stretch.turn(key, forgotten, Side::UNKNOWN);
+                        }
                     }
-                },
-            )?;
+                }
+            })?;
             Some(stretch)
         };
         let ticks = (judged.start + DEADLINE_TICKS).saturating_sub(lead_ticks)..judged.end;
         Self::outlines(case, ticks).into_iter().filter_map(fill).collect()
+    }
+
+    /// Sets a key's side from a tick on.
+    fn turn(&mut self, key: usize, tick: u64, side: Side) {
+        let turns = &mut self.turns[key];
+        while turns.pop_if(|last| last.0 >= tick).is_some() {}
+        turns.extend(turns.last().is_none_or(|last| last.1 != side).then_some((tick, side)));
     }
 
     /// A key's side at one of the stretch's ticks.

@@ -111,8 +111,15 @@ impl<'a> Held<'a> {
             let held = seen.map(|seen| &seen.status);
             // A status that is replaced within its tick is never held at an end, but UNCERTAIN pages all the same.
             let mut spell = start..end.max(start + u64::from(due == Due::Either));
-            let is_wrong = |tick: &u64| held.is_none_or(|held| !self.is_excused(held, *tick, due));
-            Some((held, (!self.meets(held, due)).then(|| spell.find(is_wrong))??))
+            if self.meets(held, due) {
+                return None;
+            }
+            let lapses_ms = held.filter(|_| self.alert.is_key).and_then(|held| self.case.lapses_at_ms(held));
+            let has_lapsed =
+                |tick: u64| due != Due::Firing && lapses_ms.is_some_and(|ms| ms <= Tick(tick).end_ms());
+            let is_wrong =
+                |tick: &u64| held.is_none_or(|held| !self.is_excused(held, *tick, due) && !has_lapsed(*tick));
+            Some((held, spell.find(is_wrong)?))
         });
         if let Some((held, tick)) = wrong {
             let held_text = held.map_or("nothing".into(), |held| {
@@ -169,6 +176,8 @@ impl<'a> Held<'a> {
     fn measure_delay(&self, due: Due, run: &Range<u64>, verdict: &mut Verdict) {
         let delays_ms = match (due, self.stretch.is_whole) {
             _ if run.start <= self.stretch.ticks.start.max(self.case.judged_ticks().start) => return,
+            (Due::Firing, _) if self.case.oracle.rule.for_ms > 0 => &mut verdict.waited_delays_ms,
+            (Due::Safe, _) if self.case.oracle.rule.keep_firing_for_ms > 0 || self.case.is_slow() => return,
             (Due::Firing, true) => &mut verdict.alert_delays_ms,
             (Due::Safe, true) => &mut verdict.recovery_delays_ms,
             (Due::Firing, false) => &mut verdict.partial_delays_ms,

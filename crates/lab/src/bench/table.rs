@@ -41,6 +41,13 @@ impl Display for Report {
             let at_s = (spell.from_unix_ms as f64 - self.whole.from_unix_ms as f64) / 1000.0;
             writeln!(f, "  {} at {at_s:.1} s, for {} ms", spell.rule, spell.lasted_ms)?;
         }
+        if let Some(worst) = self.verdict.waited_delays_ms.iter().max() {
+            writeln!(
+                f,
+                "after a `for`   {} alerts, the slowest in {worst} ms",
+                self.verdict.waited_delays_ms.len()
+            )?;
+        }
         write!(f, "alerts          {}", self.verdict.alert_delays_ms.len())?;
         if let (Some(median), Some(worst)) = (self.alert_delay_median_ms, self.alert_delay_worst_ms) {
             write!(

@@ -25,16 +25,21 @@ pub struct Args {
     /// Who advises the kernel. Under any but the shipped policy, a status may be late but never wrong
     #[arg(long, value_enum, default_value_t)]
     policy: Policy,
+    /// Draw only rules that watch the whole fleet and keep the 3 s, and no maintenance
+    #[arg(long)]
+    without_options: bool,
 }
 
 thread_local!(static RUNNING_SEED: Cell<Option<u64>> = const { Cell::new(None) });
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let draw = if args.without_options { Plan::draw_without_options } else { Plan::draw };
+    let draw = |seed| Plan { policy: args.policy, ..draw(seed) };
     let verdicts = match args.seed {
         Some(seed) => {
-            vec![replay(seed, args.policy, if args.messages { Detail::Messages } else { Detail::Story })]
+            vec![replay(draw(seed), seed, if args.messages { Detail::Messages } else { Detail::Story })]
         }
-        None => sweep(args.seeds, args.policy)?,
+        None => sweep(args.seeds, draw)?,
     };
     summarize(&verdicts);
     let failed = verdicts.iter().filter(|verdict| !verdict.broken.is_empty()).count();
@@ -51,8 +56,7 @@ fn parse_range(text: &str) -> anyhow::Result<Range<u64>> {
     Ok(first.parse()?..end.parse()?)
 }
 
-fn replay(seed: u64, policy: Policy, detail: Detail) -> Verdict {
-    let plan = Plan { policy, ..Plan::draw(seed) };
+fn replay(plan: Plan, seed: u64, detail: Detail) -> Verdict {
     println!(
         "seed {seed}: {} sites, {} coordinators, round trips of {:?} ms, a lease of {} ms",
         plan.traffic.sites(),
@@ -60,13 +64,18 @@ fn replay(seed: u64, policy: Policy, detail: Detail) -> Verdict {
         plan.round_trip_ms,
         plan.traffic.rules().lease_ms()
     );
+    if !plan.labels.is_empty() {
+        let regions: Vec<_> =
+            plan.labels.iter().map(|labels| labels.get("region").map_or("-", String::as_str)).collect();
+        println!("regions: {}\n{}", regions.join(" "), plan.rules.source());
+    }
     let outcome = sim::replay(&plan, detail, Box::new(io::stdout()));
     println!("0.000 is Unix millisecond {}", outcome.start_ms);
     outcome.verdict.broken.iter().for_each(|broken| println!("{}", describe(broken, outcome.start_ms)));
     outcome.verdict
 }
 
-fn sweep(seeds: Range<u64>, policy: Policy) -> anyhow::Result<Vec<Verdict>> {
+fn sweep(seeds: Range<u64>, draw: impl Fn(u64) -> Plan + Sync) -> anyhow::Result<Vec<Verdict>> {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         RUNNING_SEED.get().inspect(|seed| eprintln!("seed {seed} panicked"));
@@ -75,7 +84,7 @@ fn sweep(seeds: Range<u64>, policy: Policy) -> anyhow::Result<Vec<Verdict>> {
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seeds, {eta} left")?;
     let progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start)).with_style(style);
     let judge = |seed| {
-        let plan = Plan { policy, ..Plan::draw(seed) };
+        let plan = draw(seed);
         RUNNING_SEED.set(Some(seed));
         let outcome = sim::run(&plan);
         if let Some(broken) = outcome.verdict.broken.first() {
@@ -113,6 +122,7 @@ fn summarize(verdicts: &[Verdict]) {
         }
     };
     print_delays("alerts", |verdict| &verdict.alert_delays_ms);
+    print_delays("alerts after a `for`", |verdict| &verdict.waited_delays_ms);
     print_delays("recoveries", |verdict| &verdict.recovery_delays_ms);
     print_delays("partial findings", |verdict| &verdict.partial_delays_ms);
 }

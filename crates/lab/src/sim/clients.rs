@@ -1,6 +1,6 @@
 //! The people and programs who watch: some poll, some stream, and all move between replicas.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
@@ -109,12 +109,15 @@ impl World<'_> {
         let place = copy.history.iter().rposition(|change| Some(change.epoch) == stream.cursor);
         let mut changes: Vec<&Arc<Change>> = match place {
             Some(place) => copy.history[place + 1..].iter().collect(),
-            None => copy
-                .statuses
-                .values()
-                .filter(|(term, _)| *term == copy.stored.term)
-                .map(|last| &last.1)
-                .collect(),
+            None => {
+                let of_term = copy.history.iter().filter(|change| change.epoch.term() == copy.stored.term);
+                let running = of_term.filter(|change| copy.statuses.contains_key(&change.rule));
+                running
+                    .map(|change| (change.alert(), change))
+                    .collect::<BTreeMap<_, _>>()
+                    .into_values()
+                    .collect()
+            }
         };
         changes.sort_by_key(|change| change.epoch);
         for change in changes {

@@ -19,11 +19,18 @@ const CONFIG: &str = include_str!("../../../../scenarios/rules/faults.toml");
 const STORY_RULES: [&str; 2] = ["origin-concentration", "latency-follows-size"];
 
 impl Plan {
-    /// The plan of a seed. Two in 400 have 800 sites.
+    /// The plan of a seed.
+    pub fn draw(seed: u64) -> Self {
+        let mut plan = Self::draw_without_options(seed);
+        plan.add_options(seed);
+        plan
+    }
+
+    /// The same, with only rules that watch the whole fleet and keep the 3 s. Two seeds in 400 have 800 sites.
     ///
     /// Even seeds have restless traffic, under which the protocol is mostly paced or taking cuts. Odd seeds have
     /// quiet traffic, under which it is mostly silent, so that one lost message is all that stands for a crossing.
-    pub fn draw(seed: u64) -> Self {
+    pub fn draw_without_options(seed: u64) -> Self {
         let (seed, is_quiet) =
             if seed.is_multiple_of(2) { (seed / 2, false) } else { (seed / 2 + QUIET_SEEDS, true) };
         let mut dice =

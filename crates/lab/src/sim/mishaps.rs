@@ -192,6 +192,7 @@ impl World<'_> {
                 self.operator.added += 1;
             }
             Mishap::RetireSite(site) => self.begin_chore(Chore::Retire(*site)),
+            Mishap::Maintenance(site) => self.begin_chore(Chore::Excuse(*site, when.end)),
             _ => unreachable!("{mishap:?} has a target"),
         }
         None
@@ -247,15 +248,7 @@ impl World<'_> {
     }
 
     pub fn longest_window_ms(&self) -> u64 {
-        self.outside
-            .plan
-            .traffic
-            .rules()
-            .rules()
-            .iter()
-            .map(|rule| rule.window_ticks * TICK_MS)
-            .max()
-            .unwrap_or(0)
+        self.outside.plan.rules.longest_window_ticks() * TICK_MS
     }
 }
 

@@ -10,6 +10,7 @@ mod lies;
 mod mishaps;
 mod network;
 mod operator;
+mod options;
 mod plan;
 mod policies;
 mod reach;

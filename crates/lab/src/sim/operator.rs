@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use safezone_protocol::Term;
-use safezone_protocol::store::{Member, Stored};
+use safezone_protocol::store::{Maintenance, Stored};
 use safezone_rules::RuleSet;
 
 use super::network::Node;
 use super::world::{Event, World};
-use crate::promises::{Applied, FaultKind};
+use crate::promises::{self, Applied, FaultKind};
 
 /// How long sites get to hear of new rules and fill their windows, on top of the 3 s.
 const FILL_MS: u64 = 1000;
@@ -19,6 +19,8 @@ pub enum Chore {
     ApplyRules,
     Add(usize),
     Retire(usize),
+    /// Gives a site leave to be away until this instant.
+    Excuse(usize, u64),
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ impl World<'_> {
             Chore::ApplyRules => stored.rules.version > 1,
             Chore::Add(site) => site < stored.fleet.sites.len(),
             Chore::Retire(site) => stored.fleet.sites[site].retired,
+            Chore::Excuse(site, _) => stored.fleet.sites[site].maintenance.is_some(),
         };
         if is_done {
             self.finish_chore(chore, asked_ms, &stored);
@@ -75,8 +78,11 @@ impl World<'_> {
                 let rules = RuleSet::parse(self.outside.plan.next_config.as_ref()?).ok()?;
                 return process.machine.apply_rules(now, Arc::new(rules)).ok().map(drop);
             }
-            Chore::Add(site) => fleet.sites.push(Member::new(format!("site-{site}"))),
+            Chore::Add(site) => fleet.sites.push(self.outside.plan.member(site)),
             Chore::Retire(site) => fleet.sites[site].retired = true,
+            Chore::Excuse(site, until_unix_ms) => {
+                fleet.sites[site].maintenance = Some(Maintenance { until_unix_ms, reason: String::new() });
+            }
         }
         process.machine.apply_fleet(now, Arc::new(fleet)).ok()
     }
@@ -98,6 +104,10 @@ impl World<'_> {
                     .into_iter()
                     .for_each(|fault| fault.until_ms = asked_ms);
                 self.note_fault(asked_ms..now_ms, FaultKind::Moving(site));
+            }
+            Chore::Excuse(site, until_ms) => {
+                let leave = promises::Maintenance { site, asked_ms, stored_ms: now_ms, until_ms };
+                self.outside.record.maintenance.push(leave);
             }
             Chore::Retire(site) => {
                 self.note_fault(asked_ms..now_ms, FaultKind::Moving(site));

@@ -1,7 +1,11 @@
 //! What a simulated run consists of.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+
+use safezone_protocol::store::Member;
+use safezone_rules::RuleSet;
 
 use super::{Lie, Policy};
 use crate::scenario::Traffic;
@@ -11,8 +15,12 @@ use crate::scenario::Traffic;
 pub struct Plan {
     /// Decides the timing of every message, write and clock.
     pub seed: u64,
-    /// The sites, their input and the first rules.
+    /// The sites and their input.
     pub traffic: Arc<Traffic>,
+    /// The first rules, which have the same fields and lease as the traffic's own.
+    pub rules: Arc<RuleSet>,
+    /// Each site's labels. A site beyond the end has none.
+    pub labels: Vec<BTreeMap<String, String>>,
     /// How many of the sites, from the first, are in the fleet at the start.
     pub members: usize,
     /// How many coordinators there are.
@@ -39,6 +47,8 @@ impl Plan {
         Self {
             seed,
             members: traffic.sites(),
+            rules: traffic.rules().clone(),
+            labels: Vec::new(),
             traffic,
             coordinators: 3,
             boot_ms: 0,
@@ -48,6 +58,14 @@ impl Plan {
             policy: Policy::Shipped,
             episodes: Vec::new(),
             acks_before_fsync: false,
+        }
+    }
+
+    /// A site as it joins the fleet.
+    pub(super) fn member(&self, site: usize) -> Member {
+        Member {
+            labels: self.labels.get(site).cloned().unwrap_or_default(),
+            ..Member::new(format!("site-{site}"))
         }
     }
 }
@@ -154,4 +172,6 @@ pub enum Mishap {
     AddSite,
     /// The operator retires a site.
     RetireSite(usize),
+    /// The operator gives a site leave to be away until the episode ends.
+    Maintenance(usize),
 }

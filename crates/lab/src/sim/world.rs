@@ -111,7 +111,7 @@ impl<'a> World<'a> {
     pub fn new(plan: &'a Plan, trace: Option<Trace>) -> Self {
         let (agenda, traffic, sites) = (Agenda::new(plan.seed, trace), &plan.traffic, plan.traffic.sites());
         let sources: Vec<&str> =
-            [traffic.rules().source()].into_iter().chain(plan.next_config.as_deref()).collect();
+            [plan.rules.source()].into_iter().chain(plan.next_config.as_deref()).collect();
         let record = Record {
             sites,
             coordinators: plan.coordinators,
@@ -122,11 +122,11 @@ impl<'a> World<'a> {
             sightings: Vec::new(),
             cuts: Vec::new(),
             faults: Vec::new(),
-            labels: Vec::new(),
+            labels: plan.labels.clone(),
             maintenance: Vec::new(),
         };
-        let fleet = Fleet::of((0..plan.members).map(|site| format!("site-{site}")));
-        let store = Store::new(State::empty(Rules { version: 1, set: traffic.rules().clone() }, fleet));
+        let fleet = Fleet { version: 1, sites: (0..plan.members).map(|site| plan.member(site)).collect() };
+        let store = Store::new(State::empty(Rules { version: 1, set: plan.rules.clone() }, fleet));
         let (network, site_of_host) = (Network::new(plan.round_trip_ms.clone()), (0..sites).collect());
         let mut outside = Outside {
             plan,

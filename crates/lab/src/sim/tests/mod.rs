@@ -42,7 +42,10 @@ fn episode(at_ms: u64, for_ms: u64, mishap: Mishap) -> Episode {
 
 fn assert_seeds_keep_the_promises(seeds: impl IntoParallelIterator<Item = u64>) {
     seeds.into_par_iter().for_each(|seed| {
-        let verdict = run(&Plan::draw(seed)).verdict;
+        let verdict = run(&Plan::draw_without_options(seed)).verdict;
+        assert_eq!(verdict.broken, [], "replay it with `safezone-lab sim --seed {seed} --without-options`");
+        let plan = Plan::draw(seed);
+        let verdict = if plan.labels.is_empty() { verdict } else { run(&plan).verdict };
         assert_eq!(verdict.broken, [], "replay it with `safezone-lab sim --seed {seed}`");
     });
 }
