@@ -23,5 +23,8 @@ Each target's last run: ten minutes on one core of a busy machine. **None failed
 | `log` | 097f4e5 | 46.9 million | 870 |
 | `wire` | 097f4e5 | 87.4 million | 1607 |
 
+When the language gained totals, windows, strings and groups, its two targets began to check default zones against the exact finding too. They
+then ran for 150 s each at 9318b46, with no failure: 0.8 million inputs for `expression`, and 0.6 million for `config`.
+
 What they do not reach: inputs over 4 KiB, a site's recovery across several segments and its other files, and what the
 state machines do with a message that decodes but makes no sense.
