@@ -34,6 +34,7 @@ pub(super) struct WatchedKeys {
     pub scope: usize,
     pub monitor: KeyedMonitor,
     policy: KeyedPolicy,
+    members: Vec<SiteId>,
     rule: Arc<Rule>,
     deadline_ms: u64,
     /// Whether the last step started or stopped its firing.
@@ -43,21 +44,35 @@ pub(super) struct WatchedKeys {
 impl WatchedKeys {
     pub fn new(
         (rule, index, lease_ms): (Arc<Rule>, RuleIndex, u64),
-        (labels, scope, sites): (Group, usize, usize),
+        (labels, scope, members): (Group, usize, Vec<SiteId>),
         setting: Setting<'_>,
     ) -> Self {
         let Setting { session, schedule, saved } = setting;
         let own = saved.range(AlertId::of_rule(&rule.name)..).take_while(|(id, _)| id.rule == rule.name);
-        let saved =
-            own.filter_map(|(id, state)| Some((key_of(&rule, &labels, id, state)?, *state))).collect();
-        let monitor = KeyedMonitor::new((rule.clone(), index, lease_ms), schedule, (session, sites), saved);
+        let saved = own.filter_map(|(id, state)| Some((key_of(&rule, &labels, id)?, *state))).collect();
+        let monitor =
+            KeyedMonitor::new((rule.clone(), index, lease_ms), schedule, (session, members.len()), saved);
         let deadline_ms = Cadence::of(&rule, lease_ms, schedule).deadline_ms;
-        Self { labels, scope, monitor, policy: KeyedPolicy::new(), rule, deadline_ms, is_news: false }
+        Self {
+            labels,
+            scope,
+            members,
+            monitor,
+            policy: KeyedPolicy::new(),
+            rule,
+            deadline_ms,
+            is_news: false,
+        }
+    }
+
+    /// Takes over from the same groups' monitor from before a change of rules or fleet.
+    pub fn succeed(&mut self, old: Self) {
+        self.monitor.succeed(old.monitor, self.members == old.members);
     }
 
     /// Whether a stored state is that of one of its groups.
-    pub fn claims(&self, id: &AlertId, state: &AlertState) -> bool {
-        key_of(&self.rule, &self.labels, id, state).is_some()
+    pub fn claims(&self, id: &AlertId) -> bool {
+        key_of(&self.rule, &self.labels, id).is_some()
     }
 
     /// Steps the monitor, and adds what has changed to `changes` and `states`.
@@ -124,10 +139,12 @@ impl WatchedKeys {
 }
 
 /// The key of a stored alert, if it is one of this rule's over the sites with these labels.
-fn key_of(rule: &Rule, labels: &Group, id: &AlertId, state: &AlertState) -> Option<GroupKey> {
+///
+/// The rule may have been redefined since. The alert then starts afresh, and clients hear what has become of it.
+fn key_of(rule: &Rule, labels: &Group, id: &AlertId) -> Option<GroupKey> {
     let entries = || rule.by.iter().zip(&id.group.0);
-    let is_own = state.fingerprint == rule.fingerprint
-        && id.group.0.len() == rule.by.len()
+    let is_own = id.rule == rule.name
+        && id.group.0.iter().map(|(name, _)| name).eq(&rule.by_names)
         && entries().filter(|(entry, _)| entry.field().is_none()).map(|(_, label)| label).eq(&labels.0);
     is_own.then(|| {
         GroupKey::new(entries().filter(|(entry, _)| entry.field().is_some()).map(|(_, (_, value))| value))

@@ -114,9 +114,10 @@ impl Leader {
     /// Removes the stored states of alerts that are no more. A group that fired and has lost its sites is resolved.
     pub(super) fn drop_unclaimed_states(&mut self, now: Now) {
         let claimed: BTreeSet<&AlertId> = self.watched().map(|watched| &watched.id).collect();
-        let unclaimed = self.saved.iter().filter(|(id, state)| {
-            !claimed.contains(id) && !self.watched_keys().any(|keys| keys.claims(id, state))
-        });
+        let unclaimed = self
+            .saved
+            .iter()
+            .filter(|(id, _)| !claimed.contains(id) && !self.watched_keys().any(|keys| keys.claims(id)));
         for (id, state) in unclaimed.map(|(id, state)| (id.clone(), *state)).collect::<Vec<_>>() {
             let is_running = self.running.iter().any(|running| running.rule.fingerprint == state.fingerprint);
             if is_running && (state.whole.firing || state.partial.firing) {

@@ -63,7 +63,7 @@ impl RunningRule {
         self.own = old.own;
         for old in old.keyed {
             if let Some(keys) = self.keyed.iter_mut().find(|keys| keys.labels == old.labels) {
-                keys.monitor.succeed(old.monitor);
+                keys.succeed(old);
             }
         }
         let mut ended = Vec::new();
@@ -94,7 +94,7 @@ pub(super) fn lay_out(
         let mut keyed = Vec::new();
         for (place, (group, members)) in groups.into_iter().enumerate() {
             places.extend(members.iter().filter(|_| is_split).map(|site| (*site, place)));
-            let (next, sites) = (scopes.len(), members.len());
+            let (next, sites) = (scopes.len(), members.clone());
             let scope = *scopes.entry(members).or_insert(next);
             if rule.is_keyed() {
                 keyed.push(WatchedKeys::new(

@@ -172,7 +172,10 @@ impl Site {
             ToSite::Order(order) if order.rules_digest != self.plan.rules.digest() => self.aside(from),
             ToSite::Order(order) => {
                 self.note_asks(now, &order, Some(from));
-                self.keyed.handle_order(Some(from), &self.plan.rules, &order.keyed, order.probe);
+                // A candidate's order can come late, by another link, after it has begun to lead.
+                if order.term > self.term {
+                    self.keyed.handle_candidate(from, &self.plan.rules, &order);
+                }
                 self.answer(now, None);
             }
         }
@@ -260,7 +263,7 @@ impl Site {
         }
         if order.rules_digest == self.plan.rules.digest() {
             if order.version >= self.plan.version {
-                self.keyed.handle_order(None, &self.plan.rules, &order.keyed, order.probe);
+                self.keyed.handle_order(None, &self.plan.rules, order);
             }
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);

@@ -86,7 +86,11 @@ impl KeyedMonitor {
         for &slot in slots {
             let judged = self.alerts.judged(slot);
             // An earlier leader may have left the key open. If it was waiting, the wait goes on from where it was.
-            let oldest = if tick == self.first { tick - self.rounds.backlog * interval } else { tick };
+            let oldest = if tick == self.first && self.looks_back {
+                tick - self.rounds.backlog * interval
+            } else {
+                tick
+            };
             let unproved_since = match judged {
                 Some(judged) if judged.0 > 0 => oldest.max(self.rounds.at(judged) + interval).min(tick),
                 Some(_) => tick,

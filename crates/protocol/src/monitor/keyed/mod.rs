@@ -28,6 +28,7 @@ use self::alerts::Alerts;
 pub(crate) use self::alerts::Changes;
 use self::cut::PendingQuery;
 use self::directory::Directory;
+use self::statements::Statements;
 use self::streams::Streams;
 pub(crate) use self::table::Slot;
 use self::table::{Table, WHOLE_SHARE};
@@ -36,8 +37,8 @@ use crate::message::keyed::{KeyedOrder, KeyedReport, Mode, Query, Stance};
 use crate::monitor::Scope;
 use crate::rounds::Rounds;
 use crate::store::AlertState;
-use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
-use crate::{Caveat, Cut, LogId, Now, Reason, SiteId, Tick};
+use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, PROMISE_MS, Schedule};
+use crate::{Caveat, Cut, LogId, Now, Reason, SiteId, TICK_MS, Tick};
 
 /// Bounds the sums that the leader holds of one rule, each key's number counted as one. Each takes 16 bytes.
 const MAX_SUMS: usize = 32_000_000;
@@ -81,6 +82,7 @@ pub(crate) struct KeyedMonitor {
     gathering: Option<u64>,
     /// The tick of the last round that did not follow another. Keys may have been unproved before it.
     first: Tick,
+    looks_back: bool,
     has_slept: bool,
     /// What the round was last judged with.
     round: Option<judge::Round>,
@@ -130,6 +132,7 @@ impl KeyedMonitor {
             tick: Tick(0),
             gathering: None,
             first: Tick(0),
+            looks_back: true,
             has_slept: false,
             round: None,
             open: BTreeMap::new(),
@@ -145,12 +148,17 @@ impl KeyedMonitor {
 
     /// Opens the first round.
     pub fn begin(&mut self, now: Now, scope: &Scope) {
-        self.first = self.rounds.at(now.tick() - 1);
-        self.open_round(now, self.first, scope);
+        (self.first, self.looks_back) = (self.rounds.at(now.tick() - 1), true);
+        self.streams.keep_only(&scope.present, &mut self.table);
+        self.streams.admit(&scope.present);
+        self.open_round(now, self.first);
     }
 
     /// Goes on with the summary of the same groups' monitor from before a change of rules or fleet.
-    pub fn succeed(&mut self, old: Self) {
+    ///
+    /// If its sites were not the `same`, these sites' past is not that of the groups, and no wait starts in it.
+    pub fn succeed(&mut self, old: Self, same: bool) {
+        self.looks_back = same;
         (self.summary, self.covered_through) = (old.summary, old.covered_through);
     }
 
@@ -186,6 +194,10 @@ impl KeyedMonitor {
     /// Judges every round and query that is complete.
     pub fn step(&mut self, now: Now, scope: &Scope) -> Changes {
         self.streams.keep_only(&scope.present, &mut self.table);
+        if self.streams.admit(&scope.present) {
+            // A site that returns is asked for the round's tick, so that the statuses need not wait for the next.
+            self.gathering = self.gathering.max(Some(now.steady_ms));
+        }
         if let Some(query) = &mut self.query {
             query.awaited.retain(|site| scope.present.binary_search(site).is_ok());
         }
@@ -197,7 +209,7 @@ impl KeyedMonitor {
             if latest.since(next) > MAX_ROUNDS_BEHIND * self.rounds.interval {
                 self.begin(now, scope);
             } else {
-                self.open_round(now, next, scope);
+                self.open_round(now, next);
             }
         }
         assert!(self.covered_through < Some(now.tick()), "a tick that has not ended is covered");
@@ -205,9 +217,8 @@ impl KeyedMonitor {
         self.alerts.take_changes()
     }
 
-    fn open_round(&mut self, now: Now, tick: Tick, scope: &Scope) {
-        (self.tick, self.gathering) = (tick, Some(now.steady_ms));
-        self.streams.open(&scope.present);
+    fn open_round(&mut self, now: Now, tick: Tick) {
+        (self.tick, self.gathering) = (tick, Some(now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms)));
         for slot in self.directory.expire(tick) {
             self.table.change(slot);
         }
@@ -222,8 +233,14 @@ impl KeyedMonitor {
         self.streams.apply_all(self.tick, &mut self.table, &self.directory);
         let closes = self.gathering.is_some();
         if closes {
-            let is_early = now.unix_ms < self.tick.end_ms() + NEWS_MS && !self.all_have_spoken();
+            let is_early =
+                now.unix_ms < self.tick.end_ms() + if self.all_have_spoken() { 0 } else { NEWS_MS };
             if is_early || self.query.is_some() || self.streams.awaited(self.tick).next().is_some() {
+                return false;
+            }
+            if self.should_skip_first_round(scope) {
+                self.first = self.tick + self.rounds.interval;
+                self.open_round(now, self.first);
                 return false;
             }
             (self.gathering, self.gave_up) = (None, false);
@@ -236,6 +253,16 @@ impl KeyedMonitor {
             self.covered_through = Some(self.tick);
         }
         is_covered
+    }
+
+    /// When a new term changes the beat, no site has groups for the last tick that would have been a beat. That is no
+    /// reason to be uncertain, and the next beat comes in time.
+    fn should_skip_first_round(&self, scope: &Scope) -> bool {
+        let is_blank = |(_, statements): (_, &Statements)| statements.window.caveat == Some(Caveat::Filling);
+        let is_first = self.round.is_none()
+            && self.rounds.interval * TICK_MS <= PROMISE_MS
+            && self.doubt_at(self.tick, scope).is_none();
+        is_first && !scope.present.is_empty() && self.streams.statements().all(is_blank)
     }
 
     fn all_have_spoken(&self) -> bool {
@@ -354,8 +381,9 @@ impl KeyedMonitor {
     pub fn order_for(&self, site: SiteId, stance: Option<Stance>) -> KeyedOrder {
         let stream = self.streams.get(site);
         let last = stream.and_then(|stream| stream.last());
-        let is_in_round =
-            self.gathering.is_some() && (stream.is_none() || self.streams.awaits(site, self.tick));
+
+        // A process that has just replaced another need not speak of a tick that the other has been judged for.
+        let is_judged = self.gathering.is_none() && stream.is_some_and(|stream| stream.has_statements());
         let query = self.query.as_ref().filter(|query| query.awaited.binary_search(&site).is_ok());
         KeyedOrder {
             session: self.session,
@@ -366,7 +394,7 @@ impl KeyedMonitor {
             stance,
             have: last.map_or(0, |last| last.number),
             resend: stream.is_none_or(|stream| stream.lacks_updates()),
-            from: if is_in_round { self.tick } else { self.tick + self.rounds.interval },
+            from: if is_judged { self.tick + self.rounds.interval } else { self.tick },
             directives: self.directory.since(last.map_or(0, |last| last.version), &self.table),
             query: query.map(|query| query.query.clone()),
         }

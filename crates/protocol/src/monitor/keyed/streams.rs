@@ -23,7 +23,7 @@ pub(crate) struct Stream {
     /// Whether an update has come that does not follow on from that one.
     has_gap: bool,
     queue: VecDeque<(Tick, LogId, Arc<Update>)>,
-    /// Whether the site was present when the round opened, and has been since.
+    /// Whether the site is present. The updates of one that is joining wait in the queue.
     is_member: bool,
     statements: Option<Statements>,
 }
@@ -32,6 +32,10 @@ impl Stream {
     /// The last update that was taken.
     pub fn last(&self) -> Option<&Update> {
         self.last.as_ref().map(|(_, update)| &**update)
+    }
+
+    pub(super) fn has_statements(&self) -> bool {
+        self.statements.is_some()
     }
 
     pub(super) fn lacks_updates(&self) -> bool {
@@ -135,11 +139,13 @@ impl Streams {
         }
     }
 
-    /// A round opens with these sites.
-    pub(super) fn open(&mut self, present: &[SiteId]) {
-        for site in present {
+    /// Makes members of the sites that are present. True if one of them was not.
+    pub(super) fn admit(&mut self, present: &[SiteId]) -> bool {
+        let is_news = self.by_site.values().filter(|stream| stream.is_member).count() < present.len();
+        for site in present.iter().filter(|_| is_news) {
             self.by_site.entry(*site).or_default().is_member = true;
         }
+        is_news
     }
 
     /// Drops the members that have gone missing.
@@ -192,10 +198,6 @@ impl Streams {
     /// The members that owe an update for `tick`.
     pub(super) fn awaited(&self, tick: Tick) -> impl Iterator<Item = SiteId> {
         self.by_site.iter().filter(move |(_, stream)| stream.is_awaited(tick)).map(|(site, _)| *site)
-    }
-
-    pub(super) fn awaits(&self, site: SiteId, tick: Tick) -> bool {
-        self.get(site).is_some_and(|stream| stream.is_awaited(tick))
     }
 
     /// No more updates are awaited for `tick`. A member that had to speak of it, and skipped it, is left out.

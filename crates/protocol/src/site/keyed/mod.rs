@@ -11,8 +11,8 @@ use safezone_rules::RuleSet;
 
 use self::snapshots::Snapshots;
 use self::stream::Stream;
-use crate::message::RuleIndex;
-use crate::message::keyed::{KeyedOrder, KeyedReport};
+use crate::message::keyed::KeyedReport;
+use crate::message::{Order, RuleIndex};
 use crate::timing::Schedule;
 use crate::{CoordinatorId, SealedTick, Tick};
 
@@ -41,6 +41,8 @@ pub(super) struct KeyedRules {
     /// By the rule's fingerprint, as are the streams, so that a rule that stays keeps them when others change.
     snapshots: BTreeMap<u64, Snapshots>,
     streams: BTreeMap<(Asker, u64), Stream>,
+    /// The link on which each candidate last asked. It has one stream however many links it asks on.
+    links: BTreeMap<CoordinatorId, CoordinatorId>,
 }
 
 impl KeyedRules {
@@ -70,16 +72,17 @@ impl KeyedRules {
         self.streams.extend(its_own.map(|((_, fingerprint), stream)| ((None, fingerprint), stream)));
     }
 
+    /// Takes on the keyed sections of a candidate's order, which has come on `link`.
+    pub fn handle_candidate(&mut self, link: CoordinatorId, rules: &RuleSet, order: &Order) {
+        self.links.insert(order.leader, link);
+        self.handle_order(Some(order.leader), rules, order);
+    }
+
     /// Takes on the keyed sections of an order whose rules are `rules`. A probe has lost updates sent again.
-    pub fn handle_order(
-        &mut self,
-        asker: Asker,
-        rules: &RuleSet,
-        orders: &[(RuleIndex, KeyedOrder)],
-        probe: bool,
-    ) {
+    pub fn handle_order(&mut self, asker: Asker, rules: &RuleSet, order: &Order) {
+        let probe = order.probe;
         let orders =
-            orders.iter().filter_map(|(index, order)| Some((*index, rules.rules().get(*index)?, order)));
+            order.keyed.iter().filter_map(|(index, order)| Some((*index, rules.rules().get(*index)?, order)));
         let mut ordered = BTreeMap::new();
         for (index, rule, order) in orders.filter(|(_, rule, order)| rule.is_keyed() && order.interval > 0) {
             let mut stream = (self.streams.remove(&(asker, rule.fingerprint)))
@@ -107,15 +110,20 @@ impl KeyedRules {
         streams.map(|(_, stream)| stream.urgency()).max().unwrap_or(Urgency::Silent)
     }
 
-    /// The candidates that are owed a report.
+    /// The links on which a candidate is owed a report.
     pub fn candidates(&self) -> impl Iterator<Item = CoordinatorId> {
         let owing = self.streams.iter().filter(|(_, stream)| stream.urgency() > Urgency::Silent);
-        owing.filter_map(|((asker, _), _)| *asker)
+        owing.filter_map(|((asker, _), _)| self.links.get(&(*asker)?).copied())
     }
 
-    /// The sections for a report. With `repeat`, the last report may have been lost.
-    pub fn take_reports(&mut self, asker: Asker, repeat: bool) -> Vec<(RuleIndex, KeyedReport)> {
-        let streams = self.streams.iter_mut().filter(|((other, _), _)| *other == asker);
+    /// The sections for a report to the leader, or to the candidates on a link. With `repeat`, the last report may have been lost.
+    pub fn take_reports(
+        &mut self,
+        link: Option<CoordinatorId>,
+        repeat: bool,
+    ) -> Vec<(RuleIndex, KeyedReport)> {
+        let link_of = |asker: Asker| self.links.get(&asker?).copied();
+        let streams = self.streams.iter_mut().filter(|((asker, _), _)| link_of(*asker) == link);
         streams.filter_map(|(_, stream)| stream.take_report(repeat)).collect()
     }
 }

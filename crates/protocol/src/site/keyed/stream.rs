@@ -115,7 +115,7 @@ impl Stream {
         self.recheck |= after == Stance::Lend && before != after;
         self.query = order.query.clone().or(self.query.take());
 
-        let lacks_updates = (order.have == 0 || order.resend || probe) && order.have < self.number;
+        let lacks_updates = order.have == 0 || ((order.resend || probe) && order.have < self.number);
         let changes_kind = (before == Stance::Push) != (after == Stance::Push);
         if is_new || changes_kind || (lacks_updates && !self.send_again(order.have)) {
             self.next = if is_new { order.from } else { order.from.min(self.next) };
