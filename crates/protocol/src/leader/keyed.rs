@@ -67,7 +67,10 @@ impl WatchedKeys {
 
     /// Takes over from the same groups' monitor from before a change of rules or fleet.
     pub fn succeed(&mut self, old: Self) {
-        self.monitor.succeed(old.monitor, self.members == old.members);
+        if self.members != old.members {
+            self.monitor.ignore_past();
+        }
+        self.monitor.succeed(old.monitor);
     }
 
     /// Whether a stored state is that of one of its groups.

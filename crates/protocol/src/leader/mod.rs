@@ -27,7 +27,7 @@ use crate::publish::Publisher;
 use crate::sites::SiteTracker;
 use crate::store::{AlertState, Fleet, Rules, Stored};
 use crate::timing::{CUT_DEADLINE_MS, Distance, PATIENCE_MS, Schedule};
-use crate::{AlertId, CoordinatorId, Now, SiteId, Term, View};
+use crate::{AlertId, CoordinatorId, Epoch, Now, SiteId, Term, View};
 
 /// How often the site tracker is gone through for leases and late sites.
 const LIVENESS_CHECK_MS: u64 = 30;
@@ -101,6 +101,10 @@ impl Leader {
             stepped_ms: now.steady_ms,
         };
         leader.lay_out(now);
+        if epoch == Epoch::default() {
+            let keyed = leader.running.iter_mut().flat_map(|running| &mut running.keyed);
+            keyed.for_each(|keys| keys.monitor.ignore_past());
+        }
         leader
     }
 

@@ -154,11 +154,13 @@ impl KeyedMonitor {
         self.open_round(now, self.first);
     }
 
+    /// Starts no wait before the first round, because nobody was watching these sites then.
+    pub fn ignore_past(&mut self) {
+        self.looks_back = false;
+    }
+
     /// Goes on with the summary of the same groups' monitor from before a change of rules or fleet.
-    ///
-    /// If its sites were not the `same`, these sites' past is not that of the groups, and no wait starts in it.
-    pub fn succeed(&mut self, old: Self, same: bool) {
-        self.looks_back = same;
+    pub fn succeed(&mut self, old: Self) {
         (self.summary, self.covered_through) = (old.summary, old.covered_through);
     }
 
