@@ -15,13 +15,13 @@ use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
-use crate::keys::{Key, Receipt};
+use crate::keys::PackedKeys;
 use crate::log::Place;
 use crate::window::{SavedWindow, Window};
 
 const FILE: &str = "checkpoint";
 /// A mark and the format's version. Change the version with any type that [`Body`] holds.
-const MAGIC: &[u8] = b"\xf5SZC\x01";
+const MAGIC: &[u8] = b"\xf5SZC\x02";
 /// The file is synced as it grows, so that the log's next fsync never queues behind all of it.
 const SYNC_BYTES: usize = 4 << 20;
 
@@ -29,8 +29,7 @@ const SYNC_BYTES: usize = 4 << 20;
 #[derive(Debug)]
 pub struct Checkpoint {
     pub window: Window,
-    /// In the order of the log.
-    pub keys: Vec<(Key, Receipt)>,
+    pub keys: PackedKeys,
     /// The segments that a start need not read, oldest first.
     pub segments: Vec<Extent>,
 }
@@ -47,7 +46,7 @@ pub struct Extent {
 struct Body {
     log: LogId,
     segments: Vec<Extent>,
-    keys: Vec<(Key, Receipt)>,
+    keys: PackedKeys,
     window: SavedWindow,
 }
 

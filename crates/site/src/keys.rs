@@ -8,16 +8,19 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
+use bytes::Bytes;
 use hashbrown::HashTable;
 use safezone_protocol::Tick;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
+use crate::varint;
+
 /// Entries that newer batches of their streams have replaced are cleared away once they outnumber the rest by this.
 const REPLACED_SLACK: usize = 1024;
 
 /// A 96-bit hash of a stream's name, and then a batch's number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Key(pub [u8; 16]);
 
 impl Key {
@@ -41,7 +44,7 @@ impl Key {
 }
 
 /// How much of a batch could not be used.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FlawCounts {
     pub rejected: u32,
     pub late: u32,
@@ -49,7 +52,7 @@ pub struct FlawCounts {
 }
 
 /// What became of a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {
     pub accepted: u32,
     pub flaws: FlawCounts,
@@ -81,14 +84,44 @@ pub struct Keys {
     hasher: RandomState,
 }
 
+/// Keys as a checkpoint holds them, in half the room. Each is followed by its receipt as varints, with the tick
+/// and the position less those of the key before.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct PackedKeys(Bytes);
+
+impl PackedKeys {
+    /// In the order of the log. It stops at anything malformed.
+    pub fn iter(&self) -> impl Iterator<Item = (Key, Receipt)> {
+        let (mut bytes, mut tick, mut position) = (&self.0[..], Tick(0), 0u64);
+        std::iter::from_fn(move || {
+            let key = Key(bytes.split_off(..size_of::<Key>())?.try_into().ok()?);
+            tick = Tick(tick.0.checked_add(varint::take(&mut bytes)?)?);
+            position = position.checked_add(varint::take(&mut bytes)?)?;
+            let mut count = || u32::try_from(varint::take(&mut bytes)?).ok();
+            let (accepted, flaws) = (count()?, FlawCounts { rejected: count()?, late: count()?, unreadable: count()? });
+            Some((key, Receipt { accepted, flaws, tick, position }))
+        })
+    }
+}
+
 impl Keys {
     pub fn count(&self) -> usize {
         self.index.len()
     }
 
-    /// In the order of the log.
-    pub fn iter(&self) -> impl Iterator<Item = (Key, Receipt)> {
-        self.entries.iter().copied()
+    /// The keys of the batches up to this position.
+    pub fn pack_through(&self, last: u64) -> PackedKeys {
+        const USUAL_BYTES: usize = 24;
+        let (mut bytes, mut before) = (Vec::with_capacity(self.entries.len() * USUAL_BYTES), (Tick(0), 0));
+        for &(key, Receipt { accepted, flaws, tick, position }) in self.entries.iter().take_while(|it| it.1.position <= last) {
+            bytes.extend_from_slice(&key.0);
+            let counts = [accepted, flaws.rejected, flaws.late, flaws.unreadable].map(u64::from);
+            for number in [tick.since(before.0), position - before.1].into_iter().chain(counts) {
+                varint::put(&mut bytes, number);
+            }
+            before = (tick, position);
+        }
+        PackedKeys(bytes.into())
     }
 
     pub fn look_up(&self, key: Key) -> Seen {
@@ -148,6 +181,17 @@ mod tests {
 
     fn receipt(n: u64) -> Receipt {
         Receipt { accepted: 1, flaws: FlawCounts::default(), tick: Tick(n), position: n }
+    }
+
+    #[test]
+    fn packed_keys_give_the_same_answers() {
+        let entries = [(7, 1), (7, 2), (1 << 40, 900), (1 << 40, 901)].map(|(tick, position): (u64, u64)| {
+            let flaws = FlawCounts { rejected: 1, late: 200, unreadable: u32::MAX };
+            (Key::of(&position.to_le_bytes()), Receipt { accepted: 1500, flaws, tick: Tick(tick), position })
+        });
+        let mut keys = Keys::default();
+        entries.into_iter().for_each(|(key, receipt)| keys.insert(key, receipt));
+        assert_eq!(keys.pack_through(900).iter().collect::<Vec<_>>(), entries[..3]);
     }
 
     #[test]

@@ -140,7 +140,7 @@ impl Replay {
     fn skip_to(&mut self, Checkpoint { window, keys, segments }: Checkpoint, dir: &Path) {
         self.counted = window.position();
         self.ledger = Ledger::new(window);
-        keys.into_iter().for_each(|(key, receipt)| self.keys.insert(key, receipt));
+        keys.iter().for_each(|(key, receipt)| self.keys.insert(key, receipt));
         let removed = self.last.position;
         for extent in
             segments.into_iter().filter(|extent| extent.first.position > removed && extent.bytes > 0)

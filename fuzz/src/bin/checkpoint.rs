@@ -19,7 +19,7 @@ static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
     window.handle_filled(window.wanted_fill().unwrap());
     (4..8).for_each(|step| push(&mut window, Tick(90_000 + 15 * step)));
     let mut file = Vec::new();
-    Checkpoint { window, keys: Vec::new(), segments: Vec::new() }.encode(&mut file).unwrap();
+    Checkpoint { window, keys: Default::default(), segments: Vec::new() }.encode(&mut file).unwrap();
     file.truncate(file.len() - 4);
     file
 });
@@ -34,7 +34,8 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<(u16, u8, &[u8])>| {
     file.extend(crc32fast::hash(&file).to_le_bytes());
 
     // Whatever is accepted must work as a window.
-    let Ok(Checkpoint { mut window, .. }) = Checkpoint::decode(&file, &RULES) else { return };
+    let Ok(Checkpoint { mut window, keys, .. }) = Checkpoint::decode(&file, &RULES) else { return };
+    keys.iter().for_each(drop);
     for ticks in [0, 15, 60, 50_000] {
         let tick = Tick((window.tick().0 + ticks).next_multiple_of(15));
         push(&mut window, tick);

@@ -129,7 +129,7 @@ impl Writer {
     /// The window holds only durable batches, and this thread has noted the keys of all those.
     fn take_checkpoint(&self) -> Checkpoint {
         let window = lock(&self.shared.core).ledger.window().clone();
-        let keys = self.keys.iter().filter(|(_, receipt)| receipt.position <= window.position()).collect();
+        let keys = self.keys.pack_through(window.position());
         let catalog = lock(&self.shared.catalog);
         // The newest segment may still grow, and a start must look at its end.
         let closed = catalog.segments.iter().take(catalog.segments.len().saturating_sub(1));

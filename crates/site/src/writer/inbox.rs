@@ -48,7 +48,7 @@ pub enum Refusal {
     Disk(String),
 }
 
-/// Each wish but `batches` replaces the one before it.
+/// Each request but `batches` replaces the one before it.
 #[derive(Default)]
 pub struct Wishes {
     pub batches: Vec<Submission>,
@@ -71,7 +71,7 @@ impl Inbox {
         self.changed.notify_one();
     }
 
-    /// Has the writer look at its chores.
+    /// Has the writer see to its state.
     pub fn wake(&self) {
         self.ask(|_| ());
     }

@@ -26,8 +26,10 @@ use crate::log::{Log, Segment};
 use crate::shared::Shared;
 use crate::state::StateFile;
 
-/// How often an idle writer looks at its chores, and how often a failed one is tried again.
+/// How often an idle writer does its maintenance, and how often a task that failed is tried again.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
+/// The segments that a start did not read are checked after this, when the machine's other programs have started too.
+const SCRUB_DELAY: Duration = Duration::from_secs(10);
 
 pub struct Writer {
     pub shared: Arc<Shared>,
@@ -53,8 +55,7 @@ struct Group {
 impl Writer {
     /// Runs until it is told to stop, or its log has to be begun again and cannot be.
     pub fn run(mut self) -> anyhow::Result<()> {
-        self.start_scrub()?;
-        let mut tidied = Instant::now();
+        let (started, mut tidied) = (Instant::now(), Instant::now());
         loop {
             let wishes = self.shared.inbox.take(CHORE_INTERVAL);
             self.rewind()?;
@@ -66,6 +67,10 @@ impl Writer {
             if tidied.elapsed() >= CHORE_INTERVAL {
                 self.tidy()?;
                 tidied = Instant::now();
+                if !self.unread.is_empty() && started.elapsed() >= SCRUB_DELAY {
+                    let scrub = self.start_scrub().map(drop);
+                    self.complain("check the older segments", scrub);
+                }
             }
         }
     }
