@@ -12,7 +12,7 @@ use safezone_protocol::{CoordinatorId, Now, Tick};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::ledger::horizon::AHEAD_TICKS;
+use crate::sequencer::horizon::AHEAD_TICKS;
 use crate::shared::Core;
 use crate::state::{self, State, StateFile};
 
@@ -91,9 +91,9 @@ async fn ask(coordinator: CoordinatorId, dialer: Dialer, guess: Clock) -> Option
 }
 
 impl Core {
-    /// Whether this ledger has stamped a batch.
+    /// Whether this sequencer has stamped a batch.
     pub fn has_stamped(&self) -> bool {
-        self.ledger.position() > self.start.position
+        self.sequencer.position() > self.start.position
     }
 
     /// Whether the time is still a guess that could be taken back at no cost.
@@ -122,7 +122,7 @@ impl Core {
         }
         let lost_through =
             (was_guess && self.has_stamped() && step_ms > HARMLESS_STEP_MS).then_some(now.tick());
-        lost_through.into_iter().for_each(|tick| self.ledger.window().note_loss(tick));
+        lost_through.into_iter().for_each(|tick| self.sequencer.window().note_loss(tick));
         (answer, lost_through)
     }
 }

@@ -110,7 +110,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
             uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(Arc::clone(&shared), dialers)));
         })?;
         runtime.block_on(server.serve(router, shutdown.clone()));
-        shared.inbox.ask(|wishes| wishes.stop = true);
+        shared.inbox.ask(|requests| requests.stop = true);
         writer.join().expect("the writer does not panic")
     })?;
     // An audit or a name lookup that is still running is not worth waiting for.

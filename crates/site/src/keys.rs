@@ -98,7 +98,8 @@ impl PackedKeys {
             tick = Tick(tick.0.checked_add(varint::take(&mut bytes)?)?);
             position = position.checked_add(varint::take(&mut bytes)?)?;
             let mut count = || u32::try_from(varint::take(&mut bytes)?).ok();
-            let (accepted, flaws) = (count()?, FlawCounts { rejected: count()?, late: count()?, unreadable: count()? });
+            let (accepted, flaws) =
+                (count()?, FlawCounts { rejected: count()?, late: count()?, unreadable: count()? });
             Some((key, Receipt { accepted, flaws, tick, position }))
         })
     }
@@ -113,7 +114,9 @@ impl Keys {
     pub fn pack_through(&self, last: u64) -> PackedKeys {
         const USUAL_BYTES: usize = 24;
         let (mut bytes, mut before) = (Vec::with_capacity(self.entries.len() * USUAL_BYTES), (Tick(0), 0));
-        for &(key, Receipt { accepted, flaws, tick, position }) in self.entries.iter().take_while(|it| it.1.position <= last) {
+        for &(key, Receipt { accepted, flaws, tick, position }) in
+            self.entries.iter().take_while(|it| it.1.position <= last)
+        {
             bytes.extend_from_slice(&key.0);
             let counts = [accepted, flaws.rejected, flaws.late, flaws.unreadable].map(u64::from);
             for number in [tick.since(before.0), position - before.1].into_iter().chain(counts) {

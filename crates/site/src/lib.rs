@@ -7,7 +7,7 @@
 //!   It alone writes to the disk, but for a `checkpoint` now and then.
 //! - `uplink` seals each tick and runs the protocol.
 //!
-//! They meet in the [`ledger`], which holds the [`window`]. Those two have no I/O, and the simulator drives them too.
+//! They meet in the [`sequencer`], which holds the [`window`]. Those two have no I/O, and the simulator drives them too.
 
 #![cfg_attr(fuzzing, allow(missing_docs))]
 
@@ -20,10 +20,10 @@ mod http;
 mod intake;
 mod keys;
 mod known_rules;
-pub mod ledger;
 mod log;
 mod metrics;
 mod recovery;
+pub mod sequencer;
 mod shared;
 mod state;
 pub mod tail;

@@ -1,4 +1,4 @@
-//! From a data directory to a ledger, after a start.
+//! From a data directory to a sequencer, after a start.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use safezone_rules::{Batch, RuleSet};
 
 use crate::checkpoint::Checkpoint;
 use crate::keys::{Keys, Receipt};
-use crate::ledger::Ledger;
-use crate::log::format::{Contents, Group, Header, Tail};
+use crate::log::format::{BatchGroup, Contents, Header, Tail};
 use crate::log::{Catalog, Place, Segment, columns};
+use crate::sequencer::Sequencer;
 use crate::shared::{Core, Machine, Start};
 use crate::state::{self, State, StateFile};
 use crate::window::{Pane, Window};
@@ -55,7 +55,7 @@ pub fn recover(
     }
     let (sealed, now) = (last_sealed(state.get(), machine()), clock.clock().read(machine()));
 
-    if let Some(loss) = replay.news_of_loss(state.get(), sealed + 1) {
+    if let Some(loss) = replay.unrecorded_loss(state.get(), sealed + 1) {
         let in_window = loss.tick + rules.longest_window_ticks() > now.tick();
         tracing::error!(through_tick = %loss.tick, in_window, "acknowledged input is damaged or gone");
         state.save(|state| {
@@ -67,27 +67,27 @@ pub fn recover(
     }
     replay.trim_tail().context("cannot trim the log's tail")?;
 
-    let Replay { mut ledger, keys, catalog, last, .. } = replay;
+    let Replay { mut sequencer, keys, catalog, last, .. } = replay;
     let state = state.get();
-    let reached = last.tick.max(ledger.window().tick());
-    if ledger.rules(at(reached)).source() != rules.source() {
-        ledger.install(Arc::clone(rules));
-        ledger.rules(at(reached + 1));
+    let reached = last.tick.max(sequencer.window().tick());
+    if sequencer.rules(at(reached)).source() != rules.source() {
+        sequencer.install(Arc::clone(rules));
+        sequencer.rules(at(reached + 1));
     }
-    ledger.resume(sealed, last.position.max(state.position));
-    ledger.window().renew_log(state.log);
+    sequencer.resume(sealed, last.position.max(state.position));
+    sequencer.window().renew_log(state.log);
     if let Some(lost) = state.lost {
-        ledger.window().note_loss(lost.tick);
+        sequencer.window().note_loss(lost.tick);
     }
     let boot = Some(Boot {
         incarnation: rand::random(),
-        tick: ledger.open_tick().max(now.tick()),
-        position: ledger.position(),
+        tick: sequencer.open_tick().max(now.tick()),
+        position: sequencer.position(),
         term: state.term,
-        rules: Arc::clone(ledger.rules(now)),
+        rules: Arc::clone(sequencer.rules(now)),
     });
-    let start = Start { sealed, position: ledger.position() };
-    Ok(Recovered { core: Core { machine, ledger, clock, start, boot }, keys, catalog, unread })
+    let start = Start { sealed, position: sequencer.position() };
+    Ok(Recovered { core: Core { machine, sequencer, clock, start, boot }, keys, catalog, unread })
 }
 
 /// The last tick that an earlier process can have sealed.
@@ -102,9 +102,9 @@ fn at(tick: Tick) -> Now {
     Now { unix_ms: tick.end_ms() - 1, steady_ms: 0 }
 }
 
-/// Takes the ledger through the log's history, changes of rules included.
+/// Takes the sequencer through the log's history, changes of rules included.
 struct Replay {
-    ledger: Ledger,
+    sequencer: Sequencer,
     keys: Keys,
     catalog: Catalog,
     /// The position of the last batch that the checkpoint has counted.
@@ -126,7 +126,7 @@ impl Replay {
             window.note_removed(removed.tick, removed.position);
         }
         Self {
-            ledger: Ledger::new(window),
+            sequencer: Sequencer::new(window),
             keys: Keys::default(),
             catalog: Catalog { removed: state.removed, ..Catalog::default() },
             last: state.removed.unwrap_or_default(),
@@ -139,7 +139,7 @@ impl Replay {
 
     fn skip_to(&mut self, Checkpoint { window, keys, segments }: Checkpoint, dir: &Path) {
         self.counted = window.position();
-        self.ledger = Ledger::new(window);
+        self.sequencer = Sequencer::new(window);
         keys.iter().for_each(|(key, receipt)| self.keys.insert(key, receipt));
         let removed = self.last.position;
         for extent in
@@ -167,7 +167,7 @@ impl Replay {
                 &contents.groups[contents.groups.partition_point(|group| group.first <= self.counted)..];
             if let Some(first) = new.first() {
                 ensure!(
-                    first.tick >= self.ledger.open_tick(),
+                    first.tick >= self.sequencer.open_tick(),
                     "it does not go with the checkpoint; remove that"
                 );
                 let rules = self.follow_rules(&segment, header, first.tick)?;
@@ -188,7 +188,7 @@ impl Replay {
     }
 
     /// Notes the groups' keys, and any gap between them.
-    fn check_order(&mut self, groups: &[Group<'_>]) -> anyhow::Result<()> {
+    fn check_order(&mut self, groups: &[BatchGroup<'_>]) -> anyhow::Result<()> {
         for group in groups {
             ensure!(
                 group.first > self.last.position && group.tick >= self.last.tick,
@@ -216,15 +216,18 @@ impl Replay {
         header: Header<'_>,
         tick: Tick,
     ) -> anyhow::Result<Arc<RuleSet>> {
-        let rules = segment.rules(header, self.ledger.rules(at(tick)))?;
-        if !Arc::ptr_eq(&rules, self.ledger.rules(at(tick))) {
-            self.ledger.install(Arc::clone(&rules));
-            ensure!(Arc::ptr_eq(&rules, self.ledger.rules(at(tick))), "the rules change within tick {tick}");
+        let rules = segment.rules(header, self.sequencer.rules(at(tick)))?;
+        if !Arc::ptr_eq(&rules, self.sequencer.rules(at(tick))) {
+            self.sequencer.install(Arc::clone(&rules));
+            ensure!(
+                Arc::ptr_eq(&rules, self.sequencer.rules(at(tick))),
+                "the rules change within tick {tick}"
+            );
         }
         Ok(rules)
     }
 
-    fn sum_up(&mut self, groups: &[Group<'_>], rules: &RuleSet) -> anyhow::Result<()> {
+    fn sum_up(&mut self, groups: &[BatchGroup<'_>], rules: &RuleSet) -> anyhow::Result<()> {
         let mut records = Batch::default();
         for group in groups {
             let mut pane = Pane::from(vec![0; rules.pane_keys().len()]);
@@ -233,13 +236,13 @@ impl Replay {
                     .context("a batch does not fit its fields")?;
                 pane.add(&Pane::of(rules, &records));
             }
-            self.ledger.replay(group.tick, group.span(), pane);
+            self.sequencer.replay(group.tick, group.span(), pane);
         }
         Ok(())
     }
 
     /// The loss that the log shows and the state does not yet. A lost end can have had ticks up to `open`.
-    fn news_of_loss(&self, state: &State, open: Tick) -> Option<Place> {
+    fn unrecorded_loss(&self, state: &State, open: Tick) -> Option<Place> {
         let known = state.lost.map_or(0, |lost| lost.position);
         let reached = state.position.max(self.counted);
         let end = Place { tick: open.max(self.last.tick), position: self.last.position.max(reached) };

@@ -10,10 +10,10 @@ use safezone_rules::{Rule, RuleSet};
 use tokio::sync::Notify;
 
 use crate::intake::Intake;
-use crate::ledger::Ledger;
 use crate::lock;
 use crate::log::Catalog;
 use crate::metrics::Metrics;
+use crate::sequencer::Sequencer;
 use crate::writer::Inbox;
 
 pub struct Shared {
@@ -47,14 +47,14 @@ pub type Machine = Arc<dyn Fn() -> Now + Send + Sync>;
 
 pub struct Core {
     pub machine: Machine,
-    pub ledger: Ledger,
+    pub sequencer: Sequencer,
     pub clock: SiteClock,
     pub start: Start,
-    /// Set whenever the ledger is a new one. The uplink takes it, and starts the protocol afresh.
+    /// Set whenever the sequencer is a new one. The uplink takes it, and starts the protocol afresh.
     pub boot: Option<Boot>,
 }
 
-/// Where the ledger stood when it was recovered.
+/// Where the sequencer stood when it was recovered.
 #[derive(Clone, Copy, Debug)]
 pub struct Start {
     /// The last tick that an earlier process can have sealed.
@@ -89,7 +89,7 @@ impl Shared {
     pub fn rules(&self) -> Arc<RuleSet> {
         let mut core = lock(&self.core);
         let now = core.now();
-        Arc::clone(core.ledger.rules(now))
+        Arc::clone(core.sequencer.rules(now))
     }
 
     /// Shows a sealed tick to the HTTP API.

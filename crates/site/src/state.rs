@@ -9,8 +9,8 @@ use safezone_protocol::{LogId, Term, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
-use crate::ledger::Horizon;
 use crate::log::{Place, frame};
+use crate::sequencer::Horizon;
 
 /// One page, so that a torn write of one slot cannot touch the other.
 const SLOT_BYTES: usize = 4096;

@@ -40,7 +40,7 @@ struct Uplink {
 /// Runs until it is dropped. `dialers` makes one for each coordinator, in their order.
 pub async fn run(shared: Arc<Shared>, dialers: impl Fn() -> Vec<Dialer>) {
     loop {
-        let boot = lock(&shared.core).boot.take().expect("a new ledger comes with its boot");
+        let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
         let links = (0..).map(CoordinatorId).zip(dialers());
         let links: JoinSet<()> = links.map(|(id, dialer)| keep_link(id, dialer, events.clone())).collect();
@@ -75,7 +75,7 @@ async fn keep_link(id: CoordinatorId, mut dialer: Dialer, events: mpsc::Sender<(
 }
 
 impl Uplink {
-    /// Does all that is due, and says how long nothing will be; or nothing, if the ledger has been replaced.
+    /// Does all that is due, and says how long nothing will be; or nothing, if the sequencer has been replaced.
     fn turn(&mut self, event: Option<(CoordinatorId, Event)>) -> Option<Duration> {
         // Seals come first, so that a message is answered from the newest ticks.
         let (now, horizon) = loop {
@@ -84,8 +84,8 @@ impl Uplink {
                 return None;
             }
             let now = core.now();
-            core.ledger.window().set_schedule(self.site.schedule());
-            let Some(sealed) = core.ledger.poll_sealed(now) else { break (now, core.ledger.horizon()) };
+            core.sequencer.window().set_schedule(self.site.schedule());
+            let Some(sealed) = core.sequencer.poll_sealed(now) else { break (now, core.sequencer.horizon()) };
             drop(core);
             self.handle_sealed(now, sealed);
         };
@@ -137,7 +137,7 @@ impl Uplink {
                     // This also wakes the writer, which may have a wrong guess to undo.
                     self.shared
                         .inbox
-                        .ask(|wishes| wishes.lost_through = wishes.lost_through.max(lost_through));
+                        .ask(|requests| requests.lost_through = requests.lost_through.max(lost_through));
                 }
                 self.site.handle_message(now, from, message);
             }
@@ -168,16 +168,18 @@ impl Uplink {
                     outbox.take_if(|link| link.try_send(message).is_err());
                 }
                 Output::SaveTerm(term) => {
-                    self.shared.inbox.ask(|wishes| wishes.term = wishes.term.max(Some(term)))
+                    self.shared.inbox.ask(|requests| requests.term = requests.term.max(Some(term)))
                 }
-                Output::NoteLoss(tick) => self.shared.inbox.ask(|wishes| wishes.lost_through = Some(tick)),
-                Output::RenewLog(log) => self.shared.inbox.ask(|wishes| wishes.renew_log = Some(log)),
+                Output::NoteLoss(tick) => {
+                    self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))
+                }
+                Output::RenewLog(log) => self.shared.inbox.ask(|requests| requests.renew_log = Some(log)),
                 Output::Install(rules) if rules.source() == self.rules.source() => {}
                 Output::Install(rules) => {
                     tracing::info!(rules = rules.rules().len(), "installing new rules");
-                    lock(&self.shared.core).ledger.install(Arc::clone(&rules));
+                    lock(&self.shared.core).sequencer.install(Arc::clone(&rules));
                     self.rules = Arc::clone(&rules);
-                    self.shared.inbox.ask(|wishes| wishes.rules = Some(rules));
+                    self.shared.inbox.ask(|requests| requests.rules = Some(rules));
                 }
             }
         }
@@ -188,12 +190,12 @@ impl Uplink {
         if self.filler.as_ref().is_some_and(|filler| !filler.is_finished()) {
             return;
         }
-        let Some(fill) = lock(&self.shared.core).ledger.window().wanted_fill() else { return };
+        let Some(fill) = lock(&self.shared.core).sequencer.window().wanted_fill() else { return };
         let shared = Arc::clone(&self.shared);
         self.filler = Some(thread::spawn(move || {
             let catalog = lock(&shared.catalog).clone();
             match reread::fill(&catalog, fill) {
-                Ok(fill) => lock(&shared.core).ledger.window().handle_filled(fill),
+                Ok(fill) => lock(&shared.core).sequencer.window().handle_filled(fill),
                 Err(error) => {
                     tracing::error!(error = format!("{error:#}"), "cannot fill new rules from the log");
                     thread::sleep(FILL_RETRY);

@@ -11,7 +11,7 @@ use safezone_site::window::{Pane, Window};
 
 static RULES: LazyLock<Arc<RuleSet>> = LazyLock::new(|| rules("mean(x)"));
 
-/// Has several eras, a fill, an offset, a long window and a full table of groups. It lacks its checksum.
+/// Has several generations, a fill, an offset, a long window and a full table of groups. It lacks its checksum.
 static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let mut window = Window::new(rules("variance(x)"), LogId(1));
     (1..4).for_each(|step| push(&mut window, Tick(90_000 + 15 * step)));

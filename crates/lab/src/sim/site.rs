@@ -1,4 +1,4 @@
-//! A site's machine: the product's ledger and state machine, over a modelled disk.
+//! A site's machine: the product's sequencer and state machine, over a modelled disk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -10,7 +10,7 @@ use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
-use safezone_site::ledger::{Horizon, Ledger, Unsynced};
+use safezone_site::sequencer::{Horizon, Sequencer, Unsynced};
 use safezone_site::window::{Pane, Window};
 
 use super::Lie;
@@ -74,7 +74,7 @@ struct Entry {
 
 struct Process {
     machine: Site,
-    ledger: Ledger,
+    sequencer: Sequencer,
     unsynced: VecDeque<(Unsynced, Entry)>,
     /// The batches whose clients are waiting, by position.
     unanswered: BTreeMap<u64, Entry>,
@@ -145,16 +145,18 @@ impl SiteHost {
     fn recover(&mut self, outside: &mut Outside) {
         self.asking_since_ms = None;
         let (now, log) = (self.now(outside), &self.log);
-        let mut ledger = Ledger::new(Window::new(log.rules.clone(), log.id));
-        log.entries.iter().for_each(|entry| ledger.replay(entry.tick, entry.span(), entry.pane(&log.rules)));
-        ledger.resume(log.sealed, 0);
-        log.lost_through.into_iter().for_each(|tick| ledger.window().note_loss(tick));
-        ledger.handle_horizon(Horizon::NONE);
-        let rules = ledger.rules(now).clone();
+        let mut sequencer = Sequencer::new(Window::new(log.rules.clone(), log.id));
+        log.entries
+            .iter()
+            .for_each(|entry| sequencer.replay(entry.tick, entry.span(), entry.pane(&log.rules)));
+        sequencer.resume(log.sealed, 0);
+        log.lost_through.into_iter().for_each(|tick| sequencer.window().note_loss(tick));
+        sequencer.handle_horizon(Horizon::NONE);
+        let rules = sequencer.rules(now).clone();
         let (incarnation, tick, position) =
-            (outside.agenda.rng.random(), ledger.open_tick(), ledger.position());
+            (outside.agenda.rng.random(), sequencer.open_tick(), sequencer.position());
         let mut machine = Site::new(Boot { incarnation, tick, position, term: log.term, rules });
-        while let Some(sealed) = ledger.poll_sealed(now) {
+        while let Some(sealed) = sequencer.poll_sealed(now) {
             self.log.sealed = sealed.tick;
             machine.handle_sealed(now, sealed);
         }
@@ -163,7 +165,7 @@ impl SiteHost {
         }
         let (unsynced, unanswered) = Default::default();
         self.process =
-            Some(Process { machine, ledger, unsynced, unanswered, timeout_ms: None, is_filling: false });
+            Some(Process { machine, sequencer, unsynced, unanswered, timeout_ms: None, is_filling: false });
         outside.wake(self.node, 0..=0, Input::Site(SiteTimer::Seal));
     }
 
@@ -208,8 +210,8 @@ impl SiteHost {
         let now = self.now(outside);
         let Some(process) = &mut self.process else { return };
         let mut entry = Entry { tick: Tick(0), position: 0, batch: Arc::new(batch) };
-        let pane = entry.pane(process.ledger.rules(now));
-        let group = process.ledger.stamp(now, 1, pane);
+        let pane = entry.pane(process.sequencer.rules(now));
+        let group = process.sequencer.stamp(now, 1, pane);
         (entry.tick, entry.position) = (group.tick(), group.span().last);
         process.unanswered.insert(entry.position, entry.clone());
         if outside.plan.acks_before_fsync {
@@ -249,8 +251,8 @@ impl SiteHost {
             SiteTimer::Fill => process.fill(&self.log),
             SiteTimer::AskTime | SiteTimer::Dial(_) => {}
         }
-        process.ledger.window().set_schedule(process.machine.schedule());
-        while let Some(sealed) = process.ledger.poll_sealed(now) {
+        process.sequencer.window().set_schedule(process.machine.schedule());
+        while let Some(sealed) = process.sequencer.poll_sealed(now) {
             self.log.sealed = sealed.tick;
             process.machine.handle_sealed(now, sealed);
         }
@@ -300,7 +302,7 @@ impl SiteHost {
 
     fn carry_out(&mut self, outside: &mut Outside, now: Now) {
         let Some(process) = &mut self.process else { return };
-        while let Some(ack) = process.ledger.poll_ack() {
+        while let Some(ack) = process.sequencer.poll_ack() {
             process
                 .unanswered
                 .remove(&ack.span.last)
@@ -326,16 +328,16 @@ impl SiteHost {
                 Output::SaveTerm(term) => self.log.term = term,
                 Output::Install(rules) => {
                     self.log.rules = rules.clone();
-                    process.ledger.install(rules);
+                    process.sequencer.install(rules);
                 }
                 Output::RenewLog(id) if id == self.log.id => {
                     self.log.id = LogId(outside.agenda.rng.random());
-                    process.ledger.window().renew_log(self.log.id);
+                    process.sequencer.window().renew_log(self.log.id);
                 }
                 Output::RenewLog(_) => {}
                 Output::NoteLoss(tick) => {
                     self.log.lost_through = self.log.lost_through.max(Some(tick));
-                    process.ledger.window().note_loss(tick);
+                    process.sequencer.window().note_loss(tick);
                 }
             }
         }
@@ -346,7 +348,7 @@ impl SiteHost {
             let wait_ms = due_ms.saturating_sub(now.steady_ms);
             outside.wake(self.node, wait_ms..=wait_ms + 1, Input::Site(SiteTimer::Timeout));
         }
-        if !process.is_filling && process.ledger.window().wanted_fill().is_some() {
+        if !process.is_filling && process.sequencer.window().wanted_fill().is_some() {
             process.is_filling = true;
             let (from_ms, wait_ms) = (outside.agenda.now_ms, outside.agenda.rng.random_range(10..=500));
             outside.record.faults.push(Fault {
@@ -364,23 +366,23 @@ impl Process {
         if is_disk_full {
             self.unsynced.clear();
             self.unanswered.clear();
-            return self.ledger.handle_discarded();
+            return self.sequencer.handle_discarded();
         }
         for (group, entry) in self.unsynced.drain(..) {
             let Ok(synced) = group.sync(|_| Ok::<_, Infallible>(()));
             log.entries.push(entry);
-            self.ledger.handle_synced(synced);
+            self.sequencer.handle_synced(synced);
         }
     }
 
     fn fill(&mut self, log: &Log) {
         self.is_filling = false;
-        let Some(mut fill) = self.ledger.window().wanted_fill() else { return };
+        let Some(mut fill) = self.sequencer.window().wanted_fill() else { return };
         let (ticks, rules) = (fill.ticks(), fill.rules().clone());
         for entry in log.entries.iter().filter(|entry| ticks.contains(&entry.tick)) {
             fill.push(entry.tick, entry.span(), &entry.pane(&rules));
         }
-        self.ledger.window().handle_filled(fill);
+        self.sequencer.window().handle_filled(fill);
     }
 }
 

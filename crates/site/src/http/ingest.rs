@@ -213,7 +213,7 @@ impl Api {
             reply,
             _room: Box::new((Arc::clone(&upload.room), more_room)),
         };
-        self.shared.inbox.ask(|wishes| wishes.batches.push(submission));
+        self.shared.inbox.ask(|requests| requests.batches.push(submission));
         Ok((outcome, problems))
     }
 

@@ -24,7 +24,7 @@ pub struct Header<'a> {
 
 /// Batches with one stamp that became durable together.
 #[derive(Clone, Debug)]
-pub struct Group<'a> {
+pub struct BatchGroup<'a> {
     pub tick: Tick,
     pub first: u64,
     /// Never empty.
@@ -44,7 +44,7 @@ pub struct Logged<'a> {
 #[derive(Debug, Default)]
 pub struct Contents<'a> {
     pub header: Option<Header<'a>>,
-    pub groups: Vec<Group<'a>>,
+    pub groups: Vec<BatchGroup<'a>>,
     /// Where the last of those groups begins…
     pub last_group_at: usize,
     /// …and ends.
@@ -84,7 +84,7 @@ impl<'a> Header<'a> {
     }
 }
 
-impl<'a> Group<'a> {
+impl<'a> BatchGroup<'a> {
     pub fn span(&self) -> Span {
         Span { first: self.first, last: self.first + self.batches.len() as u64 - 1 }
     }
@@ -134,9 +134,10 @@ impl<'a> Contents<'a> {
         while !rest.is_empty() {
             let start = rest;
             // After a power loss, some file systems show blocks of deleted segments at the end of this one.
-            let follows =
-                |group: &Group<'_>| contents.groups.last().is_none_or(|last| group.first > last.span().last);
-            if let Some(group) = frame::take(&mut rest).and_then(Group::parse).filter(follows) {
+            let follows = |group: &BatchGroup<'_>| {
+                contents.groups.last().is_none_or(|last| group.first > last.span().last)
+            };
+            if let Some(group) = frame::take(&mut rest).and_then(BatchGroup::parse).filter(follows) {
                 contents.groups.push(group);
                 contents.last_group_at = file.len() - start.len();
                 contents.intact_bytes = file.len() - rest.len();

@@ -14,13 +14,13 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use format::{Group, Header, Logged};
+use format::{BatchGroup, Header, Logged};
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 pub use segment::{Place, Segment};
 
-use crate::ledger::Unsynced;
 use crate::lock;
+use crate::sequencer::Unsynced;
 
 /// The log keeps the records of a window, but for no longer than this. Beyond it, checkpoints keep their sums.
 pub const RECORD_TICKS: u64 = 6000;
@@ -100,7 +100,7 @@ impl Log {
             Some(open) => open,
             None => self.create(Place { tick, position: span.first }, rules)?,
         };
-        Group { tick, first: span.first, batches }.put(&mut self.buffer);
+        BatchGroup { tick, first: span.first, batches }.put(&mut self.buffer);
 
         let is_new = open.segment.bytes == 0;
         let written = open.file.write_all(&self.buffer).and_then(|()| open.file.sync_data());

@@ -8,7 +8,7 @@ use anyhow::Context;
 use safezone_protocol::{Caveat, Span, Tick};
 use safezone_rules::{Batch, RuleSet};
 
-use super::format::{Contents, Group};
+use super::format::{BatchGroup, Contents};
 use super::translate::Translation;
 use super::{Catalog, Segment, columns};
 use crate::window::{Fill, Gaps, Pane};
@@ -97,7 +97,7 @@ impl<Sink: FnMut(Tick, Span, &Pane)> Reader<'_, Sink> {
         Ok(())
     }
 
-    fn add(&mut self, group: &Group<'_>, translation: &Translation, pane: &mut Pane) -> Option<()> {
+    fn add(&mut self, group: &BatchGroup<'_>, translation: &Translation, pane: &mut Pane) -> Option<()> {
         for batch in &group.batches {
             let fields = self.logged_rules.fields();
             columns::unpack(batch.columns, batch.accepted as usize, fields, &mut self.logged)?;

@@ -7,7 +7,7 @@ use safezone_protocol::{Span, Tick};
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use super::era::{Era, SavedEra};
+use super::generation::{Generation, SavedGeneration};
 use super::keyed::Tables;
 use super::saved::{MAX_COUNT, RuleSets};
 use super::{Gaps, Pane};
@@ -16,7 +16,7 @@ use super::{Gaps, Pane};
 /// handed back to [`Window::handle_filled`](super::Window::handle_filled).
 #[derive(Clone, Debug)]
 pub struct Fill {
-    pub(super) era: Era,
+    pub(super) generation: Generation,
     pub(super) tables: Tables,
     ticks: Range<Tick>,
     /// The rules that are waiting for it, by index.
@@ -28,7 +28,7 @@ pub struct Fill {
 /// A finished fill as a checkpoint holds it. Its tables have joined the window's by then.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct SavedFill {
-    era: SavedEra,
+    generation: SavedGeneration,
     ticks: Range<Tick>,
     gaps: Gaps,
 }
@@ -37,7 +37,7 @@ impl Fill {
     pub(super) fn new(rules: Arc<RuleSet>, waiting: Vec<usize>, ticks: Range<Tick>) -> Self {
         Self {
             tables: Tables::new(&rules),
-            era: Era::new(rules, Tick(0)),
+            generation: Generation::new(rules, Tick(0)),
             ticks,
             waiting,
             gaps: Gaps::default(),
@@ -47,13 +47,13 @@ impl Fill {
     /// Leaves out the rules that are not waiting for it. That compiles the others anew, so it is for the builder
     /// to do, before the first push.
     pub fn narrow(&mut self) {
-        self.era = Era::new(Arc::new(self.era.rules.only(&self.waiting)), Tick(0));
-        self.tables = Tables::new(&self.era.rules);
+        self.generation = Generation::new(Arc::new(self.generation.rules.only(&self.waiting)), Tick(0));
+        self.tables = Tables::new(&self.generation.rules);
     }
 
     /// The rules that its panes must be made for.
     pub fn rules(&self) -> &Arc<RuleSet> {
-        &self.era.rules
+        &self.generation.rules
     }
 
     /// The ticks whose batches it needs. All of them are sealed.
@@ -64,17 +64,18 @@ impl Fill {
     /// Adds the sums of some batches of one tick. They must come in the order of the log.
     pub fn push(&mut self, tick: Tick, span: Span, pane: &Pane) {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
-        self.era.push(tick, span, &pane.sums);
+        self.generation.push(tick, span, &pane.sums);
         self.tables.push(tick, pane);
     }
 
     pub(super) fn save(&self) -> SavedFill {
-        SavedFill { era: self.era.save(), ticks: self.ticks(), gaps: self.gaps.clone() }
+        SavedFill { generation: self.generation.save(), ticks: self.ticks(), gaps: self.gaps.clone() }
     }
 
     pub(super) fn restore(saved: SavedFill, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
-        let SavedFill { era, ticks, gaps } = saved;
-        let era = Era::restore(era, sets, tick, position).filter(|_| ticks.end.0 < MAX_COUNT)?;
-        Some(Self { era, tables: Tables::default(), ticks, waiting: Vec::new(), gaps })
+        let SavedFill { generation, ticks, gaps } = saved;
+        let generation =
+            Generation::restore(generation, sets, tick, position).filter(|_| ticks.end.0 < MAX_COUNT)?;
+        Some(Self { generation, tables: Tables::default(), ticks, waiting: Vec::new(), gaps })
     }
 }

@@ -1,15 +1,15 @@
 //! The exact sliding windows of one site: panes in, [`SealedTick`]s out. No I/O and no clock.
 //!
-//! A **pane** is every distinct sum over one tick. An **era** is the panes taken under one rule set. Sums
-//! add, so a change of rules copies nothing: it begins a new era, and a rule's window is the total of the
-//! eras that keep its sums. Where the older eras do not, a [`Fill`] from the log stands in for them.
+//! A **pane** is every distinct sum over one tick. A **generation** is the panes taken under one rule set. Sums
+//! add, so a change of rules copies nothing: it begins a new generation, and a rule's window is the total of the
+//! generations that keep its sums. Where the older generations do not, a [`Fill`] from the log stands in for them.
 //!
 //! A rule that is grouped by record fields has its sums in a table of its own: see `keyed`.
 
 mod cells;
-mod era;
 mod fill;
 mod gaps;
+mod generation;
 mod keyed;
 mod lookback;
 mod pane;
@@ -25,10 +25,10 @@ use safezone_protocol::timing::Schedule;
 use safezone_protocol::{Caveat, LogId, SealedTick, Span, Tick};
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
-pub(crate) use era::add;
-use era::{Era, Lookup};
 pub use fill::Fill;
 pub use gaps::Gaps;
+pub(crate) use generation::add;
+use generation::{Generation, Lookup};
 use keyed::Tables;
 use lookback::Lookback;
 pub use pane::Pane;
@@ -39,12 +39,12 @@ pub use saved::SavedWindow;
 pub struct Window {
     log: LogId,
     /// Oldest first, each ending where the next begins. The last is the running one.
-    eras: Vec<Era>,
-    /// Oldest first. Each ends where an era begins.
+    generations: Vec<Generation>,
+    /// Oldest first. Each ends where a generation begins.
     fills: Vec<Fill>,
     /// One for each running rule.
     plans: Vec<Plan>,
-    /// When an era or a fill may next have left every window.
+    /// When a generation or a fill may next have left every window.
     replan_at: Tick,
     tables: Tables,
     schedule: Schedule,
@@ -58,9 +58,9 @@ pub struct Window {
 /// How one rule's window is put together.
 #[derive(Clone, Debug)]
 struct Plan {
-    /// Its sums in each of the newest eras, newest first.
-    eras: Vec<Lookup>,
-    /// The fill that comes before those eras, by index.
+    /// Its sums in each of the newest generations, newest first.
+    generations: Vec<Lookup>,
+    /// The fill that comes before those generations, by index.
     fill: Option<(usize, Lookup)>,
     gaps: Gaps,
 }
@@ -72,7 +72,7 @@ impl Window {
             log,
             tables: Tables::new(&rules),
             schedule: Schedule::for_lease(rules.lease_ms()),
-            eras: vec![Era::new(rules, Tick(0))],
+            generations: vec![Generation::new(rules, Tick(0))],
             fills: Vec::new(),
             plans: Vec::new(),
             replan_at: Tick(0),
@@ -125,7 +125,7 @@ impl Window {
     pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
         self.slide_to(tick);
         self.position = span.last;
-        self.eras.last_mut().expect("there is always a running era").push(tick, span, pane);
+        self.generations.last_mut().expect("there is always a running generation").push(tick, span, pane);
     }
 
     /// Adds to the batches of the last [`Self::push`] a row of a keyed rule's sums for each of `keys`. A row of zeros
@@ -168,9 +168,9 @@ impl Window {
         self.tables =
             std::mem::take(&mut self.tables).carry_over(&rules, (self.position > 0).then_some(from));
         if self.position == 0 {
-            self.eras = vec![Era::new(rules, Tick(0))];
+            self.generations = vec![Generation::new(rules, Tick(0))];
         } else {
-            self.eras.push(Era::new(rules, from));
+            self.generations.push(Generation::new(rules, from));
         }
         self.replan();
     }
@@ -201,7 +201,7 @@ impl Window {
         let rules = Arc::clone(self.rules());
         let (older, until) = (std::mem::take(&mut fill.tables), fill.ticks().end);
         self.tables.take_older(older, until, |rule| fill.gaps.of(&rules, &rules.rules()[rule]), self.tick);
-        fill.era.slide_to(self.tick);
+        fill.generation.slide_to(self.tick);
         self.fills.push(fill);
         self.replan();
     }
@@ -218,34 +218,34 @@ impl Window {
         gap.or_else(|| self.tables.is_overflowing(index, tick).then_some(Caveat::TooManyGroups))
     }
 
-    fn running(&self) -> &Era {
-        self.eras.last().expect("there is always a running era")
+    fn running(&self) -> &Generation {
+        self.generations.last().expect("there is always a running generation")
     }
 
     fn slide_to(&mut self, tick: Tick) {
         assert!(tick >= self.tick, "tick {tick} comes after {}", self.tick);
         self.tick = tick;
-        let fills = self.fills.iter_mut().map(|fill| &mut fill.era);
-        self.eras.iter_mut().chain(fills).for_each(|era| era.slide_to(tick));
+        let fills = self.fills.iter_mut().map(|fill| &mut fill.generation);
+        self.generations.iter_mut().chain(fills).for_each(|generation| generation.slide_to(tick));
         if self.replan_at <= tick {
             self.replan();
         }
     }
 
     fn add_up(&self, plan: &Plan, sums: &mut [i128]) -> Option<Span> {
-        let fill = plan.fill.iter().map(|(index, lookup)| (&self.fills[*index].era, lookup));
-        let newest_first = self.eras.iter().rev().zip(&plan.eras).chain(fill);
-        let spans = newest_first.filter_map(|(era, lookup)| era.add_to(lookup, sums));
+        let fill = plan.fill.iter().map(|(index, lookup)| (&self.fills[*index].generation, lookup));
+        let newest_first = self.generations.iter().rev().zip(&plan.generations).chain(fill);
+        let spans = newest_first.filter_map(|(generation, lookup)| generation.add_to(lookup, sums));
         spans.reduce(|newer, older| Span { first: older.first, last: newer.last })
     }
 
-    /// Plans every rule afresh, and frees the eras and fills that none of them needs.
+    /// Plans every rule afresh, and frees the generations and fills that none of them needs.
     fn replan(&mut self) {
         let rules = Arc::clone(self.rules());
         let mut plans: Vec<Plan> = rules.rules().iter().map(|rule| self.plan(rule)).collect();
 
-        let eras_needed = plans.iter().map(|plan| plan.eras.len()).max().unwrap_or(1);
-        self.eras.drain(..self.eras.len() - eras_needed);
+        let generations_needed = plans.iter().map(|plan| plan.generations.len()).max().unwrap_or(1);
+        self.generations.drain(..self.generations.len() - generations_needed);
         for index in (0..self.fills.len()).rev() {
             if !plans.iter().any(|plan| plan.fill.as_ref().is_some_and(|(used, _)| *used == index)) {
                 self.fills.remove(index);
@@ -254,35 +254,37 @@ impl Window {
             }
         }
         self.plans = plans;
-        let ends =
-            self.eras[1..].iter().map(|era| era.from).chain(self.fills.iter().map(|fill| fill.ticks().end));
+        let ends = self.generations[1..]
+            .iter()
+            .map(|generation| generation.from)
+            .chain(self.fills.iter().map(|fill| fill.ticks().end));
         self.replan_at = ends.min().map_or(Tick(u64::MAX), |end| end + rules.longest_window_ticks());
     }
 
-    /// Prefers eras to fills and old fills to new, so that an unchanged rule stays as it was.
+    /// Prefers generations to fills and old fills to new, so that an unchanged rule stays as it was.
     fn plan(&self, rule: &Rule) -> Plan {
         let rules = self.rules();
-        let mut eras = Vec::new();
+        let mut generations = Vec::new();
         let mut starts = Vec::new();
-        for era in self.eras.iter().rev() {
-            let Some(lookup) = era.lookup(rules, rule) else { break };
-            eras.push(lookup);
-            starts.push(era.from);
-            if era.from == Tick(0) || era.from.0 <= rule.span_at(self.tick.0).start {
-                return Plan { eras, fill: None, gaps: Gaps::default() };
+        for generation in self.generations.iter().rev() {
+            let Some(lookup) = generation.lookup(rules, rule) else { break };
+            generations.push(lookup);
+            starts.push(generation.from);
+            if generation.from == Tick(0) || generation.from.0 <= rule.span_at(self.tick.0).start {
+                return Plan { generations, fill: None, gaps: Gaps::default() };
             }
         }
         for (index, fill) in self.fills.iter().enumerate() {
             let joint = starts.iter().position(|&start| start == fill.ticks().end);
-            if let Some((joint, lookup)) = joint.zip(fill.era.lookup(rules, rule)) {
-                // Several eras may begin at one tick. All but the newest of them are empty.
-                eras.truncate(joint + 1);
-                return Plan { eras, fill: Some((index, lookup)), gaps: fill.gaps.of(rules, rule) };
+            if let Some((joint, lookup)) = joint.zip(fill.generation.lookup(rules, rule)) {
+                // Several generations may begin at one tick. All but the newest of them are empty.
+                generations.truncate(joint + 1);
+                return Plan { generations, fill: Some((index, lookup)), gaps: fill.gaps.of(rules, rule) };
             }
         }
-        let known_from = *starts.last().expect("the running era keeps every running rule's sums");
+        let known_from = *starts.last().expect("the running generation keeps every running rule's sums");
         let mut gaps = Gaps::default();
         gaps.note(Caveat::Filling, known_from - 1);
-        Plan { eras, fill: None, gaps }
+        Plan { generations, fill: None, gaps }
     }
 }

@@ -9,8 +9,8 @@ use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::era::{Era, SavedEra};
 use super::fill::{Fill, SavedFill};
+use super::generation::{Generation, SavedGeneration};
 use super::keyed::{SavedTables, Tables};
 use super::{Gaps, Window};
 
@@ -23,7 +23,7 @@ pub struct SavedWindow {
     tick: Tick,
     position: u64,
     gaps: Gaps,
-    eras: Vec<SavedEra>,
+    generations: Vec<SavedGeneration>,
     fills: Vec<SavedFill>,
     tables: SavedTables,
 }
@@ -47,7 +47,7 @@ impl Window {
             tick: self.tick,
             position: self.position,
             gaps: self.gaps.clone(),
-            eras: self.eras.iter().map(Era::save).collect(),
+            generations: self.generations.iter().map(Generation::save).collect(),
             fills: self.fills.iter().map(Fill::save).collect(),
             tables: self.tables.save(),
         }
@@ -55,16 +55,18 @@ impl Window {
 
     /// The window that was saved, unless that makes no sense to this release. `known` rules are not compiled again.
     pub fn restore(saved: SavedWindow, known: &Arc<RuleSet>, log: LogId) -> Option<Self> {
-        let SavedWindow { tick, position, gaps, eras, fills, tables } = saved;
+        let SavedWindow { tick, position, gaps, generations, fills, tables } = saved;
         (tick.0.max(position) < MAX_COUNT).then_some(())?;
         let sets = &mut RuleSets(vec![Arc::clone(known)]);
-        let eras: Vec<Era> =
-            eras.into_iter().map(|era| Era::restore(era, sets, tick, position)).collect::<Option<_>>()?;
+        let generations: Vec<Generation> = generations
+            .into_iter()
+            .map(|generation| Generation::restore(generation, sets, tick, position))
+            .collect::<Option<_>>()?;
         let fills =
             fills.into_iter().map(|fill| Fill::restore(fill, sets, tick, position)).collect::<Option<_>>()?;
-        let rules = Arc::clone(&eras.last()?.rules);
+        let rules = Arc::clone(&generations.last()?.rules);
         let tables = Tables::restore(tables, &rules, tick)?;
-        let mut window = Self { eras, fills, tables, position, gaps, ..Self::new(rules, log) };
+        let mut window = Self { generations, fills, tables, position, gaps, ..Self::new(rules, log) };
         window.replan();
         window.slide_to(tick);
         Some(window)

@@ -8,9 +8,9 @@ use safezone_rules::RuleSet;
 
 use super::Writer;
 use crate::checkpoint::{Checkpoint, Extent};
-use crate::ledger::CATCH_UP_TICKS;
 use crate::lock;
 use crate::log::RECORD_TICKS;
+use crate::sequencer::CATCH_UP_TICKS;
 
 /// A checkpoint is due when a start would read this much of the log, or half a checkpoint's size if that is more.
 const REPLAY_BYTES: u64 = 8 << 20;
@@ -114,7 +114,7 @@ impl Writer {
         let saved = self.saved_checkpoint();
         let (tick, position) = {
             let mut core = lock(&self.shared.core);
-            (core.ledger.window().tick(), core.ledger.window().position())
+            (core.sequencer.window().tick(), core.sequencer.window().position())
         };
         let new_bytes: u64 = {
             let catalog = lock(&self.shared.catalog);
@@ -128,7 +128,7 @@ impl Writer {
 
     /// The window holds only durable batches, and this thread has noted the keys of all those.
     fn take_checkpoint(&self) -> Checkpoint {
-        let window = lock(&self.shared.core).ledger.window().clone();
+        let window = lock(&self.shared.core).sequencer.window().clone();
         let keys = self.keys.pack_through(window.position());
         let catalog = lock(&self.shared.catalog);
         // The newest segment may still grow, and a start must look at its end.
@@ -145,7 +145,7 @@ impl Writer {
                 Progress::Idle
             }
             Err(error) => {
-                self.complain("save a checkpoint, so the next start will be slower", Err(error));
+                self.log_failure("save a checkpoint, so the next start will be slower", Err(error));
                 Progress::Failed { retry_at: now + RETRY_TICKS }
             }
         }

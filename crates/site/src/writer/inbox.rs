@@ -50,7 +50,7 @@ pub enum Refusal {
 
 /// Each request but `batches` replaces the one before it.
 #[derive(Default)]
-pub struct Wishes {
+pub struct Requests {
     pub batches: Vec<Submission>,
     pub term: Option<Term>,
     pub rules: Option<Arc<RuleSet>>,
@@ -61,13 +61,13 @@ pub struct Wishes {
 
 #[derive(Default)]
 pub struct Inbox {
-    wishes: Mutex<Option<Wishes>>,
+    requests: Mutex<Option<Requests>>,
     changed: Condvar,
 }
 
 impl Inbox {
-    pub fn ask(&self, wish: impl FnOnce(&mut Wishes)) {
-        wish(lock(&self.wishes).get_or_insert_default());
+    pub fn ask(&self, request: impl FnOnce(&mut Requests)) {
+        request(lock(&self.requests).get_or_insert_default());
         self.changed.notify_one();
     }
 
@@ -76,8 +76,9 @@ impl Inbox {
         self.ask(|_| ());
     }
 
-    pub(super) fn take(&self, patience: Duration) -> Wishes {
-        let waited = self.changed.wait_timeout_while(lock(&self.wishes), patience, |wishes| wishes.is_none());
+    pub(super) fn take(&self, patience: Duration) -> Requests {
+        let waited =
+            self.changed.wait_timeout_while(lock(&self.requests), patience, |requests| requests.is_none());
         waited.expect("no thread panics while it holds a lock").0.take().unwrap_or_default()
     }
 }

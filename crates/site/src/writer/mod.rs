@@ -1,8 +1,8 @@
-//! The thread that writes to the disk: group commit here, and everything else in `chores`.
+//! The thread that writes to the disk: group commit here, and everything else in `maintenance`.
 
 mod checkpoints;
-mod chores;
 mod inbox;
+mod maintenance;
 mod rewind;
 #[cfg(test)]
 mod tests;
@@ -13,21 +13,21 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use chores::{Retention, STATE_FILE};
 pub use inbox::{Inbox, Outcome, Refusal, Submission};
+pub use maintenance::{Retention, STATE_FILE};
 use safezone_rules::RuleSet;
 
 use self::checkpoints::Checkpoints;
 use crate::keys::{Keys, Receipt, Seen};
-use crate::ledger::{Ack, Unsynced};
 use crate::lock;
 use crate::log::format::Logged;
 use crate::log::{Log, Segment};
+use crate::sequencer::{Ack, Unsynced};
 use crate::shared::Shared;
 use crate::state::StateFile;
 
 /// How often an idle writer does its maintenance, and how often a task that failed is tried again.
-const CHORE_INTERVAL: Duration = Duration::from_secs(1);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// The segments that a start did not read are checked after this, when the machine's other programs have started too.
 const SCRUB_DELAY: Duration = Duration::from_secs(10);
 
@@ -47,7 +47,7 @@ pub struct Writer {
 }
 
 /// Batches that share a stamp, a write and an fsync.
-struct Group {
+struct BatchGroup {
     stamp: Unsynced,
     batches: Vec<Submission>,
 }
@@ -55,21 +55,21 @@ struct Group {
 impl Writer {
     /// Runs until it is told to stop, or its log has to be begun again and cannot be.
     pub fn run(mut self) -> anyhow::Result<()> {
-        let (started, mut tidied) = (Instant::now(), Instant::now());
+        let (started, mut maintained) = (Instant::now(), Instant::now());
         loop {
-            let wishes = self.shared.inbox.take(CHORE_INTERVAL);
+            let requests = self.shared.inbox.take(MAINTENANCE_INTERVAL);
             self.rewind()?;
-            self.keep_state(&wishes);
-            self.commit_all(wishes.batches);
-            if wishes.stop {
+            self.keep_state(&requests);
+            self.commit_all(requests.batches);
+            if requests.stop {
                 return Ok(self.save_position()?);
             }
-            if tidied.elapsed() >= CHORE_INTERVAL {
-                self.tidy()?;
-                tidied = Instant::now();
+            if maintained.elapsed() >= MAINTENANCE_INTERVAL {
+                self.maintain()?;
+                maintained = Instant::now();
                 if !self.unread.is_empty() && started.elapsed() >= SCRUB_DELAY {
                     let scrub = self.start_scrub().map(drop);
-                    self.complain("check the older segments", scrub);
+                    self.log_failure("check the older segments", scrub);
                 }
             }
         }
@@ -84,11 +84,11 @@ impl Writer {
     /// Answers the batches, but for those that share a key with another of them. Those are given back,
     /// since their answer is that other's.
     fn commit(&mut self, batches: Vec<Submission>) -> Vec<Submission> {
-        let (mut fresh, mut twins, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
+        let (mut fresh, mut repeats, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
         for batch in batches {
             match batch.key {
                 None => fresh.push(batch),
-                Some(key) if seen.contains(&key.stream()) => twins.push(batch),
+                Some(key) if seen.contains(&key.stream()) => repeats.push(batch),
                 Some(key) => match self.keys.look_up(key) {
                     Seen::Repeat(receipt) => {
                         self.shared.metrics.repeats.inc();
@@ -113,36 +113,36 @@ impl Writer {
         } else if let Some(group) = self.stamp(fresh) {
             self.write(group);
         }
-        twins
+        repeats
     }
 
-    fn stamp(&self, mut batches: Vec<Submission>) -> Option<Group> {
+    fn stamp(&self, mut batches: Vec<Submission>) -> Option<BatchGroup> {
         let mut core = lock(&self.shared.core);
         let now = core.now();
-        let rules = core.ledger.rules(now);
+        let rules = core.sequencer.rules(now);
         for stale in batches.extract_if(.., |batch| !Arc::ptr_eq(&batch.rules, rules)) {
             stale.answer(Err(Refusal::RulesChanged));
         }
         let mut pane = std::mem::take(&mut batches.first_mut()?.pane);
         batches[1..].iter().for_each(|batch| pane.add(&batch.pane));
-        Some(Group { stamp: core.ledger.stamp(now, batches.len() as u64, pane), batches })
+        Some(BatchGroup { stamp: core.sequencer.stamp(now, batches.len() as u64, pane), batches })
     }
 
-    fn write(&mut self, Group { stamp, batches }: Group) {
+    fn write(&mut self, BatchGroup { stamp, batches }: BatchGroup) {
         let started = Instant::now();
         let logged = batches.iter().map(Submission::logged).collect();
         let synced = match stamp.sync(|stamp| self.log.append(stamp, &batches[0].rules, logged)) {
             Ok(synced) => synced,
             Err(error) => {
-                // If the repair fails too, the group stays in the ledger, and holds up its tick's seal.
+                // If the repair fails too, the group stays in the sequencer, and holds up its tick's seal.
                 let error = self.repair().err().unwrap_or(error);
                 return self.refuse(batches, &error);
             }
         };
         let (ack, now) = {
             let mut core = lock(&self.shared.core);
-            core.ledger.handle_synced(synced);
-            (core.ledger.poll_ack().expect("a synced group is acknowledged"), core.now())
+            core.sequencer.handle_synced(synced);
+            (core.sequencer.poll_ack().expect("a synced group is acknowledged"), core.now())
         };
         if ack.tick < now.tick() {
             self.shared.sealable.notify_one();
@@ -168,10 +168,10 @@ impl Writer {
         }
     }
 
-    /// Clears away a group that failed, if there is one: first from the disk, and only then from the ledger.
+    /// Clears away a group that failed, if there is one: first from the disk, and only then from the sequencer.
     fn repair(&mut self) -> io::Result<()> {
         if self.log.repair()? {
-            lock(&self.shared.core).ledger.handle_discarded();
+            lock(&self.shared.core).sequencer.handle_discarded();
             self.shared.sealable.notify_one();
         }
         Ok(())

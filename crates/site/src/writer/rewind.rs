@@ -6,10 +6,10 @@ use anyhow::Context;
 use safezone_protocol::Tick;
 
 use super::Writer;
-use super::chores::LOG_DIR;
-use crate::ledger::Horizon;
+use super::maintenance::LOG_DIR;
 use crate::log::{Log, Place};
 use crate::recovery::{self, Recovered};
+use crate::sequencer::Horizon;
 use crate::state::State;
 use crate::{files, lock};
 
@@ -22,10 +22,10 @@ const UNHEARD_TICKS: u64 = 10;
 const MAX_WAIT_TICKS: u64 = 6000;
 
 impl Writer {
-    /// Brings the ledger back to the present, if the fleet's time has turned out to be behind it.
+    /// Brings the sequencer back to the present, if the fleet's time has turned out to be behind it.
     pub(super) fn rewind(&mut self) -> anyhow::Result<()> {
         let core = lock(&self.shared.core);
-        let (now, open, sealed_at_start) = (core.now().tick(), core.ledger.open_tick(), core.start.sealed);
+        let (now, open, sealed_at_start) = (core.now().tick(), core.sequencer.open_tick(), core.start.sealed);
         let (is_set, has_stamped) = (core.clock.is_set(), core.has_stamped());
         drop(core);
         if !is_set || open <= now + UNHEARD_TICKS {

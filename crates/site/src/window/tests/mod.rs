@@ -210,7 +210,7 @@ fn a_loss_is_a_caveat_for_each_rule_until_it_leaves_that_rules_window() {
 }
 
 #[test]
-fn old_eras_and_fills_are_freed() {
+fn old_generations_and_fills_are_freed() {
     let mut site = Site::new(rules(&[("mean(x)", 5, "")]));
     for round in 0..100 {
         let changing = ["mean(y)", "variance(y)"][round % 2];
@@ -218,7 +218,7 @@ fn old_eras_and_fills_are_freed() {
         site.take("a", 1);
         site.fill();
         assert_eq!(site.seal().caveats, []);
-        assert!(site.window.eras.len() <= 6 && site.window.fills.len() <= 5);
+        assert!(site.window.generations.len() <= 6 && site.window.fills.len() <= 5);
     }
 }
 

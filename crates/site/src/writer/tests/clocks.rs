@@ -7,7 +7,7 @@ use safezone_protocol::{Caveat, CoordinatorId, Tick};
 use super::{MEAN_OF_X, MINUTE_MS, Site};
 use crate::lock;
 use crate::log::Segment;
-use crate::writer::inbox::Wishes;
+use crate::writer::inbox::Requests;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -45,7 +45,7 @@ fn correct(site: &mut Site, by_ms: i64) {
         Reading { steady_ms, offset_ms, wall_lead_ms: 0, echo_ms: Some(steady_ms), is_set: true, purpose };
     let (_, lost_through) =
         lock(&site.writer.shared.core).correct_clock(CoordinatorId(0), &ToSite::Clock(reading));
-    site.writer.keep_state(&Wishes { lost_through, ..Wishes::default() });
+    site.writer.keep_state(&Requests { lost_through, ..Requests::default() });
     site.pass(0);
 }
 

@@ -16,7 +16,7 @@ use safezone_rules::RuleSet;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
-use super::inbox::Wishes;
+use super::inbox::Requests;
 use super::{Outcome, Retention, STATE_FILE, Submission, Writer};
 use crate::keys::{Key, Receipt};
 use crate::lock;
@@ -61,10 +61,10 @@ impl Site {
         let now = *lock(&self.now);
         *lock(&self.now) = Now { unix_ms: now.unix_ms + ms, steady_ms: now.steady_ms + ms };
         self.writer.rewind().unwrap();
-        self.writer.keep_state(&Wishes::default());
-        self.writer.tidy().unwrap();
+        self.writer.keep_state(&Requests::default());
+        self.writer.maintain().unwrap();
         self.writer.checkpoints.wait();
-        self.writer.keep_state(&Wishes::default());
+        self.writer.keep_state(&Requests::default());
     }
 
     fn submission(&self, key: Option<&str>, ndjson: &str) -> (Submission, oneshot::Receiver<Outcome>) {
@@ -110,16 +110,16 @@ impl Site {
         self.pass(100);
         let mut core = lock(&self.writer.shared.core);
         let now = core.now();
-        std::iter::from_fn(|| core.ledger.poll_sealed(now)).last()
+        std::iter::from_fn(|| core.sequencer.poll_sealed(now)).last()
     }
 
     /// The sums and the first caveat at the next tick, once any fill is done.
     fn window(&mut self) -> (Vec<i128>, Option<Caveat>) {
         self.try_seal();
         let shared = &self.writer.shared;
-        let wanted = lock(&shared.core).ledger.window().wanted_fill();
+        let wanted = lock(&shared.core).sequencer.window().wanted_fill();
         if let Some(fill) = wanted.map(|fill| reread::fill(&lock(&shared.catalog), fill).unwrap()) {
-            lock(&shared.core).ledger.window().handle_filled(fill);
+            lock(&shared.core).sequencer.window().handle_filled(fill);
         }
         let sealed = self.try_seal().unwrap();
         (sealed.sums, sealed.caveats.first().map(|(_, caveat)| caveat.clone()))

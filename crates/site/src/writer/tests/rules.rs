@@ -3,7 +3,7 @@ use std::sync::Arc;
 use safezone_protocol::Caveat;
 use safezone_rules::RuleSet;
 
-use super::{MEAN_OF_X, MINUTE_MS, Site, Wishes};
+use super::{MEAN_OF_X, MINUTE_MS, Requests, Site};
 use crate::lock;
 use crate::writer::Refusal;
 
@@ -13,8 +13,8 @@ fn config(field: &str, value: &str) -> String {
 
 pub fn install(site: &mut Site, config: &str) {
     let rules = Arc::new(RuleSet::parse(config).unwrap());
-    lock(&site.writer.shared.core).ledger.install(Arc::clone(&rules));
-    site.writer.keep_state(&Wishes { rules: Some(rules), ..Wishes::default() });
+    lock(&site.writer.shared.core).sequencer.install(Arc::clone(&rules));
+    site.writer.keep_state(&Requests { rules: Some(rules), ..Requests::default() });
     site.pass(100);
 }
 

@@ -1,11 +1,11 @@
 //! Stamping, acknowledging and sealing. No I/O and no clock: the daemon and the simulator both drive it.
 //!
-//! A group of batches goes [`Ledger::stamp`] → [`Unsynced::sync`] → [`Ledger::handle_synced`] →
-//! [`Ledger::poll_ack`]. A tick comes out of [`Ledger::poll_sealed`] once it is over and all of its groups
+//! A group of batches goes [`Sequencer::stamp`] → [`Unsynced::sync`] → [`Sequencer::handle_synced`] →
+//! [`Sequencer::poll_ack`]. A tick comes out of [`Sequencer::poll_sealed`] once it is over and all of its groups
 //! are durable.
 
+mod durability;
 pub(crate) mod horizon;
-mod proof;
 #[cfg(test)]
 mod tests;
 
@@ -15,8 +15,8 @@ use std::sync::Arc;
 use safezone_protocol::{Now, SealedTick, Span, Tick};
 use safezone_rules::RuleSet;
 
+pub use durability::{Ack, Synced, Unsynced};
 pub use horizon::Horizon;
-pub use proof::{Ack, Synced, Unsynced};
 
 use crate::window::{Pane, Window};
 
@@ -28,7 +28,7 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 
 /// The order of one site's input.
 #[derive(Debug)]
-pub struct Ledger {
+pub struct Sequencer {
     window: Window,
     /// The rules that new batches are summed for. The window follows when it comes to their first tick.
     rules: Arc<RuleSet>,
@@ -62,7 +62,7 @@ enum Entry {
     Rules(Arc<RuleSet>),
 }
 
-impl Ledger {
+impl Sequencer {
     /// Goes on from a window that is empty or comes from a checkpoint. Call [`Self::replay`] for the rest of what
     /// the log holds, and then [`Self::resume`].
     pub fn new(window: Window) -> Self {
@@ -183,7 +183,7 @@ impl Ledger {
         self.position
     }
 
-    /// The window, for fills, losses and the log's id. Panes and rules reach it through the ledger alone.
+    /// The window, for fills, losses and the log's id. Panes and rules reach it through the sequencer alone.
     pub fn window(&mut self) -> &mut Window {
         &mut self.window
     }

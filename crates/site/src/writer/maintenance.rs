@@ -13,11 +13,11 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::Writer;
 use super::checkpoints::{Checkpoints, Saved};
-use super::inbox::Wishes;
-use crate::ledger::{CATCH_UP_TICKS, Horizon};
+use super::inbox::Requests;
 use crate::log::{Log, Place, RECORD_TICKS, scrub};
 use crate::metrics::Metrics;
 use crate::recovery::{self, Recovered};
+use crate::sequencer::{CATCH_UP_TICKS, Horizon};
 use crate::shared::{Machine, Shared};
 use crate::state::{self, State, StateFile};
 use crate::{files, known_rules, lock};
@@ -78,40 +78,40 @@ impl Writer {
             rules_are_saved: true,
         };
         writer.renew_horizon(Horizon::default())?;
-        writer.complain("note the rules for audits", known_rules::note(&writer.data, &writer.rules));
+        writer.log_failure("note the rules for audits", known_rules::note(&writer.data, &writer.rules));
         Ok(writer)
     }
 
     /// Does what is asked, and what must not wait. A failure here costs time and never input, so it is only logged.
-    pub(super) fn keep_state(&mut self, wishes: &Wishes) {
+    pub(super) fn keep_state(&mut self, requests: &Requests) {
         let renewed = self.renew_horizon(self.state.get().horizon);
-        self.complain("renew the horizon, so no more ticks are sealed", renewed);
-        if let Some(term) = wishes.term.filter(|&term| term > self.state.get().term) {
+        self.log_failure("renew the horizon, so no more ticks are sealed", renewed);
+        if let Some(term) = requests.term.filter(|&term| term > self.state.get().term) {
             let saved = self.state.save(|state| state.term = term);
-            self.complain("save the term", saved);
+            self.log_failure("save the term", saved);
         }
-        if let Some(tick) = wishes.lost_through {
+        if let Some(tick) = requests.lost_through {
             let saved = self.state.save(|state| state.note_loss(Place { tick, position: 0 }));
-            self.complain("save a loss that the coordinator found", saved);
-            lock(&self.shared.core).ledger.window().note_loss(tick);
+            self.log_failure("save a loss that the coordinator found", saved);
+            lock(&self.shared.core).sequencer.window().note_loss(tick);
         }
-        if wishes.renew_log == Some(self.state.get().log) {
+        if requests.renew_log == Some(self.state.get().log) {
             tracing::error!("the coordinator has seen this log reach further; it gets a new id");
             let saved = self.state.save(State::renew_log);
-            self.complain("save the log's new id", saved);
-            lock(&self.shared.core).ledger.window().renew_log(self.state.get().log);
+            self.log_failure("save the log's new id", saved);
+            lock(&self.shared.core).sequencer.window().renew_log(self.state.get().log);
         }
-        if let Some(rules) = &wishes.rules {
+        if let Some(rules) = &requests.rules {
             (self.rules, self.rules_are_saved) = (Arc::clone(rules), false);
             self.save_rules();
         }
     }
 
-    pub(super) fn tidy(&mut self) -> anyhow::Result<()> {
+    pub(super) fn maintain(&mut self) -> anyhow::Result<()> {
         match self.repair() {
             // A site that is not ready may be sent nothing, and would never find out that there is room again.
             Ok(()) if has_room(&self.data) => self.shared.set_fault(None),
-            repaired => self.complain("repair the log, so no more ticks are sealed", repaired),
+            repaired => self.log_failure("repair the log, so no more ticks are sealed", repaired),
         }
         self.save_rules();
         // On a guess that is ahead, everything would look old.
@@ -161,7 +161,7 @@ impl Writer {
         if let Some(last) = last {
             let saved = self.state.save(|state| state.removed = Some(last));
             let removed = saved.and_then(|()| self.log.remove_through(last));
-            self.complain("remove old segments", removed);
+            self.log_failure("remove old segments", removed);
         }
     }
 
@@ -187,12 +187,12 @@ impl Writer {
     pub(super) fn renew_horizon(&mut self, current: Horizon) -> io::Result<()> {
         let (now, open) = {
             let core = lock(&self.shared.core);
-            (core.now(), core.ledger.open_tick())
+            (core.now(), core.sequencer.open_tick())
         };
         let Some(horizon) = current.renewal(now) else { return Ok(()) };
         let (boot, position) = (state::boot_id(), self.durable_position());
         self.state.save(|state| *state = State { boot, horizon, open, position, ..state.clone() })?;
-        lock(&self.shared.core).ledger.handle_horizon(horizon);
+        lock(&self.shared.core).sequencer.handle_horizon(horizon);
         self.shared.sealable.notify_one();
         Ok(())
     }
@@ -202,11 +202,11 @@ impl Writer {
             let saved = files::replace(&self.data.join(RULES_FILE), self.rules.source().as_bytes())
                 .and_then(|()| known_rules::note(&self.data, &self.rules));
             self.rules_are_saved = saved.is_ok();
-            self.complain("save the rules", saved);
+            self.log_failure("save the rules", saved);
         }
     }
 
-    pub(super) fn complain(&self, task: &str, outcome: io::Result<()>) {
+    pub(super) fn log_failure(&self, task: &str, outcome: io::Result<()>) {
         if let Err(error) = outcome {
             self.shared.metrics.disk_errors.inc();
             tracing::error!(%error, data = %self.data.display(), "cannot {task}");

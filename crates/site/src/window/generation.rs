@@ -12,7 +12,7 @@ use super::saved::{MAX_COUNT, RuleSets, SavedRules};
 use super::track::{SavedPane, Track};
 
 #[derive(Clone, Debug)]
-pub(super) struct Era {
+pub(super) struct Generation {
     pub rules: Arc<RuleSet>,
     /// The first tick that it speaks for.
     pub from: Tick,
@@ -21,7 +21,7 @@ pub(super) struct Era {
     last_position: u64,
 }
 
-/// Where one rule's sums lie in an era. A keyed rule has none, but finds its batches here.
+/// Where one rule's sums lie in a generation. A keyed rule has none, but finds its batches here.
 #[derive(Clone, Debug)]
 pub(super) struct Lookup(Vec<Part>);
 
@@ -33,16 +33,16 @@ struct Part {
     indexes: Vec<usize>,
 }
 
-/// An era as a checkpoint holds it.
+/// A generation as a checkpoint holds it.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct SavedEra {
+pub(super) struct SavedGeneration {
     rules: SavedRules,
     from: Tick,
     tracks: Vec<Vec<SavedPane>>,
     last_position: u64,
 }
 
-impl Era {
+impl Generation {
     pub fn new(rules: Arc<RuleSet>, from: Tick) -> Self {
         let mut by_step: BTreeMap<u64, BTreeSet<Lookback>> = BTreeMap::new();
         for &lookback in rules.rules().iter().flat_map(|rule| &rule.windows) {
@@ -66,7 +66,7 @@ impl Era {
         self.tracks.iter_mut().for_each(|track| track.slide_to(tick));
     }
 
-    /// Finds the sums of a rule of `set`, if this era keeps them all over that rule's lookbacks.
+    /// Finds the sums of a rule of `set`, if this generation keeps them all over that rule's lookbacks.
     pub fn lookup(&self, set: &Arc<RuleSet>, rule: &Rule) -> Option<Lookup> {
         let find = |&index: &usize| match Arc::ptr_eq(set, &self.rules) {
             true => Some(index),
@@ -85,7 +85,7 @@ impl Era {
         rule.windows.chunk_by(|a, b| a == b).map(part).collect::<Option<_>>().map(Lookup)
     }
 
-    /// Adds this era's part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads.
+    /// Adds this generation's part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads.
     pub fn add_to(&self, Lookup(parts): &Lookup, sums: &mut [i128]) -> Option<Span> {
         let mut sums = sums.iter_mut();
         for Part { track, total, indexes } in parts {
@@ -98,9 +98,9 @@ impl Era {
         Some(Span { first, last: self.last_position })
     }
 
-    pub fn save(&self) -> SavedEra {
+    pub fn save(&self) -> SavedGeneration {
         let tracks = self.tracks.iter().map(Track::save).collect();
-        SavedEra {
+        SavedGeneration {
             rules: SavedRules::of(&self.rules),
             from: self.from,
             tracks,
@@ -109,14 +109,15 @@ impl Era {
     }
 
     /// `None` unless it fits a window that had come to this tick and position.
-    pub fn restore(saved: SavedEra, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
-        let SavedEra { rules, from, tracks, last_position } = saved;
-        let mut era = Self { last_position, ..Self::new(sets.compile(&rules)?, from) };
-        (tracks.len() == era.tracks.len() && last_position <= position && from.0 < MAX_COUNT).then_some(())?;
-        for (track, panes) in era.tracks.iter_mut().zip(tracks) {
+    pub fn restore(saved: SavedGeneration, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
+        let SavedGeneration { rules, from, tracks, last_position } = saved;
+        let mut generation = Self { last_position, ..Self::new(sets.compile(&rules)?, from) };
+        (tracks.len() == generation.tracks.len() && last_position <= position && from.0 < MAX_COUNT)
+            .then_some(())?;
+        for (track, panes) in generation.tracks.iter_mut().zip(tracks) {
             track.restore(&panes, tick, last_position)?;
         }
-        Some(era)
+        Some(generation)
     }
 }
 

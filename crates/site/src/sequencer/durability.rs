@@ -4,7 +4,7 @@ use safezone_protocol::{LogId, Span, Tick};
 
 /// A group of batches that has its place in the log, and is not yet durable.
 #[derive(Debug)]
-#[must_use = "its tick cannot be sealed until the ledger hears what became of it"]
+#[must_use = "its tick cannot be sealed until the sequencer hears what became of it"]
 pub struct Unsynced {
     pub(super) tick: Tick,
     pub(super) span: Span,
@@ -14,7 +14,7 @@ pub struct Unsynced {
 #[derive(Debug)]
 pub struct Synced(pub(super) Unsynced);
 
-/// What the clients of a group may be told. Only a [`Ledger`](super::Ledger) makes one.
+/// What the clients of a group may be told. Only a [`Sequencer`](super::Sequencer) makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Ack {
