@@ -46,7 +46,14 @@ pub(super) struct ProductEdge {
 
 impl ProductEdge {
     pub fn new(id: SiteId, rules: Arc<RuleSet>, coordinators: u8) -> Self {
-        let boot = Boot { incarnation: id.0.into(), tick: Tick(0), position: 0, term: Term(0), rules };
+        let boot = Boot {
+            incarnation: id.0.into(),
+            tick: Tick(0),
+            position: 0,
+            lost_through: None,
+            term: Term(0),
+            rules,
+        };
         let (clock, now) = (SiteClock::set(Clock::new(0)), Now { unix_ms: 0, steady_ms: 0 });
         Self {
             site: Site::new(boot),

@@ -230,6 +230,8 @@ pub struct Process {
     pub boot_tick: Tick,
     /// The last position that it recovered from its log.
     pub boot_position: u64,
+    /// The last loss of input that it knew of then, or 0. It keeps its date even if the store forgets it.
+    pub lost_through: Tick,
 }
 
 /// One site's sums for one rule at one tick.

@@ -114,6 +114,7 @@ enum Place {
     Incarnation,
     BootTick,
     BootPosition,
+    LostThrough,
     Term,
     Digest,
     Log,
@@ -206,6 +207,7 @@ impl Message for Report {
         memory.number(Place::Incarnation, &mut self.process.incarnation);
         memory.number(Place::BootTick, &mut self.process.boot_tick.0);
         memory.number(Place::BootPosition, &mut self.process.boot_position);
+        memory.number(Place::LostThrough, &mut self.process.lost_through.0);
         memory.number(Place::Term, &mut self.term.0);
         memory.number(Place::Digest, &mut self.rules_digest);
         memory.number(Place::Tick, &mut self.through.0);

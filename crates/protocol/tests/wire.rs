@@ -8,7 +8,7 @@ use safezone_protocol::{InputHealth, LogId, Span, Term, Tick};
 fn report(number: u64, rule: usize, sums: Vec<i128>) -> Report {
     let span = Some(Span { first: number / 2, last: number });
     Report {
-        process: Process { incarnation: 99, boot_tick: Tick(7), boot_position: 0 },
+        process: Process { incarnation: 99, boot_tick: Tick(7), boot_position: 0, lost_through: Tick(0) },
         term: Term(1_800_000_000),
         rules_digest: u64::MAX,
         through: Tick(number),

@@ -83,6 +83,7 @@ pub fn recover(
         incarnation: rand::random(),
         tick: sequencer.open_tick().max(now.tick()),
         position: sequencer.position(),
+        lost_through: state.lost.map(|lost| lost.tick),
         term: state.term,
         rules: Arc::clone(sequencer.rules(now)),
     });

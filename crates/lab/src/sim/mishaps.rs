@@ -231,6 +231,10 @@ impl World<'_> {
                 down.start..until_ms,
                 FaultKind::InputLost { site, ticks: first..=last, noticeable: false },
             );
+        } else if disk == Disk::Empty {
+            // Nothing was lost, but only the old disk could have shown that.
+            self.doubts.push((self.outside.record.faults.len(), down.end));
+            self.note_fault(down.start..down.end + self.longest_window_ms(), FaultKind::Impaired(site));
         }
     }
 

@@ -1,5 +1,6 @@
 //! Writes down who could reach whom, from the state of the world and never from what the protocol believes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use safezone_protocol::Tick;
@@ -67,6 +68,26 @@ impl World<'_> {
                 && matches!(other, Node::Coordinator(index) if self.sites[site].is_deceived_about(index, network))
         };
         ways.all(is_dead_end).then_some(FaultKind::Impaired(site))
+    }
+
+    /// With every site unreachable and no two coordinators sound, none can learn that it still leads. They answer 503.
+    pub fn excuse_total_isolation(&mut self) {
+        let faults = self.outside.record.faults.clone();
+        let turns_ms: BTreeSet<u64> =
+            faults.iter().flat_map(|fault| [fault.from_ms, fault.until_ms]).collect();
+        for (&from_ms, &until_ms) in turns_ms.iter().zip(turns_ms.iter().skip(1)) {
+            let holds = |kind: FaultKind| {
+                faults
+                    .iter()
+                    .any(|fault| fault.kind == kind && (fault.from_ms..fault.until_ms).contains(&from_ms))
+            };
+            let lost =
+                (0..self.replicas.len()).filter(|index| holds(FaultKind::CoordinatorLost(*index))).count();
+            let is_gone = |site| holds(FaultKind::Unreachable(site)) || holds(FaultKind::NotInFleet(site));
+            if lost >= 2 && (0..self.reach.len()).all(is_gone) {
+                self.outside.record.faults.push(Fault { from_ms, until_ms, kind: FaultKind::OutsideModel });
+            }
+        }
     }
 
     /// A twin is believed only if the real site cannot be heard. Its empty log then looks like a loss of input.

@@ -155,7 +155,14 @@ impl SiteHost {
         let rules = sequencer.rules(now).clone();
         let (incarnation, tick, position) =
             (outside.agenda.rng.random(), sequencer.open_tick(), sequencer.position());
-        let mut machine = Site::new(Boot { incarnation, tick, position, term: log.term, rules });
+        let mut machine = Site::new(Boot {
+            incarnation,
+            tick,
+            position,
+            lost_through: log.lost_through,
+            term: log.term,
+            rules,
+        });
         while let Some(sealed) = sequencer.poll_sealed(now) {
             self.log.sealed = sealed.tick;
             machine.handle_sealed(now, sealed);

@@ -185,6 +185,7 @@ impl<'a> World<'a> {
         self.prolong_believed_twins();
         self.prolong_doubts();
         self.settle_losses();
+        self.excuse_total_isolation();
     }
 
     fn handle(&mut self, event: Event) {

@@ -301,6 +301,8 @@ impl Monitor {
     fn publish(&mut self, scope: &Scope, doubt: Option<&Reason>) -> Option<Status> {
         let Some(cut) = self.cut.as_ref().filter(|cut| !cut.void) else {
             // With no cut to go by, a status that is already uncertain waits for the one that is on its way.
+            // So does a new leader, which would otherwise drop its predecessor's partial finding for a moment.
+            let doubt = doubt.filter(|_| self.cut.is_some() || self.alert.shown().is_some());
             let reason = doubt.or_else(|| self.cut.as_ref()?.flaw.as_ref())?.clone();
             let is_news = !matches!(self.alert.shown(), Some(Gist::Uncertain(..)));
             let reason = self.reason.insert(reason);

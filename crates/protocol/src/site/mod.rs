@@ -43,6 +43,8 @@ pub struct Boot {
     pub tick: Tick,
     /// The last position that it recovered from its log; 0 if none.
     pub position: u64,
+    /// The last loss of input that it saved.
+    pub lost_through: Option<Tick>,
     /// The last term that it saved.
     pub term: Term,
     /// The last rules that it saved, or else its configuration file's.
@@ -51,6 +53,7 @@ pub struct Boot {
 
 /// What the caller must do.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every output is a report")]
 pub enum Output {
     /// Send this on the link to a coordinator, through [`crate::clock::SiteClock::wrap`]. It is dropped if the link is down.
     Send(CoordinatorId, Report),
@@ -110,6 +113,7 @@ impl Site {
                 incarnation: boot.incarnation,
                 boot_tick: boot.tick,
                 boot_position: boot.position,
+                lost_through: boot.lost_through.unwrap_or_default(),
             },
             term: boot.term,
             plan: SitePlan::none(boot.rules, Distance::default()),

@@ -37,8 +37,10 @@ impl LogIntegrity {
         let rolled_back = log == known.log && (started_short || has_shrunk);
         let mut lost_through = known.lost_through;
         if rolled_back || log != known.log {
-            // The log may have taken input right up to the start of the process that is speaking now.
-            lost_through = lost_through.max(Some(process.boot_tick.max(known.tick)));
+            // The log may have taken input right up to the start of this process, unless an earlier one was told better.
+            let is_dated = !rolled_back && (known.tick..process.boot_tick).contains(&process.lost_through);
+            let tick = if is_dated { process.lost_through } else { process.boot_tick.max(known.tick) };
+            lost_through = lost_through.max(Some(tick));
         }
         self.rolled_back = rolled_back.then_some(log);
         // A rolled-back log keeps its old mark until it is renamed, so that the next leader sees the same.

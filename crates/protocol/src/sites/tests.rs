@@ -24,7 +24,7 @@ fn at(ms: u64) -> Now {
 
 /// A process that started at `ms`, with a log that reached `position`.
 fn process(incarnation: u64, ms: u64, position: u64) -> Process {
-    Process { incarnation, boot_tick: at(ms).tick(), boot_position: position }
+    Process { incarnation, boot_tick: at(ms).tick(), boot_position: position, lost_through: Tick(0) }
 }
 
 /// A coordinator of three sites, as far as this module goes.

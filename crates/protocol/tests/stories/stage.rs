@@ -70,6 +70,7 @@ impl Stage {
             incarnation,
             tick: now.tick(),
             position: 0,
+            lost_through: None,
             term: Term(0),
             rules: set.clone(),
         };

@@ -134,7 +134,12 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
         loop {
             let through = Tick::at(clock::unix_ms()) - 1;
             let mut report = Report {
-                process: Process { incarnation: 1, boot_tick: through - 100, boot_position: 0 },
+                process: Process {
+                    incarnation: 1,
+                    boot_tick: through - 100,
+                    boot_position: 0,
+                    lost_through: Tick(0),
+                },
                 term: Term(0),
                 rules_digest: 0,
                 through,

@@ -45,8 +45,14 @@ pub async fn run(
     let rules = traffic.rules().clone();
     let (mut source, mut pane) = (traffic.site(index), vec![0; rules.pane_keys().len()]);
     let mut window = Window::new(rules.clone(), LogId(rand::random()));
-    let mut site =
-        Site::new(Boot { incarnation: rand::random(), tick: start, position: 0, term: Term(0), rules });
+    let mut site = Site::new(Boot {
+        incarnation: rand::random(),
+        tick: start,
+        position: 0,
+        lost_through: None,
+        term: Term(0),
+        rules,
+    });
     let mut clock = SiteClock::set(Clock::from_wall(now()));
     let (mut played, mut event) = (0, None);
     loop {

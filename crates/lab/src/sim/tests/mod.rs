@@ -1,4 +1,5 @@
 mod planted;
+mod sites;
 mod stories;
 mod tampered;
 

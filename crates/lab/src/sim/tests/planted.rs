@@ -1,6 +1,6 @@
 //! Runs that would expose a bug in the product, if it had one.
 //!
-//! Each passes as the product stands. `scripts/planted-bugs/run` patches one bug at a time into a copy of the source,
+//! Each passes as the product stands. `scripts/plant-bugs.py` puts one bug at a time into a copy of the source,
 //! and checks that the matching test then fails, and names the promise that it should.
 
 use super::*;
