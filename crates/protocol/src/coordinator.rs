@@ -7,7 +7,7 @@ use safezone_rules::RuleSet;
 
 use crate::advice::Adviser;
 use crate::clock::CoordinatorClock;
-use crate::election::{Action, Election, Input};
+use crate::election::{Action, Election, Input, Reach};
 use crate::leader::Leader;
 use crate::link_probes::LinkProbes;
 use crate::message::{FromSite, PeerMessage, Report, ToSite};
@@ -175,14 +175,13 @@ impl Coordinator {
         if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs()) {
             self.elect(now, Input::OutOfEpochs);
         }
-        let reaches_all_sites = self.leader.as_ref().is_some_and(|leader| {
-            if leader.is_claimed() {
-                return leader.reaches_all_sites(now);
-            }
-            let (heard, asked) = leader.sites_heard();
-            heard >= asked.max(1)
-        });
-        self.elect(now, Input::Step { reaches_all_sites });
+        let reach = match self.leader.as_ref().map(|leader| leader.sites_reached(now)) {
+            None | Some((0, _)) => Reach::Few,
+            Some((reached, expected)) if 2 * reached < expected => Reach::Few,
+            Some((reached, expected)) if reached < expected => Reach::Most,
+            Some(_) => Reach::All,
+        };
+        self.elect(now, Input::Step(reach));
         if let Some(leader) = &mut self.leader {
             leader.sites_mut().note_contests(now, &self.screen);
             leader.step(now, &mut self.outbox);

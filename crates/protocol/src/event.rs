@@ -56,14 +56,10 @@ pub enum Cause {
     Vacant,
     #[error("a majority of the coordinators has stopped hearing the leader")]
     MajorityAgrees,
-    #[error("the leader is silent and has left a site unanswered, and every site answers this coordinator")]
+    #[error("the leader is silent and has left a site unanswered, and most sites answer this coordinator")]
     SiteAppeals,
-    #[error(
-        "the leader is silent and has stopped writing to the store, and every site answers this coordinator"
-    )]
+    #[error("the leader is silent, and has stopped writing to the store")]
     StoreIdle,
-    #[error("the leader is silent and has not written to the store for over a second")]
-    StoreAbandoned,
     #[error("a site follows a later term, which the store may have forgotten")]
     SiteKnowsLaterTerm,
     #[error(
@@ -86,8 +82,8 @@ pub enum Departure {
     LaterTerm(Term),
     #[error("the leader, coordinator {0}, has been heard")]
     LeaderHeard(CoordinatorId),
-    #[error("the leader is still writing to the store")]
-    LeaderWrites,
+    #[error("the leader is alive, and it is this coordinator that is cut off from it")]
+    CutOff,
     #[error("the store refused the claim, as another coordinator wrote first")]
     ClaimRefused,
     #[error("neither a standby nor the store has answered for over a second, so another may be leading")]

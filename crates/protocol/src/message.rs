@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::keyed::{KeyedOrder, KeyedReport};
 use crate::clock::Reading;
 use crate::timing::Distance;
-use crate::{Caveat, CoordinatorId, InputHealth, LogId, SiteId, Span, Term, Tick, View};
+use crate::{Caveat, CoordinatorId, InputHealth, LogId, Now, SiteId, Span, Term, Tick, View};
 
 /// A rule's place in the rule set that a message names by its digest.
 pub type RuleIndex = usize;
@@ -315,6 +315,14 @@ pub struct Ping {
     pub echo: Option<Echo>,
     /// The longest round trip that the sender has measured to any coordinator.
     pub round_trip_ms: u64,
+}
+
+impl Ping {
+    /// The round trip that this ping has just completed, less the time for which its sender held the last one.
+    pub(crate) fn delay_ms(self, now: Now) -> Option<u64> {
+        let echo = self.echo?;
+        now.steady_ms.checked_sub(echo.sent_ms.saturating_add(echo.held_ms))
+    }
 }
 
 /// Returns a ping's time to its sender, as an RTCP receiver report does.

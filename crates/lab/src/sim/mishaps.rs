@@ -76,7 +76,11 @@ impl World<'_> {
                 }
             }
             (Mishap::Drought(sites), _) => sites.iter().for_each(|site| self.droughts[*site] -= 1),
-            (Mishap::StoreStall, _) => self.outside.store.stalls -= 1,
+            (Mishap::StoreStall, _) => {
+                self.outside.store.stalls -= 1;
+                self.outside.store.resumes_ms =
+                    self.outside.agenda.now_ms + self.outside.plan.regions.election_ms();
+            }
             _ => {}
         }
         self.episodes_left -= 1;

@@ -14,6 +14,7 @@ mod options;
 mod plan;
 mod policies;
 mod reach;
+mod regions;
 mod replica;
 mod site;
 mod store;
@@ -28,6 +29,7 @@ use self::agenda::Trace;
 pub use self::lies::Lie;
 pub use self::plan::{Cue, Disk, Episode, Mishap, Plan, Target, Way};
 pub use self::policies::Policy;
+pub use self::regions::Regions;
 use self::world::World;
 use crate::promises::{self, Record, Verdict};
 

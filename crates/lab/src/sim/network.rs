@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use rand::Rng;
 use safezone_protocol::wire::{Codec, Message};
 
+use super::Regions;
 use super::agenda::Agenda;
 use super::world::{Event, Input};
 
@@ -17,7 +18,7 @@ const CONNECT_TIMEOUT_MS: u64 = 1000;
 const GREETING_TIMEOUT_MS: u64 = 5000;
 const REDIAL_MS: RangeInclusive<u64> = 250..=500;
 /// Linux waits this long beyond a round trip before it first retransmits.
-const RETRANSMIT_MS: u64 = 200;
+pub const RETRANSMIT_MS: u64 = 200;
 const PEER_ROUND_TRIP_MS: RangeInclusive<u64> = 2..=10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,6 +107,7 @@ pub struct Wall {
 pub struct Network {
     ends: Vec<End>,
     round_trip_ms: RangeInclusive<u64>,
+    regions: Regions,
     /// Each episode's walls.
     pub walls: BTreeMap<usize, Vec<Wall>>,
     pub jams_ms: BTreeMap<Node, u64>,
@@ -115,9 +117,9 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(round_trip_ms: RangeInclusive<u64>) -> Self {
+    pub fn new(round_trip_ms: RangeInclusive<u64>, regions: Regions) -> Self {
         let (ends, walls, jams_ms, unpowered, listening) = Default::default();
-        Self { ends, round_trip_ms, walls, jams_ms, unpowered, listening }
+        Self { ends, round_trip_ms, regions, walls, jams_ms, unpowered, listening }
     }
 
     pub fn passes(&self, from: Node, to: Node) -> bool {
@@ -143,9 +145,10 @@ impl Network {
 
     /// The dialer later gets a welcome, a refusal or a timeout.
     pub fn dial(&mut self, agenda: &mut Agenda, from: Node, to: Node) -> Socket {
-        let range =
-            if matches!(from, Node::Site(_)) { self.round_trip_ms.clone() } else { PEER_ROUND_TRIP_MS };
-        let one_way_ms = agenda.rng.random_range(range) / 2;
+        let one_way_ms = match from {
+            Node::Site(_) => agenda.rng.random_range(self.round_trip_ms.clone()) / 2,
+            _ => (agenda.rng.random_range(PEER_ROUND_TRIP_MS) + self.regions.round_trip_ms) / 2,
+        };
         let (socket, is_listening) = (Socket(self.ends.len()), self.listening.contains(&to));
         let end = |node, is_open| End {
             node,
@@ -233,7 +236,8 @@ impl Network {
     fn transmit(&mut self, agenda: &mut Agenda, socket: Socket, segment: Segment, wait_ms: u64) {
         let (from, to) = (self.ends[socket.0].node, self.far_node(socket));
         let jam_ms = [from, to].iter().filter_map(|node| self.jams_ms.get(node)).sum::<u64>();
-        let is_doomed = !self.passes(from, to);
+        let is_between_regions = matches!((from, to), (Node::Coordinator(_), Node::Coordinator(_)));
+        let is_doomed = !self.passes(from, to) || (is_between_regions && self.regions.loses_packet(agenda));
         let end = &mut self.ends[socket.0];
         let delay_ms = agenda.rng.random_range(end.one_way_ms - end.one_way_ms / 8..=end.one_way_ms + jam_ms);
         let (sent_ms, due_ms) = (agenda.now_ms, agenda.now_ms + wait_ms + delay_ms);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use safezone_protocol::store::Member;
 use safezone_rules::RuleSet;
 
-use super::{Lie, Policy};
+use super::{Lie, Policy, Regions};
 use crate::scenario::Traffic;
 
 /// One run. Times count from its start.
@@ -29,6 +29,8 @@ pub struct Plan {
     pub boot_ms: u64,
     /// Each pair of a site and a coordinator has a round trip from this range.
     pub round_trip_ms: RangeInclusive<u64>,
+    /// How far apart the coordinators are.
+    pub regions: Regions,
     /// The most that two sound clocks differ by.
     pub skew_ms: u64,
     /// The configuration that [`Mishap::ApplyRules`] applies.
@@ -53,6 +55,7 @@ impl Plan {
             coordinators: 3,
             boot_ms: 0,
             round_trip_ms: 20..=200,
+            regions: Regions::default(),
             skew_ms: 100,
             next_config: None,
             policy: Policy::Shipped,

@@ -11,7 +11,7 @@ use safezone_protocol::{CoordinatorId, Now, SiteId, Term, View};
 use super::agenda::{Clock, Detail};
 use super::network::{Link, Node, Segment, Socket};
 use super::plan::Cue;
-use super::store::{Append, LATENCY_MS, RETRY_MS, Stamp, State};
+use super::store::{Append, RETRY_MS, Stamp, State};
 use super::world::{Event, Input, Outside};
 
 /// How long a transaction can wait in a stalled store and still take effect.
@@ -224,8 +224,9 @@ impl Replica {
                 let next = Arc::new(process.copy.after(&commit, id, number));
                 (process.request, process.sent) = (Some((serial, request)), (expected, next.stamp));
                 let (coordinator, expires_ms) = (self.index, outside.agenda.now_ms + APPEND_PATIENCE_MS);
+                let write_ms = outside.plan.regions.write_ms(&mut outside.agenda);
                 outside.agenda.after(
-                    LATENCY_MS,
+                    write_ms,
                     Event::Append(Append { coordinator, serial, expected, next, expires_ms }),
                 );
             }

@@ -73,11 +73,13 @@ pub struct Store {
     chain: Vec<Arc<State>>,
     /// How many episodes are stalling it.
     pub stalls: usize,
+    /// When it answers again after the last of them.
+    pub resumes_ms: u64,
 }
 
 impl Store {
     pub fn new(empty: State) -> Self {
-        Self { chain: vec![Arc::new(empty)], stalls: 0 }
+        Self { chain: vec![Arc::new(empty)], stalls: 0, resumes_ms: 0 }
     }
 
     pub fn head(&self) -> &Arc<State> {
@@ -93,16 +95,20 @@ impl Store {
 }
 
 impl Outside<'_> {
+    fn is_store_stalled(&self) -> bool {
+        self.store.stalls > 0 || self.agenda.now_ms < self.store.resumes_ms
+    }
+
     /// The head, if a coordinator can read it now.
     pub fn read_store(&self, coordinator: usize) -> Option<&Arc<State>> {
         let is_reachable = self.network.joins(Node::Coordinator(coordinator), Node::Store);
-        (self.store.stalls == 0 && is_reachable).then(|| self.store.head())
+        (!self.is_store_stalled() && is_reachable).then(|| self.store.head())
     }
 
     /// Carries out a transaction, even if its sender has since died or changed its mind.
     pub fn append(&mut self, append: Append) {
         let (node, serial) = (Node::Coordinator(append.coordinator), append.serial);
-        if self.store.stalls > 0 || !self.network.passes(node, Node::Store) {
+        if self.is_store_stalled() || !self.network.passes(node, Node::Store) {
             return match self.agenda.now_ms < append.expires_ms {
                 true => self.agenda.after(RETRY_MS, Event::Append(append)),
                 false => self.wake(node, RETRY_MS, Input::Replica(ReplicaTimer::Appended(serial, None))),
@@ -112,11 +118,13 @@ impl Outside<'_> {
             self.tell_of(node, &append.next);
             self.store.chain.push(append.next);
             for coordinator in 0..self.plan.coordinators {
-                self.wake(Node::Coordinator(coordinator), LATENCY_MS, Input::Replica(ReplicaTimer::Follow));
+                let news_ms = self.plan.regions.news_ms(&mut self.agenda);
+                self.wake(Node::Coordinator(coordinator), news_ms, Input::Replica(ReplicaTimer::Follow));
             }
         }
         let head = self.read_store(append.coordinator).cloned();
-        self.wake(node, LATENCY_MS, Input::Replica(ReplicaTimer::Appended(serial, head)));
+        let news_ms = self.plan.regions.news_ms(&mut self.agenda);
+        self.wake(node, news_ms, Input::Replica(ReplicaTimer::Appended(serial, head)));
     }
 
     fn tell_of(&mut self, node: Node, next: &State) {

@@ -127,7 +127,8 @@ impl<'a> World<'a> {
         };
         let fleet = Fleet { version: 1, sites: (0..plan.members).map(|site| plan.member(site)).collect() };
         let store = Store::new(State::empty(Rules { version: 1, set: plan.rules.clone() }, fleet));
-        let (network, site_of_host) = (Network::new(plan.round_trip_ms.clone()), (0..sites).collect());
+        let (network, site_of_host) =
+            (Network::new(plan.round_trip_ms.clone(), plan.regions), (0..sites).collect());
         let mut outside = Outside {
             plan,
             agenda,

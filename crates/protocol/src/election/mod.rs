@@ -14,11 +14,15 @@ mod timers;
 use std::collections::VecDeque;
 
 use self::peers::Peers;
+pub(crate) use self::timers::Reach;
 use self::timers::{Timer, Timers};
 use crate::event::{Cause, Departure};
 use crate::message::Ping;
 use crate::timing::{Distance, LEADER_HEARTBEAT_MS};
 use crate::{CoordinatorId, Event, Now, Term};
+
+/// After this long without a sign of the leader, any standby may have taken over.
+const ABANDONED: Timer = Timer::StoreIdle(Reach::Few);
 
 /// A term, and the coordinator that claimed it. An empty store has none.
 pub(crate) type Leadership = (Term, Option<CoordinatorId>);
@@ -43,10 +47,8 @@ enum Role {
 /// What the election is told.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Input {
-    /// Time has passed. A candidate or a leader says whether every site that it waits for has answered.
-    Step {
-        reaches_all_sites: bool,
-    },
+    /// Time has passed. A standby has asked no site, and so reaches few.
+    Step(Reach),
     /// The leader's heartbeat has come.
     Heartbeat(Term, CoordinatorId),
     Ping(CoordinatorId, Ping),
@@ -124,7 +126,7 @@ impl Election {
             timers: Timers::new(now),
             actions: VecDeque::new(),
         };
-        election.store_is_active();
+        election.store_was_active(0);
         // The first coordinator of a new cluster has nobody to wait for.
         if leader.is_some() || me != CoordinatorId(0) {
             election.timers.start(Timer::Startup, election.duration_ms(Timer::Startup) + election.rank_ms());
@@ -134,25 +136,27 @@ impl Election {
 
     pub fn handle(&mut self, now: Now, input: Input) {
         self.timers.advance(now);
+        let claim = match input {
+            Input::Heartbeat(term, leader) => (term, Some(leader)),
+            Input::Ping(_, ping) => (ping.term, ping.leader),
+            Input::Stored(claim) | Input::Refused(claim) => claim,
+            _ => (self.term, self.leader),
+        };
+        let is_news = self.learn(now, claim);
         match input {
-            Input::Step { .. } => self.ping(now),
+            Input::Step(_) => self.ping(now),
+            Input::Ping(from, ping) => self.note_ping(now, from, ping),
             Input::Report { term, .. } => self.highest_term = self.highest_term.max(term),
-            Input::Heartbeat(term, leader) => self.learn(now, (term, Some(leader))),
-            Input::Ping(from, ping) => {
-                self.learn(now, (ping.term, ping.leader));
-                self.note_ping(now, from, ping);
-            }
-            Input::Stored(leadership) | Input::Refused(leadership) => {
-                self.store_is_active();
-                self.learn(now, leadership);
-            }
+            Input::Stored(_) | Input::Refused(_) => self.store_was_active(0),
             Input::Claimed | Input::Committed => {
-                self.start(Timer::SignOfLife);
-                self.start(Timer::SlowSignOfLife);
+                Reach::EVERY.into_iter().for_each(|reach| self.start(Timer::SignOfLife(reach)));
             }
-            Input::OutOfEpochs => {}
+            Input::Heartbeat(..) | Input::OutOfEpochs => {}
         }
-        self.transition(now, input);
+        // A refusal that brought news of a term was the answer to a request that has now been replaced.
+        if !(is_news && matches!(input, Input::Refused(_))) {
+            self.transition(now, input);
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -183,51 +187,48 @@ impl Election {
                 (self.leader, self.leader_heard_ms) = (Some(leader), Some(now.steady_ms));
                 self.leader_is_alive(0);
             }
-            (
-                _,
-                Input::Ping(_, Ping { term, leader: Some(leader), leader_silent_ms: Some(silent_ms), .. }),
-            ) if term == self.term && self.leader != Some(self.me) => {
-                self.leader_is_alive(silent_ms);
-                if self.timers.is_running(Timer::Takeover) {
-                    self.become_follower(Departure::LeaderHeard(leader));
-                }
+            (Follower | Candidate { has_claimed: false, .. }, Input::Ping(_, ping))
+                if ping.term == self.term =>
+            {
+                // The echo bounds how long this ping was on its way, which is long if a packet was lost.
+                let silent_ms =
+                    ping.leader_silent_ms.map(|ms| ms.saturating_add(ping.delay_ms(now).unwrap_or(0)));
+                silent_ms.into_iter().for_each(|silent_ms| self.leader_is_alive(silent_ms));
             }
 
-            (Follower, Input::Report { appeals: true, .. }) => self.start(Timer::Appeal),
-            (Follower, Input::Step { .. }) => match self.cause(now) {
-                Some(Cause::StoreIdle) if self.timers.is_running(Timer::Backoff) => {}
-                Some(cause) => self.become_candidate(now, cause),
-                None => {}
-            },
-
-            (Candidate { has_claimed: false, .. }, Input::Step { reaches_all_sites }) => {
-                match self.cause(now) {
-                    Some(cause) => self.claim(cause, reaches_all_sites),
-                    None => {
-                        self.start(Timer::Backoff);
-                        self.become_follower(Departure::LeaderWrites);
-                    }
-                }
+            (Follower | Candidate { has_claimed: false, .. }, Input::Report { appeals: true, .. }) => {
+                self.start(Timer::Appeal);
             }
+            // It would have cause if the sites answered, so it asks them.
+            (Follower, Input::Step(_)) if self.cause(now, Reach::All).is_some() => {
+                self.become_candidate(now, self.cause(now, Reach::Few));
+            }
+
+            (Candidate { has_claimed: false, .. }, Input::Step(_))
+                if !self.timers.is_running(Timer::Candidacy) =>
+            {
+                self.become_follower(Departure::CutOff);
+            }
+            (Candidate { has_claimed: false, .. }, Input::Step(reach)) => self.claim(self.cause(now, reach)),
             (Candidate { term, distance, .. }, Input::Claimed) => self.become_leader(now, term, distance),
             (Candidate { .. }, Input::Refused(_)) => self.become_follower(Departure::ClaimRefused),
             (Candidate { term, .. }, Input::Report { term: seen, .. }) if seen > term => {
                 self.become_follower(Departure::LaterTerm(seen));
             }
 
-            (Leader { .. }, Input::Refused(_)) => self.become_candidate(now, Cause::CommitRefused),
-            (Leader { .. }, Input::OutOfEpochs) => self.become_candidate(now, Cause::OutOfEpochs),
+            (Leader { .. }, Input::Refused(_)) => self.become_candidate(now, Some(Cause::CommitRefused)),
+            (Leader { .. }, Input::OutOfEpochs) => self.become_candidate(now, Some(Cause::OutOfEpochs)),
             (Leader { .. }, Input::Report { term, .. }) if term > self.term => {
-                self.become_candidate(now, Cause::SiteKnowsLaterTerm);
+                self.become_candidate(now, Some(Cause::SiteKnowsLaterTerm));
             }
-            (Leader { confirmed_ms, .. }, _) if self.has_lapsed(now, confirmed_ms, Timer::StoreAbandoned) => {
+            (Leader { confirmed_ms, .. }, _) if self.has_lapsed(now, confirmed_ms, ABANDONED) => {
                 self.become_follower(Departure::Unconfirmed);
                 self.leader_is_alive(0);
             }
-            (Leader { distance, .. }, Input::Step { .. }) if distance != self.peers.distance() => {
-                self.become_candidate(now, Cause::DistanceChanged);
+            (Leader { distance, .. }, Input::Step(_)) if distance != self.peers.distance() => {
+                self.become_candidate(now, Some(Cause::DistanceChanged));
             }
-            (Leader { .. }, Input::Step { reaches_all_sites }) => self.lead(now, reaches_all_sites),
+            (Leader { .. }, Input::Step(reach)) => self.lead(now, reach),
             (Leader { .. }, Input::Committed) => self.confirm(now.steady_ms, false),
             (Leader { .. }, Input::Ping(_, Ping { term, echo: Some(echo), .. })) if term == self.term => {
                 self.confirm(echo.sent_ms.min(now.steady_ms), true);
@@ -236,8 +237,9 @@ impl Election {
         }
     }
 
-    /// Why a standby may take over now, if it may. The stronger the evidence, the less [`Self::claim`] requires.
-    fn cause(&self, now: Now) -> Option<Cause> {
+    /// Why a standby with this reach may claim now, if it may. Unless a majority agrees that the leader is gone, it
+    /// may be the standby that is cut off. It then waits for the store to fall idle: the longer, the worse its reach.
+    fn cause(&self, now: Now, reach: Reach) -> Option<Cause> {
         let is_running = |timer| self.timers.is_running(timer);
         if is_running(Timer::Startup) || is_running(Timer::Takeover) {
             None
@@ -245,32 +247,27 @@ impl Election {
             Some(Cause::Vacant)
         } else if self.is_majority(self.count_peers(now, false)) {
             Some(Cause::MajorityAgrees)
-        } else if !is_running(Timer::StoreAbandoned) {
-            Some(Cause::StoreAbandoned)
-        } else if is_running(Timer::Appeal) {
-            Some(Cause::SiteAppeals)
+        } else if !is_running(Timer::StoreIdle(reach)) {
+            Some(Cause::StoreIdle)
         } else {
-            (!is_running(Timer::StoreIdle)).then_some(Cause::StoreIdle)
+            (is_running(Timer::Appeal) && reach >= Reach::Most).then_some(Cause::SiteAppeals)
         }
     }
 
-    /// Sends the candidate's claim, unless it must first show that it is not the one that is cut off.
-    fn claim(&mut self, cause: Cause, reaches_all_sites: bool) {
-        let Role::Candidate { term, has_claimed, .. } = &mut self.role else { return };
-        if reaches_all_sites || !matches!(cause, Cause::SiteAppeals | Cause::StoreIdle) {
+    fn claim(&mut self, cause: Option<Cause>) {
+        if let (Role::Candidate { term, has_claimed, .. }, Some(cause)) = (&mut self.role, cause) {
             *has_claimed = true;
             // The store also looks idle to a coordinator that is cut off from it.
-            let only_if_idle = matches!(cause, Cause::StoreIdle | Cause::StoreAbandoned);
+            let only_if_idle = cause == Cause::StoreIdle;
             self.actions.push_back(Action::Log(Event::Claiming { term: *term, cause }));
             self.actions.push_back(Action::Claim { expected: self.term, term: *term, only_if_idle });
         }
     }
 
     /// Keeps standbys that miss the heartbeat from taking over, for as long as this leader is the better one.
-    fn lead(&mut self, now: Now, reaches_all_sites: bool) {
+    fn lead(&mut self, now: Now, reach: Reach) {
         let followers = self.count_peers(now, true);
-        let is_fit = reaches_all_sites || self.is_majority(followers);
-        let timer = if is_fit { Timer::SignOfLife } else { Timer::SlowSignOfLife };
+        let timer = Timer::SignOfLife(if self.is_majority(followers) { Reach::All } else { reach });
         if followers + 1 < self.coordinators.into() && !self.timers.is_running(timer) {
             self.actions.push_back(Action::ShowLife);
         }
@@ -289,15 +286,16 @@ impl Election {
         }
     }
 
-    fn become_candidate(&mut self, now: Now, cause: Cause) {
+    fn become_candidate(&mut self, now: Now, cause: Option<Cause>) {
         if !matches!(self.role, Role::Follower) {
             self.actions.push_back(Action::StepDown);
         }
         let term = Term((self.highest_term.0 + 1).max(now.unix_ms / 1_000));
         let distance = self.peers.distance();
         (self.highest_term, self.role) = (term, Role::Candidate { term, distance, has_claimed: false });
+        self.start(Timer::Candidacy);
         self.actions.push_back(Action::Stand(term, distance));
-        self.claim(cause, false);
+        self.claim(cause);
     }
 
     fn become_leader(&mut self, now: Now, term: Term, distance: Distance) {
@@ -309,35 +307,36 @@ impl Election {
         self.actions.push_back(Action::Log(Event::Leading { term }));
     }
 
-    /// Someone knows of a claim. If it is news, this coordinator gives its leader time to be heard.
-    fn learn(&mut self, now: Now, (term, leader): Leadership) {
+    /// Someone knows of a claim. True if it is news, in which case its leader is given time to be heard.
+    fn learn(&mut self, now: Now, (term, leader): Leadership) -> bool {
         let is_mine = leader == Some(self.me);
         // A candidate learns of its own claim from the store's reply.
         let is_awaited = is_mine && matches!(self.role, Role::Candidate { term: own, .. } if own == term);
         if term <= self.term || is_awaited {
-            return;
+            return false;
         }
         (self.term, self.leader, self.leader_heard_ms) = (term, leader, None);
         self.highest_term = self.highest_term.max(term);
         if is_mine {
-            self.become_candidate(now, Cause::WithdrawnClaimLanded);
+            self.become_candidate(now, Some(Cause::WithdrawnClaimLanded));
         } else {
             self.become_follower(Departure::LaterTerm(term));
             self.leader_is_alive(0);
         }
+        true
     }
 
     /// The leader was alive `silent_ms` ago.
     fn leader_is_alive(&mut self, silent_ms: u64) {
-        let waits = [(Timer::Takeover, self.rank_ms()), (Timer::StoreIdle, 0), (Timer::StoreAbandoned, 0)];
-        for (timer, longer_ms) in waits {
-            self.timers.start(timer, (self.duration_ms(timer) + longer_ms).saturating_sub(silent_ms));
-        }
+        let takeover_ms = self.duration_ms(Timer::Takeover) + self.rank_ms();
+        self.timers.start(Timer::Takeover, takeover_ms.saturating_sub(silent_ms));
+        self.store_was_active(silent_ms);
     }
 
-    fn store_is_active(&mut self) {
-        self.start(Timer::StoreIdle);
-        self.start(Timer::StoreAbandoned);
+    fn store_was_active(&mut self, silent_ms: u64) {
+        for timer in Reach::EVERY.map(Timer::StoreIdle) {
+            self.timers.start(timer, self.duration_ms(timer).saturating_sub(silent_ms));
+        }
     }
 
     fn confirm(&mut self, at_ms: u64, by_peer: bool) {
@@ -362,7 +361,7 @@ impl Election {
         for peer in self.others() {
             self.actions.push_back(Action::Ping(peer, self.peers.ping_for(now, peer, ping)));
         }
-        let lost = self.peers.take_lost(now, self.duration_ms(Timer::StoreAbandoned));
+        let lost = self.peers.take_lost(now, self.duration_ms(ABANDONED));
         self.actions.extend(lost.map(Action::PeerLost));
     }
 
@@ -380,9 +379,10 @@ impl Election {
         }
     }
 
-    /// How many peers have just said that they hear the leader, or that they do not.
+    /// How many other standbys have just said that they hear the leader, or that they do not.
     fn count_peers(&self, now: Now, hear_leader: bool) -> usize {
         self.others()
+            .filter(|peer| Some(*peer) != self.leader)
             .filter(|peer| self.peers.hears_leader(now, *peer, self.term) == Some(hear_leader))
             .count()
     }

@@ -36,8 +36,7 @@ impl Peers {
     pub fn handle_ping(&mut self, now: Now, from: CoordinatorId, ping: Ping) -> bool {
         let peer = self.peers.entry(from).or_insert_with(|| Peer { is_lost: true, ..Peer::default() });
         (peer.ping, peer.heard_ms) = (ping, now.steady_ms);
-        let echoed_ms = ping.echo.map(|echo| echo.sent_ms.saturating_add(echo.held_ms));
-        if let Some(sample_ms) = echoed_ms.and_then(|ms| now.steady_ms.checked_sub(ms)) {
+        if let Some(sample_ms) = ping.delay_ms(now) {
             peer.sample(now, sample_ms);
         }
         let was_lost = std::mem::take(&mut peer.is_lost);

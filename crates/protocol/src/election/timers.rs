@@ -1,10 +1,25 @@
 //! The election's timers, and the clock that they run on.
 
+use std::collections::BTreeMap;
+
 use crate::Now;
-use crate::timing::{Distance, LEADER_HEARTBEAT_MS, TAKEOVER_MS};
+use crate::timing::{CUT_DEADLINE_MS, Distance, LEADER_HEARTBEAT_MS, TAKEOVER_MS};
+
+/// How many of the sites that a candidate or a leader is waiting for have answered it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    Few,
+    /// At least half.
+    Most,
+    All,
+}
+
+impl Reach {
+    pub(super) const EVERY: [Self; 3] = [Self::Few, Self::Most, Self::All];
+}
 
 /// Every timer. Each is either running or expired, and starts out expired.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Timer {
     /// From the start of the process. The store may have forgotten a term of that very second, and a second later
     /// the clock gives a higher one.
@@ -13,36 +28,32 @@ pub(super) enum Timer {
     Ping,
     /// From the leader's last heartbeat, whether heard here or by a peer.
     Takeover,
-    /// From the leader's last heartbeat or write. When it expires, the leader is gone or does not reach every site.
-    StoreIdle,
-    /// The same. When it expires, the leader is gone: even an election in etcd would have let it write by then.
-    StoreAbandoned,
+    /// From the leader's last heartbeat or write, until a standby that hears no other may claim.
+    StoreIdle(Reach),
     /// From a report that a site sent here because the leader had not acknowledged it.
     Appeal,
-    /// From a candidacy that was withdrawn. Each costs every site two messages.
-    Backoff,
-    /// From the leader's last write to its next, while some standby does not hear it. Shorter than `StoreIdle`.
-    SignOfLife,
-    /// The same for a leader that has no standby and misses sites. It is between `StoreIdle` and `StoreAbandoned`,
-    /// so that only a standby that does reach every site takes over.
-    SlowSignOfLife,
+    /// From the start of a candidacy, which is given up if it has sent no claim by then.
+    Candidacy,
+    /// From the leader's last write to its next, while some standby does not hear it. It is shorter than `StoreIdle`
+    /// for the same reach and longer than for a better one, so only a standby that would do better takes over.
+    SignOfLife(Reach),
 }
 
 impl Timer {
-    const COUNT: usize = Self::SlowSignOfLife as usize + 1;
-
     /// The table of timers: a fixed time, and a number of round trips between coordinators.
     pub const fn duration_ms(self, distance: Distance) -> u64 {
         let (fixed_ms, round_trips) = match self {
             Self::Startup => (1_000, 0),
             Self::Ping => (LEADER_HEARTBEAT_MS, 0),
             Self::Takeover => (TAKEOVER_MS, 1),
-            Self::StoreIdle => (TAKEOVER_MS, 4),
-            Self::StoreAbandoned => (1_200, 8),
             Self::Appeal => (700, 0),
-            Self::Backoff => (2_000, 0),
-            Self::SignOfLife => (200, 0),
-            Self::SlowSignOfLife => (700, 5),
+            Self::Candidacy => (CUT_DEADLINE_MS, 4),
+            Self::SignOfLife(Reach::All) => (200, 0),
+            Self::StoreIdle(Reach::All) => (TAKEOVER_MS, 4),
+            Self::SignOfLife(Reach::Most) => (700, 4),
+            Self::StoreIdle(Reach::Most) => (1_000, 7),
+            Self::SignOfLife(Reach::Few) => (1_250, 7),
+            Self::StoreIdle(Reach::Few) => (1_500, 10),
         };
         fixed_ms + round_trips * distance.extra_ms()
     }
@@ -58,12 +69,12 @@ pub(super) struct Timers {
     steady_ms: u64,
     /// The time for which the process has run.
     running_ms: u64,
-    deadlines_ms: [u64; Timer::COUNT],
+    deadlines_ms: BTreeMap<Timer, u64>,
 }
 
 impl Timers {
     pub fn new(now: Now) -> Self {
-        Self { steady_ms: now.steady_ms, running_ms: 0, deadlines_ms: [0; Timer::COUNT] }
+        Self { steady_ms: now.steady_ms, running_ms: 0, deadlines_ms: BTreeMap::new() }
     }
 
     /// Moves the clock on. A gap between two inputs counts for one heartbeat at most.
@@ -74,11 +85,11 @@ impl Timers {
 
     /// Keeps a timer running for at least `duration_ms` from now.
     pub fn start(&mut self, timer: Timer, duration_ms: u64) {
-        let deadline_ms = &mut self.deadlines_ms[timer as usize];
+        let deadline_ms = self.deadlines_ms.entry(timer).or_default();
         *deadline_ms = (*deadline_ms).max(self.running_ms + duration_ms);
     }
 
     pub fn is_running(&self, timer: Timer) -> bool {
-        self.running_ms < self.deadlines_ms[timer as usize]
+        self.deadlines_ms.get(&timer).is_some_and(|deadline_ms| self.running_ms < *deadline_ms)
     }
 }

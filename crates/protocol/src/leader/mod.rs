@@ -11,7 +11,7 @@ mod round;
 mod rules;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
@@ -97,7 +97,7 @@ impl Leader {
             policy: Policy::new(now),
             adviser: None,
             orders: Orders::after(0, stored.rules.set.source()),
-            publisher: Publisher::new(now, me, term, stored),
+            publisher: Publisher::new(now, me, term, distance, stored),
             stepped_ms: now.steady_ms,
         };
         leader.lay_out(now);
@@ -116,14 +116,15 @@ impl Leader {
         self.claimed
     }
 
-    /// How many sites a candidate has heard from, and how many it has asked.
-    pub fn sites_heard(&self) -> (usize, usize) {
-        let heard = self.sites.present().filter(|site| self.sites.has_heard(*site));
-        (heard.count(), self.sites.present().count())
-    }
-
-    fn has_stood_too_long(&self, now: Now) -> bool {
-        now.steady_ms > self.assumed.1 + STALE_CLAIM_MS
+    /// How many sites answer, and of how many. A candidate is not held to those that the last leader missed.
+    pub fn sites_reached(&self, now: Now) -> (usize, usize) {
+        let heard = self.sites.present().filter(|site| self.sites.has_heard(*site)).count();
+        if !self.claimed {
+            return (heard, self.sites.present().count());
+        }
+        let late = BTreeSet::from_iter(self.late_sites(now, PATIENCE_MS));
+        let on_time = self.sites.present().filter(|site| !late.contains(site)).count();
+        (on_time, self.sites.members().count())
     }
 
     pub fn is_out_of_epochs(&self) -> bool {
@@ -141,8 +142,12 @@ impl Leader {
                 &stored.fleet,
             )
             && (&assumed.marks, &assumed.alerts) == (&stored.marks, &stored.alerts);
-        if !unchanged || self.has_stood_too_long(now) {
-            let fresh = Self::new(now, self.me, self.term, self.schedule.distance, stored, last_view);
+        let standing_ms = now.steady_ms - self.assumed.1;
+        if !unchanged || standing_ms > STALE_CLAIM_MS {
+            let mut fresh = Self::new(now, self.me, self.term, self.schedule.distance, stored, last_view);
+            if standing_ms < CUT_DEADLINE_MS {
+                fresh.sites.keep_waiting(&self.sites);
+            }
             *self = Self { adviser: self.adviser.take(), ..fresh };
         }
         self.claimed = true;
@@ -178,12 +183,6 @@ impl Leader {
         self.publisher.show_life();
     }
 
-    /// Whether no site is missing, and none is late for a cut.
-    pub fn reaches_all_sites(&self, now: Now) -> bool {
-        self.sites.members().all(|site| self.sites.is_present(site))
-            && self.late_sites(now, PATIENCE_MS).is_empty()
-    }
-
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {
         self.publisher.set_rules(set)
     }
@@ -214,7 +213,7 @@ impl Leader {
 
     pub fn step(&mut self, now: Now, outbox: &mut Outbox) {
         let standing_ms = now.steady_ms - self.assumed.1;
-        if !self.claimed && !(QUICK_CLAIM_MS..STALE_CLAIM_MS).contains(&standing_ms) {
+        if !self.claimed && !(QUICK_CLAIM_MS..CUT_DEADLINE_MS).contains(&standing_ms) {
             return;
         }
         if now.steady_ms > std::mem::replace(&mut self.stepped_ms, now.steady_ms) + PAUSE_MS {

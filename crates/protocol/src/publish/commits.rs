@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::store::{AlertState, Commit, Fleet, Mark, Rules, Stored};
+use crate::timing::Distance;
 use crate::{AlertId, Change, Epoch, Now, SiteId, Status, Term};
 
 /// A change shares its cut with one of the last few, if they are equal. Looking further back would be quadratic.
@@ -29,6 +30,7 @@ pub(super) struct Commits {
     in_flight: Option<Commit>,
     /// When the last commit was sent.
     sent_ms: u64,
+    stall_ms: u64,
     /// Whether a commit is wanted even if it is empty.
     owes_sign: bool,
     rules_version: u64,
@@ -36,12 +38,14 @@ pub(super) struct Commits {
 }
 
 impl Commits {
-    pub fn new(now: Now, term: Term, stored: &Stored) -> Self {
+    pub fn new(now: Now, term: Term, distance: Distance, stored: &Stored) -> Self {
         Self {
             epoch: Epoch::start_of(term),
             next: Commit { term, ..Commit::default() },
             in_flight: None,
             sent_ms: now.steady_ms,
+            // A write takes two round trips, and a third if a packet is lost.
+            stall_ms: STALL_MS + 3 * distance.extra_ms(),
             owes_sign: false,
             rules_version: stored.rules.version,
             marks_due_ms: now.steady_ms + MARKS_MS / 10,
@@ -132,7 +136,7 @@ impl Commits {
     /// Whether something that matters waits for a store that is slow.
     pub fn is_stalled(&self, now: Now) -> bool {
         let matters = |commit: &Commit| !is_empty(commit) || !is_empty(&self.next);
-        self.in_flight.as_ref().is_some_and(matters) && now.steady_ms > self.sent_ms + STALL_MS
+        self.in_flight.as_ref().is_some_and(matters) && now.steady_ms > self.sent_ms + self.stall_ms
     }
 
     pub fn is_exhausted(&self) -> bool {

@@ -37,6 +37,8 @@ pub(crate) enum Floors {
 pub(super) struct SiteProgress {
     pub presence: Presence,
     pub route: Route,
+    /// If it has never been heard, it is waited for until then.
+    pub expected_until_ms: u64,
     pub log: LogIntegrity,
     /// The process that the numbers below are about.
     pub incarnation: Option<u64>,

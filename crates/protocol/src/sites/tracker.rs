@@ -34,8 +34,6 @@ pub(crate) struct SiteTracker {
     term: Option<Term>,
     /// The highest version of the plan that any site has been given.
     newest_version: u64,
-    /// Sites that have never been heard are waited for until then.
-    expected_until_ms: u64,
     /// Until then, a loss is the leader's own doing.
     pardoned_until_ms: u64,
     has_changed: bool,
@@ -77,16 +75,17 @@ impl SiteTracker {
                 if missing.binary_search(&site).is_ok() { Presence::Absent } else { Presence::Present };
             (!member.retired).then(|| SiteProgress::new(presence, stored.marks.get(&site).copied()))
         };
-        Self {
+        let mut tracker = Self {
             sites: SiteId::number(&stored.fleet.sites).map(start).collect(),
             rules: stored.rules.set.clone(),
             term: None,
             newest_version: 0,
-            expected_until_ms: now.steady_ms + CUT_DEADLINE_MS,
             pardoned_until_ms: 0,
             has_changed: true,
             has_urgent_marks: false,
-        }
+        };
+        tracker.await_first_reports(now);
+        tracker
     }
 
     /// The claim is durable, so sites may now follow this term.
@@ -99,7 +98,8 @@ impl SiteTracker {
         for (progress, member) in self.sites.iter_mut().zip(&fleet.sites) {
             progress.take_if(|_| member.retired);
         }
-        (self.expected_until_ms, self.has_changed) = (now.steady_ms + CUT_DEADLINE_MS, true);
+        self.has_changed = true;
+        self.await_first_reports(now);
     }
 
     /// The rules have changed, and every site is about to be told.
@@ -138,6 +138,21 @@ impl SiteTracker {
         absent.for_each(|progress| progress.probed_ms = None);
     }
 
+    /// A site that has not answered an `earlier` tracker of the same candidacy gets no second deadline.
+    pub fn keep_waiting(&mut self, earlier: &Self) {
+        for site in earlier.present().filter(|site| !earlier.has_heard(*site)) {
+            if let (Some(progress), Some(earlier)) = (self.get_mut(site), earlier.get(site)) {
+                progress.expected_until_ms = earlier.expected_until_ms;
+            }
+        }
+    }
+
+    fn await_first_reports(&mut self, now: Now) {
+        for progress in self.sites.iter_mut().flatten() {
+            progress.expected_until_ms = now.steady_ms + CUT_DEADLINE_MS;
+        }
+    }
+
     /// The leader has been paused. Leases that end before it can have heard the sites again do not count as flaps.
     pub fn pardon(&mut self, now: Now) {
         self.pardoned_until_ms = now.steady_ms + CUT_DEADLINE_MS;
@@ -147,7 +162,7 @@ impl SiteTracker {
     pub fn expire_leases(&mut self, now: Now) -> Vec<SiteId> {
         let has_ended = |progress: &SiteProgress| match progress.heard_ms {
             Some(_) => now.steady_ms + COMMIT_MS >= progress.lease_end_ms,
-            None => now.steady_ms >= self.expected_until_ms,
+            None => now.steady_ms >= progress.expected_until_ms,
         };
         let ended = self.matching(|progress| progress.presence != Presence::Absent && has_ended(progress));
         let ended: Vec<SiteId> = ended.collect();

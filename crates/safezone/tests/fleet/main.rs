@@ -15,6 +15,7 @@ mod operations;
 mod package;
 mod pages;
 mod prometheus;
+mod regions;
 mod rule_changes;
 mod rule_files;
 mod rule_language;

@@ -1,6 +1,7 @@
 mod planted;
 mod sites;
 mod stories;
+mod takeovers;
 mod tampered;
 
 use std::time::Duration;

@@ -1,0 +1,158 @@
+//! Elections and links: distant coordinators, half-open links, and several coordinators lost in a row.
+//!
+//! The seeds that a test names showed its situation at commit 25d0f9c. journal/election.md traces them.
+
+use safezone_coordinator::json::State;
+use safezone_protocol::Epoch;
+
+use super::*;
+
+const LEASE_MS: u64 = 10_000;
+
+/// Runs a plan that must break no promise.
+fn run_kept(plan: &Plan) -> Outcome {
+    let outcome = run(plan);
+    assert_eq!(outcome.verdict.broken, []);
+    outcome
+}
+
+/// When a client first saw a state, from `from_ms` on, in the plan's time.
+fn first_seen_ms(outcome: &Outcome, state: State, from_ms: u64) -> u64 {
+    let sightings = outcome.record.sightings.iter().filter(|seen| seen.status.status == state);
+    sightings.map(|seen| seen.at_ms - outcome.start_ms).find(|ms| *ms >= from_ms).unwrap_or(u64::MAX)
+}
+
+/// How many terms clients saw between two instants.
+fn terms_seen(outcome: &Outcome, from_ms: u64, until_ms: u64) -> usize {
+    let within = outcome
+        .record
+        .sightings
+        .iter()
+        .filter(|seen| (from_ms..until_ms).contains(&(seen.at_ms - outcome.start_ms)));
+    within.map(|seen| Epoch(seen.status.epoch).term()).collect::<std::collections::BTreeSet<_>>().len()
+}
+
+/// The delays of alerts whose leader freezes, together with the store's, as it sends the alert's commit.
+fn delays_ms_across(regions: Regions, seeds: std::ops::Range<u64>) -> Vec<u64> {
+    let delay_ms = |seed| {
+        // The flood moves through the beat, and the store stalls first so that the commit does not get in.
+        let at = 0.5 + 0.002 * (seed % 15) as f64;
+        let curve = [[at, 0.0], [at, 30.0], [at + 0.02, 30.0], [at + 0.02, 0.0]];
+        let (mut plan, crossing_ms) =
+            plan(seed, 8, &format!("push = [{{ kind = 'surge', curve = {curve:?} }}]"));
+        let freeze =
+            |for_ms, mishap| Episode { cue: Some(Cue::Commit), ..episode(crossing_ms - 200, for_ms, mishap) };
+        plan.episodes = vec![freeze(10_000, Mishap::Pause(Target::Leader)), freeze(700, Mishap::StoreStall)];
+        let outcome = run_kept(&Plan { regions, round_trip_ms: 180..=200, ..plan });
+        first_seen_ms(&outcome, State::Firing, 0).saturating_sub(crossing_ms)
+    };
+    let mut delays_ms: Vec<u64> = seeds.into_par_iter().map(delay_ms).collect();
+    delays_ms.sort_unstable();
+    delays_ms
+}
+
+#[test]
+fn coordinators_up_to_70_ms_apart_that_lose_packets_keep_the_3_s_through_a_failover() {
+    for (round_trip_ms, loss_percent) in [(0, 0), (30, 2), (70, 2)] {
+        let delays_ms = delays_ms_across(Regions { round_trip_ms, loss_percent }, 0..60);
+        println!("{round_trip_ms} ms apart: median {} ms, worst {} ms", delays_ms[30], delays_ms[59]);
+        assert!(delays_ms[59] <= 3_000, "{delays_ms:?}");
+    }
+}
+
+#[test]
+fn coordinators_150_ms_apart_that_lose_packets_keep_one_leader() {
+    for seed in 0..10 {
+        let regions = Regions { round_trip_ms: 150, loss_percent: 2 };
+        let outcome = run_kept(&Plan { regions, ..plan(seed, 5, FLOOD).0 });
+        assert_eq!(terms_seen(&outcome, 40_000, 80_000), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn standbys_that_lost_power_together_reach_every_site_once_the_leader_pauses() {
+    for pause_after_ms in [1_500, 3_000, 6_000] {
+        let (mut plan, _) = plan(1, 5, FLOOD);
+        let outage = |target| episode(36_000, 3_000, Mishap::PowerLoss(target, Disk::Intact));
+        let pause = episode(36_000 + pause_after_ms, 28_000, Mishap::Pause(Target::Leader));
+        plan.episodes = vec![outage(Target::Standby(1)), outage(Target::Standby(2)), pause];
+        assert!(run_kept(&plan).record.sightings.iter().all(|seen| seen.status.status != State::Uncertain));
+    }
+}
+
+/// Seeds 111377, 126027 and 213009. The new leader gives up on its links while the sites are cut off, and the sites,
+/// which are silent, do not notice. The old leader's kernel goes on taking whatever they send it.
+#[test]
+fn sites_find_the_new_leader_when_their_idle_links_died_and_the_old_one_is_paused() {
+    for cut_at_ms in [35_500, 38_500, 41_500] {
+        let (mut plan, _) = plan(2, 3, FLOOD);
+        plan.episodes = vec![
+            episode(cut_at_ms, 2_700, Mishap::IsolateSites(vec![0, 1, 2], Way::Both)),
+            episode(cut_at_ms + 100, 40_000, Mishap::Pause(Target::Leader)),
+        ];
+        let (outcome, healed_ms) = (run_kept(&plan), cut_at_ms + 2_700);
+        assert!(first_seen_ms(&outcome, State::Safe, healed_ms) <= healed_ms + LEASE_MS + 2_000);
+    }
+}
+
+/// Seeds 307617 and 319546. The only coordinator that still runs has no links, and nobody can tell the sites.
+#[test]
+fn sites_find_the_last_coordinator_when_it_lost_power_and_both_others_are_paused() {
+    let (mut plan, _) = plan(3, 3, FLOOD);
+    plan.episodes = vec![
+        episode(34_000, 11_000, Mishap::PowerLoss(Target::Standby(2), Disk::Intact)),
+        episode(39_000, 40_000, Mishap::Pause(Target::Leader)),
+        episode(43_000, 36_000, Mishap::Pause(Target::Leader)),
+    ];
+    assert!(first_seen_ms(&run_kept(&plan), State::Safe, 45_000) <= 49_000);
+}
+
+/// Seed 221910. The sites' reports reach this standby, but its questions do not reach them.
+#[test]
+fn a_standby_that_hears_the_sites_but_no_peer_does_not_depose_a_leader_that_writes() {
+    let (mut plan, _) = plan(4, 3, FLOOD);
+    plan.episodes = vec![
+        episode(36_000, 8_000, Mishap::CutPeers(Target::Standby(1), Way::Both)),
+        episode(36_350, 2_300, Mishap::CutSites(Target::Standby(1), vec![0, 1, 2], Way::Out)),
+    ];
+    assert_eq!(terms_seen(&run_kept(&plan), 30_000, 80_000), 1);
+}
+
+/// Seed 311297. The second leader hears nothing, but its heartbeats go on arriving for a while.
+#[test]
+fn a_lease_that_ends_while_two_leaders_are_lost_in_a_row_turns_the_status_uncertain() {
+    let (mut plan, _) = plan(5, 2, FLOOD);
+    plan.round_trip_ms = 2..=10;
+    plan.episodes = vec![
+        episode(35_000, 20_000, Mishap::IsolateSites(vec![0], Way::Out)),
+        episode(40_000, 3_500, Mishap::Kill(Target::Leader, Disk::Intact)),
+        episode(41_300, 3_100, Mishap::Isolate(Target::Leader, Way::In)),
+        episode(41_300, 700, Mishap::StoreStall),
+    ];
+    assert!(first_seen_ms(&run_kept(&plan), State::Uncertain, 35_000) <= 41_300 + 3_000);
+}
+
+/// Seed 306079.
+#[test]
+fn a_leader_that_reaches_no_site_gives_way_to_a_standby_that_reaches_some() {
+    let (mut plan, crossing_ms) = plan(7, 5, FLOOD);
+    let bystander = (draw::scout(&plan.traffic).1 + 1) % 5;
+    plan.episodes = vec![
+        episode(32_000, 45_000, Mishap::Kill(Target::Standby(2), Disk::Intact)),
+        episode(36_000, 40_000, Mishap::CutPeers(Target::Leader, Way::Both)),
+        episode(38_000, 38_000, Mishap::Pause(Target::Site(bystander))),
+        episode(crossing_ms - 6_000, 20_000, Mishap::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
+    ];
+    run_kept(&plan);
+}
+
+#[test]
+fn the_last_standby_takes_over_from_a_leader_that_reaches_only_the_store() {
+    let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
+    plan.episodes = vec![
+        episode(35_000, 40_000, Mishap::Kill(Target::Standby(2), Disk::Intact)),
+        episode(crossing_ms - 6_000, 20_000, Mishap::CutPeers(Target::Leader, Way::Both)),
+        episode(crossing_ms - 1_000, 15_000, Mishap::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
+    ];
+    assert!(first_seen_ms(&run_kept(&plan), State::Firing, 0) <= crossing_ms + 3_000);
+}
