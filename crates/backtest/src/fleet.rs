@@ -6,14 +6,16 @@ use std::sync::Arc;
 use anyhow::Result;
 use rayon::prelude::*;
 use safezone_protocol::{LogId, SealedTick, Span, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 use safezone_site::window::Window;
 
 use super::trace::Trace;
 use super::truth::{Input, Truth};
 
-/// Sites are handed to threads this many at a time.
-pub(super) const SHARD_SITES: usize = 50;
+/// Sites are handed to threads this many at a time. One with groups is far more work.
+pub(super) fn shard_sites(rules: &RuleSet) -> usize {
+    if rules.rules().iter().any(Rule::is_keyed) { 8 } else { 50 }
+}
 
 /// For each site, some consecutive ticks.
 pub(super) type Block = Vec<Vec<SealedTick>>;
@@ -24,12 +26,13 @@ pub(super) struct Fleet {
 
 impl Fleet {
     pub fn new(rules: &RuleSet, sites: usize) -> Self {
+        let shard_sites = shard_sites(rules);
         // Each shard compiles its own rules: threads that shared one reference count would queue for it.
         let shard = |first: usize| {
             let rules = Arc::new(RuleSet::parse(rules.source()).expect("these rules compiled before"));
-            (first..sites.min(first + SHARD_SITES)).map(move |site| Window::new(rules.clone(), log_of(site)))
+            (first..sites.min(first + shard_sites)).map(move |site| Window::new(rules.clone(), log_of(site)))
         };
-        let windows = (0..sites).step_by(SHARD_SITES).flat_map(shard).collect();
+        let windows = (0..sites).step_by(shard_sites).flat_map(shard).collect();
         Self { windows }
     }
 
@@ -41,12 +44,13 @@ impl Fleet {
     /// Adds each site's input of each tick as one batch, tells `truth` of it, and replaces `block` with the ticks
     /// that lie in `seen`.
     pub fn push(&mut self, source: &Source, truth: &mut Truth, block: &mut Block) -> Result<()> {
+        let shard_sites = shard_sites(source.trace.rules());
         block.resize(self.windows.len(), Vec::new());
         let shards =
-            self.windows.par_chunks_mut(SHARD_SITES).zip(block.par_chunks_mut(SHARD_SITES)).enumerate();
+            self.windows.par_chunks_mut(shard_sites).zip(block.par_chunks_mut(shard_sites)).enumerate();
         let shards = shards.map(|(shard, (windows, block))| {
             let (mut inputs, mut input) = (Inputs::new(source), Input::default());
-            for ((site, window), sealed) in (shard * SHARD_SITES..).zip(windows).zip(block) {
+            for ((site, window), sealed) in (shard * shard_sites..).zip(windows).zip(block) {
                 sealed.clear();
                 for (tick, (total, own)) in source.ticks.clone().zip(&mut inputs.0) {
                     source.read(tick, site, &mut input)?;

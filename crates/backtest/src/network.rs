@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use safezone_protocol::{CoordinatorId, SiteId};
 
-use super::fleet::{Block, SHARD_SITES};
+use super::fleet::{Block, shard_sites};
 use super::machine::{Edge, Hub, HubOutput, at};
 use super::meter::Meter;
 use super::report::Change;
@@ -66,7 +66,8 @@ impl Network {
 
     /// Hands every site one tick of a block.
     pub fn seal(&mut self, now_ms: u64, block: &Block, index: usize) {
-        let shards = self.stations.par_chunks_mut(SHARD_SITES).zip(block.par_chunks(SHARD_SITES));
+        let shard_sites = shard_sites(&block[0][index].rules);
+        let shards = self.stations.par_chunks_mut(shard_sites).zip(block.par_chunks(shard_sites));
         let due = shards.map(|(stations, sealed)| {
             let mut due = Vec::new();
             for (station, sealed) in stations.iter_mut().zip(sealed) {

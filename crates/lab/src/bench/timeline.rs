@@ -20,6 +20,9 @@ pub struct Change {
     pub at_unix_ms: u64,
     /// The rule.
     pub rule: String,
+    /// The group, which is empty for the rule itself.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub group: BTreeMap<String, String>,
     /// Its new status.
     pub status: State,
     /// The epoch.
@@ -41,7 +44,13 @@ pub fn changes(record: &Record) -> Vec<Change> {
     let mut by_epoch = BTreeMap::new();
     for sighting in &record.sightings {
         let (at_unix_ms, seen) = (sighting.at_ms, &sighting.status);
-        let first = || Change { at_unix_ms, rule: seen.rule.clone(), status: seen.status, epoch: seen.epoch };
+        let first = || Change {
+            at_unix_ms,
+            rule: seen.rule.clone(),
+            group: seen.group.clone(),
+            status: seen.status,
+            epoch: seen.epoch,
+        };
         let change = by_epoch.entry(seen.epoch).or_insert_with(first);
         change.at_unix_ms = change.at_unix_ms.min(at_unix_ms);
     }
@@ -51,7 +60,7 @@ pub fn changes(record: &Record) -> Vec<Change> {
 /// The spells that reach into the story.
 pub fn uncertain_spells(record: &Record, changes: &[Change]) -> Vec<Spell> {
     let (mut open, mut spans) = (BTreeMap::new(), Vec::new());
-    for Change { at_unix_ms, rule, status, .. } in changes {
+    for Change { at_unix_ms, rule, status, .. } in changes.iter().filter(|change| change.group.is_empty()) {
         if *status == State::Uncertain {
             open.entry(rule).or_insert(*at_unix_ms);
         } else if let Some(from_ms) = open.remove(rule) {

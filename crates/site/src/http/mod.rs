@@ -27,7 +27,7 @@ use crate::shared::Shared;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "safezone site", description = "Takes records, and answers for the ones it has taken."),
-    paths(ingest::records, ingest::logs, sums::sums, groups::groups, audit::audit)
+    paths(ingest::records, ingest::logs, sums::sums, sums::group_sums, groups::groups, audit::audit)
 )]
 struct Document;
 
@@ -61,6 +61,7 @@ pub fn router(
         Router::new().route("/v1/records", post(ingest::records)).route("/v1/logs", post(ingest::logs));
     let read = Router::new()
         .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new()))
+        .route("/v1/sums/{rule}", get(sums::group_sums).layer(CompressionLayer::new()))
         .route("/v1/groups/{rule}", get(groups::groups))
         .route("/v1/audit", post(audit::audit));
     let ready = move || {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::fmt::{self, Write};
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use safezone_net::http::ApiError;
@@ -12,6 +14,9 @@ use safezone_protocol::SealedTick;
 
 use super::Api;
 use crate::lock;
+
+const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
+const GROUPS_PER_PART: usize = 200;
 
 /// Each distinct sum over its window at the last sealed tick, in Prometheus's text format.
 ///
@@ -29,7 +34,7 @@ pub(super) async fn sums(State(api): State<Arc<Api>>) -> Result<impl IntoRespons
     let sealed = sealed.ok_or_else(|| ApiError::unavailable("no tick has been sealed yet; try again"))?;
     let mut text = String::new();
     write_sums(&mut text, &sealed).expect("a string takes any write");
-    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
+    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text))
 }
 
 fn write_sums(text: &mut String, sealed: &SealedTick) -> fmt::Result {
@@ -51,11 +56,61 @@ fn write_sums(text: &mut String, sealed: &SealedTick) -> fmt::Result {
             .zip(&rule.sum_names)
             .zip(&sealed.sums[rule.range.clone()]);
         for ((_, name), sum) in sums.filter(|((identity, _), _)| written.insert(*identity)) {
-            let name = name.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+            let name = escape(name);
             writeln!(text, r#"safezone_window_value{{rule="{}",sum="{name}"}} {sum}"#, rule.name)?;
         }
     }
     Ok(())
+}
+
+/// One keyed rule's sums for each watched group, in Prometheus's text format.
+///
+/// They are as of the last tick for which groups were sealed. A group has a label for each record field in `by`.
+#[utoipa::path(
+    get,
+    path = "/v1/sums/{rule}",
+    params(("rule" = String, Path, description = "A rule that is grouped by record fields")),
+    responses(
+        (status = 200, description = "The sums", body = String, content_type = "text/plain"),
+        (status = 404, description = "No such rule is running, or its groups have not been sealed yet")
+    )
+)]
+pub(super) async fn group_sums(
+    State(api): State<Arc<Api>>,
+    Path(name): Path<String>,
+) -> Result<impl IntoResponse, ApiError> {
+    let (sealed, rules) = (lock(&api.shared.sealed_groups).get(&name).cloned(), api.shared.rules());
+    let (sealed, rule) =
+        sealed.zip(rules.rules().iter().find(|rule| rule.name == name)).ok_or_else(|| {
+            ApiError::new(StatusCode::NOT_FOUND, "this site has sealed no groups for a rule of that name")
+        })?;
+    let fields = rule.by.iter().zip(&rule.by_names).filter(|(entry, _)| entry.field().is_some());
+    // Prometheus allows fewer characters in the name of a label than a field may have.
+    let labels: Vec<String> =
+        fields.map(|(_, name)| name.replace(|c: char| !c.is_ascii_alphanumeric(), "_")).collect();
+    let sum_names: Vec<String> = sealed.sum_names.iter().map(|name| escape(name)).collect();
+    // The text is many times the size of the table, so it is made a little at a time, as the reader takes it.
+    let parts = (0..sealed.table.slots()).step_by(GROUPS_PER_PART).map(move |first| {
+        let mut text = String::new();
+        for (key, sums) in
+            (first..sealed.table.slots()).take(GROUPS_PER_PART).filter_map(|slot| sealed.table.at(slot))
+        {
+            let group: String = labels
+                .iter()
+                .zip(key.values())
+                .map(|(name, value)| format!(r#",{name}="{}""#, escape(value)))
+                .collect();
+            for (sum_name, sum) in sum_names.iter().zip(sums) {
+                writeln!(text, r#"safezone_group_value{{rule="{name}",sum="{sum_name}"{group}}} {sum}"#)?;
+            }
+        }
+        Ok::<_, fmt::Error>(text)
+    });
+    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], Body::from_stream(futures::stream::iter(parts))))
+}
+
+fn escape(text: &str) -> String {
+    text.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
 }
 
 fn write_gauge_head(text: &mut String, name: &str, help: &str) -> fmt::Result {

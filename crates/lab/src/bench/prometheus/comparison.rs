@@ -1,11 +1,12 @@
 //! The product and Prometheus, measured in the same way against the same oracle.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::ensure;
 use safezone_coordinator::json::State;
-use safezone_protocol::{TICK_MS, Tick};
+use safezone_protocol::{AlertId, Group, TICK_MS, Tick};
 use serde::Serialize;
 
 use super::Observed;
@@ -16,7 +17,6 @@ use crate::bench::report::percentile;
 use crate::oracle::{Oracle, Truth};
 use crate::promises::{DEADLINE_MS, Record};
 
-const DEADLINE_TICKS: usize = (DEADLINE_MS / TICK_MS) as usize;
 /// Prometheus adds up sites that were scraped at different ticks, so it cannot agree exactly.
 const TOLERANCE: f64 = 0.001;
 
@@ -27,11 +27,11 @@ pub struct Comparison {
     pub safezone: Side,
     /// Prometheus.
     pub prometheus: Side,
-    /// How many times a rule crossed its limit and stayed across for 3 s.
+    /// How many times a rule or a group crossed its limit and stayed across until its deadline.
     pub crossings: usize,
-    /// The part of one scrape a site and second that Prometheus completed.
+    /// The part of its scrapes that Prometheus completed.
     pub scrapes_made: f64,
-    /// The part of one evaluation a rule and second that it completed.
+    /// The part of its evaluations that it completed.
     pub evaluations_made: f64,
     /// How far its values lay outside the oracle's of the 3 s before, relatively: the median, for the worst rule.
     pub value_error: f64,
@@ -54,7 +54,7 @@ pub struct Side {
     pub alert_delay_median_ms: Option<u64>,
     /// The worst of them.
     pub alert_delay_worst_ms: Option<u64>,
-    /// How many of them are over 3 s.
+    /// How many of them are past the deadline.
     pub alerts_late: usize,
     /// The crossings with no alert before the rule's next one, or the run's end.
     pub alerts_missed: usize,
@@ -62,48 +62,64 @@ pub struct Side {
     pub alerts_early: usize,
 }
 
-/// A rule's truth at each tick of the story.
-struct Story<'a> {
-    rule: &'a str,
+/// An alert's truth at each tick of the story.
+struct Story {
+    alert: AlertId,
     first: Tick,
     truths: Vec<Truth>,
+    /// How stale a status may be, waits aside.
+    grace_ticks: usize,
+    /// How long a crossing may go without an alert.
+    deadline_ticks: usize,
+    interval_ms: u64,
 }
 
-/// From a crossing until the rule's next one.
+/// From a crossing until the alert's next one.
 struct Crossing<'a> {
-    rule: &'a str,
+    story: &'a Story,
     ms: Range<u64>,
 }
 
 impl Comparison {
     pub(in crate::bench) fn new(record: &Record, changes: &[Change], costs: &Costs, rival: Observed) -> Self {
         let ms = record.from_ms..record.until_ms;
-        let (first, last) = (Tick::at(ms.start), Tick::at(ms.end) - 1);
-        let stories = Oracle::of_config(&record.ledger, 0).filter_map(|oracle| {
-            Some(Story { rule: &oracle.rule.name, first, truths: oracle.truths(0, first..=last, &[])? })
-        });
-        let stories: Vec<_> = stories.collect();
+        let ticks = Tick::at(ms.start)..=Tick::at(ms.end) - 1;
+        let stories: Vec<_> = Oracle::of_config(&record.ledger, 0)
+            .flat_map(|oracle| Story::all(&oracle, &ticks, &rival))
+            .collect();
         let mut crossings: Vec<_> = stories.iter().flat_map(Story::crossings).collect();
         crossings.sort_by_key(|crossing| crossing.ms.start);
 
         let told = changes.iter().map(|change| Told {
-            rule: change.rule.clone(),
+            alert: AlertId {
+                rule: change.rule.clone(),
+                group: Group(change.group.clone().into_iter().collect()),
+            },
             at_ms: change.at_unix_ms,
             is_firing: change.status == State::Firing,
         });
-        let errors = stories.iter().map(|story| {
-            (story.error_of(rival.values.get(story.rule).map_or(&[], Vec::as_slice)), story.rule)
-        });
-        let (value_error, worst_rule) = errors.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
-        let evaluations: usize = rival.values.values().map(Vec::len).sum();
+        // For each rule, its worst error and the best part of its evaluations. A group can lack a value for a time.
+        let mut by_rule = BTreeMap::<String, (Option<f64>, f64)>::new();
+        by_rule.extend(
+            Oracle::of_config(&record.ledger, 0).map(|oracle| (oracle.rule.name.clone(), (None, 0.0))),
+        );
+        for (story, values) in
+            stories.iter().filter_map(|story| Some((story, rival.values.get(&story.alert)?)))
+        {
+            let (error, made) = by_rule.entry(story.alert.rule.clone()).or_default();
+            *error = error.iter().copied().chain(story.error_of(values)).reduce(f64::max);
+            *made = made.max((values.len() as u64 * story.interval_ms) as f64 / 1000.0 / seconds(&ms));
+        }
+        let errors = by_rule.iter().map(|(rule, (error, _))| (error.unwrap_or(f64::INFINITY), rule.clone()));
+        let (value_error, value_error_rule) = errors.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
         Self {
             safezone: Side::new(costs, &ms, &told.collect::<Vec<_>>(), &crossings),
             prometheus: Side::new(&Costs::new(record.sites, rival.readings), &ms, &rival.told, &crossings),
             crossings: crossings.len(),
-            scrapes_made: rival.scrapes / record.sites as f64 / seconds(&ms),
-            evaluations_made: evaluations as f64 / stories.len() as f64 / seconds(&ms),
+            scrapes_made: rival.scrapes / record.sites as f64,
+            evaluations_made: by_rule.values().map(|(_, made)| made).sum::<f64>() / by_rule.len() as f64,
             value_error,
-            value_error_rule: worst_rule.into(),
+            value_error_rule,
         }
     }
 
@@ -119,24 +135,55 @@ impl Comparison {
     }
 }
 
-impl<'a> Story<'a> {
-    fn crossings(&self) -> Vec<Crossing<'a>> {
+impl Story {
+    /// The stories of a rule's alerts that are ever across, or whose values Prometheus was asked for.
+    fn all(oracle: &Oracle, ticks: &RangeInclusive<Tick>, rival: &Observed) -> Vec<Self> {
+        let (rule, mut wanted) = (oracle.rule, BTreeSet::new());
+        let alert = |key: usize| {
+            let labels: BTreeMap<_, _> =
+                rule.by_names.iter().cloned().zip(oracle.keys()[key].clone()).collect();
+            AlertId { rule: rule.name.clone(), group: Group(labels.into_iter().collect()) }
+        };
+        wanted.extend((0..oracle.keys().len()).filter(|key| rival.values.contains_key(&alert(*key))));
+        oracle.sweep(ticks.clone(), &[], |_, table| {
+            let is_across = |key: &&usize| Truth::at(&rule.condition, table.sums(**key)).across == Some(true);
+            wanted.extend(table.changed().iter().filter(is_across));
+        });
+        let grace_ms = if rule.for_ms >= oracle.lease_ms { 2 * oracle.lease_ms } else { DEADLINE_MS };
+        let story = |key: &usize| Self {
+            alert: alert(*key),
+            first: *ticks.start(),
+            truths: Vec::new(),
+            grace_ticks: (grace_ms / TICK_MS) as usize,
+            deadline_ticks: ((rule.for_ms + grace_ms) / TICK_MS) as usize,
+            interval_ms: super::promql::interval_ms(rule, oracle.lease_ms),
+        };
+        let mut stories: Vec<_> = wanted.iter().map(story).collect();
+        oracle.sweep(ticks.clone(), &[], |_, table| {
+            for (story, key) in stories.iter_mut().zip(&wanted) {
+                story.truths.push(Truth::at(&rule.condition, table.sums(*key)));
+            }
+        });
+        stories
+    }
+
+    fn crossings(&self) -> Vec<Crossing<'_>> {
         let all = |truths: &[Truth], across| truths.iter().all(|truth| truth.across == Some(across));
-        let around = (0..).zip(self.truths.windows(1 + DEADLINE_TICKS));
+        let around = (0..).zip(self.truths.windows(1 + self.deadline_ticks));
         let lasting = around.filter(|(_, truths)| {
             let (before, after) = truths.split_at(1);
             all(before, false) && all(after, true)
         });
         let starts: Vec<_> = lasting.map(|(nth, _)| (self.first + nth + 1).end_ms()).collect();
         let ends = starts.iter().skip(1).chain([&u64::MAX]);
-        starts.iter().zip(ends).map(|(&start, &end)| Crossing { rule: self.rule, ms: start..end }).collect()
+        starts.iter().zip(ends).map(|(&start, &end)| Crossing { story: self, ms: start..end }).collect()
     }
 
-    /// Infinite if there is nothing to compare.
-    fn error_of(&self, values: &[(u64, f64)]) -> f64 {
+    /// `None` if there is nothing to compare.
+    fn error_of(&self, values: &[(u64, f64)]) -> Option<f64> {
         let error = |&(at_ms, value): &(u64, f64)| {
             let end = Tick::at(at_ms).0.checked_sub(self.first.0)? as usize;
-            let recent = self.truths.get(end.checked_sub(DEADLINE_TICKS)?..end)?;
+            let recent = self.truths.get(end.checked_sub(self.grace_ticks)?..end)?;
             let recent = recent.iter().filter_map(|truth| truth.value);
             let (low, high) = (recent.clone().reduce(f64::min)?, recent.reduce(f64::max)?);
             let nearest = value.clamp(low, high);
@@ -144,19 +191,20 @@ impl<'a> Story<'a> {
         };
         let mut errors: Vec<_> = values.iter().filter_map(error).collect();
         errors.sort_by(f64::total_cmp);
-        percentile(&errors, 50).unwrap_or(f64::INFINITY)
+        percentile(&errors, 50)
     }
 }
 
 impl Side {
     fn new(costs: &Costs, ms: &Range<u64>, told: &[Told], crossings: &[Crossing]) -> Self {
-        let (mut delays_ms, mut early) = (Vec::new(), 0);
-        for Crossing { rule, ms } in crossings {
-            let mut told = told.iter().filter(|told| told.rule == *rule && told.at_ms < ms.end);
+        let (mut delays_ms, mut early, mut late) = (Vec::new(), 0, 0);
+        for Crossing { story, ms } in crossings {
+            let mut told = told.iter().filter(|told| told.alert == story.alert && told.at_ms < ms.end);
             if told.clone().rfind(|told| told.at_ms < ms.start).is_some_and(|held| held.is_firing) {
                 early += 1;
             } else if let Some(alert) = told.find(|told| told.is_firing && told.at_ms >= ms.start) {
                 delays_ms.push(alert.at_ms - ms.start);
+                late += usize::from(alert.at_ms - ms.start > story.deadline_ticks as u64 * TICK_MS);
             }
         }
         let (cost, mut sorted) = (costs.over(ms), delays_ms.clone());
@@ -167,7 +215,7 @@ impl Side {
             central_rss_mib: costs.central_rss_mib(),
             alert_delay_median_ms: percentile(&sorted, 50),
             alert_delay_worst_ms: percentile(&sorted, 100),
-            alerts_late: sorted.iter().filter(|&&delay_ms| delay_ms > DEADLINE_MS).count(),
+            alerts_late: late,
             alerts_missed: crossings.len() - early - sorted.len(),
             alerts_early: early,
             alert_delays_ms: delays_ms,
@@ -183,9 +231,9 @@ const ROWS: [Row; 8] = [
     ("central memory, MiB", 0, |side| Some(side.central_rss_mib)),
     ("alert delay: median, ms", 0, |side| Some(side.alert_delay_median_ms? as f64)),
     ("             worst, ms", 0, |side| Some(side.alert_delay_worst_ms? as f64)),
-    ("alerts after 3 s", 0, |side| Some(side.alerts_late as f64)),
-    ("       never", 0, |side| Some(side.alerts_missed as f64)),
-    ("       already firing", 0, |side| Some(side.alerts_early as f64)),
+    ("alerts: too late", 0, |side| Some(side.alerts_late as f64)),
+    ("        never", 0, |side| Some(side.alerts_missed as f64)),
+    ("        already firing", 0, |side| Some(side.alerts_early as f64)),
 ];
 
 impl Display for Comparison {
@@ -217,19 +265,27 @@ mod tests {
     use super::*;
 
     /// Of a rule whose limit is 1.
-    fn story(spells: &[(f64, usize)]) -> Story<'static> {
+    fn story(spells: &[(f64, usize)]) -> Story {
         let spell = |&(value, ticks): &(f64, usize)| {
             vec![Truth { value: Some(value), across: Some(value > 1.0) }; ticks]
         };
-        Story { rule: "r", first: Tick(0), truths: spells.iter().flat_map(spell).collect() }
+        Story {
+            alert: AlertId::of_rule("r"),
+            first: Tick(0),
+            truths: spells.iter().flat_map(spell).collect(),
+            grace_ticks: 30,
+            deadline_ticks: 30,
+            interval_ms: 1000,
+        }
     }
 
     #[test]
     fn each_lasting_crossing_is_timed_or_early_or_missed() {
         let (safe, across) = ((0.5, 50), (2.0, 50));
-        let crossings = story(&[safe, across, safe, across, safe, across, safe, (2.0, 29), safe]).crossings();
+        let story = story(&[safe, across, safe, across, safe, across, safe, (2.0, 29), safe]);
+        let crossings = story.crossings();
         let told = [(8200, true), (11_000, false), (15_000, true), (21_000, false)];
-        let told = told.map(|(at_ms, is_firing)| Told { rule: "r".into(), at_ms, is_firing });
+        let told = told.map(|(at_ms, is_firing)| Told { alert: AlertId::of_rule("r"), at_ms, is_firing });
         let side = Side::new(&Costs::default(), &(0..1), &told, &crossings);
         assert_eq!(side.alert_delays_ms, [3100]);
         assert_eq!((side.alerts_late, side.alerts_early, side.alerts_missed), (1, 1, 1));
@@ -238,8 +294,8 @@ mod tests {
     #[test]
     fn a_value_may_be_stale_but_not_wrong_or_absent() {
         let story = story(&[(2.0, 50), (4.0, 50)]);
-        assert_eq!(story.error_of(&[(6000, 2.0)]), 0.0);
-        assert_eq!(story.error_of(&[(9000, 2.0)]), 0.5);
-        assert_eq!(story.error_of(&[]), f64::INFINITY);
+        assert_eq!(story.error_of(&[(6000, 2.0)]), Some(0.0));
+        assert_eq!(story.error_of(&[(9000, 2.0)]), Some(0.5));
+        assert_eq!(story.error_of(&[]), None);
     }
 }

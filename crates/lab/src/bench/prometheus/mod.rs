@@ -1,4 +1,4 @@
-//! A real Prometheus beside the product. Each second it scrapes the same sites' sums, and evaluates the same rules.
+//! A real Prometheus beside the product. It scrapes the same sites' sums, and evaluates the same rules.
 //!
 //! `journal/prometheus-rival.md` explains its settings.
 
@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use safezone_protocol::AlertId;
 use safezone_rules::RuleSet;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -34,10 +35,15 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// Go collects garbage when the heap has grown by this many percent. The default is 100.
 const GOGC: &str = "400";
 
+/// Values are compared for the rules without groups, and for the ten largest customers.
+const SAMPLED_GROUPS: &str = r#"customer=~"|customer-.""#;
+
 /// A running Prometheus.
 pub struct Prometheus {
     child: Child,
     url: String,
+    /// How often each site is to be scraped.
+    scrapes_per_s: f64,
     http: reqwest::Client,
     told: Arc<Mutex<Vec<Told>>>,
     readings: Arc<Mutex<Vec<Reading>>>,
@@ -49,8 +55,9 @@ pub struct Prometheus {
 pub struct Observed {
     told: Vec<Told>,
     readings: Vec<Reading>,
-    /// Each rule's values, with the Unix ms of their evaluation.
-    values: BTreeMap<String, Vec<(u64, f64)>>,
+    /// The values of each rule and of its sampled groups, with the Unix ms of their evaluation.
+    values: BTreeMap<AlertId, Vec<(u64, f64)>>,
+    /// The scrapes that it completed, over those that were due at one site.
     scrapes: f64,
 }
 
@@ -73,11 +80,12 @@ impl Prometheus {
         fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
         // JSON is YAML.
         fs::write(dir.join("rules.yml"), format!("{:#}", promql::rule_file(rules)?))?;
-        fs::write(dir.join("prometheus.yml"), format!("{:#}", config(&sites, pager.local_addr()?)))?;
+        fs::write(dir.join("prometheus.yml"), format!("{:#}", config(rules, &sites, pager.local_addr()?)))?;
         let log = fs::File::create(dir.with_extension("log"))?;
         let mut prometheus = Self {
             child: cluster.group().spawn(command(address, rules).current_dir(&dir).stderr(log))?,
             url: format!("http://{address}"),
+            scrapes_per_s: jobs(rules).values().map(|interval_ms| 1000.0 / *interval_ms as f64).sum(),
             http: cluster.http().clone(),
             told: Arc::default(),
             readings: Arc::default(),
@@ -92,7 +100,10 @@ impl Prometheus {
 
         let what = format!("Prometheus has scraped every site; see {}.log", dir.display());
         wait_until(&what, PATIENCE, async || {
-            let scraped = prometheus.number("sum(max_over_time(up[5m]))", clock::unix_ms()).await.ok()?;
+            let scraped = prometheus
+                .number("count(max by (instance) (max_over_time(up[5m])) > 0)", clock::unix_ms())
+                .await
+                .ok()?;
             (scraped as usize == sites.len()).then_some(())
         })
         .await?;
@@ -108,10 +119,11 @@ impl Prometheus {
         wait_until("Prometheus has been metered to the end", PATIENCE, is_metered).await?;
         let span = format!("[{}ms]", ms.end - ms.start);
         let scrapes = self.number(&format!("sum(sum_over_time(up{span}))"), ms.end).await?;
-        let series = self.query(&format!("{}{span}", promql::VALUE), ms.end).await?;
+        let scrapes = scrapes / self.scrapes_per_s / super::cost::seconds(&ms);
+        let series = self.query(&format!("{}{{{SAMPLED_GROUPS}}}{span}", promql::VALUE), ms.end).await?;
         let values = series.as_array().into_iter().flatten().filter_map(|series| {
             let samples = series["values"].as_array()?.iter().filter_map(sample).collect();
-            Some((series["metric"]["name"].as_str()?.to_owned(), samples))
+            Some((pager::alert_id(serde_json::from_value(series["metric"].clone()).ok()?)?, samples))
         });
         let (told, readings) = (lock(&self.told).clone(), lock(&self.readings).clone());
         Ok(Observed { told, readings, values: values.collect(), scrapes })
@@ -140,16 +152,31 @@ impl Drop for Prometheus {
     }
 }
 
-fn config(sites: &[SocketAddr], pager: SocketAddr) -> Value {
+/// Each keyed rule has a scrape of its own, and the others share one.
+fn jobs(rules: &RuleSet) -> BTreeMap<String, u64> {
+    let job = |rule: &safezone_rules::Rule| {
+        let path = if rule.is_keyed() { format!("/v1/sums/{}", rule.name) } else { "/v1/sums".into() };
+        (path, promql::interval_ms(rule, rules.lease_ms()))
+    };
+    rules.rules().iter().map(job).collect()
+}
+
+fn config(rules: &RuleSet, sites: &[SocketAddr], pager: SocketAddr) -> Value {
+    let job = |(path, interval_ms): (String, u64)| {
+        let interval = format!("{interval_ms}ms");
+        json!({
+            "job_name": path,
+            "metrics_path": path,
+            "scrape_interval": interval,
+            "scrape_timeout": interval,
+            "static_configs": [{ "targets": sites }],
+        })
+    };
     json!({
-        "global": { "scrape_interval": "1s", "scrape_timeout": "1s", "evaluation_interval": "1s" },
+        "global": { "evaluation_interval": "1s" },
         "rule_files": ["rules.yml"],
         "alerting": { "alertmanagers": [{ "static_configs": [{ "targets": [pager] }] }] },
-        "scrape_configs": [{
-            "job_name": "sites",
-            "metrics_path": "/v1/sums",
-            "static_configs": [{ "targets": sites }],
-        }],
+        "scrape_configs": jobs(rules).into_iter().map(job).collect::<Vec<_>>(),
     })
 }
 
@@ -158,7 +185,10 @@ fn command(address: SocketAddr, rules: &RuleSet) -> Command {
     command.env("GOGC", GOGC).args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"]);
     command.arg(format!("--web.listen-address={address}")).arg("--no-storage.tsdb.wal-compression");
     // A silent site counts for as long as it does in the product, and no group waits for another.
-    command.arg(format!("--query.lookback-delta={}ms", rules.lease_ms()));
+    // A scrape that takes seconds is stamped with its start, so rare ones need longer.
+    let rarest_ms =
+        rules.rules().iter().map(|rule| promql::interval_ms(rule, rules.lease_ms())).max().unwrap_or(0);
+    command.arg(format!("--query.lookback-delta={}ms", rules.lease_ms().max(2 * rarest_ms)));
     command.arg(format!("--query.max-concurrency={}", rules.rules().len() + 1));
     command
 }

@@ -6,15 +6,16 @@ use std::sync::{Arc, Mutex};
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
+use safezone_protocol::{AlertId, Group};
 use serde::Deserialize;
 use tokio::net::TcpListener;
 
 use crate::{clock, lock};
 
-/// What someone was told of a rule.
+/// What someone was told of a rule, or of one of its groups.
 #[derive(Clone, Debug)]
 pub struct Told {
-    pub rule: String,
+    pub alert: AlertId,
     pub at_ms: u64,
     pub is_firing: bool,
 }
@@ -27,6 +28,12 @@ struct Alert {
     ends_at: String,
 }
 
+/// Names the alert that a series or a page is about. All labels but those that name its rule are its group.
+pub fn alert_id(mut labels: BTreeMap<String, String>) -> Option<AlertId> {
+    labels.retain(|name, _| !["alertname", "__name__"].contains(&name.as_str()));
+    Some(AlertId { rule: labels.remove("name")?, group: Group(labels.into_iter().collect()) })
+}
+
 /// Adds all that it is told to `told`, for ever.
 pub async fn serve(listener: std::net::TcpListener, told: Arc<Mutex<Vec<Told>>>) -> anyhow::Result<()> {
     listener.set_nonblocking(true)?;
@@ -36,8 +43,8 @@ pub async fn serve(listener: std::net::TcpListener, told: Arc<Mutex<Vec<Told>>>)
 
 async fn receive(State(told): State<Arc<Mutex<Vec<Told>>>>, Json(alerts): Json<Vec<Alert>>) {
     let at_ms = clock::unix_ms();
-    lock(&told).extend(alerts.into_iter().filter_map(|mut alert| {
+    lock(&told).extend(alerts.into_iter().filter_map(|alert| {
         let is_firing = alert.ends_at.parse::<jiff::Timestamp>().ok()?.as_millisecond() > at_ms as i64;
-        Some(Told { rule: alert.labels.remove("alertname")?, at_ms, is_firing })
+        Some(Told { alert: alert_id(alert.labels)?, at_ms, is_firing })
     }));
 }

@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
+use safezone_protocol::TICK_MS;
+use safezone_protocol::timing::Schedule;
 use safezone_rules::{Rule, RuleSet};
 use safezone_zones::{Binary, Expr, Limit, Statistic, Unary};
 use serde_json::{Value, json};
@@ -29,13 +31,30 @@ struct Group<'a> {
 
 /// The content of a Prometheus rule file.
 pub fn rule_file(rules: &RuleSet) -> anyhow::Result<Value> {
-    let groups = groups(rules).iter().map(Group::to_json).collect::<anyhow::Result<Vec<_>>>()?;
+    let keyed =
+        rules.rules().iter().filter(|rule| rule.is_keyed()).map(|rule| keyed_group(rule, rules.lease_ms()));
+    let groups = groups(rules).iter().map(Group::to_json).chain(keyed).collect::<anyhow::Result<Vec<_>>>()?;
     Ok(json!({ "groups": groups }))
+}
+
+/// How often a rule is scraped and evaluated. A keyed rule whose `for` is a lease or more gets the time between
+/// two of the product's heartbeats, which is the longest that keeps the same deadline.
+pub fn interval_ms(rule: &Rule, lease_ms: u64) -> u64 {
+    let is_slow = rule.is_keyed() && rule.for_ms >= lease_ms;
+    if is_slow { Schedule::for_lease(lease_ms).heartbeat_ticks * TICK_MS } else { 1000 }
+}
+
+fn keyed_group(rule: &Rule, lease_ms: u64) -> anyhow::Result<Value> {
+    let (name, by) = (rule.name.as_str(), rule.by_names.join(", "));
+    let add_up = format!("sum by (rule, sum, {by}) (safezone_group_value{{rule={name:?}}})");
+    let labelled = Labelled { rule, sums: rule.sum_names.iter().map(|sum| (name, sum.as_str())).collect() };
+    let steps = [vec![json!({ "record": TOTAL, "expr": add_up })], labelled.steps()?].concat();
+    Ok(json!({ "name": name, "interval": format!("{}ms", interval_ms(rule, lease_ms)), "rules": steps }))
 }
 
 fn groups(rules: &RuleSet) -> Vec<Group<'_>> {
     let (mut labels, mut groups) = (BTreeMap::new(), Vec::<Group>::new());
-    for rule in rules.rules() {
+    for rule in rules.rules().iter().filter(|rule| !rule.is_keyed()) {
         let sums = rule.pane_indexes.iter().zip(&rule.sum_names).map(|(index, name)| {
             *labels.entry((rule.window_ticks, index)).or_insert((rule.name.as_str(), name.as_str()))
         });
@@ -61,19 +80,40 @@ impl Group<'_> {
         };
         let mut steps: Vec<_> = self.owners.iter().map(add_up).collect();
         for labelled in &self.rules {
-            let name = &labelled.rule.name;
-            let beyond = match labelled.rule.condition.limit {
-                Limit::Above(limit) => format!("> {limit:?}"),
-                Limit::Below(limit) => format!("< {limit:?}"),
-            };
-            steps.push(json!({ "record": VALUE, "expr": labelled.value()?, "labels": { "name": name } }));
-            steps.push(json!({ "alert": name, "expr": format!("{VALUE}{{name={name:?}}} {beyond}") }));
+            steps.extend(labelled.steps()?);
         }
         Ok(json!({ "name": self.rules[0].rule.name, "rules": steps }))
     }
 }
 
 impl Labelled<'_> {
+    /// Records the rule's value, and alerts on that.
+    fn steps(&self) -> anyhow::Result<Vec<Value>> {
+        let (rule @ Rule { name, .. }, statistic) = (self.rule, &self.rule.condition.statistic);
+        let uses_labels = rule.sites.is_some() || rule.by.iter().any(|entry| entry.field().is_none());
+        let is_moments = !matches!(
+            statistic,
+            Statistic::Entropy { .. } | Statistic::Herfindahl { .. } | Statistic::Expression { .. }
+        );
+        ensure!(
+            rule.recover_at.is_none()
+                && rule.keep_firing_for_ms == 0
+                && !uses_labels
+                && (is_moments || !rule.is_keyed()),
+            "the rule {name} cannot be put into PromQL here: it has `recover_at`, `keep_firing_for`, labels of sites, \
+             or groups of a statistic that is not a ratio of sums; leave it out of the scenario"
+        );
+        let beyond = match rule.condition.limit {
+            Limit::Above(limit) => format!("> {limit:?}"),
+            Limit::Below(limit) => format!("< {limit:?}"),
+        };
+        let (expr, wait) = (format!("{VALUE}{{name={name:?}}} {beyond}"), format!("{}ms", rule.for_ms));
+        Ok(vec![
+            json!({ "record": VALUE, "expr": self.value()?, "labels": { "name": name } }),
+            json!({ "alert": name, "expr": expr, "for": wait }),
+        ])
+    }
+
     fn value(&self) -> anyhow::Result<String> {
         let condition = &self.rule.condition;
         let counts = format!("{TOTAL}{{rule={:?}}}", self.sums[0].0);
@@ -128,10 +168,10 @@ impl Labelled<'_> {
         })
     }
 
-    /// One of the fleet's sums, without labels, so that any two can be combined.
+    /// One of the fleet's sums, with no labels but its group's, so that any two can be combined.
     fn sum(&self, index: usize) -> String {
         let (owner, name) = self.sums[index];
-        format!("sum({TOTAL}{{rule={owner:?},sum={name:?}}})")
+        format!("sum by ({}) ({TOTAL}{{rule={owner:?},sum={name:?}}})", self.rule.by_names.join(", "))
     }
 }
 
