@@ -6,6 +6,7 @@ import { useEffect, useState } from "./vendor/preact-htm.js";
 const GRACE_MS = 1000;
 const GIVE_UP_MS = 6000;
 const CHECK_EVERY_MS = 100;
+const RETRY_MS = 3000;
 
 /** Paths are relative, so that a proxy may serve the page under a prefix. */
 export async function call(path, method = "GET") {
@@ -57,4 +58,27 @@ export function usePoll(key, everyMs, load = () => call(key)) {
   }, [askedMs]);
 
   return { data, problem: failure ?? (isOverdue() ? "it does not answer" : null) };
+}
+
+/**
+ * Asks for `path` until it is answered, and again whenever `version` changes. Until the new answer comes, it gives
+ * the last one for the same path. It asks nothing while `path` is null.
+ */
+export function useAnswer(path, version) {
+  const [loaded, setLoaded] = useState({});
+  useEffect(() => {
+    let wanted = path !== null;
+    const load = async () => {
+      if (!wanted) return;
+      const outcome = await call(path).then(
+        (data) => ({ data }),
+        (error) => ({ problem: error.message }),
+      );
+      if (wanted) setLoaded({ path, ...outcome });
+      if (outcome.problem) setTimeout(load, RETRY_MS);
+    };
+    load();
+    return () => (wanted = false);
+  }, [path, version]);
+  return loaded.path === path ? loaded : {};
 }

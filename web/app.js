@@ -1,54 +1,45 @@
 // The frame around every view: navigation, and whether there is contact.
 
-import { html, render, useEffect, useRef, useState } from "./vendor/preact-htm.js";
+import { html, render, useRef } from "./vendor/preact-htm.js";
 import { usePoll } from "./api.js";
+import { EditsView } from "./edits.js";
+import { SiteView } from "./fleet/site.js";
 import { FleetView } from "./fleet/view.js";
 import { count, moment, timeZone } from "./format.js";
 import { Overview, headline } from "./overview.js";
 import { Notice, Shape } from "./parts.js";
+import { groupQuery, useRoute } from "./routes.js";
+import { GroupView } from "./rule/group.js";
 import { RuleView } from "./rule/view.js";
-import { judge, missingSites } from "./rules.js";
+import { judge, sitesIn } from "./rules.js";
 
-/** `#/`, `#/fleet`, `#/rules/NAME` or `#/rules/NAME/EPOCH`. */
-function readRoute() {
-  const [, view, name, epoch] = location.hash.replaceAll("%3A", ":").split("/");
-  return { view, name, epoch: Number(epoch) || null };
-}
-
-function useRoute(main) {
-  const [route, setRoute] = useState(readRoute);
-  useEffect(() => addEventListener("hashchange", () => setRoute(readRoute())), []);
-  // As after following a link to another page.
-  useEffect(() => {
-    main.current.focus({ preventScroll: true });
-    scrollTo(0, 0);
-  }, [route.view, route.name]);
-  return route;
-}
+/** The tab that each view belongs to, unless that is the rules'. */
+const TABS = { fleet: "fleet", sites: "fleet", changes: "changes" };
 
 function App() {
   const main = useRef();
   const route = useRoute(main);
   const { data, problem } = usePoll("rules", 1000);
   const rules = data ? judge(data, !problem) : [];
-  const missing = missingSites(rules).size;
-  const isFleet = route.view === "fleet";
+  const missing = sitesIn(rules, "missing_sites").length;
+  const mark = (tab) => ((TABS[route.view] ?? "rules") === tab ? "page" : null);
 
   // A hidden tab's timers may stop, so its title never claims that all is well.
-  const trouble = problem ? "No contact" : headline(rules).trouble;
+  const trouble = problem ? "No contact" : headline(rules).trouble || (missing && `${count(missing, "site")} missing`);
   document.title = trouble ? `${trouble} · safezone` : "safezone";
 
   return html`
     <header class="top">
       <span class="brand"><img src="web/icon.svg" alt="" /><span>safezone</span></span>
       <nav>
-        <a href="#/" aria-current=${isFleet ? null : "page"}>Rules</a>
-        <a href="#/fleet" aria-current=${isFleet ? "page" : null}>
-          Fleet${missing > 0 && html`<span class="pill">${missing} missing</span>`}
+        <a href="#/" aria-current=${mark("rules")}>Rules</a>
+        <a href="#/fleet" aria-current=${mark("fleet")}>
+          Fleet${missing > 0 && html`<span class="pill">${missing}<span> missing</span></span>`}
         </a>
+        <a href="#/changes" aria-current=${mark("changes")}>Changes</a>
       </nav>
       <span class="contact">
-        ${problem ? html`<${Shape} status="UNKNOWN" />No contact` : data && html`<i></i>Live`}
+        ${problem ? html`<${Shape} look="UNKNOWN" />No contact` : data && html`<i></i>Live`}
       </span>
     </header>
     <main ref=${main} tabindex="-1">
@@ -62,20 +53,21 @@ function App() {
   `;
 }
 
-function View({ route, rules, answer, inContact }) {
-  const nowMs = answer.now_unix_ms;
-  if (route.view === "fleet") return html`<${FleetView} leaseMs=${answer.lease_ms} inContact=${inContact} />`;
-  if (route.view !== "rules")
-    return html`<${Overview} rules=${rules} nowMs=${nowMs} inContact=${inContact} />`;
-  const rule = rules.find((rule) => rule.name === route.name);
+function View({ route: { view, name, epoch, group }, rules, answer, inContact }) {
+  const known = { rules, inContact, nowMs: answer.now_unix_ms, leaseMs: answer.lease_ms };
+  if (view === "fleet") return html`<${FleetView} ...${known} />`;
+  if (view === "sites") return html`<${SiteView} key=${name} name=${name} ...${known} />`;
+  if (view === "changes") return html`<${EditsView} />`;
+  if (view !== "rules") return html`<${Overview} ...${known} />`;
+  const rule = rules.find((rule) => rule.name === name);
   if (!rule) return html`<p class="empty">No running rule has that name. <a href="#/">See all rules.</a></p>`;
   // A rule that is redefined starts afresh.
-  const key = `${rule.name} ${answer.version}`;
-  return html`<${RuleView} key=${key} rule=${rule} epoch=${route.epoch} nowMs=${nowMs} leaseMs=${answer.lease_ms} />`;
+  const key = `${rule.name} ${answer.version} ${groupQuery(group)}`;
+  return html`<${group ? GroupView : RuleView} key=${key} rule=${rule} group=${group} epoch=${epoch} ...${known} />`;
 }
 
 const LostContact = ({ problem, lastMs }) => html`
-  <${Notice} status="UNKNOWN" role="alert" title="Lost contact: no status is known">
+  <${Notice} look="UNKNOWN" role="alert" title="Lost contact: no status is known">
     <p>The coordinator at ${location.host}: ${problem}.</p>
     <p>
       ${lastMs && `Its last good answer was at ${moment(lastMs)}. `}This page keeps trying. If there are other

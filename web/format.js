@@ -45,3 +45,14 @@ export function moment(unixMs) {
 }
 
 export const timeZone = () => Intl.DateTimeFormat().resolvedOptions().timeZone;
+
+/**
+ * A key comes from outside. Characters that cannot be seen, or that turn the text after them around, would let it
+ * pass for another, so they are spelled out.
+ */
+export function printable(key) {
+  const spelled = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
+  return key === "" ? "(empty)" : key.replace(/[\p{C}\p{Zl}\p{Zp}]|^\s|\s$/gu, spelled);
+}
+
+export const percent = (share) => `${(100 * share).toFixed(1)}%`;

@@ -2,21 +2,33 @@
 
 import { html, useState } from "./vendor/preact-htm.js";
 import { usePoll } from "./api.js";
-import { count, duration } from "./format.js";
-import { Badge, Search, Shape, Value, matches } from "./parts.js";
+import { count, duration, plain } from "./format.js";
+import { Badge, GroupName, Notice, Search, Shape, SiteNames, Value, matches } from "./parts.js";
 import { dots, line, linear, valueRange } from "./plot.js";
-import { evidenceAgeMs } from "./rules.js";
+import { ruleLink } from "./routes.js";
+import { Formula, summaryOf } from "./rule/definition.js";
+import { evidenceAgeMs, lookOf, pendingSinceMs, rulePath, sitesIn } from "./rules.js";
 
 /** Fewer rules than this need no filter. */
 const FILTER_FROM = 8;
 const SPARK = { width: 140, height: 34 };
+const NAMED_GROUPS = 4;
 
-/** The worst status, and what is wrong in a few words, if anything is. */
+const TROUBLES = {
+  FIRING: "firing",
+  ACROSS: "across on partial data",
+  PENDING: "pending",
+  UNCERTAIN: "uncertain",
+  NEW: "new",
+};
+
+/** The worst look, and what is wrong in a few words, if anything is. */
 export function headline(rules) {
-  const tally = (status) => rules.filter((rule) => rule.status === status).length;
-  const bad = ["FIRING", "UNCERTAIN", "PENDING"].filter(tally);
-  const trouble = bad.map((status) => `${tally(status)} ${status.toLowerCase()}`).join(", ");
-  return { worst: bad[0] ?? "SAFE", trouble, safe: tally("SAFE") };
+  const tally = (look) => rules.filter((rule) => rule.look === look).length;
+  const bad = Object.keys(TROUBLES).filter(tally);
+  const trouble = bad.map((look) => `${tally(look)} ${TROUBLES[look]}`).join(", ");
+  const [calm, safe] = [tally("CALM"), tally("SAFE")];
+  return { worst: bad[0] ?? (calm ? "CALM" : "SAFE"), trouble, calm, safe };
 }
 
 export function Overview({ rules, nowMs, inContact }) {
@@ -24,13 +36,14 @@ export function Overview({ rules, nowMs, inContact }) {
   const sparklines = usePoll("sparklines", 3000).data ?? [];
   const pointsOf = (rule) => sparklines.find((sparkline) => sparkline.rule === rule.name)?.points ?? [];
   const shown = rules.filter((rule) =>
-    matches([rule.name, rule.status, rule.expression, ...Object.values(rule.labels)].join(" "), query),
+    matches([rule.name, rule.look, rule.expression, ...Object.values(rule.labels)].join(" "), query),
   );
   return html`
     <div class="heading">
       <div role="status">${inContact ? html`<${Headline} rules=${rules} />` : html`<h1>Rules</h1>`}</div>
       ${rules.length >= FILTER_FROM && html`<${Search} label="Filter rules" text=${query} onText=${setQuery} />`}
     </div>
+    <${SitesAway} missing=${sitesIn(rules, "missing_sites")} excluded=${sitesIn(rules, "excluded_sites")} />
     <div class="card rules">
       <div class="rule labels" aria-hidden="true">
         <span>Status</span><span>Rule</span><span>Lately</span><span>Value</span><span>Fires</span>
@@ -43,41 +56,87 @@ export function Overview({ rules, nowMs, inContact }) {
 }
 
 function Headline({ rules }) {
-  const { worst, trouble, safe } = headline(rules);
+  const { worst, trouble, calm, safe } = headline(rules);
   const allSafe = { 1: "The rule is safe", 2: "Both rules are safe" }[safe] ?? `All ${safe} rules are safe`;
+  const are = (n, what) => n > 0 && `${count(n, "rule")} ${n === 1 ? "is" : "are"} ${what}. `;
   return html`
-    <h1 class=${worst}><${Shape} status=${worst} />${trouble || allSafe}</h1>
-    ${trouble && safe > 0 && html`<p>${count(safe, "other rule")} ${safe === 1 ? "is" : "are"} safe.</p>`}
+    <h1 class=${worst}><${Shape} look=${worst} />${trouble || (calm ? "Calm on the sites at hand" : allSafe)}</h1>
+    ${(trouble || calm > 0) && html`<p>${are(calm, "calm, but cannot be proved safe")}${are(safe, "safe")}</p>`}
   `;
 }
 
+/** A site that is away is named here once, and not on the row of each rule. */
+const SitesAway = ({ missing, excluded }) => html`
+  ${
+    missing.length > 0 &&
+    html`
+    <${Notice} look="UNCERTAIN" title=${html`<${SiteNames} names=${missing} /> ${missing.length === 1 ? "is" : "are"} missing`}>
+      <p>The rules that need ${missing.length === 1 ? "it" : "them"} are UNCERTAIN, and are judged on the other sites meanwhile.</p>
+    <//>
+  `
+  }
+  ${
+    excluded.length > 0 &&
+    html`<p class="aside"><${Shape} look="NOTE" /><span>Left out for maintenance: <${SiteNames} names=${excluded} /></span></p>`
+  }
+`;
+
 function Row({ rule, points, nowMs }) {
   const { current } = rule;
+  const isPartial = current?.status === "UNCERTAIN" && current.partial;
   return html`
-    <a class="rule ${rule.status}" href="#/rules/${rule.name}">
+    <a class="rule ${rule.look}" href=${ruleLink(rule.name)}>
       <span class="state">
-        <${Badge} status=${rule.status} />
+        <${Badge} look=${rule.look} />
         ${rule.was && html`<small>was ${rule.was.toLowerCase()}</small>`}
+        ${isPartial && rule.look !== "CALM" && html`<small>on partial data</small>`}
       </span>
-      <span class="name"><strong>${rule.name}</strong><${Detail} rule=${rule} nowMs=${nowMs} /></span>
+      <span class="name">
+        <strong>${rule.name}</strong>
+        <${Detail} rule=${rule} nowMs=${nowMs} />
+        ${rule.groups && Object.values(rule.groups).some(Boolean) && html`<${FirstGroups} rule=${rule} />`}
+      </span>
       <${Sparkline} points=${points} limit=${rule.limit} />
-      <span class="value"><b><${Value} rule=${rule} /></b><small>${rule.reading?.kind}</small></span>
-      <span class="condition">${rule.condition}</span>
+      <span class="value">
+        ${rule.groups ? html`<${GroupCount} counts=${rule.groups} />` : html`<b><${Value} rule=${rule} /></b><small>${rule.reading?.kind}</small>`}
+      </span>
+      <span class="condition">${rule.condition}${rule.for_ms > 0 && html`<small>for ${duration(rule.for_ms)}</small>`}</span>
       <span class="evidence">${current ? `${duration(evidenceAgeMs(current, nowMs))} old` : "—"}</span>
     </a>
   `;
 }
 
-function Detail({ rule: { status, current, expression, annotations }, nowMs }) {
-  if (status === "UNCERTAIN") {
-    const across = current.partial?.across && html`<b>Across the limit on the data at hand: </b>`;
-    return html`<small>${across}${current.reason}</small>`;
+function Detail({ rule, nowMs }) {
+  const { look, current } = rule;
+  const what = summaryOf(rule) ?? html`<${Formula} rule=${rule} />`;
+  const why = current?.reason_code !== "missing_sites" && current?.reason;
+  if (look === "UNCERTAIN" || why) {
+    return html`<small>${why || `It lacks ${current.missing_sites.length} of its ${count(rule.site_count, "site")}.`}</small>`;
   }
-  if (status === "FIRING") {
-    const ago = duration(nowMs - current.changed_at_unix_ms);
-    return html`<small>Reported ${ago} ago · ${annotations.summary ?? html`<code>${expression}</code>`}</small>`;
+  if (rule.isGrouped && ["FIRING", "ACROSS", "PENDING"].includes(look)) return html`<small>${what}</small>`;
+  if (look === "PENDING") {
+    return html`<small>Across for ${duration(nowMs - pendingSinceMs(current))} · ${what}</small>`;
   }
-  return html`<small class="brief"><code>${expression}</code></small>`;
+  if (look === "FIRING" || look === "ACROSS") {
+    return html`<small>Reported ${duration(nowMs - current.changed_at_unix_ms)} ago · ${what}</small>`;
+  }
+  return html`<small class="brief"><${Formula} rule=${rule} /></small>`;
+}
+
+function GroupCount({ counts: { firing, partial, pending } }) {
+  const across = firing + partial;
+  if (across + pending === 0) return html`<small>no group across</small>`;
+  const note = across ? `${firing ? "firing" : "across"}${pending ? `, ${plain(pending)} pending` : ""}` : "pending";
+  return html`<b>${count(across || pending, "group")}</b><small>${note}</small>`;
+}
+
+function FirstGroups({ rule }) {
+  const { data, problem } = usePoll(`${rulePath(rule.name)}/groups?show=active&limit=${NAMED_GROUPS}`, 2000);
+  if (!data || problem) return null;
+  const others = data.total - data.groups.length;
+  const chip = (status) =>
+    html`<span class="chip ${lookOf(status, rule)}"><${GroupName} group=${status.group} by=${rule.by} /></span>`;
+  return html`<span class="chips">${data.groups.map(chip)}${others > 0 && html`<small>and ${plain(others)} more</small>`}</span>`;
 }
 
 function Sparkline({ points, limit }) {

@@ -1,28 +1,42 @@
 // Pieces that several views use.
 
 import { html } from "./vendor/preact-htm.js";
-import { number } from "./format.js";
+import { number, plain, printable } from "./format.js";
+import { siteLink } from "./routes.js";
 
 const RING = "M8 1.5a6.5 6.5 0 1 0 0 13a6.5 6.5 0 0 0 0-13z";
+const WARNING = "M8 1.8l6.7 12H1.3zM8 6.6v2.8M8 11.7v.01";
+const NAMED_SITES = 5;
 
-/** Each status has a shape of its own, so that none depends on its colour. */
+/** Each look has a shape or a word of its own, so that none depends on its colour. */
 const SHAPES = {
-  SAFE: "M2.5 8.5l3.5 3.5l7.5-8",
-  FIRING: "M8 1.8l6.7 12H1.3zM8 6.6v2.8M8 11.7v.01",
-  UNCERTAIN: "M8 1l7 7l-7 7l-7-7zM8 8v.01M5.3 8v.01M10.7 8v.01",
+  FIRING: WARNING,
+  ACROSS: WARNING,
   PENDING: `${RING}M8 5v3l2 1.5`,
+  UNCERTAIN: "M8 1l7 7l-7 7l-7-7zM8 8v.01M5.3 8v.01M10.7 8v.01",
+  NEW: `${RING}M8 5.5v5M5.5 8h5`,
+  CALM: "M1.8 8.8c2-3.6 4-3.6 6.2-.8s4.2 2.8 6.2-.8",
+  SAFE: "M2.5 8.5l3.5 3.5l7.5-8",
   UNKNOWN: `${RING}M3.5 12.5l9-9`,
+  NOTE: `${RING}M8 7.5V11M8 5v.01`,
 };
 
-export const Shape = ({ status }) =>
-  html`<svg class="shape" viewBox="0 0 16 16" aria-hidden="true"><path d=${SHAPES[status]} /></svg>`;
+const MEANINGS = {
+  ACROSS: "UNCERTAIN, and across the limit on the data at hand",
+  CALM: "UNCERTAIN, and not across the limit on the sites at hand",
+  PENDING: "Across the limit, and waiting to see whether that lasts",
+  NEW: "It has no status until its first cut",
+};
 
-export const Badge = ({ status }) =>
-  html`<span class="badge ${status}"><${Shape} status=${status} />${status}</span>`;
+export const Shape = ({ look }) =>
+  html`<svg class="shape" viewBox="0 0 16 16" aria-hidden="true"><path d=${SHAPES[look]} /></svg>`;
 
-export const Notice = ({ status, title, role, children }) => html`
-  <div class="notice ${status}" role=${role}>
-    <${Shape} status=${status} />
+export const Badge = ({ look, children }) =>
+  html`<span class="badge ${look}" title=${MEANINGS[look]}><${Shape} look=${look} />${children ?? look}</span>`;
+
+export const Notice = ({ look, title, role, children }) => html`
+  <div class="notice ${look}" role=${role}>
+    <${Shape} look=${look} />
     <div><strong>${title}</strong>${children}</div>
   </div>
 `;
@@ -33,6 +47,10 @@ export const Card = ({ title, tools, children }) => html`
     ${children}
   </section>
 `;
+
+/** One figure in a `dl` of class `facts`. */
+export const Fact = ({ name, note, children }) =>
+  html`<div><dt>${name}</dt><dd>${children}</dd><dd class="note">${note}</dd></div>`;
 
 /** Stands in for the data of a poll that has none fit to show. */
 export const Absent = ({ problem }) =>
@@ -47,3 +65,25 @@ export const matches = (text, query) => text.toLowerCase().includes(query.trim()
 
 export const Value = ({ rule: { reading, limit } }) =>
   reading ? `${reading.isEstimate ? "≈ " : ""}${number(reading.value, limit)}` : "—";
+
+export const joined = (items, separator) => items.flatMap((item, i) => (i ? [separator, item] : [item]));
+
+/** A group's values, in the order of `by` if that is given. */
+export const GroupName = ({ group, by = Object.keys(group) }) =>
+  joined(
+    by.map((name) => html`<bdi title=${name}>${printable(group[name] ?? "")}</bdi>`),
+    " · ",
+  );
+
+/** The first few of some sites, each a link to its page. */
+export function SiteNames({ names }) {
+  const links = names.slice(0, NAMED_SITES).map((name) => html`<a href=${siteLink(name)}>${name}</a>`);
+  const others = names.length - links.length;
+  return html`${joined(links, ", ")}${others > 0 && html` and <a href="#/fleet">${plain(others)} more</a>`}`;
+}
+
+export const Tags = ({ tags }) =>
+  Object.entries(tags).map(
+    ([name, text]) =>
+      html`<span class="tag">${name}: ${/^https?:\/\//.test(text) ? html`<a href=${text}>${text}</a>` : text}</span>`,
+  );

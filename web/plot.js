@@ -26,9 +26,9 @@ export function roundValues([low, high]) {
   return multiples([low, high], power * [1, 2, 5, 10].find((step) => step * power >= rough));
 }
 
-/** An SVG path through points. It breaks where nothing was known for `gapTicks`. */
-export function line(points, x, y, gapTicks = Infinity) {
-  const isJoined = (i) => i > 0 && points[i].tick - points[i - 1].tick < gapTicks;
+/** An SVG path through points. It breaks where the next point is `gapAfter(point)` ticks away or more. */
+export function line(points, x, y, gapAfter = () => Infinity) {
+  const isJoined = (i) => i > 0 && points[i].tick - points[i - 1].tick < gapAfter(points[i - 1]);
   return points
     .map((p, i) => `${isJoined(i) ? "L" : "M"}${x(p.tick).toFixed(1)} ${y(p.value).toFixed(1)}`)
     .join("");

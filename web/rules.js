@@ -1,29 +1,54 @@
-// What the page may say of a rule. Every view takes its statuses from `judge`.
+// What the page may say of a rule or a group. Every view takes that from `judge` or `lookOf`.
 
 import { endOfTickMs, plain } from "./format.js";
 
 /** An exact value this recent is shown rather than an estimate. */
 const FRESH_MS = 2000;
 
-const WORST_FIRST = ["FIRING", "UNCERTAIN", "PENDING", "SAFE", "UNKNOWN"];
+/** A rule may look calm while one of its sites is missing, or up to this share of them. */
+const ORDINARY_MISSING_SHARE = 0.1;
+
+/**
+ * A look is a status as on-call needs it, the worst first. ACROSS and CALM are both UNCERTAIN, told apart by the
+ * partial finding. PENDING is waiting out `for`. NEW has no status yet, and UNKNOWN none that can be trusted.
+ */
+export const LOOKS = ["FIRING", "ACROSS", "PENDING", "UNCERTAIN", "NEW", "CALM", "SAFE", "UNKNOWN"];
+
+/** The look of a status, or of a past change, of `rule` or one of its groups. */
+export function lookOf(status, rule) {
+  if (!status) return "NEW";
+  if (status.status === "FIRING") return "FIRING";
+  if (status.partial?.across) return "ACROSS";
+  if (pendingSinceMs(status)) return "PENDING";
+  if (status.status === "SAFE") return "SAFE";
+  const ordinary = Math.max(1, (rule?.site_count ?? 0) * ORDINARY_MISSING_SHARE);
+  const lacksOnlyAFew = status.reason_code === "missing_sites" && status.missing_sites.length <= ordinary;
+  return status.partial && lacksOnlyAFew ? "CALM" : "UNCERTAIN";
+}
+
+/** A grouped rule is UNCERTAIN if one region is, and that must not hide another region that fires. */
+function lookOfRule(rule) {
+  const own = lookOf(rule.current, rule);
+  if (rule.groups?.firing) return "FIRING";
+  return rule.groups?.pending && LOOKS.indexOf(own) > LOOKS.indexOf("PENDING") ? "PENDING" : own;
+}
 
 /**
  * The rules of `GET /v1/rules`, the worst first. Without contact each is UNKNOWN, and keeps only a bad
- * last status, as `was`.
+ * last look, as `was`.
  */
 export function judge(answer, inContact) {
-  const rank = ({ current }) =>
-    WORST_FIRST.indexOf(current?.status ?? "PENDING") - (current?.partial?.across ? 0.5 : 0);
   return answer.rules
-    .toSorted((a, b) => rank(a) - rank(b))
+    .toSorted((a, b) => LOOKS.indexOf(lookOfRule(a)) - LOOKS.indexOf(lookOfRule(b)))
     .map((rule) => {
-      const last = rule.current?.status ?? "PENDING";
+      const look = lookOfRule(rule);
       const limit = rule.above ?? rule.below;
       const condition = `${rule.above === null ? "below" : "above"} ${plain(limit, 6)}`;
+      const was = ["SAFE", "CALM"].includes(look) ? null : look;
       const known = inContact
-        ? { status: last, reading: reading(rule, answer.now_unix_ms) }
-        : { status: "UNKNOWN", current: null, reading: null, was: last === "SAFE" ? null : last };
-      return { ...rule, limit, condition, ...known };
+        ? { look, reading: reading(rule, answer.now_unix_ms) }
+        : { look: "UNKNOWN", current: null, groups: null, reading: null, was };
+      return { ...rule, limit, condition, isGrouped: rule.by.length > 0, ...known };
     });
 }
 
@@ -38,9 +63,19 @@ function reading({ current, exact, estimate }, nowMs) {
   return { value: exact.value, atMs, kind: isPartial ? "partial" : "exact" };
 }
 
+/** While a status is UNCERTAIN, it is the wait of its partial finding that can end in a page. */
+export function pendingSinceMs(status) {
+  const tick = status.partial?.pending_since_tick ?? status.pending_since_tick;
+  return tick ? endOfTickMs(tick) : null;
+}
+
+/** The value at a change's cut, whole or partial. */
+export const valueAt = (change) => change.value ?? change.partial?.value ?? null;
+
 export const evidenceAgeMs = (current, nowMs) =>
   Math.max(nowMs - endOfTickMs(current.checked_through_tick), 0);
 
-export const missingSites = (rules) => new Set(rules.flatMap((rule) => rule.current?.missing_sites ?? []));
+/** The sites that any rule lists in `field`, each once. */
+export const sitesIn = (rules, field) => [...new Set(rules.flatMap((rule) => rule.current?.[field] ?? []))];
 
 export const rulePath = (name) => `rules/${encodeURIComponent(name)}`;

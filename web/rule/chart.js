@@ -1,16 +1,21 @@
 // A rule's value against its limit, over a strip of its statuses.
 
 import { html, useLayoutEffect, useRef, useState } from "../vendor/preact-htm.js";
-import { TICK_MS, clock, endOfTickMs, number, plain } from "../format.js";
+import { TICK_MS, clock, endOfTickMs, moment, number, plain } from "../format.js";
 import { dots, line, linear, multiples, roundValues, valueRange } from "../plot.js";
+import { lookOf } from "../rules.js";
 
 const [PLOT_HEIGHT, STRIP_TOP, STRIP_HEIGHT, HEIGHT] = [230, 236, 18, 274];
 /** About the width of a character of a label. */
 const CHARACTER_PX = 7.5;
 const TIME_LABEL_PX = 90;
-const TIME_STEPS_S = [5, 10, 15, 30, 60, 120, 300, 600, 900, 1800];
+const TIME_STEPS_S = [5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200];
 /** The line breaks where nothing was known for this long. */
 const GAP_TICKS = 120;
+/** Beyond the last hour there are two points in each minute, so two in a row may be two minutes apart. */
+const [DETAILED_TICKS, THINNED_GAP_TICKS] = [36_000, 1200];
+/** The height of a stretch that is too narrow for its name, as a share of the strip's. */
+const NARROW_HEIGHTS = { FIRING: 1, ACROSS: 1, UNCERTAIN: 0.6, CALM: 0.4, SAFE: 0.2 };
 
 function useWidth(element) {
   const [width, setWidth] = useState(0);
@@ -23,12 +28,13 @@ function useWidth(element) {
 }
 
 /** The stretches between changes, oldest first, within `ticks`. */
-function stretches(changes, [from, to]) {
+function stretches(rule, changes, [from, to]) {
   const start = (change) => change.cut_tick ?? change.changed_at_unix_ms / TICK_MS;
-  const turns = changes.filter((change, i) => change.status !== changes[i + 1]?.status);
+  const turns = changes.filter((change, i) => lookOf(change, rule) !== lookOf(changes[i + 1], rule));
   return turns
     .map((turn, i) => ({
       status: turn.status,
+      look: lookOf(turn, rule),
       from: Math.max(start(turn), from),
       to: i ? start(turns[i - 1]) : to,
     }))
@@ -37,8 +43,8 @@ function stretches(changes, [from, to]) {
 
 /** The points to draw, in order. A cut taken while UNCERTAIN may leave input out, so it is not called exact. */
 function label(series, statuses, from) {
-  const isPartial = ({ tick }) =>
-    statuses.some((s) => s.status === "UNCERTAIN" && s.from <= tick && tick < s.to);
+  const doubts = statuses.filter((stretch) => stretch.status === "UNCERTAIN");
+  const isPartial = ({ tick }) => doubts.some((doubt) => doubt.from <= tick && tick < doubt.to);
   const cuts = series.exact.map((point) => ({ ...point, kind: isPartial(point) ? "partial" : "exact" }));
   const estimates = series.estimates.map((point) => ({ ...point, kind: "estimate" }));
   return [...cuts, ...estimates].filter((point) => point.tick >= from).sort((a, b) => a.tick - b.tick);
@@ -49,7 +55,7 @@ export function Chart({ rule, series, changes, ticks }) {
   const width = useWidth(frame);
   const [cursorTick, setCursorTick] = useState(null);
 
-  const statuses = stretches(changes, ticks);
+  const statuses = stretches(rule, changes, ticks);
   const points = label(series, statuses, ticks[0]);
   const only = (kind) => points.filter((point) => point.kind === kind);
   const values = valueRange(points, rule.limit);
@@ -57,6 +63,7 @@ export function Chart({ rule, series, changes, ticks }) {
   const across = [left, Math.max(width - 6, left + 1)];
   const [x, y] = [linear(ticks, across), linear(values, [PLOT_HEIGHT, 0])];
   const dotPx = only("exact").length * 8 > width ? 4 : 7;
+  const gapAfter = (point) => (ticks[1] - point.tick > DETAILED_TICKS ? THINNED_GAP_TICKS : GAP_TICKS);
 
   const distance = (point) => Math.abs(point.tick - cursorTick);
   const cursor =
@@ -77,8 +84,8 @@ export function Chart({ rule, series, changes, ticks }) {
       <svg width=${width} height=${HEIGHT}>
         <${Axes} x=${x} y=${y} ticks=${ticks} values=${values} across=${across} />
         <${Limit} rule=${rule} y=${y(rule.limit)} across=${across} />
-        ${statuses.map((stretch) => html`<${Stretch} status=${stretch.status} from=${x(stretch.from)} to=${x(stretch.to)} />`)}
-        <path class="estimate" d=${line(points, x, y, GAP_TICKS)} />
+        ${statuses.map((stretch) => html`<${Stretch} look=${stretch.look} from=${x(stretch.from)} to=${x(stretch.to)} />`)}
+        <path class="estimate" d=${line(points, x, y, gapAfter)} />
         <path class="exact" stroke-width=${dotPx} d=${dots([...only("exact"), ...only("partial")], x, y)} />
         <path class="hole" stroke-width=${dotPx * 0.55} d=${dots(only("partial"), x, y)} />
         ${cursor && html`<path class="cursor" d="M${x(cursor.tick)} 0V${PLOT_HEIGHT}" />`}
@@ -116,13 +123,13 @@ function Limit({ rule, y, across: [left, right] }) {
 }
 
 /** One too narrow for its name is still told apart, by its height. */
-function Stretch({ status, from, to }) {
-  const hasRoom = to - from > (status.length + 2) * CHARACTER_PX;
-  const height = hasRoom ? STRIP_HEIGHT : STRIP_HEIGHT * { FIRING: 1, UNCERTAIN: 0.6, SAFE: 0.2 }[status];
+function Stretch({ look, from, to }) {
+  const hasRoom = to - from > (look.length + 2) * CHARACTER_PX;
+  const height = hasRoom ? STRIP_HEIGHT : STRIP_HEIGHT * NARROW_HEIGHTS[look];
   return html`
-    <g class="stretch ${status} ${hasRoom ? "" : "narrow"}">
+    <g class="stretch ${look} ${hasRoom ? "" : "narrow"}">
       <rect x=${from} y=${STRIP_TOP + STRIP_HEIGHT - height} width=${Math.max(to - from - 1, 1)} height=${height} rx="2" />
-      ${hasRoom && html`<text x=${from + 7} y=${STRIP_TOP + 13}>${status}</text>`}
+      ${hasRoom && html`<text x=${from + 7} y=${STRIP_TOP + 13}>${look}</text>`}
     </g>
   `;
 }
@@ -132,6 +139,6 @@ const Legend = ({ cursor, limit, hasPartial }) => html`
     <span><i class="key exact"></i>exact, from a cut</span>
     ${hasPartial && html`<span><i class="key partial"></i>partial</span>`}
     <span><i class="key estimate"></i>estimate</span>
-    <output>${cursor && `${clock(endOfTickMs(cursor.tick))} · ${number(cursor.value, limit)} · ${cursor.kind}`}</output>
+    <output>${cursor && `${moment(endOfTickMs(cursor.tick))} · ${number(cursor.value, limit)} · ${cursor.kind}`}</output>
   </div>
 `;

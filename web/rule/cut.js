@@ -1,64 +1,81 @@
-// The cut behind a change, and the sites that moved the value most.
+// The cut behind a change: the categories, regions and sites that moved the value most.
 
-import { html, useEffect, useState } from "../vendor/preact-htm.js";
-import { call } from "../api.js";
-import { count, endOfTickMs, moment, number, signed } from "../format.js";
-import { Absent, Card } from "../parts.js";
+import { html } from "../vendor/preact-htm.js";
+import { useAnswer } from "../api.js";
+import { count, endOfTickMs, moment, number, percent, signed } from "../format.js";
+import { Absent, Card, SiteNames } from "../parts.js";
+import { ruleLink, siteLink } from "../routes.js";
 
-const RETRY_MS = 3000;
-
-/** A cut never changes, so it is asked for only until it comes. */
-function useCut(epoch, exists) {
-  const [loaded, setLoaded] = useState({});
-  useEffect(() => {
-    let wanted = exists;
-    const load = async () => {
-      if (!wanted) return;
-      const outcome = await call(`cuts/${epoch}`).then(
-        (cut) => ({ cut }),
-        (error) => ({ problem: error.message }),
-      );
-      if (wanted) setLoaded({ epoch, ...outcome });
-      if (outcome.problem) setTimeout(load, RETRY_MS);
-    };
-    load();
-    return () => (wanted = false);
-  }, [epoch]);
-  return loaded.epoch === epoch ? loaded : {};
-}
-
-export function CutCard({ rule, epoch }) {
-  const isLatest = epoch === rule.current.epoch;
-  const exists = !isLatest || rule.current.cut_tick !== null;
-  const { cut, problem } = useCut(epoch, exists);
+/** The cut of `status`, or of an earlier `epoch` if one was chosen. */
+export function CutCard({ rule, status, epoch }) {
+  const isLatest = epoch === null || epoch === status.epoch;
+  const exists = !isLatest || status.cut_tick !== null;
+  const { data: cut, problem } = useAnswer(exists ? `cuts/${epoch ?? status.epoch}` : null);
   const tools =
-    !isLatest && html`<span>An earlier change · <a href="#/rules/${rule.name}">back to the latest</a></span>`;
+    !isLatest &&
+    html`<span>An earlier change · <a href=${ruleLink(rule.name, status.group)}>back to the latest</a></span>`;
   return html`
-    <${Card} title="Sites that moved the value most" tools=${tools}>
+    <${Card} title=${cut?.across ? "What broke" : "What moved the value"} tools=${tools}>
       ${!exists && html`<p class="empty">This status rests on no cut.</p>`}
-      ${exists && (cut ? html`<${Movers} cut=${cut} rule=${rule} /><${Inputs} cut=${cut} rule=${rule} />` : html`<${Absent} problem=${problem} />`)}
+      ${exists && (cut ? html`<${Causes} cut=${cut} rule=${rule} /><${Inputs} cut=${cut} rule=${rule} />` : html`<${Absent} problem=${problem} />`)}
     <//>
   `;
 }
 
-function Movers({ cut: { movers, moved_since_tick: since, tick }, rule }) {
-  if (movers.length === 0) return html`<p class="empty">No site stands out at this cut.</p>`;
-  const largest = Math.max(...movers.map((mover) => Math.abs(mover.moved_by))) || 1;
+function Causes({ cut: { categories, regions, movers, moved_since_tick: since, tick }, rule }) {
+  // Only to put each site's region beside it, so the rest is shown without waiting.
+  const sites = useAnswer(movers.length > 0 ? "sites" : null).data?.sites ?? [];
+  if (categories.length + movers.length === 0) return html`<p class="empty">No site is named at this cut.</p>`;
+  const site = ({ site: name }) =>
+    html`<a href=${siteLink(name)}>${name}</a> <small>${sites.find((it) => it.name === name)?.labels.region}</small>`;
   const span =
     since === null
-      ? "Against the value without that site."
+      ? "Each is set against the value without it."
       : `Between the cuts of ${moment(endOfTickMs(since))} and ${moment(endOfTickMs(tick))}.`;
-  const way = (by) => (by > 0 === (rule.above !== null) ? "toward" : "away");
-  const row = ({ site, moved_by }) => html`
+  return html`
+    <p class="note">${span}</p>
+    <div class="causes">
+      ${categories.length > 0 && html`<${Categories} categories=${categories} />`}
+      ${regions.length > 0 && html`<${Movers} noun="Region" movers=${regions} name=${(it) => it.region} rule=${rule} />`}
+      ${movers.length > 0 && html`<${Movers} noun="Site" movers=${movers} name=${site} rule=${rule} />`}
+    </div>
+  `;
+}
+
+const Bar = ({ share, kind }) => html`<span><i class="bar ${kind}" style=${{ width: `${100 * share}%` }}></i></span>`;
+
+const Headings = ({ first, third, fourth }) =>
+  html`<p class="headings"><span>${first}</span><span></span><span>${third}</span><span>${fourth}</span></p>`;
+
+function Categories({ categories }) {
+  const row = ({ name, share, earlier_share: earlier }) => html`
     <li>
-      <span>${site}</span>
-      <span><i class="bar ${way(moved_by)}" style=${{ width: `${(100 * Math.abs(moved_by)) / largest}%` }}></i></span>
-      <span>${signed(moved_by)}</span>
+      <span>${name}</span>
+      <${Bar} share=${share} kind=${earlier !== null && share < earlier ? "away" : ""} />
+      <span>${earlier === null ? "—" : percent(earlier)}</span>
+      <span>${percent(share)}</span>
+    </li>
+  `;
+  return html`<${Headings} first="Category" third="Was" fourth="Share" /><ol class="categories">${categories.map(row)}</ol>`;
+}
+
+/** A solid bar pushed toward firing. An own value is red if it is across the limit by itself. */
+function Movers({ noun, movers, name, rule }) {
+  const largest = Math.max(...movers.map((mover) => Math.abs(mover.moved_by))) || 1;
+  const isTowardFiring = (change) => (rule.above === null ? change < 0 : change > 0);
+  const own = (value) =>
+    isTowardFiring(value - rule.limit) ? html`<b class="across">${number(value)}</b>` : number(value);
+  const row = (mover) => html`
+    <li>
+      <span>${name(mover)}</span>
+      <${Bar} share=${Math.abs(mover.moved_by) / largest} kind=${isTowardFiring(mover.moved_by) ? "" : "away"} />
+      <span>${signed(mover.moved_by)}</span>
+      <span>${mover.own_value === null ? "—" : own(mover.own_value)}</span>
     </li>
   `;
   return html`
-    <p class="note">${span} Solid bars pushed toward firing.</p>
-    <ol class="bars movers">${movers.map(row)}</ol>
+    <${Headings} first=${noun} third="Moved it by" fourth="Own value" />
+    <ol class=${noun === "Site" ? "movers" : "regions"}>${movers.map(row)}</ol>
   `;
 }
 
@@ -66,9 +83,11 @@ const Inputs = ({ cut, rule }) => html`
   <dl class="inputs">
     <dt>${cut.partial ? "Partial cut" : "Cut"}</dt>
     <dd>
-      ${number(cut.value, rule.limit)} at ${moment(endOfTickMs(cut.tick))},${" "}
+      ${cut.value !== null && `${number(cut.value, rule.limit)} `}at ${moment(endOfTickMs(cut.tick))},${" "}
       <a href="v1/cuts/${cut.epoch}">from ${count(cut.sites.length, "site")}</a>
     </dd>
+    ${cut.excluded_sites.length > 0 && html`<dt>Left out</dt><dd><${SiteNames} names=${cut.excluded_sites} />, for maintenance</dd>`}
+    ${rule.where && html`<dt>Records</dt><dd>only those where <code>${rule.where}</code></dd>`}
     <dt>Check it</dt>
     <dd><code>safezone audit ${cut.epoch}</code></dd>
   </dl>

@@ -1,23 +1,44 @@
-// A rule's changes of status, newest first. Each that has a cut leads to it.
+// Changes of status, newest first. Each that has a cut leads to it.
 
 import { html } from "../vendor/preact-htm.js";
 import { moment, number } from "../format.js";
-import { Absent, Badge, Card } from "../parts.js";
+import { Absent, Badge, Card, GroupName } from "../parts.js";
+import { ruleLink } from "../routes.js";
+import { lookOf, valueAt } from "../rules.js";
 
-export function History({ rule, poll: { data: changes, problem }, chosen }) {
-  const row = (change) => html`
-    <li key=${change.epoch}>
-      <a href=${change.cut_tick === null ? null : `#/rules/${rule.name}/${change.epoch}`}
-        aria-current=${change.epoch === chosen ? "true" : null}>
-        <time>${moment(change.changed_at_unix_ms)}</time>
-        <${Badge} status=${change.status} />
-        <span>${change.reason ?? number(change.value, rule.limit)}${change.partial?.across && "; the rest are across"}</span>
-      </a>
-    </li>
-  `;
+const ROWS_MAX = 100;
+
+export function History({ rule, answer: { data: changes, problem }, chosen, namesGroups }) {
+  const subject = (change) =>
+    namesGroups && (change.group ? html`<${GroupName} group=${change.group} />` : !change.reason && "the rule");
   return html`
     <${Card} title="History">
-      ${changes ? html`<ol class="history">${changes.map(row)}</ol>` : html`<${Absent} problem=${problem} />`}
+      ${
+        changes
+          ? html`<${Changes} changes=${changes} ruleOf=${() => rule} subject=${subject} chosen=${chosen} />`
+          : html`<${Absent} problem=${problem} />`
+      }
     <//>
   `;
+}
+
+/** `subject(change)` names what changed, where the page around the list does not. */
+export function Changes({ changes, ruleOf, subject, chosen }) {
+  if (changes.length === 0) return html`<p class="empty">No change is on record.</p>`;
+  const row = (change) => {
+    const [rule, value, name] = [ruleOf(change), valueAt(change), subject(change)];
+    const hasOwnCut = change.cut_tick !== null && (change.group || !rule?.isGrouped);
+    const detail = [value !== null && number(value, rule?.limit), !name && change.reason].filter(Boolean);
+    return html`
+      <li key=${change.epoch}>
+        <a href=${hasOwnCut ? ruleLink(change.rule, change.group, change.epoch) : null}
+          aria-current=${change.epoch === chosen ? "true" : null}>
+          <time>${moment(change.changed_at_unix_ms)}</time>
+          <${Badge} look=${lookOf(change, rule)} />
+          <span class="what">${name && html`<span class="subject">${name}</span>`}<span>${detail.join(" · ")}</span></span>
+        </a>
+      </li>
+    `;
+  };
+  return html`<ol class="history">${changes.slice(0, ROWS_MAX).map(row)}</ol>`;
 }

@@ -7,23 +7,25 @@ import { Absent, Card } from "../parts.js";
 import { rulePath } from "../rules.js";
 import { Chart } from "./chart.js";
 
-const RANGES_MS = [60_000, 600_000, 3_600_000];
+const RANGES_MS = [60_000, 600_000, 3_600_000, 86_400_000];
 const SHORTEST_MS = 30_000;
-/** As many of each kind as the coordinator keeps. */
-const POINTS_MAX = 3600;
+/** The coordinator thins what is older than an hour, so a page that stays open starts afresh this often. */
+const RELOAD_MS = 600_000;
 /** A cut's value is known a little after its tick, so each call looks back this far. */
 const OVERLAP_TICKS = 50;
 
 /** Asks only for the newest points, and adds them to those that are held. */
-async function extend(name, held = { exact: [], estimates: [] }) {
+async function extend(name, earlier) {
+  const isFresh = earlier && Date.now() - earlier.loadedMs < RELOAD_MS;
+  const held = isFresh ? earlier : { exact: [], estimates: [], loadedMs: Date.now() };
   const newest = Math.max(held.exact.at(-1)?.tick ?? 0, held.estimates.at(-1)?.tick ?? 0);
   const since = Math.max(newest - OVERLAP_TICKS, 0);
   const news = await call(`${rulePath(name)}/series?since_tick=${since}`);
   const join = (kind) => {
     const last = held[kind].at(-1)?.tick ?? 0;
-    return [...held[kind], ...news[kind].filter((point) => point.tick > last)].slice(-POINTS_MAX);
+    return [...held[kind], ...news[kind].filter((point) => point.tick > last)];
   };
-  return { exact: join("exact"), estimates: join("estimates") };
+  return { ...held, exact: join("exact"), estimates: join("estimates") };
 }
 
 export function Trend({ rule, changes, nowMs }) {
@@ -35,7 +37,7 @@ export function Trend({ rule, changes, nowMs }) {
   const fromMs = Math.min(Math.max(nowMs - rangeMs, firstMs), nowMs - SHORTEST_MS);
   const range = (ms) =>
     html`<button aria-pressed=${`${ms === rangeMs}`} onClick=${() => setRangeMs(ms)}>${duration(ms)}</button>`;
-  const title = rule.status === "UNKNOWN" ? "Value until contact was lost" : "Value over time";
+  const title = rule.look === "UNKNOWN" ? "Value until contact was lost" : "Value over time";
   const tools = html`
     <${ExactNow} rule=${rule} />
     <div class="choice" role="group" aria-label="How far back">${RANGES_MS.map(range)}</div>
@@ -71,7 +73,7 @@ function ExactNow({ rule }) {
 
 function tell({ exact, fresh }, rule) {
   if (!exact) return "It has no value now.";
-  const cover = rule.status === "UNCERTAIN" ? ", on the data at hand" : "";
+  const cover = rule.current.status === "UNCERTAIN" ? ", on the data at hand" : "";
   const found = `${number(exact.value, rule.limit)} at ${clock(endOfTickMs(exact.tick))}${cover}`;
   return fresh ? `Exactly ${found}.` : `The shared budget allows no cut yet. The last gave ${found}.`;
 }

@@ -34,6 +34,7 @@ use serde::{Deserialize, Serialize};
 
 use self::fleet::{Block, Fleet, Source};
 use self::machine::{Edge, Hub};
+pub use self::meter::{PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES};
 use self::network::Network;
 use self::product::{ProductEdge, ProductHub};
 pub use self::report::{Change, Report, State, percentile};

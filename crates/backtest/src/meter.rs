@@ -2,9 +2,10 @@
 
 use safezone_protocol::TICK_MS;
 
-/// TLS, TCP/IP and the acknowledgement.
-const PACKET_OVERHEAD_BYTES: usize = 126;
-const PACKET_PAYLOAD_BYTES: usize = 1_400;
+/// What TLS, TCP/IP and the acknowledgement add to a packet.
+pub const PACKET_OVERHEAD_BYTES: usize = 126;
+/// The most that one packet carries.
+pub const PACKET_PAYLOAD_BYTES: usize = 1_400;
 const WORST_SPAN_TICKS: usize = 100;
 
 #[derive(Debug)]

@@ -130,10 +130,14 @@ impl Alert {
         Self { ends_at_unix_ms: Some(now_ms.max(self.starts_at_unix_ms)), evidence, ..self.clone() }
     }
 
-    /// The dashboard's page for its rule or its site, on the coordinator at `base_url`.
+    /// The dashboard's page for its rule, group or site, on the coordinator at `base_url`.
     pub(crate) fn page_url(&self, base_url: &str) -> String {
         match (self.labels.get("rule"), self.labels.get("site")) {
-            (Some(rule), _) => format!("{base_url}/#/rules/{rule}"),
+            (Some(rule), _) if self.group.is_empty() => format!("{base_url}/#/rules/{rule}"),
+            (Some(rule), _) => {
+                let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(&self.group).finish();
+                format!("{base_url}/#/rules/{rule}?{query}")
+            }
             (None, Some(site)) => format!("{base_url}/#/sites/{site}"),
             (None, None) => base_url.to_owned(),
         }

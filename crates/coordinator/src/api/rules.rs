@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
 use safezone_net::now;
-use safezone_protocol::store::Stored;
-use safezone_protocol::{Change, Mode, TICK_MS, Tick};
+use safezone_protocol::store::{Fleet, Stored};
+use safezone_protocol::{Change, Mode, SiteId, TICK_MS, Tick};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 use serde::Deserialize;
@@ -31,11 +31,12 @@ pub async fn list(State(api): Shared) -> Answer<json::Rules> {
     let list = |leased: &Leased| {
         let running = &leased.copy.stored.rules;
         let served: HashMap<_, _> = leased.rules().map(|served| (&served.rule.name, served)).collect();
+        let fleet = &leased.copy.stored.fleet;
         Some(json::Rules {
             version: running.version,
             lease_ms: running.set.lease_ms(),
             now_unix_ms: now().unix_ms,
-            rules: running.set.rules().iter().map(|rule| describe(rule, served.get(&rule.name))).collect(),
+            rules: running.set.rules().iter().map(|rule| describe(rule, fleet, served.get(&rule.name))).collect(),
         })
     };
     api.replica.read_linearizable(list).await.map(Json)
@@ -152,7 +153,10 @@ pub fn find<'a>(stored: &'a Stored, name: &str) -> Result<&'a Rule, ApiError> {
     rule.ok_or_else(|| ApiError::not_found(format!("no rule is named {name:?}; GET /v1/rules lists them")))
 }
 
-fn describe(rule: &Rule, served: Option<&ServedRule>) -> json::Rule {
+fn describe(rule: &Rule, fleet: &Fleet, served: Option<&ServedRule>) -> json::Rule {
+    let is_selected = |site: SiteId| {
+        rule.sites.as_ref().is_none_or(|selector| selector.matches(&fleet.sites[site.index()].labels))
+    };
     let live = served.map(|served| served.live);
     let (above, below) = match rule.condition.limit {
         Limit::Above(limit) => (Some(limit), None),
@@ -164,6 +168,7 @@ fn describe(rule: &Rule, served: Option<&ServedRule>) -> json::Rule {
         filter: rule.filter.clone(),
         by: rule.by_names.clone(),
         sites: rule.sites.as_ref().map(|selector| selector.as_str().to_owned()),
+        site_count: fleet.members().filter(|(site, _)| is_selected(*site)).count(),
         recover_at: rule.recover_at,
         for_ms: rule.for_ms,
         keep_firing_for_ms: rule.keep_firing_for_ms,

@@ -6,17 +6,15 @@ use axum::Json;
 use axum::extract::{Path, State};
 use safezone_net::http::ApiError;
 use safezone_protocol::store::{Fleet, Stored};
+use safezone_protocol::timing::Schedule;
 use safezone_protocol::{SiteId, SiteView, Status, TICK_MS};
-use safezone_rules::Rule;
+use safezone_rules::{Rule, RuleSet};
 
 use super::{Answer, Api, Shared};
 use crate::json::{
     Author, FleetChange, FleetVersion, Input, Maintenance, Site, SiteDetail, Sites, Subject, Traffic,
 };
 use crate::membership;
-
-/// About the slowest pace at which pushing sums leaves time for a failover.
-const PUSH_EVERY_S: f64 = 1.5;
 
 /// Every member, as the leader sees it.
 #[utoipa::path(get, path = "/v1/sites", operation_id = "list_sites", responses(
@@ -141,7 +139,15 @@ pub async fn traffic(State(api): Shared) -> Answer<Traffic> {
         seconds: spent.ms as f64 / 1000.0,
         messages_per_site_s: per_site_s(spent.messages, spent.ms),
         bytes_per_site_s: per_site_s(spent.bytes, spent.ms),
-        push_messages_per_site_s: 1.0 / PUSH_EVERY_S,
+        push_messages_per_site_s: 1000.0 / (push_interval_ticks(&rules.set) * TICK_MS) as f64,
         raw_messages_per_site_s: per_site_s(records, window_ticks * TICK_MS),
     }))
+}
+
+/// The slowest pace at which pushing sums keeps the same promises: each beat, or each heartbeat if every rule waits
+/// for a lease or more.
+fn push_interval_ticks(rules: &RuleSet) -> u64 {
+    let schedule = Schedule::for_lease(rules.lease_ms());
+    let are_all_slow = rules.rules().iter().all(|rule| rule.for_ms >= rules.lease_ms());
+    if are_all_slow { schedule.heartbeat_ticks } else { schedule.beat_ticks }
 }

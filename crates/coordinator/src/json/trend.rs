@@ -34,6 +34,8 @@ pub struct Rule {
     pub by: Vec<String>,
     /// Its `sites`, as written.
     pub sites: Option<String>,
+    /// How many of the fleet's sites that selects, or how many there are if it has none.
+    pub site_count: usize,
     /// It fires above this value, if set.
     pub above: Option<f64>,
     /// It fires below this value, if set.

@@ -2,11 +2,15 @@
 
 use crate::runtime;
 
-/// Play a crossing, a recovery and a lost site on real processes, in about a minute
+/// Play a failing customer and a lost site on real processes, in under two minutes
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// Leave the fleet and its dashboard running afterwards, until Ctrl-C
+    #[arg(long)]
+    keep: bool,
+}
 
-pub fn run(_: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
     let binary = std::env::current_exe()?;
-    runtime::block_on_until_signal(safezone_local::demo::run(&binary)).map(drop)
+    runtime::block_on_until_signal(safezone_local::demo::run(&binary, args.keep)).map(drop)
 }

@@ -1,0 +1,99 @@
+// One site: how it stands, what it counts for, and what has happened to it.
+
+import { html } from "../vendor/preact-htm.js";
+import { usePoll } from "../api.js";
+import { Edits } from "../edits.js";
+import { duration, plain } from "../format.js";
+import { Absent, Badge, Card, Fact, GroupName, Notice, Shape, Tags } from "../parts.js";
+import { ruleLink } from "../routes.js";
+import { Changes } from "../rule/history.js";
+import { hasStopped, leaveOf, stateOf } from "./state.js";
+
+export function SiteView({ name, rules, inContact, leaseMs }) {
+  const { data, problem } = usePoll(`sites/${encodeURIComponent(name)}`, 2000);
+  const site = inContact && !problem ? data : null;
+  const state = site && stateOf(site);
+  const heading = html`
+    <div class="heading">
+      <div>
+        <a class="up" href="#/fleet">Fleet</a>
+        <h1>${state && html`<span role="status"><${Badge} look=${state.look}>${state.words.toUpperCase()}<//></span>`}${name}</h1>
+        ${site && html`<p>${site.url}${site.via && `, by way of ${site.via}`}<${Tags} tags=${site.labels} /></p>`}
+      </div>
+    </div>
+  `;
+  if (!site) {
+    return html`${heading}<div class="card"><${Absent} problem=${inContact ? problem : "there is no contact"} /></div>`;
+  }
+  const ruleOf = (change) => rules.find((rule) => rule.name === change.rule);
+  const subject = ({ rule, group }) => html`${rule}${group && html` · <${GroupName} group=${group} />`}`;
+  const chip = (rule) => html`<a class="chip ${rule.look}" href=${ruleLink(rule.name)}><${Shape} look=${rule.look} />${rule.name}</a>`;
+  return html`
+    ${heading}
+    <${Troubles} site=${site} />
+    <${Facts} site=${site} leaseMs=${leaseMs} />
+    <div class="columns">
+      <${Card} title="Changes of status that name it">
+        <${Changes} changes=${site.changes} ruleOf=${ruleOf} subject=${subject} />
+      <//>
+      <div class="stack">
+        <${Card} title="Rules that it counts for">
+          <div class="chips">${rules.filter((rule) => site.rules.includes(rule.name)).map(chip)}</div>
+        <//>
+        <${Card} title="Who changed it"><${Edits} edits=${site.edits} /><//>
+      </div>
+    </div>
+  `;
+}
+
+const Troubles = ({ site }) => html`
+  ${
+    site.duplicate &&
+    html`
+    <${Notice} look="UNCERTAIN" title="Two processes claim this name">
+      <p>Stop the one that should not. If you cannot account for it, revoke the site.</p>
+    <//>
+  `
+  }
+  ${
+    !site.present &&
+    !site.maintenance &&
+    html`
+    <${Notice} look="UNCERTAIN" title="It is missing, so its rules are UNCERTAIN">
+      <p>Check the process and its network. If it will be away for a while, let its rules go on without it:</p>
+      <p><code class="command">safezone sites maintenance ${site.name} --for 2h --reason "…"</code></p>
+    <//>
+  `
+  }
+  ${
+    site.maintenance &&
+    html`
+    <${Notice} look="NOTE" title="In maintenance ${leaveOf(site.maintenance)}">
+      <p>${site.present ? "It still counts, as it can be reached." : "It is away, and its rules are judged without it."}</p>
+    <//>
+  `
+  }
+  ${
+    hasStopped(site) &&
+    html`
+    <${Notice} look="UNCERTAIN" title="It has taken no record for ${duration(site.input.idle_ms)}">
+      <p>Check its shippers. No rule can see requests that never reach the site.</p>
+    <//>
+  `
+  }
+`;
+
+function Facts({ site: { silent_ms, lag_ms, records, input }, leaseMs }) {
+  return html`
+    <dl class="card facts">
+      <${Fact} name="Silent for" note="the lease is ${duration(leaseMs)}${lag_ms === null ? "" : `; it lags ${plain(lag_ms)} ms`}">
+        ${silent_ms === null ? "never heard" : duration(silent_ms)}
+      <//>
+      <${Fact} name="Records in its window" note="when it last sent its sums">${plain(records)}<//>
+      <${Fact} name="Records rejected" note=${input && `${plain(input.rejected)} malformed and ${plain(input.late)} late, since it started`}>
+        ${input ? plain(input.rejected + input.late) : "—"}
+      <//>
+      <${Fact} name="Unreadable fields" note="each was taken as absent">${input ? plain(input.unreadable) : "—"}<//>
+    </dl>
+  `;
+}

@@ -1,0 +1,41 @@
+// How a site stands, in one word.
+
+import { html } from "../vendor/preact-htm.js";
+import { duration, moment, plain } from "../format.js";
+
+/** The same as the default of the coordinators' `--input-stopped-after`. */
+const STOPPED_MS = 30_000;
+
+/** The worst first. A site is in the first that `holds`. Each has a mark, so that none depends on its colour. */
+export const STATES = [
+  { name: "duplicate", words: "runs twice", mark: "2", look: "UNCERTAIN", holds: (site) => site.duplicate },
+  { name: "missing", words: "missing", mark: "✕", look: "UNCERTAIN", holds: (site) => !site.present && !site.maintenance },
+  { name: "stopped", words: "input stopped", mark: "0", look: "UNCERTAIN", holds: (site) => !site.maintenance && hasStopped(site) },
+  { name: "excluded", words: "away for maintenance", mark: "–", look: "NOTE", holds: (site) => !site.present },
+  { name: "maintenance", words: "in maintenance", mark: "–", look: "NOTE", holds: (site) => site.maintenance },
+  { name: "rejecting", words: "has rejected records", mark: "!", look: "NOTE", holds: (site) => rejected(site) > 0 },
+  { name: "relayed", words: "relayed", mark: "↷", look: "NOTE", holds: (site) => site.via },
+  { name: "present", words: "present", mark: "", look: "SAFE", holds: () => true },
+];
+
+export const stateOf = (site) => STATES.find((state) => state.holds(site));
+
+export const hasStopped = (site) => site.present && site.input?.idle_ms >= STOPPED_MS;
+
+const rejected = ({ input }) => (input ? input.rejected + input.late : 0);
+
+export const Square = ({ state }) => html`<i class="square ${state.name}">${state.mark}</i>`;
+
+export const leaveOf = ({ until_unix_ms, reason }) => `until ${moment(until_unix_ms)}${reason && `: ${reason}`}`;
+
+/** Everything about a site that is worth a look, even if its state is a worse one. */
+export function remarks(site) {
+  const { maintenance, input, via } = site;
+  return [
+    maintenance && leaveOf(maintenance),
+    hasStopped(site) && `no record for ${duration(input.idle_ms)}`,
+    input?.rejected > 0 && `${plain(input.rejected)} malformed`,
+    input?.late > 0 && `${plain(input.late)} late`,
+    via && `by way of ${via}`,
+  ].filter(Boolean);
+}

@@ -1,0 +1,38 @@
+// What a rule watches, as its file says it.
+
+import { html } from "../vendor/preact-htm.js";
+import { duration, plain } from "../format.js";
+import { Fact, Tags } from "../parts.js";
+
+/** An annotation with a template in it is worded for one page, and would make no sense here. */
+const plainAnnotations = (rule) =>
+  Object.fromEntries(Object.entries(rule.annotations).filter(([, text]) => !text.includes("{{")));
+
+export const summaryOf = (rule) => plainAnnotations(rule).summary;
+
+export function Formula({ rule }) {
+  const clause = (word, text) => text && html` ${word} <code>${text}</code>`;
+  return html`
+    <code>${rule.expression}</code>${clause("by", rule.by.join(", "))}${clause("where", rule.where)}
+    ${clause("at sites with", rule.sites)}
+  `;
+}
+
+export function Definition({ rule }) {
+  const { summary, ...others } = plainAnnotations(rule);
+  return html`
+    <p>
+      <${Formula} rule=${rule} /> over ${duration(rule.window_ms)}${summary && ` · ${summary}`}
+      <${Tags} tags=${rule.labels} /><${Tags} tags=${others} />
+    </p>
+  `;
+}
+
+export function Fires({ rule: { condition, for_ms, recover_at, keep_firing_for_ms } }) {
+  const terms = [
+    for_ms > 0 ? `for ${duration(for_ms)}` : "at once",
+    recover_at !== null && `recovers at ${plain(recover_at, 6)}`,
+    keep_firing_for_ms > 0 && `keeps firing for ${duration(keep_firing_for_ms)}`,
+  ];
+  return html`<${Fact} name="Fires" note=${terms.filter(Boolean).join("; ")}>${condition}<//>`;
+}

@@ -1,0 +1,81 @@
+// What the pages of a rule and of a group both say about a status.
+
+import { html } from "../vendor/preact-htm.js";
+import { duration, moment } from "../format.js";
+import { Fact, Notice, Shape, SiteNames } from "../parts.js";
+import { evidenceAgeMs, pendingSinceMs } from "../rules.js";
+
+/** The short form of the runbook's table, by `reason_code`. */
+const ADVICE = {
+  missing_sites: "If it will be away for long, put it in maintenance or retire it.",
+  duplicate_site:
+    "Stop the process that should not use the name. If you cannot account for it, revoke the site.",
+  filling: "Wait. It takes longest at the busiest site.",
+  lacks_field: "Wait one window.",
+  short_log: "Wait until the log is as long as the window.",
+  too_many_groups: "Raise the rule's max_groups or max_key_bytes, or keep the stray keys out with where.",
+  input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",
+  lost_input: "Read the site's log for the cause. This clears when the loss has left the window.",
+  too_few_records: "Check the shippers, the rule's filter and its fields' names.",
+  no_variance: "A shipper may be filling the field with a default, or it needs decimals.",
+  out_of_domain: "Mend the formula, as with max(…, 1).",
+};
+
+/** Whatever there is to say beyond the badge. A grouped rule leaves its waits to the list of groups. */
+export function Notices({ status, look, rule, nowMs }) {
+  const sinceMs = (status.group || !rule.isGrouped) && pendingSinceMs(status);
+  return html`
+    ${status.status === "UNCERTAIN" && html`<${WhyUncertain} status=${status} look=${look} />`}
+    ${
+      sinceMs &&
+      html`
+      <${Notice} look="PENDING" title="Across the limit since ${moment(sinceMs)}">
+        <p>It fires once that has lasted ${duration(rule.for_ms)}. Nobody has been paged.</p>
+        <${Wait} sinceMs=${sinceMs} rule=${rule} nowMs=${nowMs} />
+      <//>
+    `
+    }
+    ${
+      status.excluded_sites.length > 0 &&
+      html`<p class="aside"><${Shape} look="NOTE" /><span>Left out for maintenance: <${SiteNames} names=${status.excluded_sites} /></span></p>`
+    }
+  `;
+}
+
+function WhyUncertain({ status: { reason, reason_code, partial, missing_sites }, look }) {
+  const finding = partial?.across
+    ? "On the data at hand it is across the limit, which pages on-call as the rule would."
+    : partial && "On the data at hand it is not firing.";
+  return html`
+    <${Notice} look=${partial?.across ? "ACROSS" : look === "CALM" ? look : "UNCERTAIN"} title="Uncertain: ${reason}">
+      <p>${finding}</p>
+      <p>${missing_sites.length > 0 && html`Check <${SiteNames} names=${missing_sites} />. `}${ADVICE[reason_code]}</p>
+    <//>
+  `;
+}
+
+/** How much of `for` has passed. */
+export function Wait({ sinceMs, rule, nowMs }) {
+  const waitedMs = Math.min(nowMs - sinceMs, rule.for_ms);
+  return html`
+    <span class="wait">
+      <span class="track"><i class="bar" style=${{ width: `${(100 * waitedMs) / rule.for_ms}%` }}></i></span>
+      ${duration(waitedMs)} of ${duration(rule.for_ms)}
+    </span>
+  `;
+}
+
+/** `changes` are the alert's own, newest first. A new leader restates a status, which does not make it younger. */
+export function Since({ status, was, changes, nowMs }) {
+  if (!status) return html`<${Fact} name="In this status" note=${was && `was ${was.toLowerCase()}`}>—<//>`;
+  const earlier = [status, ...changes.filter((change) => change.epoch < status.epoch)];
+  const sinceMs = earlier.find((_, i) => earlier[i + 1]?.status !== status.status).changed_at_unix_ms;
+  return html`
+    <${Fact} name="In this status" note="${status.status} since ${moment(sinceMs)}">${duration(nowMs - sinceMs)}<//>
+  `;
+}
+
+export function Evidence({ status, rule, nowMs, leaseMs }) {
+  const how = status && rule.mode === "pushing" ? "sites send their sums" : `the lease is ${duration(leaseMs)}`;
+  return html`<${Fact} name="Age of the evidence" note=${how}>${status ? duration(evidenceAgeMs(status, nowMs)) : "—"}<//>`;
+}
