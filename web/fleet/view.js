@@ -113,6 +113,6 @@ const SiteRow = ({ site }) => html`
     <td>${site.state.words}<small>${remarks(site).join(" · ")}</small></td>
     <td>${site.silent_ms === null ? "never heard" : duration(site.silent_ms)}</td>
     <td>${site.lag_ms === null ? "—" : `${plain(site.lag_ms)} ms`}</td>
-    <td>${plain(site.records)}</td>
+    <td>${site.present ? plain(site.records) : "—"}</td>
   </tr>
 `;

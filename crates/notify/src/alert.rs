@@ -135,7 +135,8 @@ impl Alert {
         match (self.labels.get("rule"), self.labels.get("site")) {
             (Some(rule), _) if self.group.is_empty() => format!("{base_url}/#/rules/{rule}"),
             (Some(rule), _) => {
-                let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(&self.group).finish();
+                let query =
+                    form_urlencoded::Serializer::new(String::new()).extend_pairs(&self.group).finish();
                 format!("{base_url}/#/rules/{rule}?{query}")
             }
             (None, Some(site)) => format!("{base_url}/#/sites/{site}"),

@@ -36,7 +36,12 @@ pub async fn list(State(api): Shared) -> Answer<json::Rules> {
             version: running.version,
             lease_ms: running.set.lease_ms(),
             now_unix_ms: now().unix_ms,
-            rules: running.set.rules().iter().map(|rule| describe(rule, fleet, served.get(&rule.name))).collect(),
+            rules: running
+                .set
+                .rules()
+                .iter()
+                .map(|rule| describe(rule, fleet, served.get(&rule.name)))
+                .collect(),
         })
     };
     api.replica.read_linearizable(list).await.map(Json)

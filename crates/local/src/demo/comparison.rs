@@ -72,7 +72,8 @@ pub fn print(recording: &Recording, stretches: &[Stretch]) -> anyhow::Result<()>
         // A replay pays for its own start, so a stretch is the difference of two that start together.
         let before = push_cost(recording, start..stretch.from.tick)?;
         let after = push_cost(recording, start..stretch.to.tick)?;
-        let (real, seconds) = (stretch.real_cost(), (stretch.to.tick.0 - stretch.from.tick.0) * TICK_MS / 1000);
+        let (real, seconds) =
+            (stretch.real_cost(), (stretch.to.tick.0 - stretch.from.tick.0) * TICK_MS / 1000);
         println!("\n{} ({seconds} s, heartbeats included)", stretch.name);
         print_pair("messages", real.messages, after.messages - before.messages);
         print_pair("bytes", real.bytes, after.bytes - before.bytes);
@@ -95,7 +96,8 @@ fn push_cost(recording: &Recording, ticks: Range<Tick>) -> anyhow::Result<Cost> 
     let keys = (0..CUSTOMERS).map(|rank| GroupKey::new([customer_name(rank)])).collect();
     let mut trace = Replay { recording, fill_ticks: rules.longest_window_ticks(), rules, keys, ticks };
     let threads = safezone_backtest::command::cores();
-    let options = Options { protocols: vec![Protocol::Push], round_trip_ms: 1..=1, seed: 0, coordinators: 1, threads };
+    let options =
+        Options { protocols: vec![Protocol::Push], round_trip_ms: 1..=1, seed: 0, coordinators: 1, threads };
     let report = replay(&mut trace, &options, drop)?.reports.pop().context("the replay gave no report")?;
     ensure!(report.broken_promises.is_empty(), "push is no fair rival: {:?}", report.broken_promises);
     Ok(Cost { messages: report.messages, bytes: report.wire_bytes })

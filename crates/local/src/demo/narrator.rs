@@ -75,7 +75,8 @@ impl<'a> Narrator<'a> {
         let ask = async {
             loop {
                 self.wait(cluster, PENDING_POLL).await?;
-                let mut active: Groups = self.client.get(&format!("/v1/rules/{RULE}/groups?show=active")).await?;
+                let mut active: Groups =
+                    self.client.get(&format!("/v1/rules/{RULE}/groups?show=active")).await?;
                 if let Some(group) = active.groups.pop() {
                     return anyhow::Ok(group);
                 }
@@ -118,7 +119,9 @@ impl<'a> Narrator<'a> {
         let now = (self.requests.sent(), reading);
         let before = std::mem::replace(&mut self.counted, now);
         let (requests, messages) = (thousands(now.0 - before.0), now.1.messages - before.1.messages);
-        self.say(&style(format!("  {requests} more requests, and {messages} more messages")).dim().to_string());
+        self.say(
+            &style(format!("  {requests} more requests, and {messages} more messages")).dim().to_string(),
+        );
     }
 
     fn tell(&mut self, change: RuleStatus) {

@@ -95,7 +95,12 @@ fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-async fn feed(site: usize, post: reqwest::RequestBuilder, sizes: WeightedIndex<f64>, shared: Arc<Mutex<Shared>>) {
+async fn feed(
+    site: usize,
+    post: reqwest::RequestBuilder,
+    sizes: WeightedIndex<f64>,
+    shared: Arc<Mutex<Shared>>,
+) {
     let post = post.header("content-type", "application/x-ndjson");
     let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS));
     while let Some(post) = post.try_clone() {

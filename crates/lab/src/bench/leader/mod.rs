@@ -3,7 +3,7 @@
 //! The sites are stand-ins in this process, on real connections. No oracle runs: an alert is only checked
 //! to follow the scenario's crossing in time.
 
-mod stand_in;
+pub mod stand_in;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

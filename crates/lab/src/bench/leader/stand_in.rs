@@ -10,6 +10,7 @@ use safezone_protocol::clock::{Clock, SiteClock};
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, LogId, Span, Term, Tick};
+use safezone_rules::RuleSet;
 use safezone_site::window::Window;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -34,6 +35,29 @@ pub async fn run(
     coordinators: Vec<String>,
     late_ms: Arc<AtomicU64>,
 ) {
+    let mut source = traffic.site(index);
+    let fill = |played, ms, pane: &mut [i128]| {
+        if played >= traffic.fill_ticks() && ms > late_ms.load(Ordering::Relaxed) {
+            late_ms.fetch_max(ms, Ordering::Relaxed);
+        }
+        source.pane(played, pane);
+    };
+    play(index, traffic.rules().clone(), start, coordinators, fill).await;
+}
+
+/// Plays a site that never has a record, until it is dropped. That is enough to give a test a fleet of full size.
+pub async fn idle(index: usize, rules: Arc<RuleSet>, coordinators: Vec<String>) {
+    play(index, rules, now().tick(), coordinators, |_, _, _| {}).await;
+}
+
+/// `fill` writes a tick's pane, given how many ticks came before it and how many milliseconds ago it ended.
+async fn play(
+    index: usize,
+    rules: Arc<RuleSet>,
+    start: Tick,
+    coordinators: Vec<String>,
+    mut fill: impl FnMut(u64, u64, &mut [i128]),
+) {
     let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
     let hello = Hello::site(site_name(index), "");
     let dialer = |address| Dialer::new(&Security::default(), address, hello.clone(), &Default::default());
@@ -42,8 +66,7 @@ pub async fn run(
         links.map(|(id, address)| keep_link(id, dialer(address), events.clone())).collect();
     let mut outboxes = vec![None; coordinators.len()];
 
-    let rules = traffic.rules().clone();
-    let (mut source, mut pane) = (traffic.site(index), vec![0; rules.pane_keys().len()]);
+    let mut pane = vec![0; rules.pane_keys().len()];
     let mut window = Window::new(rules.clone(), LogId(rand::random()));
     let mut site = Site::new(Boot {
         incarnation: rand::random(),
@@ -57,10 +80,7 @@ pub async fn run(
     let (mut played, mut event) = (0, None);
     loop {
         while let Some(ms) = now().unix_ms.checked_sub((start + played).end_ms()) {
-            if played >= traffic.fill_ticks() && ms > late_ms.load(Ordering::Relaxed) {
-                late_ms.fetch_max(ms, Ordering::Relaxed);
-            }
-            source.pane(played, &mut pane);
+            fill(played, ms, &mut pane);
             window.push(start + played, Span { first: played + 1, last: played + 1 }, &pane);
             site.handle_sealed(now(), window.seal(start + played));
             played += 1;

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// WebDriver's codes for keys.
+const BACKSPACE: &str = "\u{E003}";
 pub const TAB: &str = "\u{E004}";
 pub const ENTER: &str = "\u{E007}";
 pub const LEFT: &str = "\u{E012}";
@@ -68,6 +69,42 @@ impl Browser {
         if let Err(error) = wait_until(&format!("{selector} shows {words:?}"), PATIENCE, shows).await {
             panic!("{error}\n{}\n{:#?}", self.text("body").await, self.errors().await);
         }
+    }
+
+    /// How many elements match.
+    pub async fn count(&self, selector: &str) -> u64 {
+        self.evaluate(&format!("document.querySelectorAll({selector:?}).length")).await.as_u64().unwrap()
+    }
+
+    /// Replaces the text of the first input that matches, a key at a time.
+    pub async fn type_in(&self, selector: &str, text: &str) {
+        self.evaluate(&format!("document.querySelector({selector:?}).select()")).await;
+        self.press(BACKSPACE).await;
+        for key in text.chars() {
+            self.press(&key.to_string()).await;
+        }
+    }
+
+    /// Waits for an element that matches, and clicks the first.
+    pub async fn click(&self, selector: &str) {
+        let click = format!("[document.querySelector({selector:?})].map(it => (it?.click(), !!it))[0]");
+        let clicks = async || (self.evaluate(&click).await == true).then_some(());
+        wait_until(&format!("there is a {selector}"), PATIENCE, clicks).await.unwrap();
+    }
+
+    /// Whether the first element that matches has a background that anyone would call red.
+    pub async fn is_red(&self, selector: &str) -> bool {
+        let colour = format!("getComputedStyle(document.querySelector({selector:?})).backgroundColor");
+        self.evaluate(&format!(
+            r"(([r, g, b]) => r > 150 && r > 1.5 * g && r > 1.5 * b)({colour}.match(/\d+/g))"
+        ))
+        .await
+            == true
+    }
+
+    /// Whether the page needs no scrolling sideways.
+    pub async fn fits(&self) -> bool {
+        self.evaluate("document.documentElement.scrollWidth <= innerWidth").await == true
     }
 
     pub async fn press(&self, key: &str) {

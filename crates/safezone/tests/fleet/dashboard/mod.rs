@@ -1,13 +1,14 @@
 //! The dashboard, in Chromium.
 
 mod browser;
+mod full_size;
 
 use std::time::{Duration, Instant};
 
 use safezone_lab::cluster::{Cluster, Node, Role, Spec};
 
 use self::browser::{Browser, ENTER, LEFT, TAB};
-use crate::harness::{BINARY, on_etcd};
+use crate::harness::{BINARY, on_etcd, safezone};
 
 const COORDINATOR: Node = Node::Coordinator(0);
 
@@ -34,8 +35,16 @@ fn three_sites() -> Spec {
 }
 
 async fn send(cluster: &Cluster, site: usize, ms: u32) {
+    post(cluster, site, format!("{{\"ms\": {ms}}}")).await;
+}
+
+async fn post(cluster: &Cluster, site: usize, lines: String) {
     let request = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(site))));
-    request.body(format!("{{\"ms\": {ms}}}")).send().await.unwrap().error_for_status().unwrap();
+    request.body(lines).send().await.unwrap().error_for_status().unwrap();
+}
+
+fn command(cluster: &Cluster, arguments: &[&str]) {
+    safezone(&[arguments, &["--url", cluster.url(COORDINATOR)]].concat());
 }
 
 /// A browser that shows both rules SAFE, at a mean of 10.
@@ -76,11 +85,13 @@ async fn a_firing_rule_comes_first_and_the_keyboard_leads_to_the_site_that_moved
     browser.sees(".history li", "FIRING").await;
     browser.sees(".history li + li", "SAFE").await;
 
+    browser.sees(".movers li", "490.0").await;
+
     browser.tab_to("Exact value now").await;
     browser.press(ENTER).await;
     browser.sees("header output", "250.0").await;
 
-    browser.tab_to("1 h").await;
+    browser.tab_to("1 d").await;
     browser.press(TAB).await;
     browser.press(LEFT).await;
     browser.sees(".legend output", " · e").await;
@@ -88,27 +99,114 @@ async fn a_firing_rule_comes_first_and_the_keyboard_leads_to_the_site_that_moved
 }
 
 #[tokio::test]
-async fn a_lost_site_makes_rules_uncertain_and_heads_the_fleet_on_a_phone() {
+async fn a_lost_site_is_named_once_and_heads_the_fleet_on_a_phone() {
     let (mut cluster, browser) = watch(three_sites()).await;
     browser.become_a_phone().await;
     cluster[Node::Site(2)].kill();
-    browser.sees("h1", "2 uncertain").await;
+    browser.sees("h1", "Calm on the sites at hand").await;
+    let page = browser.text("body").await;
+    assert_eq!(page.matches("site-2").count(), 1, "{page}");
+    assert!(page.contains("UNCERTAIN") && !page.contains("SAFE"), "{page}");
 
     let views = [
-        ("", "a.rule", "UNCERTAIN"),
+        ("", "a.rule", "CALM"),
         ("rules/slow", ".notice", "site-2 is missing"),
+        ("sites/site-2", "h1", "MISSING"),
         ("fleet", ".sites .missing:first-child", "site-2"),
         ("fleet", ".bars", "Pushing sums"),
     ];
     for (view, selector, words) in views {
         browser.open(&format!("{}/#/{view}", cluster.url(COORDINATOR))).await;
         browser.sees(selector, words).await;
-        let fits = "document.documentElement.scrollWidth <= innerWidth";
-        assert_eq!(browser.evaluate(fits).await, true, "#/{view} is wider than a phone");
+        assert!(browser.fits().await, "#/{view} is wider than a phone");
     }
 
     cluster.restart(Node::Site(2)).await.unwrap();
     browser.sees("h1", "3 sites, all present").await;
+}
+
+#[tokio::test]
+async fn rules_do_not_look_calm_with_most_of_their_sites_missing() {
+    let (mut cluster, browser) = watch(three_sites()).await;
+    cluster[Node::Site(1)].kill();
+    cluster[Node::Site(2)].kill();
+    browser.sees("h1", "2 uncertain").await;
+    browser.sees("a.rule", "It lacks 2 of its 3 sites").await;
+}
+
+#[tokio::test]
+async fn an_alert_shows_its_filter_and_the_category_and_region_behind_it() {
+    let config = r#"
+        [fields]
+        ms = { type = "number" }
+        origin = { type = "category", values = ["east", "west"] }
+        [[rule]]
+        name = "spread"
+        value = "entropy(origin)"
+        where = "ms > 5"
+        below = 0.5
+    "#;
+    let mut cluster = Cluster::start(Spec::new(BINARY, config, 2)).await.unwrap();
+    command(&cluster, &["sites", "label", "site-1", "region=eu"]);
+    let browser = Browser::start(&mut cluster).await;
+    browser.open(&format!("{}/#/rules/spread", cluster.url(COORDINATOR))).await;
+    let from = |origin: &str| format!("{{\"ms\": 9, \"origin\": \"{origin}\"}}\n");
+    post(&cluster, 0, from("east") + &from("west")).await;
+    browser.sees("h1", "SAFE").await;
+    post(&cluster, 1, from("west").repeat(98)).await;
+
+    browser.sees("h1", "FIRING").await;
+    browser.sees(".heading", "where ms > 5").await;
+    browser.sees(".categories", "west\n50.0%\n99.0%").await;
+    browser.sees(".regions li", "eu").await;
+    browser.click(".movers a").await;
+    browser.sees("h1", "site-1").await;
+    browser.sees(".history li", "spread").await;
+    assert_eq!(browser.errors().await, Vec::<String>::new());
+}
+
+#[tokio::test]
+async fn the_fleet_shows_rejected_records_stopped_input_a_retired_site_and_who_retired_it() {
+    let flags = ["--user-header", "x-user"].map(String::from).into();
+    let (cluster, browser) = watch(Spec { coordinator_flags: flags, ..three_sites() }).await;
+    let url = cluster.url(COORDINATOR);
+    let retire = cluster.http().post(format!("{url}/v1/sites")).header("x-user", "alice");
+    retire.json(&serde_json::json!({"retire": ["site-2"]})).send().await.unwrap().error_for_status().unwrap();
+    post(&cluster, 1, "{\"ms\": 10}\nnot a record\n".into()).await;
+
+    browser.open(&format!("{url}/#/fleet")).await;
+    browser.sees(".notice", "Retired, but still running: site-2").await;
+    browser.sees(".sites", "1 malformed").await;
+    browser.open(&format!("{url}/#/changes")).await;
+    browser.sees(".edits li", "site-2").await;
+    browser.sees(".edits li", "alice").await;
+
+    // Input counts as stopped after 30 s, which is all the patience that one wait has.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    browser.open(&format!("{url}/#/fleet")).await;
+    browser.sees("h1", "2 without input").await;
+    send(&cluster, 0, 10).await;
+    browser.sees("h1", "1 without input").await;
+    assert_eq!(browser.errors().await, Vec::<String>::new());
+}
+
+/// No test can wait for a day, so the page is handed one. The coordinator's own tests show that it keeps a day.
+#[tokio::test]
+async fn the_chart_joins_up_a_whole_day_of_thinned_points() {
+    let (cluster, browser) = watch(three_sites()).await;
+    let a_point_a_minute = r#"((real) => { window.fetch = (path, options) => {
+        if (!path.endsWith("series?since_tick=0")) return real(path, options);
+        const point = (_, minute) => ({ tick: Math.floor(Date.now() / 100) - 600 * (1439 - minute), value: 10 });
+        return Promise.resolve(Response.json({ exact: [], estimates: Array.from({ length: 1370 }, point) }));
+    } })(window.fetch)"#;
+    browser.evaluate(a_point_a_minute).await;
+    browser.open(&format!("{}/#/rules/slow", cluster.url(COORDINATOR))).await;
+    browser.click(".choice button:last-child").await;
+    browser.sees(".choice [aria-pressed=true]", "1 d").await;
+    browser.sees(".legend", "estimate").await;
+    let path = browser.evaluate("document.querySelector('.chart .estimate').getAttribute('d')").await;
+    let first_line = path.as_str().unwrap().split('M').nth(1).unwrap();
+    assert_eq!(first_line.split('L').count(), 1370);
 }
 
 #[tokio::test]

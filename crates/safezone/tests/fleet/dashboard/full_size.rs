@@ -1,0 +1,170 @@
+//! The dashboard on a bad day at full size: 800 sites, and 1,000 groups that fire.
+//!
+//! The coordinator and three sites are processes. The other sites are stand-ins with no records, which speak the
+//! real protocol on real connections from one thread, so a small machine is enough.
+
+use std::sync::Arc;
+
+use safezone_coordinator::json::FleetChange;
+use safezone_lab::bench::leader::stand_in;
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, launch};
+use safezone_rules::RuleSet;
+use serde_json::json;
+use tokio::task::JoinSet;
+
+use super::browser::Browser;
+use super::{COORDINATOR, command, post};
+use crate::harness::{BINARY, client};
+
+const SITES: usize = 800;
+const PROCESSES: usize = 3;
+const REGIONS: [&str; 4] = ["africa", "america", "asia", "europe"];
+
+/// It sorts before every other key. It has markup, the characters that end the parts of an address, and one that
+/// turns the text after it around.
+const HOSTILE_KEY: &str = "<img id=planted src=x> a/b?c=d&e#f%\u{202e}";
+const HOSTILE_KEY_SHOWN: &str = r"<img id=planted src=x> a/b?c=d&e#f%\u{202e}";
+
+/// The calm rule comes first, so that it takes sorting to put another at the top.
+const CONFIG: &str = r#"
+[fields]
+customer = { type = "string" }
+ms = { type = "number" }
+[[rule]]
+name = "calm"
+value = "mean(ms)"
+above = 1e6
+[[rule]]
+name = "patient"
+value = "mean(ms)"
+above = 100
+for = "1h"
+[[rule]]
+name = "patient-customers"
+value = "mean(ms)"
+by = ["customer"]
+above = 1000
+for = "1h"
+[[rule]]
+name = "customers"
+value = "mean(ms)"
+by = ["customer"]
+above = 100
+"#;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_bad_day_with_800_sites_and_1000_firing_groups_can_be_read() {
+    let (mut cluster, _stand_ins) = start().await;
+    let browser = Browser::start(&mut cluster).await;
+    post(&cluster, 0, record("well", 10)).await;
+    browser.open(cluster.url(COORDINATOR)).await;
+    browser.sees("h1", "All 4 rules are safe").await;
+
+    let storm: String = (1..1000).map(|nth| record(&format!("customer-{nth:03}"), 500)).collect();
+    post(&cluster, 1, storm + &record(HOSTILE_KEY, 5000)).await;
+    the_groups_that_fire_are_listed_and_any_other_is_found(&cluster, &browser).await;
+    a_key_is_shown_as_text_and_leads_to_its_own_page(&cluster, &browser).await;
+    a_wait_is_pending(&cluster, &browser).await;
+
+    cluster[Node::Site(2)].kill();
+    a_partial_finding_is_red_and_first_and_the_rest_look_calm(&cluster, &browser).await;
+    command(&cluster, &["sites", "maintenance", "site-2", "--for", "2h", "--reason", "new disks"]);
+    a_site_in_maintenance_is_named_and_not_missing(&cluster, &browser).await;
+    assert_eq!(browser.errors().await, Vec::<String>::new());
+}
+
+async fn start() -> (Cluster, JoinSet<()>) {
+    let mut cluster = Cluster::lay_out(Spec::new(BINARY, CONFIG, PROCESSES)).unwrap();
+    let argv = &mut cluster[COORDINATOR].entry.argv;
+    let flag = argv.iter().position(|flag| flag == "--sites").unwrap();
+    argv[flag + 1] = SITES.to_string();
+    let rules = Arc::new(RuleSet::parse(CONFIG).unwrap());
+    let links: Vec<_> = cluster.links().iter().map(ToString::to_string).collect();
+    let stand_ins =
+        (PROCESSES..SITES).map(|site| stand_in::idle(site, rules.clone(), links.clone())).collect();
+    cluster.launch().await.unwrap();
+
+    let region = |site: usize| [("region".into(), Some(REGIONS[site % REGIONS.len()].into()))].into();
+    let label = (0..SITES).map(|site| (launch::site_name(site), region(site))).collect();
+    let change = FleetChange { label, ..FleetChange::default() };
+    client(&cluster.urls(Role::Coordinator)).change_fleet(&change).await.unwrap();
+    (cluster, stand_ins)
+}
+
+fn record(customer: &str, ms: u32) -> String {
+    format!("{}\n", json!({"customer": customer, "ms": ms}))
+}
+
+async fn open(cluster: &Cluster, browser: &Browser, view: &str) {
+    browser.open(&format!("{}/#/{view}", cluster.url(COORDINATOR))).await;
+}
+
+async fn the_groups_that_fire_are_listed_and_any_other_is_found(cluster: &Cluster, browser: &Browser) {
+    browser.sees("a.rule", "1,000 groups").await;
+    browser.sees("a.rule", "and 996 more").await;
+    open(cluster, browser, "rules/customers").await;
+    browser.sees(".more", "25 of 1,000").await;
+    assert_eq!(browser.count(".groups li").await, 25);
+    browser.click(".more button").await;
+    browser.sees(".more", "100 of 1,000").await;
+
+    browser.type_in("input", "-987").await;
+    browser.sees(".groups li", "FIRING\ncustomer-987\n500.0").await;
+    browser.type_in("input", "well").await;
+    browser.sees(".looked-up", "SAFE\nwell").await;
+}
+
+async fn a_key_is_shown_as_text_and_leads_to_its_own_page(cluster: &Cluster, browser: &Browser) {
+    browser.type_in("input", "").await;
+    browser.sees(".groups li", HOSTILE_KEY_SHOWN).await;
+    browser.click(".groups a").await;
+    browser.sees("h1", &format!("FIRING\n{HOSTILE_KEY_SHOWN}")).await;
+    browser.sees(".facts", "5,000").await;
+    assert_eq!(browser.count("#planted").await, 0);
+
+    browser.become_a_phone().await;
+    for (view, selector) in [("", ".chips"), ("rules/customers", ".groups")] {
+        open(cluster, browser, view).await;
+        browser.sees(selector, HOSTILE_KEY_SHOWN).await;
+        assert!(browser.fits().await, "#/{view} is wider than a phone");
+        assert_eq!(browser.count("#planted").await, 0);
+    }
+}
+
+async fn a_wait_is_pending(cluster: &Cluster, browser: &Browser) {
+    open(cluster, browser, "").await;
+    browser.sees("h1", "1 firing, 2 pending").await;
+    open(cluster, browser, "rules/patient").await;
+    browser.sees("h1", "PENDING").await;
+    browser.sees(".wait", "of 1 h").await;
+    open(cluster, browser, "rules/patient-customers").await;
+    browser.sees(".groups li", &format!("PENDING\n{HOSTILE_KEY_SHOWN}")).await;
+    assert_eq!(browser.count(".groups li").await, 1);
+}
+
+async fn a_partial_finding_is_red_and_first_and_the_rest_look_calm(cluster: &Cluster, browser: &Browser) {
+    open(cluster, browser, "").await;
+    browser.sees("h1", "1 across on partial data, 2 pending").await;
+    browser.sees("a.rule", "1,000 groups\nacross").await;
+    browser.sees("a.rule:last-child", "CALM").await;
+    assert!(browser.is_red("a.rule .badge").await && !browser.is_red("a.rule:last-child .badge").await);
+    browser.sees(".notice", "site-2 is missing").await;
+    assert_eq!(browser.text("body").await.matches("site-2").count(), 1);
+
+    open(cluster, browser, "fleet").await;
+    browser.sees("h1", "1 of 800 sites missing").await;
+    assert_eq!(browser.count(".squares .square").await, 800);
+    assert!(browser.fits().await, "the fleet is wider than a phone");
+}
+
+async fn a_site_in_maintenance_is_named_and_not_missing(cluster: &Cluster, browser: &Browser) {
+    browser.sees("h1", "800 sites, 1 away for maintenance").await;
+    browser.sees(".sites .excluded", "new disks").await;
+    open(cluster, browser, "").await;
+    browser.sees("h1", "1 firing, 2 pending").await;
+    browser.sees("a.rule:last-child", "SAFE").await;
+    browser.sees(".aside", "Left out for maintenance: site-2").await;
+    browser.click(".aside a").await;
+    browser.sees(".notice", "new disks").await;
+    browser.sees(".edits li", "maintenance").await;
+}
