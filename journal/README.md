@@ -19,6 +19,11 @@ that each names. [docs/](../docs) says how things are now.
 | [bad input](bad-input.md), [tail](tail.md) | Records that are flawed, late, refused or sent twice |
 | [costs](site-costs.md) | Processor, memory and disk |
 
+| Trusting the sites | |
+|---|---|
+| [fleet time](fleet-time.md) | Why no node goes by its own wall clock |
+| [duplicates](duplicate-sites.md), [bounds](site-bounds.md) | Two processes with one name, and a site that lies |
+
 | The coordinator | |
 |---|---|
 | [store](store.md), [under load](coordinator-under-load.md) | Terms, epochs and failover |

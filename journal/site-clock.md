@@ -18,7 +18,7 @@ Only a reboot pays the 10 s. It costs one small fsync every 5 s, in place, which
 At first a site went on sealing while its stamps ran ahead after such a reboot. Each seal was true of its stamps, and yet
 the site vouched for a present that its new records were missing from. It now seals nothing until the clock has caught up.
 
-**A step far forward, and back.** Following the step empties the window, removes the log for its age, and seals ticks
+**A step far forward, and back.** This part has been replaced by [fleet time](fleet-time.md). Following the step empties the window, removes the log for its age, and seals ticks
 that the clock will not reach again for years. Never following leaves a site whose clock was put right missing for ever.
 A site cannot know which of the two times is right, so it waits a minute on its old time: a step that is taken back
 costs nothing, and a right one costs a minute. A step that lasts is followed, with a caveat for the records that it pushed out.
