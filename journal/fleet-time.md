@@ -26,7 +26,9 @@ Time is a matter for each link, and is never relayed. That kept it out of the le
 
 ## What it costs
 
-@COST@
+No message while clocks are sound, but for one answer on each link when a site starts. A heartbeat grows by 2.4 bytes on average, one of
+them to say whether it has a reading (`keeping_time_costs_a_heartbeat_two_bytes`). `safezone-lab backtest --suite calm --seeds 1..1` at 2713c23
+gave 0.116 messages and 18.4 wire bytes for each site and second, so that is about 1.4% of the bytes.
 
 With two of five crystals 50 ppm fast and slow and no NTP, a simulated day stays within 250 ms of the true time and takes fewer
 than 200 messages in all (`crystals_that_drift_for_a_day_are_kept_together_by_a_few_messages`).

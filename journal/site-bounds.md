@@ -36,4 +36,5 @@ rules brings that forward to no sooner than a cut's deadline.
 
 A flapping site used to hold SAFE back for 45 s, because each return to SAFE cost a cut of the whole fleet. That was an exception to two
 promises. But a status need not rest on a new cut: if the floors of all sites prove the safe side, the last whole cut will do. So the hold,
-its reason code and the checkers' excuses for it are gone. @FLAP@
+its reason code and the checkers' excuses for it are gone. The `flapping` row costs 0.119 messages for each site and second, as it did
+with the hold (`safezone-lab backtest --suite flapping --seeds 1..1` at 2713c23).

@@ -171,7 +171,7 @@ impl Coordinator {
 
     /// Time has passed. Call it every [`STEP_MS`], after the messages that are waiting.
     pub fn handle_step(&mut self, machine: Now) {
-        let Some(now) = self.keep_time(machine) else { return };
+        let now = self.keep_time(machine);
         if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs()) {
             self.elect(now, Input::OutOfEpochs);
         }
@@ -235,15 +235,19 @@ impl Coordinator {
         Ok(self.leading().ok_or(NotLeader)?.sites(now))
     }
 
-    /// Runs the clock, and gives the fleet's time once it is known well enough to lead by.
-    fn keep_time(&mut self, machine: Now) -> Option<Now> {
+    /// Runs the clock, and gives the fleet's time. Nobody leads before that is known, or has been waited for.
+    fn keep_time(&mut self, machine: Now) -> Now {
         let before = self.now(machine);
         let nodes = || self.stored.fleet.members().count() + usize::from(self.outbox.coordinators);
         for (peer, reading) in self.clock.step(machine, nodes, self.outbox.peers()) {
             self.outbox.outputs.push_back(Output::Peer(peer, PeerMessage::Clock(reading)));
         }
         self.survive_step(before, self.now(machine));
-        self.clock.is_ready(machine).then(|| self.now(machine))
+        let now = self.now(machine);
+        if !self.clock.is_ready(machine) {
+            self.election.postpone(now);
+        }
+        now
     }
 
     /// A leader may rely on time that flows evenly. One whose time was wrong starts again as if it had restarted.

@@ -134,6 +134,12 @@ impl Election {
         election
     }
 
+    /// Keeps this coordinator from standing at the next step, as it does not know the time yet.
+    pub fn postpone(&mut self, now: Now) {
+        self.timers.advance(now);
+        self.timers.start(Timer::Startup, 1);
+    }
+
     pub fn handle(&mut self, now: Now, input: Input) {
         self.timers.advance(now);
         let claim = match input {

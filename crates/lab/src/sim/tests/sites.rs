@@ -154,6 +154,15 @@ fn a_leader_that_hears_nobody_serves_no_old_status_and_the_fleet_recovers() {
     assert!(during.into_iter().all(|seen| seen.status.status == State::Uncertain));
 }
 
+/// Seed 1000609. It waits for the fleet's time and for an earlier leader at once, not in turn.
+#[test]
+fn a_lone_coordinator_that_returns_to_no_sites_says_so_in_time() {
+    let (plan, _) = distant_fleet(12);
+    let silence = episode(35_000, 30_000, Mishap::IsolateSites((0..5).collect(), Way::Both));
+    let outage = episode(35_000, 15_000, Mishap::Kill(Target::Leader, Disk::Intact));
+    run_unbroken(&Plan { coordinators: 1, ..plan }, vec![silence, outage]);
+}
+
 /// Seed 403.
 #[test]
 fn a_status_that_is_carried_over_a_change_of_fleet_ends_with_the_sites_leases() {
