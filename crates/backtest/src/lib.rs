@@ -7,7 +7,6 @@ pub mod command;
 mod fleet;
 mod machine;
 mod meter;
-mod network;
 pub mod plot;
 mod product;
 mod report;
@@ -18,6 +17,7 @@ mod tests;
 pub mod text;
 pub mod trace;
 mod truth;
+mod world;
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -35,13 +35,13 @@ use serde::{Deserialize, Serialize};
 use self::fleet::{Block, Fleet, Source};
 use self::machine::{Edge, Hub};
 pub use self::meter::{PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES};
-use self::network::Network;
 use self::product::{ProductEdge, ProductHub};
 pub use self::report::{Change, Report, State, percentile};
 use self::rivals::{Classic, Fgm, Push};
 pub use self::settings::RuleSettings;
 use self::trace::{Shape, Trace};
 use self::truth::Truth;
+use self::world::World;
 
 /// Sites see this many ticks before they have links, as a running site would have.
 const WARM_UP_TICKS: u64 = 700;
@@ -121,7 +121,7 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
         options.protocols == [Protocol::Floors] || !rules.rules().iter().any(has_own_sites),
         "only the protocol that ships can replay a rule that selects or groups sites by their labels"
     );
-    let mut networks = networks(&rules, shape, &fleet, options);
+    let mut worlds = worlds(&rules, shape, &fleet, options);
     // The last tick ends with the replay, so no protocol sees it.
     let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
     let tick_sums = shape.sites * rules.pane_keys().len();
@@ -129,8 +129,8 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
     let max_ticks = if keyed.is_empty() { MAX_BLOCK_TICKS } else { BEAT_TICKS as usize };
     let block_ticks = (BLOCK_SUMS / tick_sums.max(1)).clamp(1, max_ticks);
     let (mut panes, mut ready, mut next) = (Vec::new(), Block::new(), Block::new());
-    let play = |networks: &mut [Network], block: &Block| {
-        networks.par_iter_mut().for_each(|network| play(network, block, shape, &down));
+    let play = |worlds: &mut [World], block: &Block| {
+        worlds.par_iter_mut().for_each(|world| play(world, block, shape, &down));
     };
     // One block is made while the one before it is played.
     for first in (0..shape.ticks).step_by(block_ticks) {
@@ -142,23 +142,23 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
             let source = Source { trace, ticks, panes: &panes, seen: seen.clone(), keyed: &keyed };
             fleet.push(&source, &mut truth, &mut next)
         };
-        rayon::join(make, || play(&mut networks, &ready)).0?;
+        rayon::join(make, || play(&mut worlds, &ready)).0?;
         std::mem::swap(&mut ready, &mut next);
         progress(count);
     }
-    play(&mut networks, &ready);
+    play(&mut worlds, &ready);
     let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
     outcome.reports =
-        options.protocols.iter().zip(networks).map(|(&it, network)| outcome.report(it, network)).collect();
+        options.protocols.iter().zip(worlds).map(|(&it, world)| outcome.report(it, world)).collect();
     Ok(outcome)
 }
 
-fn networks(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<Network> {
+fn worlds(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<World> {
     let mut rng = StdRng::seed_from_u64(options.seed);
     let round_trips_ms: Vec<_> =
         (0..shape.sites).map(|_| rng.random_range(options.round_trip_ms.clone())).collect();
     let start = machine::at(shape.fill_ticks * TICK_MS);
-    let network = |protocol: &Protocol| {
+    let world = |protocol: &Protocol| {
         let (hub, edges) = match protocol {
             Protocol::Floors => {
                 let hub = ProductHub::new(start, rules.clone(), shape.sites, options.coordinators);
@@ -171,32 +171,29 @@ fn networks(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options
             Protocol::Fgm => rivals::fleet::<Fgm>(start, rules, shape.sites),
             Protocol::Push => rivals::fleet::<Push>(start, rules, shape.sites),
         };
-        Network::new(hub, edges, &round_trips_ms, start.unix_ms)
+        World::new(hub, edges, &round_trips_ms, start.unix_ms)
     };
-    options.protocols.iter().map(network).collect()
+    options.protocols.iter().map(world).collect()
 }
 
 /// Seals each tick of a block, and runs the 100 ms after its end. Links come up once the window is full.
-fn play(network: &mut Network, block: &Block, shape: Shape, down: &[Vec<u32>]) {
+fn play(world: &mut World, block: &Block, shape: Shape, down: &[Vec<u32>]) {
     for (index, sealed) in block.first().into_iter().flatten().enumerate() {
         let (tick, end_ms) = (sealed.tick.0, sealed.tick.end_ms());
-        network.run_until(end_ms + SEAL_MS);
-        network.seal(end_ms + SEAL_MS, block, index);
+        world.run_until(end_ms + SEAL_MS);
+        world.seal(end_ms + SEAL_MS, block, index);
         let now = &down[tick as usize];
         if tick + 1 == shape.fill_ticks {
             let sites = (0..shape.sites as u32).filter(|site| !now.contains(site));
-            sites.for_each(|site| network.set_up(SiteId(site), true));
+            sites.for_each(|site| world.set_up(SiteId(site), true));
         } else if tick >= shape.fill_ticks {
             let before = &down[tick as usize - 1];
             now.iter()
                 .filter(|site| !before.contains(site))
-                .for_each(|&site| network.set_up(SiteId(site), false));
-            before
-                .iter()
-                .filter(|site| !now.contains(site))
-                .for_each(|&site| network.reconnect(SiteId(site)));
+                .for_each(|&site| world.set_up(SiteId(site), false));
+            before.iter().filter(|site| !now.contains(site)).for_each(|&site| world.reconnect(SiteId(site)));
         }
-        network.run_until(end_ms + TICK_MS);
+        world.run_until(end_ms + TICK_MS);
     }
 }
 
@@ -206,7 +203,7 @@ impl Outcome {
         self.truth.judge(changes).0
     }
 
-    fn report(&mut self, protocol: Protocol, Network { meter, changes, .. }: Network) -> Report {
+    fn report(&mut self, protocol: Protocol, World { meter, changes, .. }: World) -> Report {
         let Shape { sites, fill_ticks, ticks } = self.shape;
         let (broken_promises, alert_delays_ms) = self.truth.judge(&changes);
         Report {

@@ -8,8 +8,9 @@ use std::ops::RangeInclusive;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use safezone_protocol::Now;
+use safezone_simnet::{NetworkEvent, Node, Segment, Socket};
 
-use super::world::Event;
+use super::world::{Event, Input};
 
 /// Runs begin in January 2027, so that terms and epochs have their real size.
 const EARLIEST_START_MS: u64 = 1_800_000_000_000;
@@ -70,6 +71,24 @@ impl Agenda {
             // A reader who has closed the pipe still wants the exit code.
             let _ = writeln!(trace.out, "{seconds:8.3}  {:<14} {what}", who.to_string());
         }
+    }
+}
+
+impl safezone_simnet::Agenda for Agenda {
+    fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn rng(&mut self) -> &mut SmallRng {
+        &mut self.rng
+    }
+
+    fn wake(&mut self, ms: u64, event: NetworkEvent) {
+        self.at(ms, Event::Network(event));
+    }
+
+    fn deliver(&mut self, ms: u64, node: Node, socket: Socket, segment: Segment) {
+        self.at(ms, Event::Input(node, Input::Segment(socket, segment)));
     }
 }
 

@@ -7,8 +7,8 @@ use rand::Rng;
 use safezone_coordinator::json::RuleStatus;
 use safezone_coordinator::render;
 use safezone_protocol::{Change, Epoch};
+use safezone_simnet::Node;
 
-use super::network::Node;
 use super::store::State;
 use super::world::{Event, World};
 use crate::promises::{Channel, Sighting};

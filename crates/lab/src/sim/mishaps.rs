@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use safezone_protocol::TICK_MS;
+use safezone_simnet::{Node, Wall};
 
 use super::agenda::Detail;
-use super::network::{Node, Wall};
 use super::operator::Chore;
 use super::plan::{Disk, Episode, Mishap, Target, Way};
 use super::site::SiteHost;

@@ -8,7 +8,6 @@ mod clients;
 mod draw;
 mod lies;
 mod mishaps;
-mod network;
 mod operator;
 mod options;
 mod plan;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use safezone_protocol::Term;
 use safezone_protocol::store::{Maintenance, Stored};
 use safezone_rules::RuleSet;
+use safezone_simnet::Node;
 
-use super::network::Node;
 use super::world::{Event, World};
 use crate::promises::{self, Applied, FaultKind};
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use safezone_protocol::store::Member;
 use safezone_rules::RuleSet;
+use safezone_simnet::Paths;
 
 use super::{Lie, Policy, Regions};
 use crate::scenario::Traffic;
@@ -61,6 +62,15 @@ impl Plan {
             policy: Policy::Shipped,
             episodes: Vec::new(),
             acks_before_fsync: false,
+        }
+    }
+
+    pub(super) fn paths(&self) -> Paths {
+        Paths {
+            site_round_trip_ms: self.round_trip_ms.clone(),
+            peer_round_trip_ms: self.regions.round_trip_ms,
+            peer_loss_percent: self.regions.loss_percent,
+            has_jitter: true,
         }
     }
 

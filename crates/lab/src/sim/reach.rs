@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use safezone_protocol::Tick;
+use safezone_simnet::Node;
 
-use super::network::Node;
 use super::world::World;
 use crate::promises::{Fault, FaultKind};
 

@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 
 use rand::Rng;
+use safezone_simnet::RETRANSMIT_MS;
 
 use super::agenda::Agenda;
-use super::network::RETRANSMIT_MS;
 use super::store::LATENCY_MS;
 
 /// The paths between the coordinators. By default they are in one building.

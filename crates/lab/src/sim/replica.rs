@@ -7,9 +7,9 @@ use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
 use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
 use safezone_protocol::store::{Commit, Reply, Request, Stored};
 use safezone_protocol::{CoordinatorId, Now, SiteId, Term, View};
+use safezone_simnet::{Link, Node, Segment, Socket};
 
 use super::agenda::{Clock, Detail};
-use super::network::{Link, Node, Segment, Socket};
 use super::plan::Cue;
 use super::store::{Append, RETRY_MS, Stamp, State};
 use super::world::{Event, Input, Outside};

@@ -10,12 +10,12 @@ use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
+use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::sequencer::{Horizon, Sequencer, Unsynced};
 use safezone_site::window::{Pane, Window};
 
 use super::Lie;
 use super::agenda::{Clock, Detail};
-use super::network::{Link, Network, Node, Segment, Socket};
 use super::plan::Disk;
 use super::world::{Input, Outside};
 use crate::oracle::Ack;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use safezone_protocol::store::{Commit, Fleet, Rules, Stored};
 use safezone_protocol::{Change, CoordinatorId, Term};
+use safezone_simnet::Node;
 
 use super::agenda::Detail;
-use super::network::Node;
 use super::replica::ReplicaTimer;
 use super::world::{Event, Input, Outside};
 

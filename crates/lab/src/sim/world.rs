@@ -5,11 +5,11 @@ use std::ops::RangeInclusive;
 
 use safezone_protocol::TICK_MS;
 use safezone_protocol::store::{Fleet, Rules};
+use safezone_simnet::{Network, NetworkEvent, Node, Segment, Socket};
 
 use super::agenda::{Agenda, Clock, Trace};
 use super::clients::{CLIENTS, Clients};
 use super::mishaps::Active;
-use super::network::{Network, NetworkEvent, Node, Segment, Socket};
 use super::operator::Operator;
 use super::plan::Plan;
 use super::replica::{Replica, ReplicaTimer};
@@ -127,8 +127,7 @@ impl<'a> World<'a> {
         };
         let fleet = Fleet { version: 1, sites: (0..plan.members).map(|site| plan.member(site)).collect() };
         let store = Store::new(State::empty(Rules { version: 1, set: plan.rules.clone() }, fleet));
-        let (network, site_of_host) =
-            (Network::new(plan.round_trip_ms.clone(), plan.regions), (0..sites).collect());
+        let (network, site_of_host) = (Network::new(plan.paths()), (0..sites).collect());
         let mut outside = Outside {
             plan,
             agenda,
