@@ -13,7 +13,9 @@ import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-COPY = ROOT / "target" / "planted"
+COPY = ROOT / "target" / "planted" / "source"
+# Cargo would take a planted build for a fresh one of the real source, so the two never share a directory.
+BUILD = ROOT / "target" / "planted" / "build"
 
 
 def copy_source():
@@ -34,7 +36,7 @@ def try_bug(bug):
             if text.count(old) != 1:
                 return f"{name} has {old!r} {text.count(old)} times; bring planted-bugs.toml up to date"
             path.write_text(text.replace(old, new))
-        environment = {"CARGO_TARGET_DIR": str(ROOT / "target"), **os.environ}
+        environment = {**os.environ, "CARGO_TARGET_DIR": str(BUILD), "RUST_BACKTRACE": "0"}
         command = ["cargo", "test", *bug["test"].split()]
         run = subprocess.run(command, cwd=COPY, env=environment, capture_output=True, text=True)
     finally:
@@ -45,7 +47,7 @@ def try_bug(bug):
     if run.returncode == 0:
         return "the test passed"
     output = run.stdout + run.stderr
-    return None if re.search(bug["shows"], output) else f"the test failed for another reason:\n{output[-2000:]}"
+    return None if re.search(bug["shows"], output) else f"the test failed for another reason:\n{run.stdout[-2000:]}"
 
 
 def main():

@@ -108,7 +108,7 @@ impl CoordinatorClock {
         let vote = self.record(machine, Node::Peer(peer), reading);
         if reading.is_set && (is_leader || !self.is_set) {
             self.clock.follow(machine, vote.time, self.is_set);
-            self.is_set |= vote.time.agrees_with(self.clock.offset_ms(machine));
+            self.is_set |= vote.time.confirms(self.clock.offset_ms(machine));
             self.follows_until_ms = machine.steady_ms + 2 * TELL_MS;
         }
         (reading.purpose == Purpose::Ask).then(|| self.reading(machine, Purpose::Answer, Some(vote.heard)))
@@ -151,11 +151,14 @@ impl CoordinatorClock {
             times.push(Bounds::exact(machine.offset_ms()));
         }
         let voters = if is_pair || has_waited { times.len() } else { nodes };
-        if let Some(target_ms) = majority_beyond(&times, voters, self.clock.offset_ms(machine), TOLERANCE_MS)
+        let count_agreeing =
+            |clock: Clock| times.iter().filter(|time| time.confirms(clock.offset_ms(machine))).count();
+        if 2 * count_agreeing(self.clock) <= voters
+            && let Some(target_ms) = majority_beyond(&times, voters, self.clock.offset_ms(machine), 0)
         {
             self.clock = Clock::new(target_ms);
         }
-        let agreeing = times.iter().filter(|time| time.agrees_with(self.clock.offset_ms(machine))).count();
+        let agreeing = count_agreeing(self.clock);
         self.is_set = 2 * agreeing > voters && (agreeing > 1 || is_pair || nodes == 1);
     }
 

@@ -77,7 +77,11 @@ impl Clock {
     /// tolerance for one reading, because the other may be a machine whose steady clock has stood still.
     fn follow(&mut self, machine: Now, other: Bounds, is_set: bool) {
         let offset_ms = self.offset_ms(machine);
-        let deadband_ms = if is_set { DEADBAND_MS } else { TOLERANCE_MS };
+        // A guess that is good enough is kept, as a sound wall clock is more exact than any exchange of readings.
+        if !is_set && other.agrees_with(offset_ms) {
+            return;
+        }
+        let deadband_ms = if is_set { DEADBAND_MS } else { 0 };
         if let Some(target_ms) = other.ahead_of(offset_ms + deadband_ms) {
             *self = Self::new(target_ms);
         } else if let Some(target_ms) = other.behind(offset_ms - deadband_ms) {

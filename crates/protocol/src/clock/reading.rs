@@ -9,6 +9,9 @@ use crate::timing::MAX_ROUND_TRIP_MS;
 /// The longest that a message takes within the timing model.
 const ONE_WAY_MS: i64 = MAX_ROUND_TRIP_MS.cast_signed() / 2;
 
+/// An exchange that takes longer than this was held up, and confirms nothing.
+const SLOWEST_EXCHANGE_MS: i64 = 6 * ONE_WAY_MS;
+
 /// A reading is echoed only this soon. Steady clocks drift apart, and one that reboots starts again.
 const ECHO_MS: u64 = 2_000;
 
@@ -107,6 +110,13 @@ impl Bounds {
     /// Whether this is what a clock that agrees with `offset_ms` looks like over a sound network.
     pub fn agrees_with(self, offset_ms: i64) -> bool {
         (-TOLERANCE_MS - ONE_WAY_MS..=TOLERANCE_MS).contains(&(self.lower_ms - offset_ms))
+    }
+
+    /// The same, or else a slow network leaves no way to do better.
+    pub fn confirms(self, offset_ms: i64) -> bool {
+        let is_within = |upper_ms: i64| (self.lower_ms..=upper_ms).contains(&offset_ms);
+        self.agrees_with(offset_ms)
+            || self.upper_ms.is_some_and(|ms| ms - self.lower_ms <= SLOWEST_EXCHANGE_MS && is_within(ms))
     }
 
     /// The best estimate of a clock that is certainly ahead of `offset_ms`.

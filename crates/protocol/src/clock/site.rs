@@ -95,7 +95,7 @@ impl SiteClock {
             self.clock.follow(machine, bounds, self.is_set);
         }
         // An answer that was held up bounds the time only loosely, and the site goes on asking.
-        let agrees = bounds.agrees_with(self.clock.offset_ms(machine));
+        let agrees = bounds.confirms(self.clock.offset_ms(machine));
         self.is_set |= agrees && reading.is_set;
         self.is_seconded |= agrees;
         let answer = self.reading(machine, Purpose::Answer, Some(reading.heard(machine)));

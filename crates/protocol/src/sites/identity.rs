@@ -132,6 +132,10 @@ impl Identity {
     }
 
     fn outlasts_probation(&mut self, now: Now) -> bool {
+        // An old challenge was another process's, or this coordinator has been cut off since and heard neither.
+        if !self.is_challenged(now) {
+            self.challenged_ms = None;
+        }
         now.steady_ms >= *self.challenged_ms.get_or_insert(now.steady_ms) + PROBATION_MS
     }
 }

@@ -32,6 +32,10 @@ impl LogIntegrity {
         let incarnation = process.incarnation;
         let fresh = Mark { log, position, tick: through, lost_through: None, incarnation };
         let known = *self.mark.get_or_insert(fresh);
+        // A standby that wakes relays old reports, which may name the log as it was before it was renamed.
+        if incarnation == known.incarnation && through <= known.tick {
+            return false;
+        }
         let started_short = incarnation != known.incarnation && process.boot_position < known.position;
         let has_shrunk = through > known.tick && position < known.position;
         let rolled_back = log == known.log && (started_short || has_shrunk);

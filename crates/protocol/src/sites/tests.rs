@@ -129,6 +129,14 @@ fn a_restart_is_believed_at_once_if_the_old_link_closed_and_otherwise_after_prob
 }
 
 #[test]
+fn an_old_challenge_does_not_shorten_a_new_ones_probation() {
+    let mut coordinator = Coordinator::new();
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    assert!(!coordinator.hears(2100, process(2, 2000, 0), 0));
+    assert!(!coordinator.hears(8100, process(3, 8000, 0), 0));
+}
+
+#[test]
 fn only_the_process_with_the_short_log_is_told_to_repair_it() {
     let mut coordinator = Coordinator::new();
     assert!(coordinator.hears(1000, process(1, 0, 0), 5));
@@ -137,6 +145,15 @@ fn only_the_process_with_the_short_log_is_told_to_repair_it() {
     assert_eq!(coordinator.doubt(2100), Some(Reason::Incomplete(SITE, Caveat::LostInput)));
     let repair = coordinator.tracker.addressee(SITE).repair.unwrap();
     assert_eq!((repair.incarnation, repair.renew), (2, Some(LogId(7))));
+}
+
+#[test]
+fn an_old_report_that_names_an_earlier_log_shows_no_loss() {
+    let mut coordinator = Coordinator::new();
+    let old = Report { log: LogId(6), ..coordinator.report(1000, process(1, 0, 0), 5) };
+    assert!(coordinator.hears(5000, process(1, 0, 0), 9));
+    coordinator.takes(6000, &old);
+    assert_eq!(coordinator.doubt(6000), None);
 }
 
 #[test]

@@ -40,11 +40,12 @@ fn a_step_of_any_one_clock_changes_nothing_that_a_client_sees() {
     }
 }
 
+/// Seed 1007995 is the smallest step: too far off to agree, and too near to be certainly wrong by the tolerance.
 #[test]
 fn a_node_that_reboots_with_a_wrong_clock_takes_the_fleets_time() {
     let (plan, crossing_ms) = distant_fleet(2);
     for (coordinators, target) in [(1, Target::Leader), (3, Target::Leader), (3, Target::Site(0))] {
-        for by_ms in [2000, -2000, YEAR_MS, -YEAR_MS] {
+        for by_ms in [150, 2000, -2000, YEAR_MS, -YEAR_MS] {
             let step = episode(36_000, 40_000, Mishap::ClockStep(target, by_ms));
             let reboot = episode(crossing_ms - 16_000, 1000, Mishap::PowerLoss(target, Disk::Intact));
             let outcome = run_unbroken(&Plan { coordinators, ..plan.clone() }, vec![step, reboot]);
