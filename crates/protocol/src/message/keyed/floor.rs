@@ -10,7 +10,7 @@ const LARGEST: f64 = 4_722_366_482_869_645_213_696.0;
 
 /// A number with eight significant bits: the upper half of an `f32`, known as bfloat16.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyFloor([u8; 2]);
+pub struct KeyFloor(pub(super) [u8; 2]);
 
 impl KeyFloor {
     /// The default floor.

@@ -5,6 +5,7 @@
 
 mod floor;
 mod packed;
+mod update;
 
 use std::sync::Arc;
 
@@ -131,7 +132,7 @@ impl KeyedReport {
 }
 
 /// How a site's statements have changed as of one tick. The lists take effect in the order of these fields.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Update {
     /// One more than that of the update before it.
     pub number: u64,
@@ -139,7 +140,7 @@ pub struct Update {
     pub start: Option<u32>,
     /// The ticks since the update before it. In the first of a stream, it is the tick itself.
     pub ticks: u64,
-    /// The batches in the window, as the difference from the last span that this stream has stated.
+    /// The window. Its span is the difference from the last one that this stream has stated.
     pub window: Window,
     /// Whether the site will send an update at the next judged tick whatever happens, so that the leader waits for it.
     pub again: bool,
@@ -150,33 +151,24 @@ pub struct Update {
     /// Four times the binary logarithm of the records in its window. The largest sites are asked to lend.
     pub size: u8,
     /// Keys that are back at the default, and whose numbers are free.
-    #[serde(with = "packed::ascending")]
     pub dropped: Vec<KeyNumber>,
     /// Numbers for keys that are new to the stream…
-    #[serde(with = "packed::ascending")]
     pub named: Vec<KeyNumber>,
     /// …and those keys.
-    #[serde(with = "packed::names")]
     pub names: Vec<GroupKey>,
     /// Numbers for new keys that the leader has named in a directive…
-    #[serde(with = "packed::ascending")]
     pub listed: Vec<KeyNumber>,
     /// …and their serials, each as the difference from the one before.
-    #[serde(with = "packed::signed")]
     pub serials: Vec<i128>,
     /// Keys whose statement is now a floor…
-    #[serde(with = "packed::ascending")]
     pub floored: Vec<KeyNumber>,
     /// …and those floors.
     pub floors: Vec<KeyFloor>,
     /// Keys whose statement is now their sums, which start from zero.
-    #[serde(with = "packed::ascending")]
     pub pushed: Vec<KeyNumber>,
     /// The keys whose sums have moved, by rank among all those whose sums are stated…
-    #[serde(with = "packed::ascending")]
     pub moved: Vec<u32>,
     /// …and how far each of their sums has.
-    #[serde(with = "packed::signed")]
     pub differences: Vec<i128>,
 }
 

@@ -3,22 +3,28 @@
 //! Most of their numbers are 0 or near it, and would take a byte each. So they are written in
 //! [exponential-Golomb codes](https://en.wikipedia.org/wiki/Exponential-Golomb_coding), in which 0 takes one bit.
 
+use safezone_rules::GroupKey;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
 
-const MALFORMED: &str = "a packed list is malformed";
+pub(super) const MALFORMED: &str = "a packed list is malformed";
+
+/// These two bound the memory that a few bytes from a faulty site can take: the length of a list, and how much a
+/// key shares with the one before it.
+const MAX_ITEMS: usize = 1 << 24;
+const MAX_SHARED: usize = 62;
 
 /// Writes codes from the lowest bit up: a zero for each binary digit of `number + 1` but its first, a one, and then
-/// those digits. The last byte is filled with zeros, which are no code.
+/// those digits. The last byte is filled with zeros.
 #[derive(Default)]
-struct Writer {
+pub(super) struct Writer {
     bytes: Vec<u8>,
     pending: u64,
     count: u32,
 }
 
 impl Writer {
-    fn bits(&mut self, mut bits: u128, mut count: u32) {
+    pub fn bits(&mut self, mut bits: u128, mut count: u32) {
         while count > 0 {
             let taken = count.min(32);
             self.pending |= (bits as u64 & ((1 << taken) - 1)) << self.count;
@@ -30,27 +36,27 @@ impl Writer {
         }
     }
 
-    fn number(&mut self, number: u128) {
+    pub fn number(&mut self, number: u128) {
         let digits = number.checked_add(1).map_or(u128::BITS, u128::ilog2);
         self.bits(0, digits);
         self.bits(1, 1);
         self.bits(number.wrapping_add(1), digits);
     }
 
-    fn finish<S: Serializer>(mut self, serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn finish(mut self) -> Vec<u8> {
         self.bits(0, (8 - self.count) % 8);
-        serializer.serialize_bytes(&self.bytes)
+        self.bytes
     }
 }
 
-struct Reader<'a> {
+pub(super) struct Reader<'a> {
     bytes: std::slice::Iter<'a, u8>,
     pending: u64,
     count: u32,
 }
 
 impl<'a> Reader<'a> {
-    fn new(bytes: &'a [u8]) -> Self {
+    pub fn new(bytes: &'a [u8]) -> Self {
         Self { bytes: bytes.iter(), pending: 0, count: 0 }
     }
 
@@ -63,7 +69,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn bits(&mut self, count: u32) -> Option<u128> {
+    pub fn bits(&mut self, count: u32) -> Option<u128> {
         let (mut bits, mut read) = (0, 0);
         while read < count {
             self.fill();
@@ -75,13 +81,7 @@ impl<'a> Reader<'a> {
         Some(bits)
     }
 
-    /// Whether only the last byte's filling is left.
-    fn is_done(&mut self) -> bool {
-        self.fill();
-        self.count < 8 && self.pending == 0
-    }
-
-    fn number(&mut self) -> Option<u128> {
+    pub fn number(&mut self) -> Option<u128> {
         let mut digits = 0;
         while self.pending == 0 {
             digits += std::mem::take(&mut self.count);
@@ -97,90 +97,104 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn read_list<'de, D: Deserializer<'de>, T>(
-    deserializer: D,
-    mut item: impl FnMut(&mut Reader<'_>) -> Option<T>,
-) -> Result<Vec<T>, D::Error> {
-    let (mut reader, mut list) = (Reader::new(Deserialize::deserialize(deserializer)?), Vec::new());
-    while !reader.is_done() {
-        list.push(item(&mut reader).ok_or_else(|| D::Error::custom(MALFORMED))?);
+/// Lists, each of which starts with its length.
+impl Writer {
+    pub fn list<T>(&mut self, list: &[T], mut item: impl FnMut(&mut Self, &T)) {
+        self.number(list.len() as u128);
+        list.iter().for_each(|each| item(self, each));
     }
-    Ok(list)
+
+    /// Numbers that rise strictly, as the gaps between them.
+    pub fn ascending(&mut self, list: &[u32]) {
+        let mut next = 0;
+        self.list(list, |writer, &number| {
+            writer.number(u128::from(number) - std::mem::replace(&mut next, u128::from(number) + 1));
+        });
+    }
+
+    /// Any numbers, with the sign in the lowest bit.
+    pub fn signed(&mut self, list: &[i128]) {
+        self.list(list, |writer, number| writer.number(((number << 1) ^ (number >> 127)).cast_unsigned()));
+    }
+
+    /// Keys, each as how much of the one before it to drop, and what to add.
+    pub fn names(&mut self, list: &[GroupKey]) {
+        self.number(list.len() as u128);
+        let mut last = &[][..];
+        for key in list.iter().map(GroupKey::as_bytes) {
+            let shared = key.iter().zip(last).take(MAX_SHARED).take_while(|(a, b)| a == b).count();
+            self.number((last.len() - shared) as u128);
+            self.list(&key[shared..], |writer, &byte| writer.bits(byte.into(), 8));
+            last = key;
+        }
+    }
 }
 
-/// Numbers that rise strictly, as the gaps between them.
-pub mod ascending {
-    use super::*;
-
-    pub fn serialize<S: Serializer>(list: &[u32], serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut writer, mut next) = (Writer::default(), 0);
-        for &number in list {
-            writer.number(u128::from(number) - next);
-            next = u128::from(number) + 1;
-        }
-        writer.finish(serializer)
+impl Reader<'_> {
+    pub fn small<T: TryFrom<u128>>(&mut self) -> Option<T> {
+        self.number()?.try_into().ok()
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u32>, D::Error> {
+    pub fn byte(&mut self) -> Option<u8> {
+        self.bits(8)?.try_into().ok()
+    }
+
+    /// Every item takes a bit or more, so a length that is too great ends with the input.
+    pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Option<T>) -> Option<Vec<T>> {
+        (0..self.small::<usize>().filter(|length| *length <= MAX_ITEMS)?).map(|_| item(self)).collect()
+    }
+
+    pub fn ascending(&mut self) -> Option<Vec<u32>> {
         let mut next = 0_u128;
-        read_list(deserializer, |reader| {
+        self.list(|reader| {
             let number = u32::try_from(next.checked_add(reader.number()?)?).ok()?;
             next = u128::from(number) + 1;
             Some(number)
         })
     }
-}
 
-/// Any numbers, with the sign in the lowest bit.
-pub mod signed {
-    use super::*;
-
-    pub fn serialize<S: Serializer>(list: &[i128], serializer: S) -> Result<S::Ok, S::Error> {
-        let mut writer = Writer::default();
-        list.iter().for_each(|number| writer.number(((number << 1) ^ (number >> 127)).cast_unsigned()));
-        writer.finish(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<i128>, D::Error> {
-        read_list(deserializer, |reader| {
+    pub fn signed(&mut self) -> Option<Vec<i128>> {
+        self.list(|reader| {
             reader.number().map(|number| ((number >> 1) ^ (number & 1).wrapping_neg()).cast_signed())
         })
     }
-}
 
-/// Keys, each as the length that it shares with the one before, and the rest.
-pub mod names {
-    use safezone_rules::GroupKey;
-
-    use super::*;
-
-    /// Bounds how much memory a few bytes from a faulty site can take.
-    const MAX_SHARED: usize = 62;
-
-    pub fn serialize<S: Serializer>(list: &[GroupKey], serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut writer, mut last) = (Writer::default(), &[][..]);
-        for key in list.iter().map(GroupKey::as_bytes) {
-            let shared = key.iter().zip(last).take(MAX_SHARED).take_while(|(a, b)| a == b).count();
-            writer.number((last.len() - shared) as u128);
-            writer.number((key.len() - shared) as u128);
-            key[shared..].iter().for_each(|&byte| writer.bits(byte.into(), 8));
-            last = key;
-        }
-        writer.finish(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<GroupKey>, D::Error> {
+    pub fn names(&mut self) -> Option<Vec<GroupKey>> {
         let mut key = Vec::new();
-        read_list(deserializer, |reader| {
-            let shared = key.len().checked_sub(reader.number()?.try_into().ok()?)?;
-            key.truncate(Some(shared).filter(|shared| *shared <= MAX_SHARED)?);
-            for _ in 0..reader.number()? {
-                key.push(reader.bits(8)?.try_into().ok()?);
+        self.list(|reader| {
+            key.truncate(key.len().checked_sub(reader.small()?).filter(|shared| *shared <= MAX_SHARED)?);
+            for _ in 0..reader.small::<usize>()? {
+                key.push(reader.byte()?);
             }
             GroupKey::from_bytes(&key)
         })
     }
 }
+
+/// Gives serde's `with` attribute a module for one kind of list.
+macro_rules! with {
+    ($name:ident, $item:ty) => {
+        pub mod $name {
+            use super::*;
+
+            pub fn serialize<S: Serializer>(list: &[$item], serializer: S) -> Result<S::Ok, S::Error> {
+                let mut writer = Writer::default();
+                writer.$name(list);
+                serializer.serialize_bytes(&writer.finish())
+            }
+
+            pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<$item>, D::Error> {
+                Reader::new(Deserialize::deserialize(deserializer)?)
+                    .$name()
+                    .ok_or_else(|| D::Error::custom(MALFORMED))
+            }
+        }
+    };
+}
+
+with!(ascending, u32);
+with!(signed, i128);
+with!(names, GroupKey);
 
 #[cfg(test)]
 mod tests {
@@ -210,6 +224,7 @@ mod tests {
             let _ = super::ascending::deserialize(&mut reader());
             let _ = super::signed::deserialize(&mut reader());
             let _ = super::names::deserialize(&mut reader());
+            let _ = postcard::from_bytes::<Update>(&[&[0], &bytes[..]].concat());
         }
     }
 }

@@ -323,6 +323,19 @@ impl KeyedMonitor {
         }
     }
 
+    /// Advice: leaves this round uncovered, and goes on to the next. False unless that tick has ended, and is a beat.
+    ///
+    /// A crossing that lasts for 3 s is found no later there than a query would find it here.
+    pub fn skip_round(&mut self, now: Now) -> bool {
+        let next = self.tick + self.rounds.interval;
+        let skips = self.is_idle() && self.rounds.backlog == 0 && next < now.tick();
+        if skips {
+            std::mem::take(&mut self.open).into_keys().for_each(|slot| _ = self.table.change(slot));
+            self.open_round(now, next);
+        }
+        skips
+    }
+
     /// Advice: asks all sites for the open keys, and has them push those from now on. They answer `delay` ticks late.
     pub fn ask(&mut self, now: Now, delay: u64, scope: &Scope) {
         if !self.is_idle() {

@@ -30,6 +30,11 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
+    /// Whether any floor is positive.
+    pub fn has_credit(&self) -> bool {
+        self.floors > self.debts
+    }
+
     /// The size of the negative floors, added up.
     pub fn debts(&self) -> f64 {
         KeyFloor::total(-self.debts)

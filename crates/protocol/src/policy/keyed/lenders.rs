@@ -21,6 +21,9 @@ const MANY_KEYS: usize = 32;
 /// A lender costs the same whatever its size. So lenders are at most this part of the sites for each part of the records.
 const SITES_FOR_RECORDS: f64 = 0.6;
 
+/// An order and an answer cost a site about as much as lending this many keys does.
+const SURPRISE_KEYS: f64 = 100.0;
+
 /// Lenders beyond the usual ones are let go, one in each round, once no more have been needed for this long.
 const SETTLING_TICKS: u64 = 6_000;
 
@@ -30,6 +33,8 @@ pub(super) struct Lenders {
     recruits: Vec<SiteId>,
     /// The last round in which many keys needed cover.
     strained: Option<Tick>,
+    /// How many more lenders would have cost as much as the surprises that they could have prevented.
+    earned: f64,
 }
 
 impl Lenders {
@@ -63,8 +68,11 @@ impl Lenders {
         let (mut records, mut count) = (lenders().map(|site| site.0).sum::<f64>(), lenders().count());
 
         let is_strained = in_need >= MANY_KEYS.max(monitor.table().len() / MANY_KEYS);
-        let strained =
-            if is_strained { self.strained.insert(tick) } else { self.strained.get_or_insert(tick) };
+        let strained = if is_strained || monitor.is_blocked() {
+            self.strained.insert(tick)
+        } else {
+            self.strained.get_or_insert(tick)
+        };
         if tick.since(*strained) > SETTLING_TICKS
             && let Some(&(smallest, site, _)) = lenders().next_back()
             && reach(records - smallest, count - 1) > USUAL_PART
@@ -76,11 +84,17 @@ impl Lenders {
             _ if is_strained => (2.0 * reach(records, count)).clamp(USUAL_PART, LARGEST_PART),
             _ => USUAL_PART,
         };
+        // A key that no lender has is found open at its first exception. Such surprises pay for more lenders.
+        if monitor.is_blocked() && monitor.open().any(|slot| !monitor.table().totals(slot).has_credit()) {
+            self.earned += SURPRISE_KEYS * sites.len() as f64 / monitor.table().len() as f64;
+        }
         self.recruits.clear();
         for &(size, site, _) in sites.iter().filter(|site| !site.2) {
-            if reach(records, count) >= wanted {
+            let has_earned = self.earned >= 1.0 && reach(records, count) < LARGEST_PART;
+            if reach(records, count) >= wanted && !has_earned {
                 break;
             }
+            self.earned = (self.earned - 1.0).max(0.0);
             (records, count) = (records + size, count + 1);
             self.stances.insert(site, Stance::Lend);
             self.recruits.push(site);

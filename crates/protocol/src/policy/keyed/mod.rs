@@ -19,7 +19,10 @@ use crate::{Now, SiteId, Tick};
 /// An order for a cut between rounds is sent this many ticks before its tick ends.
 const LEAD_TICKS: u64 = 2;
 
-/// With a long `for`, this many orders can be saved up, so that a lone incident is seen as pending at once.
+/// With a long `for`, this many orders may be sent early in the time that an open key can wait…
+const EARLY_ORDERS: f64 = 0.5;
+
+/// …and this many can be saved up, so that a lone incident is seen as pending at once.
 const SAVED_ORDERS: f64 = 2.0;
 
 /// With the 3 s deadline, orders that are not needed at once are at least this many rounds apart.
@@ -31,8 +34,8 @@ const ORDER_COST: u64 = 600;
 /// Keys that the last leader had pushed are taken over within this time, before sites stop pushing them.
 const TAKEOVER_TICKS: u64 = 600;
 
-/// A query for more sums than this waits for new lenders, who may make most of it needless.
-const LARGE_QUERY: usize = 100_000;
+/// A query for more keys than this waits for new lenders, who may make most of it needless.
+const LARGE_QUERY: usize = 200;
 
 /// Who must be sent an order.
 #[derive(Debug, Default)]
@@ -51,6 +54,8 @@ pub(crate) struct KeyedPolicy {
     /// The last round that was looked at, and the last in which all sites were sent an order.
     round: Option<Tick>,
     ordered: Option<Tick>,
+    /// The last round in which sites were asked to lend.
+    recruited: Option<Tick>,
     tokens: f64,
     /// Until when a query waits for new lenders, on the steady clock.
     waits_until_ms: u64,
@@ -64,7 +69,8 @@ impl KeyedPolicy {
             trends: Trends::default(),
             round: None,
             ordered: None,
-            tokens: SAVED_ORDERS,
+            recruited: None,
+            tokens: 1.0,
             waits_until_ms: 0,
         }
     }
@@ -86,13 +92,16 @@ impl KeyedPolicy {
         self.pushed.note_inherited(&judged, monitor);
         let is_urgent = rounds.backlog == 0 && self.trends.update(&judged, monitor);
         if is_new_round {
-            self.tokens = (self.tokens + 1.0 / rounds.backlog.max(1) as f64).min(SAVED_ORDERS);
+            self.tokens = (self.tokens + EARLY_ORDERS / rounds.backlog.max(1) as f64).min(SAVED_ORDERS);
             self.pushed.update(monitor);
+        }
+        if (is_new_round || monitor.is_blocked()) && self.recruited != Some(tick) {
             let in_need =
                 monitor.open().len().max(if is_urgent { self.trends.thin(monitor).len() } else { 0 });
             let recruits = self.lenders.review(in_need, monitor, &scope.present);
-            let is_large = monitor.open().len() * scope.present.len() > LARGE_QUERY;
+            let is_large = monitor.open().len() > LARGE_QUERY;
             advice.sites.extend(&recruits);
+            self.recruited = (!recruits.is_empty()).then_some(tick);
             if !recruits.is_empty() && (is_large || !monitor.is_blocked()) {
                 self.waits_until_ms = now.steady_ms + PATIENCE_MS;
                 return advice;
@@ -100,9 +109,12 @@ impl KeyedPolicy {
         }
 
         let next = tick + rounds.interval;
+        // Lenders that have sealed the next tick meanwhile have stated their floors for that one.
+        if self.recruited == Some(tick) && monitor.open().len() > LARGE_QUERY && monitor.skip_round(now) {
+            return advice;
+        }
         let idle_rounds = tick.since(*self.ordered.get_or_insert(tick)) / rounds.interval;
-        let is_affordable =
-            if rounds.backlog == 0 { idle_rounds >= MIN_SPACING } else { self.tokens >= 1.0 - 1e-9 };
+        let is_affordable = if rounds.backlog == 0 { idle_rounds >= MIN_SPACING } else { self.tokens >= 1.0 };
         let has_open = monitor.open().len() > 0;
         advice.everyone = if monitor.is_blocked() || monitor.lacks_whole_cut(scope) {
             self.prepare_order(monitor);

@@ -1,0 +1,72 @@
+//! The binary form of an update. One goes with nearly every report, and most of its lists are empty.
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::packed::{MALFORMED, Reader, Writer};
+use super::{KeyFloor, Stance, Update, Window};
+use crate::{Caveat, Span};
+
+const STANCES: [Stance; 3] = [Stance::Exceptions, Stance::Lend, Stance::Push];
+
+impl Serialize for Update {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut writer = Writer::default();
+        let stance = STANCES.iter().take_while(|stance| **stance != self.stance).count() as u64;
+        for number in [self.number, self.ticks, self.version, stance] {
+            writer.number(number.into());
+        }
+        writer.bits(self.again.into(), 1);
+        writer.bits(self.window.crowded.into(), 1);
+        writer.bits(self.size.into(), 8);
+        writer.list(self.start.as_slice(), |writer, share| writer.number((*share).into()));
+        writer.list(self.window.span.as_slice(), |writer, span| {
+            writer.number(span.first.into());
+            writer.number(span.last.into());
+        });
+        for list in [&self.dropped, &self.named, &self.listed, &self.floored, &self.pushed, &self.moved] {
+            writer.ascending(list);
+        }
+        writer.names(&self.names);
+        writer.signed(&self.serials);
+        writer
+            .list(&self.floors, |writer, floor| floor.0.iter().for_each(|&byte| writer.bits(byte.into(), 8)));
+        writer.signed(&self.differences);
+        (&self.window.caveat, writer.finish()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Update {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (caveat, bytes) = Deserialize::deserialize(deserializer)?;
+        read(caveat, &mut Reader::new(bytes)).ok_or_else(|| D::Error::custom(MALFORMED))
+    }
+}
+
+fn read(caveat: Option<Caveat>, reader: &mut Reader<'_>) -> Option<Update> {
+    let (number, ticks, version) = (reader.small()?, reader.small()?, reader.small()?);
+    let stance = *STANCES.get(reader.small::<usize>()?)?;
+    let (again, crowded, size) = (reader.bits(1)? == 1, reader.bits(1)? == 1, reader.byte()?);
+    let start = reader.list(Reader::small)?.pop();
+    let span = reader.list(|reader| Some(Span { first: reader.small()?, last: reader.small()? }))?.pop();
+    Some(Update {
+        number,
+        start,
+        ticks,
+        window: Window { span, caveat, crowded },
+        again,
+        version,
+        stance,
+        size,
+        dropped: reader.ascending()?,
+        named: reader.ascending()?,
+        listed: reader.ascending()?,
+        floored: reader.ascending()?,
+        pushed: reader.ascending()?,
+        moved: reader.ascending()?,
+        names: reader.names()?,
+        serials: reader.signed()?,
+        floors: reader.list(|reader| Some(KeyFloor([reader.byte()?, reader.byte()?])))?,
+        differences: reader.signed()?,
+    })
+}
