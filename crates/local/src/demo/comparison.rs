@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use safezone_backtest::trace::{Shape, Trace};
-use safezone_backtest::{Options, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, Protocol, replay};
+use safezone_backtest::{Options, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, Protocol, Report, replay};
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{Batch, GroupKey, RuleSet};
 
@@ -92,6 +92,11 @@ fn push_cost(recording: &Recording, ticks: Range<Tick>) -> anyhow::Result<Cost> 
     if ticks.is_empty() {
         return Ok(Cost::default());
     }
+    let report = replay_push(recording, ticks)?;
+    Ok(Cost { messages: report.messages, bytes: report.wire_bytes })
+}
+
+fn replay_push(recording: &Recording, ticks: Range<Tick>) -> anyhow::Result<Report> {
     let rules = Arc::new(RuleSet::parse(CONFIG)?);
     let keys = (0..CUSTOMERS).map(|rank| GroupKey::new([customer_name(rank)])).collect();
     let mut trace = Replay { recording, fill_ticks: rules.longest_window_ticks(), rules, keys, ticks };
@@ -100,7 +105,7 @@ fn push_cost(recording: &Recording, ticks: Range<Tick>) -> anyhow::Result<Cost> 
         Options { protocols: vec![Protocol::Push], round_trip_ms: 1..=1, seed: 0, coordinators: 1, threads };
     let report = replay(&mut trace, &options, drop)?.reports.pop().context("the replay gave no report")?;
     ensure!(report.broken_promises.is_empty(), "push is no fair rival: {:?}", report.broken_promises);
-    Ok(Cost { messages: report.messages, bytes: report.wire_bytes })
+    Ok(report)
 }
 
 /// Some ticks of a recording. Before them comes an empty window, as it did for the real sites.
@@ -166,5 +171,26 @@ impl Trace for Replay<'_> {
     fn down(&self, tick: u64) -> Vec<u32> {
         let latest = self.recording.losses.iter().rfind(|(since, _)| *since <= self.real_tick(tick));
         latest.and_then(|(_, site)| u32::try_from((*site)?).ok()).into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn push_is_given_the_recorded_requests_and_finds_the_same_values() {
+        let ticks = Tick(1_000_000)..Tick(1_000_400);
+        let request = |customer, origin, status| Request { customer, origin, status };
+        let batch = [request(0, 0, 200), request(1, 1, 200), request(1, 2, 502), request(0, 3, 200)].repeat(10);
+        let mut recording = Recording::default();
+        recording.batches[3] = (ticks.start.0..ticks.end.0).map(|tick| (Tick(tick), batch.clone())).collect();
+
+        let changes = replay_push(&recording, ticks).unwrap().changes;
+        let values: Vec<_> = changes
+            .iter()
+            .filter_map(|it| Some((it.group.get("customer").unwrap_or(&it.rule).as_str(), it.value?)))
+            .collect();
+        assert_eq!(values, [("fleet-errors", 0.25), ("origin-concentration", 2.0), ("customer-1", 0.5)]);
     }
 }

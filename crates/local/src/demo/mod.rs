@@ -27,12 +27,12 @@ const REGIONS: [&str; 4] = ["america", "europe", "asia", "africa"];
 /// It is outside the failing region.
 const LOST_SITE: usize = 6;
 
-/// The first cuts are over by then.
-const SETTLING: Duration = Duration::from_secs(4);
 /// Two whole periods of the heartbeat, so that it makes no difference when they fall.
 const CALM: Duration = Duration::from_secs(18);
 /// Long enough to find the scene on the dashboard.
 const A_LOOK: Duration = Duration::from_secs(15);
+/// Long enough to read a few lines.
+const A_PAUSE: Duration = Duration::from_secs(5);
 
 /// Plays the demo, and tells its story on standard output. With `keep`, it then plays on until it is dropped.
 pub async fn run(binary: &Path, keep: bool) -> anyhow::Result<()> {
@@ -47,11 +47,13 @@ pub async fn run(binary: &Path, keep: bool) -> anyhow::Result<()> {
     let start = Reading::take(&cluster).await?;
     let requests = Requests::send(cluster.http(), &cluster.urls(Role::Site))?;
     let mut narrator = Narrator::new(&client, &requests, start);
-    let calm = calm(&cluster, &mut narrator).await?;
+    introduce(&cluster, &mut narrator).await?;
     incident(&mut cluster, &mut narrator, &requests, &client).await?;
-    let whole = Stretch { name: "The whole story", from: start, to: Reading::take(&cluster).await? };
+    let calm = calm(&cluster, &mut narrator).await?;
+    let whole = Stretch { name: "The whole story, from a cold start", from: start, to: calm.to };
 
-    println!("\nReplaying the same requests through push, where every site sends its sums every 1.5 s.");
+    println!("\nThe alternative is push: each site sends the sums that changed, as seldom as these rules allow.");
+    println!("Its cost comes from replaying the same requests, and safezone's was counted on the real links.");
     let recording = requests.stop_recording();
     tokio::task::spawn_blocking(move || comparison::print(&recording, &[calm, whole])).await??;
     if !keep {
@@ -60,8 +62,8 @@ pub async fn run(binary: &Path, keep: bool) -> anyhow::Result<()> {
     }
     println!("\nThe story repeats until you press Ctrl-C. The dashboard is at {dashboard}\n");
     loop {
-        narrator.wait(&cluster, CALM).await?;
         incident(&mut cluster, &mut narrator, &requests, &client).await?;
+        narrator.wait(&cluster, 3 * CALM).await?;
     }
 }
 
@@ -75,18 +77,21 @@ fn region_labels() -> FleetChange {
     FleetChange { label, ..FleetChange::default() }
 }
 
-async fn calm(cluster: &Cluster, narrator: &mut Narrator<'_>) -> anyhow::Result<Stretch> {
+async fn introduce(cluster: &Cluster, narrator: &mut Narrator<'_>) -> anyhow::Result<()> {
     narrator.say(&format!(
         "{} requests a second flow in, for {} customers. Each has an alert of its own, at 5% errors.",
         thousands(REQUESTS_PER_S as u64),
         thousands(CUSTOMERS as u64),
     ));
     narrator.until(cluster, None, State::Safe).await?;
-    narrator.wait(cluster, SETTLING).await?;
-    narrator.say("Each site checks its own safe zones, so its silence proves that all is well.");
+    narrator.wait(cluster, A_PAUSE).await
+}
+
+async fn calm(cluster: &Cluster, narrator: &mut Narrator<'_>) -> anyhow::Result<Stretch> {
+    narrator.say("All is calm. Each site checks its own safe zones, so its silence is the proof.");
     let from = Reading::take(cluster).await?;
     narrator.wait(cluster, CALM).await?;
-    Ok(Stretch { name: "While it was calm", from, to: Reading::take(cluster).await? })
+    Ok(Stretch { name: "The calm at the end", from, to: Reading::take(cluster).await? })
 }
 
 async fn incident(
@@ -100,13 +105,14 @@ async fn incident(
     narrator.until_pending(cluster).await?;
     let fired = narrator.until(cluster, Some(FAILING_CUSTOMER), State::Firing).await?;
     narrator.blame(&client.get::<Cut>(&format!("/v1/cuts/{}", fired.epoch)).await?);
-    narrator.wait(cluster, A_LOOK / 3).await?;
+    narrator.wait(cluster, A_PAUSE).await?;
 
     let lost = launch::site_name(LOST_SITE);
-    narrator.say(&format!("{lost} is killed. Once its lease is over, its silence proves nothing."));
+    narrator.say(&format!("{lost} is killed. It will be missed within 10 s."));
     requests.set_lost(Some(LOST_SITE));
     cluster[Node::Site(LOST_SITE)].kill();
     narrator.until(cluster, Some(FAILING_CUSTOMER), State::Uncertain).await?;
+    narrator.wait(cluster, A_PAUSE / 5).await?;
     narrator.say(&format!("No rule claims to be SAFE, and {FAILING_CUSTOMER} would still page on-call."));
     narrator.wait(cluster, A_LOOK).await?;
 

@@ -20,7 +20,7 @@ pub const REQUESTS_PER_S: usize = SITES * BATCH_REQUESTS * (1000 / TICK_MS as us
 const BATCH_REQUESTS: usize = 200;
 /// Customers' sizes follow Zipf's law, which gives the twelfth 1% of the requests.
 const FAILING_RANK: usize = 11;
-const USUAL_ERROR_RATIO: f64 = 0.003;
+const USUAL_ERROR_RATIO: f64 = 0.001;
 const FAILING_ERROR_RATIO: f64 = 0.9;
 /// As in the rules.
 const ORIGINS: [&str; 8] = ["amber", "birch", "cedar", "delta", "ember", "fjord", "grove", "heath"];

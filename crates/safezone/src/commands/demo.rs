@@ -2,7 +2,7 @@
 
 use crate::runtime;
 
-/// Play a failing customer and a lost site on real processes, in under two minutes
+/// Play a failing customer and a lost site on real processes, in about two minutes
 #[derive(clap::Args)]
 pub struct Args {
     /// Leave the fleet and its dashboard running afterwards, until Ctrl-C

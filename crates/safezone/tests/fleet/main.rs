@@ -7,6 +7,7 @@ mod changes;
 mod clocks;
 mod commands;
 mod dashboard;
+mod demo;
 mod failover;
 mod harness;
 mod history;
