@@ -25,7 +25,9 @@ function App() {
   const mark = (tab) => ((TABS[route.view] ?? "rules") === tab ? "page" : null);
 
   // A hidden tab's timers may stop, so its title never claims that all is well.
-  const trouble = problem ? "No contact" : headline(rules).trouble || (missing && `${count(missing, "site")} missing`);
+  const trouble = problem
+    ? "No contact"
+    : headline(rules).trouble || (missing && `${count(missing, "site")} missing`);
   document.title = trouble ? `${trouble} · safezone` : "safezone";
 
   return html`

@@ -126,7 +126,9 @@ function Detail({ rule, nowMs }) {
 function GroupCount({ counts: { firing, partial, pending } }) {
   const across = firing + partial;
   if (across + pending === 0) return html`<small>no group across</small>`;
-  const note = across ? `${firing ? "firing" : "across"}${pending ? `, ${plain(pending)} pending` : ""}` : "pending";
+  const note = across
+    ? `${firing ? "firing" : "across"}${pending ? `, ${plain(pending)} pending` : ""}`
+    : "pending";
   return html`<b>${count(across || pending, "group")}</b><small>${note}</small>`;
 }
 

@@ -21,9 +21,17 @@ export function lookOf(status, rule) {
   if (status.partial?.across) return "ACROSS";
   if (pendingSinceMs(status)) return "PENDING";
   if (status.status === "SAFE") return "SAFE";
-  const ordinary = Math.max(1, (rule?.site_count ?? 0) * ORDINARY_MISSING_SHARE);
-  const lacksOnlyAFew = status.reason_code === "missing_sites" && status.missing_sites.length <= ordinary;
+  const lacksOnlyAFew =
+    status.reason_code === "missing_sites" && status.missing_sites.length <= mayLack(rule);
   return status.partial && lacksOnlyAFew ? "CALM" : "UNCERTAIN";
+}
+
+const isSiteLabel = (name) => name.startsWith("site.");
+
+/** With groups of site labels, a few of the fleet's sites may be most of one group's. */
+function mayLack(rule) {
+  const isOverOneSet = rule && !rule.by.some(isSiteLabel);
+  return isOverOneSet ? Math.max(1, rule.site_count * ORDINARY_MISSING_SHARE) : 1;
 }
 
 /** A grouped rule is UNCERTAIN if one region is, and that must not hide another region that fires. */
@@ -48,7 +56,14 @@ export function judge(answer, inContact) {
       const known = inContact
         ? { look, reading: reading(rule, answer.now_unix_ms) }
         : { look: "UNKNOWN", current: null, groups: null, reading: null, was };
-      return { ...rule, limit, condition, isGrouped: rule.by.length > 0, ...known };
+      return {
+        ...rule,
+        limit,
+        condition,
+        isGrouped: rule.by.length > 0,
+        isKeyed: !rule.by.every(isSiteLabel),
+        ...known,
+      };
     });
 }
 

@@ -27,7 +27,8 @@ export function SiteView({ name, rules, inContact, leaseMs }) {
   }
   const ruleOf = (change) => rules.find((rule) => rule.name === change.rule);
   const subject = ({ rule, group }) => html`${rule}${group && html` · <${GroupName} group=${group} />`}`;
-  const chip = (rule) => html`<a class="chip ${rule.look}" href=${ruleLink(rule.name)}><${Shape} look=${rule.look} />${rule.name}</a>`;
+  const chip = (rule) =>
+    html`<a class="chip ${rule.look}" href=${ruleLink(rule.name)}><${Shape} look=${rule.look} />${rule.name}</a>`;
   return html`
     ${heading}
     <${Troubles} site=${site} />

@@ -9,11 +9,41 @@ const STOPPED_MS = 30_000;
 /** The worst first. A site is in the first that `holds`. Each has a mark, so that none depends on its colour. */
 export const STATES = [
   { name: "duplicate", words: "runs twice", mark: "2", look: "UNCERTAIN", holds: (site) => site.duplicate },
-  { name: "missing", words: "missing", mark: "✕", look: "UNCERTAIN", holds: (site) => !site.present && !site.maintenance },
-  { name: "stopped", words: "input stopped", mark: "0", look: "UNCERTAIN", holds: (site) => !site.maintenance && hasStopped(site) },
-  { name: "excluded", words: "away for maintenance", mark: "–", look: "NOTE", holds: (site) => !site.present },
-  { name: "maintenance", words: "in maintenance", mark: "–", look: "NOTE", holds: (site) => site.maintenance },
-  { name: "rejecting", words: "has rejected records", mark: "!", look: "NOTE", holds: (site) => rejected(site) > 0 },
+  {
+    name: "missing",
+    words: "missing",
+    mark: "✕",
+    look: "UNCERTAIN",
+    holds: (site) => !site.present && !site.maintenance,
+  },
+  {
+    name: "stopped",
+    words: "input stopped",
+    mark: "0",
+    look: "UNCERTAIN",
+    holds: (site) => !site.maintenance && hasStopped(site),
+  },
+  {
+    name: "excluded",
+    words: "away for maintenance",
+    mark: "–",
+    look: "NOTE",
+    holds: (site) => !site.present,
+  },
+  {
+    name: "maintenance",
+    words: "in maintenance",
+    mark: "–",
+    look: "NOTE",
+    holds: (site) => site.maintenance,
+  },
+  {
+    name: "rejecting",
+    words: "has rejected records",
+    mark: "!",
+    look: "NOTE",
+    holds: (site) => rejected(site) > 0,
+  },
   { name: "relayed", words: "relayed", mark: "↷", look: "NOTE", holds: (site) => site.via },
   { name: "present", words: "present", mark: "", look: "SAFE", holds: () => true },
 ];
@@ -26,7 +56,8 @@ const rejected = ({ input }) => (input ? input.rejected + input.late : 0);
 
 export const Square = ({ state }) => html`<i class="square ${state.name}">${state.mark}</i>`;
 
-export const leaveOf = ({ until_unix_ms, reason }) => `until ${moment(until_unix_ms)}${reason && `: ${reason}`}`;
+export const leaveOf = ({ until_unix_ms, reason }) =>
+  `until ${moment(until_unix_ms)}${reason && `: ${reason}`}`;
 
 /** Everything about a site that is worth a look, even if its state is a worse one. */
 export function remarks(site) {

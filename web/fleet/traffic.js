@@ -8,11 +8,12 @@ import { Absent, Card } from "../parts.js";
 /** Raw shipping is thousands of times the others, so its bar is broken off at this multiple of them. */
 const SCALE_MAX = 1.5;
 
-export function Traffic() {
+export function Traffic({ hasKeys }) {
   const { data, problem } = usePoll("traffic", 2000);
   return html`
     <${Card} title="Traffic">
       ${data && !problem ? html`<${Comparison} traffic=${data} />` : html`<${Absent} problem=${problem} />`}
+      ${hasKeys && html`<p class="note">Pushing would send sums for every group, so with groups, compare the bytes: <code>safezone backtest --compare</code>.</p>`}
     <//>
   `;
 }

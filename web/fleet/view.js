@@ -13,7 +13,7 @@ const ROWS_MAX = 12;
 const SMALL_FLEET = 100;
 const NAMED_REFUSALS = 10;
 
-export function FleetView({ leaseMs, inContact }) {
+export function FleetView({ rules, leaseMs, inContact }) {
   const [query, setQuery] = useState("");
   const { data, problem } = usePoll("sites", 1000);
   if (!inContact || problem || !data) {
@@ -35,7 +35,7 @@ export function FleetView({ leaseMs, inContact }) {
     <${Squares} sites=${sites} onPick=${setQuery} />
     <div class="columns wide-first">
       <${SiteTable} sites=${sites} query=${query} onQuery=${setQuery} />
-      <${Traffic} />
+      <${Traffic} hasKeys=${rules.some((rule) => rule.isKeyed)} />
     </div>
   `;
 }
@@ -79,7 +79,10 @@ function Squares({ sites, onPick }) {
   `;
   const key = (state) => {
     const tally = sites.filter((site) => site.state === state).length;
-    return tally > 0 && html`<span onClick=${() => onPick(state.words)}><${Square} state=${state} />${state.words}: ${plain(tally)}</span>`;
+    return (
+      tally > 0 &&
+      html`<span onClick=${() => onPick(state.words)}><${Square} state=${state} />${state.words}: ${plain(tally)}</span>`
+    );
   };
   return html`
     <div class="card" aria-hidden="true">
@@ -94,7 +97,9 @@ function SiteTable({ sites, query, onQuery }) {
     .filter((site) => matches([site.name, site.state.words, ...Object.values(site.labels)].join(" "), query))
     .sort((a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state));
   // No site that is in trouble or in maintenance is left out, however many there are.
-  const shown = found.filter((site, i) => i < ROWS_MAX || site.state.look === "UNCERTAIN" || site.maintenance);
+  const shown = found.filter(
+    (site, i) => i < ROWS_MAX || site.state.look === "UNCERTAIN" || site.maintenance,
+  );
   return html`
     <${Card} title="Sites" tools=${html`<${Search} label="Name, label or state" text=${query} onText=${onQuery} />`}>
       <table class="sites">

@@ -25,7 +25,8 @@ export function CutCard({ rule, status, epoch }) {
 function Causes({ cut: { categories, regions, movers, moved_since_tick: since, tick }, rule }) {
   // Only to put each site's region beside it, so the rest is shown without waiting.
   const sites = useAnswer(movers.length > 0 ? "sites" : null).data?.sites ?? [];
-  if (categories.length + movers.length === 0) return html`<p class="empty">No site is named at this cut.</p>`;
+  if (categories.length + movers.length === 0)
+    return html`<p class="empty">No site is named at this cut.</p>`;
   const site = ({ site: name }) =>
     html`<a href=${siteLink(name)}>${name}</a> <small>${sites.find((it) => it.name === name)?.labels.region}</small>`;
   const span =
@@ -42,7 +43,8 @@ function Causes({ cut: { categories, regions, movers, moved_since_tick: since, t
   `;
 }
 
-const Bar = ({ share, kind }) => html`<span><i class="bar ${kind}" style=${{ width: `${100 * share}%` }}></i></span>`;
+const Bar = ({ share, kind }) =>
+  html`<span><i class="bar ${kind}" style=${{ width: `${100 * share}%` }}></i></span>`;
 
 const Headings = ({ first, third, fourth }) =>
   html`<p class="headings"><span>${first}</span><span></span><span>${third}</span><span>${fourth}</span></p>`;

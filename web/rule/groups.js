@@ -46,9 +46,11 @@ function List({ rule, query, named, nowMs }) {
   if (!data || problem) return html`<${Absent} problem=${problem} />`;
   const { groups, total } = data;
   const isListed = named && groups.some(({ group }) => rule.by.every((name) => group[name] === named[name]));
-  const row = (status) => html`<${Row} key=${groupQuery(status.group)} rule=${rule} status=${status} nowMs=${nowMs} />`;
+  const row = (status) =>
+    html`<${Row} key=${groupQuery(status.group)} rule=${rule} status=${status} nowMs=${nowMs} />`;
   return html`
     <ol class="groups">${groups.map(row)}</ol>
+    ${groups.some((status) => valueAt(status) !== null) && html`<p class="note">Each value is that of the group's last change.</p>`}
     ${total === 0 && !named && html`<p class="empty">No such group needs attention. Type a whole name to look up any other.</p>`}
     ${
       total > groups.length &&

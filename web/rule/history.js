@@ -10,7 +10,8 @@ const ROWS_MAX = 100;
 
 export function History({ rule, answer: { data: changes, problem }, chosen, namesGroups }) {
   const subject = (change) =>
-    namesGroups && (change.group ? html`<${GroupName} group=${change.group} />` : !change.reason && "the rule");
+    namesGroups &&
+    (change.group ? html`<${GroupName} group=${change.group} />` : !change.reason && "the rule");
   return html`
     <${Card} title="History">
       ${

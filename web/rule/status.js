@@ -30,7 +30,7 @@ export function Notices({ status, look, rule, nowMs }) {
       sinceMs &&
       html`
       <${Notice} look="PENDING" title="Across the limit since ${moment(sinceMs)}">
-        <p>It fires once that has lasted ${duration(rule.for_ms)}. Nobody has been paged.</p>
+        <p>It fires once that has lasted ${duration(rule.for_ms)}.</p>
         <${Wait} sinceMs=${sinceMs} rule=${rule} nowMs=${nowMs} />
       <//>
     `
@@ -76,6 +76,7 @@ export function Since({ status, was, changes, nowMs }) {
 }
 
 export function Evidence({ status, rule, nowMs, leaseMs }) {
-  const how = status && rule.mode === "pushing" ? "sites send their sums" : `the lease is ${duration(leaseMs)}`;
+  const how =
+    status && rule.mode === "pushing" ? "sites send their sums" : `the lease is ${duration(leaseMs)}`;
   return html`<${Fact} name="Age of the evidence" note=${how}>${status ? duration(evidenceAgeMs(status, nowMs)) : "—"}<//>`;
 }

@@ -182,7 +182,8 @@ mod tests {
     fn push_is_given_the_recorded_requests_and_finds_the_same_values() {
         let ticks = Tick(1_000_000)..Tick(1_000_400);
         let request = |customer, origin, status| Request { customer, origin, status };
-        let batch = [request(0, 0, 200), request(1, 1, 200), request(1, 2, 502), request(0, 3, 200)].repeat(10);
+        let batch =
+            [request(0, 0, 200), request(1, 1, 200), request(1, 2, 502), request(0, 3, 200)].repeat(10);
         let mut recording = Recording::default();
         recording.batches[3] = (ticks.start.0..ticks.end.0).map(|tick| (Tick(tick), batch.clone())).collect();
 

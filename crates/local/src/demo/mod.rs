@@ -52,8 +52,12 @@ pub async fn run(binary: &Path, keep: bool) -> anyhow::Result<()> {
     let calm = calm(&cluster, &mut narrator).await?;
     let whole = Stretch { name: "The whole story, from a cold start", from: start, to: calm.to };
 
-    println!("\nThe alternative is push: each site sends the sums that changed, as seldom as these rules allow.");
-    println!("Its cost comes from replaying the same requests, and safezone's was counted on the real links.");
+    println!(
+        "\nThe alternative is push: each site sends the sums that changed, as seldom as these rules allow."
+    );
+    println!(
+        "Its cost comes from replaying the same requests, and safezone's was counted on the real links."
+    );
     let recording = requests.stop_recording();
     tokio::task::spawn_blocking(move || comparison::print(&recording, &[calm, whole])).await??;
     if !keep {
@@ -123,5 +127,6 @@ async fn incident(
 
     narrator.say(&format!("{FAILING_CUSTOMER} is mended. Its errors take up to 30 s to leave the window."));
     requests.set_failing(false);
-    narrator.until(cluster, Some(FAILING_CUSTOMER), State::Safe).await.map(drop)
+    narrator.until(cluster, Some(FAILING_CUSTOMER), State::Safe).await?;
+    narrator.until(cluster, None, State::Safe).await.map(drop)
 }

@@ -85,7 +85,9 @@ impl<'a> Narrator<'a> {
         let group = timeout(PATIENCE, ask).await.context("no customer crossed the limit")??;
         if group.pending_since_tick.is_some() {
             let (badge, name) = (style("PENDING").magenta(), name(&group.rule, &group.group));
-            self.say(&format!("  {badge:<9} {name:<32} across the limit, and waiting to see whether that lasts"));
+            self.say(&format!(
+                "  {badge:<9} {name:<32} across the limit, and waiting to see whether that lasts"
+            ));
         }
         Ok(())
     }
