@@ -16,6 +16,7 @@ that each names. [docs/](../docs) says how things are now.
 |---|---|
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
+| [groups](site-groups.md), [checkpoints](site-checkpoints.md) | Sums for keys that nobody declared, long windows, and a quick start |
 | [bad input](bad-input.md), [tail](tail.md) | Records that are flawed, late, refused or sent twice |
 | [costs](site-costs.md) | Processor, memory and disk |
 

@@ -26,5 +26,9 @@ Each target's last run: ten minutes on one core of a busy machine. **None failed
 When the language gained totals, windows, strings and groups, its two targets began to check default zones against the exact finding too. They
 then ran for 150 s each at 9318b46, with no failure: 0.8 million inputs for `expression`, and 0.6 million for `config`.
 
+After string fields and checkpoints, two minutes each at 4a074f8, again with no failure: `checkpoint` 1.2 million inputs and
+5788 edges, `log` 7.8 million, `arrow` 5.9, `otlp` 7.7 and `json` 2.9. The checkpoint's target edits a valid file and mends its
+checksum, and whatever is accepted must then slide and seal as a window.
+
 What they do not reach: inputs over 4 KiB, a site's recovery across several segments and its other files, and what the
 state machines do with a message that decodes but makes no sense.

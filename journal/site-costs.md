@@ -44,3 +44,13 @@ About 11 MiB of each is the program's own pages, which sites on one machine shar
 cost their size, up to twice `--max-body-size`.
 
 **A fill or an audit** of one rule over 90 million records with 12 fields took 1.5 s.
+
+**Over 100 MiB in a fleet, and 20 alone.** In `bench kestrel --sites 16 --rate 150000` the largest site peaked at 110.5 MiB.
+The sites there are uneven, and each gets one batch a tick, so the largest gets bodies of many megabytes. Its memory was
+anonymous (75 MiB of it resident, against 2 for a small site), though it had one request at a time. Bodies above the 8 MiB of spare
+buffers went back to glibc, which raises its threshold for `mmap` to the size of what is freed, up to 32 MiB, and then keeps such
+blocks in each thread's arena. A body over 1 MiB now gets a buffer of 32 MiB, which is always mapped on its own and costs only
+the pages that are written, and one is kept for the next. The same run peaks at 45.2 MiB: the program, one body, and its columns.
+
+Parsing NDJSON as it arrives would save that one body too. I did not build it: a body is read again if the rules change under
+it, and without the body that would be a 503 for the shipper.

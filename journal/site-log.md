@@ -22,6 +22,8 @@ After dropping the files from the guest's cache it was 268 ms, but the host may 
 size decides. So every checksum is still checked at each start. I did not build separate checkpoint files, which would need
 their own checks and removal, and would have let damage in the records go unread.
 
+That was the wrong call, and [checkpoints](site-checkpoints.md) have replaced the logged panes.
+
 **Append, with no preallocation.** I expected overwriting zeroed files to make fsync cheaper when many sites share a disk.
 With 200 processes each syncing 400 bytes ten times a second, two runs each:
 

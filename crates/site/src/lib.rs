@@ -7,7 +7,8 @@
 //!   It alone writes to the disk, but for a `checkpoint` now and then.
 //! - `uplink` seals each tick and runs the protocol.
 //!
-//! They meet in the [`sequencer`], which holds the [`window`]. Those two have no I/O, and the simulator drives them too.
+//! They meet in the [`sequencer`], which holds the [`window`]. Those two have no I/O, and the simulator drives
+//! them too.
 
 #![cfg_attr(fuzzing, allow(missing_docs))]
 

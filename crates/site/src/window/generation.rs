@@ -85,7 +85,7 @@ impl Generation {
         rule.windows.chunk_by(|a, b| a == b).map(part).collect::<Option<_>>().map(Lookup)
     }
 
-    /// Adds this generation's part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads.
+    /// Adds its part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads.
     pub fn add_to(&self, Lookup(parts): &Lookup, sums: &mut [i128]) -> Option<Span> {
         let mut sums = sums.iter_mut();
         for Part { track, total, indexes } in parts {

@@ -108,7 +108,7 @@ impl Track {
         panes
     }
 
-    /// Fills an empty track with what was saved at this tick and position. `None` if that is out of order or has other sums.
+    /// Fills an empty track with what was saved at this tick and position. `None` if that does not fit.
     pub fn restore(&mut self, panes: &[SavedPane], tick: Tick, position: u64) -> Option<()> {
         let newest = round_up(tick, self.step_ticks);
         let in_order = panes.is_sorted_by(|a, b| a.until <= b.until && a.first < b.first);

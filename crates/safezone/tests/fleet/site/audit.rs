@@ -24,6 +24,29 @@ async fn firing(cluster: &Cluster, value: f64) -> Value {
 }
 
 #[tokio::test]
+async fn a_groups_alert_matches_that_groups_records_at_every_site() {
+    let config =
+        CONFIG.replace("[fields]", "[fields]\ncustomer = { type = 'string' }") + "by = ['customer']\n";
+    let cluster = Cluster::start(Spec::new(BINARY, &config, 2)).await.unwrap();
+    for (site, x) in [(0, 2), (1, 40)] {
+        let body = format!("{{\"x\": {x}, \"customer\": \"acme\"}}\n{{\"x\": 1, \"customer\": \"calm\"}}\n");
+        answer(cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(site)))).body(body)).await;
+    }
+    let probe = async || {
+        let group = cluster.get(COORDINATOR, "/v1/rules/r/groups").await?["groups"].get(0)?.clone();
+        let rule = cluster.get(COORDINATOR, "/v1/rules/r").await?;
+        (group["status"] == "FIRING" && rule["status"] == "FIRING").then_some((group, rule))
+    };
+    let (group, rule) = wait_until("the group fires", PATIENCE, probe).await.unwrap();
+
+    let (code, report) = audit(&cluster, &group["epoch"]);
+    assert_eq!((code, &report["recomputed_value"]), (0, &21.0.into()), "{report}");
+    assert_eq!(report["group"]["customer"], "acme");
+    let (code, report) = audit(&cluster, &rule["epoch"]);
+    assert_eq!((code, &report["recomputed_value"]), (0, &Value::Null), "{report}");
+}
+
+#[tokio::test]
 async fn an_alert_matches_the_logs_after_its_rule_has_changed_unless_a_log_is_damaged_or_away() {
     let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, 2)).await.unwrap();
     let other = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(1))));

@@ -1,7 +1,7 @@
 //! The windows of keyed rules.
 //!
 //! Each has a [`Table`] of the groups that it watches, up to `max_groups`. A table outlives a change of rules if a
-//! new rule has its [`Shape`]. Otherwise a new one begins, and the log supplies its older part.
+//! new rule has its [`Shape`], or only wider bounds. Otherwise a new one begins, and the log supplies its older part.
 
 mod queue;
 mod table;
@@ -89,9 +89,15 @@ impl Tables {
             let is_filling = |entry: &Entry| {
                 from.is_some_and(|from| entry.gaps.within(rule, from) == Some(&Caveat::Filling))
             };
-            let kept = self.entries.iter().position(|entry| entry.table.shape == shape && !is_filling(entry));
-            next.entries.push(match kept {
-                Some(kept) => Entry { source, ..self.entries.swap_remove(kept) },
+            let can_serve = |entry: &Entry| {
+                entry.table.can_become(&shape, from.unwrap_or_default()) && !is_filling(entry)
+            };
+            next.entries.push(match self.entries.iter().position(can_serve) {
+                Some(kept) => {
+                    let mut entry = Entry { source, ..self.entries.swap_remove(kept) };
+                    entry.table.shape = shape;
+                    entry
+                }
                 None => {
                     let mut gaps = Gaps::default();
                     from.into_iter().for_each(|from| gaps.note(Caveat::Filling, from - 1));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use safezone_protocol::{GroupSlots, GroupSums, Tick};
-use safezone_rules::GroupKey;
+use safezone_rules::{GroupKey, KeyLimits};
 use serde::{Deserialize, Serialize};
 
 use super::Shape;
@@ -103,6 +103,16 @@ impl Table {
                 row.iter().enumerate().for_each(|(sum, &value)| self.add_sum(slot, sum, value.into()));
             }
         }
+    }
+
+    /// Whether it holds at `tick` just what a table of this shape would. Wider bounds change nothing unless it has
+    /// dropped records, and then the log can supply those.
+    pub fn can_become(&self, shape: &Shape, tick: Tick) -> bool {
+        let KeyLimits { max_groups, max_key_bytes, .. } = self.shape.limits;
+        let is_wider = shape.limits.max_groups >= max_groups && shape.limits.max_key_bytes >= max_key_bytes;
+        let with_our_bounds =
+            Shape { limits: KeyLimits { max_groups, max_key_bytes, ..shape.limits }, ..shape.clone() };
+        *shape == self.shape || with_our_bounds == self.shape && is_wider && !self.is_overflowing(tick)
     }
 
     /// Whether the window at `tick` holds records that were dropped.

@@ -89,3 +89,16 @@ fn a_rule_that_fires_below_a_count_remembers_a_silent_key_for_the_stated_time() 
         assert_eq!(site.seal().groups[0].1.get(&key), sums, "after {ticks} ticks");
     }
 }
+
+#[test]
+fn a_higher_bound_keeps_a_table_that_is_whole_and_fills_again_one_that_has_overflowed() {
+    for (keys, caveats) in [(&["a"][..], vec![]), (&["a", "b"], vec![(0, Caveat::Filling)])] {
+        let mut site = Site::new(rules(&[("mean(x)", 60, "by = ['key']\nmax_groups = 1")]));
+        keys.iter().for_each(|key| site.take(key, 1));
+        site.seal();
+        site.window.install(rules(&[("mean(x)", 60, "by = ['key']\nmax_groups = 2")]), site.tick);
+        assert_eq!(site.seal().caveats, caveats);
+        site.fill();
+        assert_eq!(at_next_beat(&mut site), watching(keys, false));
+    }
+}
