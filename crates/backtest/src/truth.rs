@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use safezone_checker::oracle::{Ack, Key, Ledger, Oracle, Rows};
-use safezone_checker::promises::{self, Applied, Channel, Fault, FaultKind, Record, Sighting, Verdict};
+use safezone_checker::promises::{self, Applied, Channel, FaultKind, FaultSpan, Record, Sighting, Verdict};
 use safezone_coordinator::json::{Partial, RuleStatus};
 use safezone_protocol::{LogId, TICK_MS, Tick};
 
@@ -153,15 +153,15 @@ impl Truth {
 }
 
 /// What a site sends in the tick before it goes down may be lost, so its outage counts from that tick's start.
-fn outages(down: &[Vec<u32>]) -> Vec<Fault> {
-    let (mut faults, mut open) = (Vec::<Fault>::new(), BTreeMap::<u32, usize>::new());
+fn outages(down: &[Vec<u32>]) -> Vec<FaultSpan> {
+    let (mut faults, mut open) = (Vec::<FaultSpan>::new(), BTreeMap::<u32, usize>::new());
     for (tick, sites) in (0..).map(Tick).zip(down) {
         open.extract_if(.., |site, _| !sites.contains(site))
             .for_each(|(_, fault)| faults[fault].until_ms = tick.end_ms());
         for &site in sites {
             open.entry(site).or_insert_with(|| {
                 let kind = FaultKind::Unreachable(site as usize);
-                faults.push(Fault { from_ms: tick.0 * TICK_MS, until_ms: u64::MAX, kind });
+                faults.push(FaultSpan { from_ms: tick.0 * TICK_MS, until_ms: u64::MAX, kind });
                 faults.len() - 1
             });
         }

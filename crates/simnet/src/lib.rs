@@ -48,7 +48,7 @@ pub struct Paths {
 /// A machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Node {
-    /// A site's machine. Twins come after the fleet's own.
+    /// A site's machine. Duplicates come after the fleet's own.
     Site(usize),
     /// A coordinator's machine.
     Coordinator(usize),

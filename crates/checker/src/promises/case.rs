@@ -6,7 +6,7 @@ use safezone_coordinator::json::RuleStatus;
 use safezone_protocol::{Epoch, TICK_MS, Tick};
 
 use super::scope::Scope;
-use super::{DEADLINE_MS, DEADLINE_TICKS, Fault, FaultKind, Promise, Record, Sighting, Verdict};
+use super::{DEADLINE_MS, DEADLINE_TICKS, FaultKind, FaultSpan, Promise, Record, Sighting, Verdict};
 use crate::oracle::Oracle;
 
 /// One rule of one configuration, over one scope.
@@ -15,7 +15,7 @@ pub struct Case<'a> {
     pub oracle: &'a Oracle<'a>,
     pub scope: Scope,
     /// The faults that concern the scope, with what follows from them.
-    pub faults: Vec<Fault>,
+    pub faults: Vec<FaultSpan>,
     /// The index of its configuration.
     config: usize,
     /// Whether the configuration before this one had the same rule.
@@ -43,7 +43,7 @@ impl Alert<'_> {
 impl<'a> Case<'a> {
     pub fn new(
         record: &'a Record,
-        faults: &[Fault],
+        faults: &[FaultSpan],
         config: usize,
         oracle: &'a Oracle<'a>,
         scope: Scope,

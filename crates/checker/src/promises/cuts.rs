@@ -115,15 +115,15 @@ fn gaps_at_site(
     tick: Tick,
 ) -> Result<Vec<Gap>, Failure> {
     let (record, is_whole) = (case.record, seen.status.status != State::Uncertain);
-    let has_twin = record.faults.iter().any(|fault| fault.kind == FaultKind::Twin(site));
-    // A twin passes for the site itself, on a new disk, until both have been heard.
+    let has_duplicate = record.faults.iter().any(|fault| fault.kind == FaultKind::Duplicate(site));
+    // A duplicate passes for the site itself, on a new disk, until both have been heard.
     let muffles = |kind: &FaultKind| {
         [FaultKind::Impaired(site), FaultKind::Moving(site), FaultKind::OutsideModel].contains(kind)
     };
     let since_ms = tick.end_ms() - DEADLINE_MS;
     let is_unheard =
         || record.faults.iter().any(|fault| muffles(&fault.kind) && fault.touches(since_ms, seen.at_ms));
-    if has_twin && inputs.last.is_none() && (!is_whole || is_unheard()) {
+    if has_duplicate && inputs.last.is_none() && (!is_whole || is_unheard()) {
         return Ok(vec![Gap::whole(site)]);
     }
     let given = |losses: Vec<(Gap, bool)>| {

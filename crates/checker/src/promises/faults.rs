@@ -3,18 +3,18 @@
 use std::collections::BTreeSet;
 
 use super::leases::SLACK_MS;
-use super::{DEADLINE_MS, Fault, FaultKind, Record};
+use super::{DEADLINE_MS, FaultKind, FaultSpan, Record};
 
 /// The record's faults, and the spans in which its lost coordinators take the run outside the model.
-pub fn with_consequences(record: &Record) -> Vec<Fault> {
-    let coordinator = |fault: &Fault| match fault.kind {
+pub fn with_consequences(record: &Record) -> Vec<FaultSpan> {
+    let coordinator = |fault: &FaultSpan| match fault.kind {
         FaultKind::CoordinatorLost(coordinator) => Some((coordinator, fault.clone())),
         _ => None,
     };
-    let losses: Vec<(usize, Fault)> = record.faults.iter().filter_map(coordinator).collect();
+    let losses: Vec<(usize, FaultSpan)> = record.faults.iter().filter_map(coordinator).collect();
     let mut faults = record.faults.clone();
     let mut outside =
-        |from_ms, until_ms| faults.push(Fault { from_ms, until_ms, kind: FaultKind::OutsideModel });
+        |from_ms, until_ms| faults.push(FaultSpan { from_ms, until_ms, kind: FaultKind::OutsideModel });
     let mut onsets_ms: Vec<u64> = losses.iter().map(|(_, fault)| fault.from_ms).collect();
     onsets_ms.sort_unstable();
     onsets_ms
@@ -45,7 +45,7 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn at(faults: &[Fault], lease_ms: u64, at_ms: u64) -> Self {
+    pub fn at(faults: &[FaultSpan], lease_ms: u64, at_ms: u64) -> Self {
         let from_ms = at_ms.saturating_sub(DEADLINE_MS);
         let recent = || faults.iter().filter(|fault| fault.touches(from_ms, at_ms));
         let mut health = Self::default();

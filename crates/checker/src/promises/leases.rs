@@ -2,7 +2,7 @@
 
 use safezone_coordinator::json::State;
 
-use super::{Case, Channel, Fault, FaultKind, Promise, Verdict};
+use super::{Case, Channel, FaultKind, FaultSpan, Promise, Verdict};
 
 /// A site's last message may be on the wire for 100 ms, and clocks may differ by as much.
 pub const SLACK_MS: u64 = 200;
@@ -32,7 +32,7 @@ pub fn check(case: &Case, verdict: &mut Verdict) {
 }
 
 /// The site whose input a fault keeps from the coordinators, and until when.
-fn missing_until(case: &Case, fault: &Fault) -> Option<(usize, u64)> {
+fn missing_until(case: &Case, fault: &FaultSpan) -> Option<(usize, u64)> {
     match &fault.kind {
         FaultKind::Unreachable(site) => Some((*site, fault.until_ms)),
         FaultKind::InputLost { site, ticks, noticeable: true } => {

@@ -24,7 +24,7 @@ use self::case::{Alert, Case};
 use self::cuts::Evidence;
 use self::groups::Groups;
 pub use self::leases::SLACK_MS;
-pub use self::record::{Applied, Channel, Fault, FaultKind, Maintenance, Record, Sighting};
+pub use self::record::{Applied, Channel, FaultKind, FaultSpan, Maintenance, Record, Sighting};
 use self::scope::Scope;
 use self::timeline::Stretch;
 use self::timing::Held;
@@ -144,7 +144,7 @@ fn judge(record: &Record, evidence: &Evidence) -> Verdict {
 
 fn judge_rule(
     record: &Record,
-    faults: &[Fault],
+    faults: &[FaultSpan],
     config: usize,
     oracle: &Oracle,
     evidence: &Evidence,

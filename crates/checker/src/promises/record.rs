@@ -29,7 +29,7 @@ pub struct Record {
     /// The cut behind each epoch that was seen and has one.
     pub cuts: Vec<Cut>,
     /// What was done to the system.
-    pub faults: Vec<Fault>,
+    pub faults: Vec<FaultSpan>,
     /// Each site's labels, which stay the same throughout. A site beyond the end has none.
     pub labels: Vec<BTreeMap<String, String>>,
     /// The leave that sites were given to be away.
@@ -109,7 +109,7 @@ pub enum Channel {
 
 /// A span of time in which something was wrong.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Fault {
+pub struct FaultSpan {
     /// When it began.
     pub from_ms: u64,
     /// When it was undone, and any process that it ended was serving again. `u64::MAX` if never.
@@ -126,7 +126,7 @@ pub enum FaultKind {
     /// This site may or may not count as missing, as with a slow disk or a bad clock.
     Impaired(usize),
     /// A second process, with no input, uses this site's name. A partial finding may rest on either.
-    Twin(usize),
+    Duplicate(usize),
     /// This site is filling new rules' windows from its log. That excuses nothing for the other rules.
     Filling(usize),
     /// A site came back without some of its log. The fault lasts until that input has left the window.
@@ -155,7 +155,7 @@ impl FaultKind {
         match *self {
             Self::Unreachable(site)
             | Self::Impaired(site)
-            | Self::Twin(site)
+            | Self::Duplicate(site)
             | Self::Filling(site)
             | Self::InputLost { site, .. }
             | Self::NotInFleet(site)
@@ -165,7 +165,7 @@ impl FaultKind {
     }
 }
 
-impl Fault {
+impl FaultSpan {
     /// Whether it was in force at some instant of a span.
     pub(super) fn touches(&self, from_ms: u64, until_ms: u64) -> bool {
         self.from_ms <= until_ms && from_ms < self.until_ms

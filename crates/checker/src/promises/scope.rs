@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use safezone_rules::{GroupBy, Rule};
 
 use super::leases::SLACK_MS;
-use super::{DEADLINE_MS, Fault, FaultKind, Maintenance, Record};
+use super::{DEADLINE_MS, FaultKind, FaultSpan, Maintenance, Record};
 
 /// The sites of a rule, or of its groups that have the same site labels.
 #[derive(Clone, Debug)]
@@ -44,8 +44,8 @@ impl Scope {
     }
 
     /// The faults that concern these sites, and what maintenance makes of those.
-    pub fn faults(&self, faults: &[Fault], maintenance: &[Maintenance], lease_ms: u64) -> Vec<Fault> {
-        let concerns = |fault: &&Fault| fault.kind.site().is_none_or(|site| !self.others.contains(&site));
+    pub fn faults(&self, faults: &[FaultSpan], maintenance: &[Maintenance], lease_ms: u64) -> Vec<FaultSpan> {
+        let concerns = |fault: &&FaultSpan| fault.kind.site().is_none_or(|site| !self.others.contains(&site));
         let own = || faults.iter().filter(concerns);
         let leaves = maintenance.iter().filter(|leave| !self.others.contains(&leave.site));
         let absences = leaves.flat_map(|leave| own().flat_map(move |fault| absence(leave, fault, lease_ms)));
@@ -64,7 +64,7 @@ fn values_of(rule: &Rule, labels: &BTreeMap<String, String>) -> Option<Vec<Strin
 
 /// While it has leave and cannot be reached, a site is as good as out of the fleet. While it has leave and
 /// something else is wrong with it, it may or may not count.
-fn absence(leave: &Maintenance, fault: &Fault, lease_ms: u64) -> Vec<Fault> {
+fn absence(leave: &Maintenance, fault: &FaultSpan, lease_ms: u64) -> Vec<FaultSpan> {
     let Maintenance { site, asked_ms, stored_ms, until_ms } = *leave;
     if fault.kind.site() != Some(site) && fault.kind != FaultKind::OutsideModel {
         return Vec::new();
@@ -82,5 +82,5 @@ fn absence(leave: &Maintenance, fault: &Fault, lease_ms: u64) -> Vec<Fault> {
         vec![(may, FaultKind::Moving(site))]
     };
     let lasting = spans.into_iter().filter(|(span, _)| !span.is_empty());
-    lasting.map(|(span, kind)| Fault { from_ms: span.start, until_ms: span.end, kind }).collect()
+    lasting.map(|(span, kind)| FaultSpan { from_ms: span.start, until_ms: span.end, kind }).collect()
 }

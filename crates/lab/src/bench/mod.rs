@@ -5,8 +5,8 @@
 
 pub(crate) mod clients;
 mod cost;
+mod fault;
 mod forecast;
-mod harm;
 pub mod leader;
 pub(crate) mod meter;
 mod prometheus;
@@ -21,8 +21,8 @@ mod trial;
 use std::sync::Arc;
 
 pub use self::cost::Cost;
+pub use self::fault::{ActiveFault, Fault, Signal};
 pub use self::forecast::{Crossing, crossings};
-pub use self::harm::{Blow, Harm, Wound};
 use self::prometheus::Prometheus;
 pub use self::prometheus::{Comparison, Observed, Side};
 pub use self::report::{Evidence, Intake, Report, Stretch};
@@ -69,9 +69,9 @@ pub async fn run(mut plan: Plan) -> anyhow::Result<Evidence> {
     let play = async {
         for step in steps {
             trial.run_until(start_ms + step.from_ms).await?;
-            let wound = trial.hurt(step.harm).await?;
+            let active = trial.inject(step.fault).await?;
             trial.run_until(start_ms + step.until_ms).await?;
-            trial.mend(wound).await?;
+            trial.heal(active).await?;
         }
         trial.run_until(end_ms).await
     };

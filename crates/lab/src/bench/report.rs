@@ -52,7 +52,7 @@ pub struct Evidence {
     /// What the nodes spent.
     pub readings: Vec<Reading>,
     /// When each fault began, and what it was.
-    pub harms: Vec<(u64, String)>,
+    pub injected: Vec<(u64, String)>,
     /// Named stretches to give figures for, besides the whole and the steadiest.
     pub stretches: Vec<(String, Range<u64>)>,
     /// What Prometheus did, if it ran.
@@ -114,7 +114,7 @@ pub struct Stretch {
 impl Evidence {
     /// Checks the promises, and works out the figures.
     pub fn judge(self) -> Report {
-        let Self { record, mut intake, readings, harms, mut stretches, prometheus } = self;
+        let Self { record, mut intake, readings, injected, mut stretches, prometheus } = self;
         let verdict = promises::check(&record);
         let mut delays_ms = verdict.alert_delays_ms.clone();
         delays_ms.sort_unstable();
@@ -143,7 +143,7 @@ impl Evidence {
             ack_p50_ms: ack_ms(50),
             ack_p99_ms: ack_ms(99),
             retries: intake.retries,
-            faults: harms,
+            faults: injected,
             uncertain: timeline::uncertain_spells(&record, &changes),
             comparison: prometheus.map(|rival| Comparison::new(&record, &changes, &costs, rival)),
             changes,

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use safezone_protocol::TICK_MS;
 
-use super::harm::{Blow, Harm};
+use super::fault::{Fault, Signal};
 use super::{Plan, crossings};
 use crate::cluster::Spec;
 
@@ -36,7 +36,7 @@ pub enum Faults {
 pub struct Step {
     pub from_ms: u64,
     pub until_ms: u64,
-    pub harm: Harm,
+    pub fault: Fault,
 }
 
 /// The kinds take turns. Each fault waits for a crossing of the first rule, if one is near.
@@ -50,19 +50,19 @@ pub fn schedule(plan: &Plan) -> Vec<Step> {
     let alerts_ms: Vec<u64> = alerts.map(|crossing| crossing.tick * TICK_MS).collect();
     let (mut steps, mut free_ms) = (Vec::new(), traffic.fill_ticks() * TICK_MS);
     for (turn, kind) in plan.faults.iter().cycle().enumerate() {
-        let harm = kind.harm(turn / plan.faults.len(), &plan.spec, &mut rng);
+        let fault = kind.fault(turn / plan.faults.len(), &plan.spec, &mut rng);
         let offset_ms = rng.random_range(-SPREAD_MS..=SPREAD_MS);
         let mut around_ms = alerts_ms.iter().map(|at_ms| at_ms.saturating_add_signed(offset_ms));
         let from_ms = around_ms.find(|at_ms| (free_ms..free_ms + WAIT_MS).contains(at_ms)).unwrap_or(free_ms);
-        let until_ms = match harm {
+        let until_ms = match fault {
             // Some end within the lease, and some outlast it.
-            Harm::Site(..) | Harm::RegionCutOff(_) => from_ms + rng.random_range(0..lease_ms * 3 / 2),
+            Fault::Site(..) | Fault::RegionCutOff(_) => from_ms + rng.random_range(0..lease_ms * 3 / 2),
             _ => from_ms + LEADER_HARM_MS,
         };
         if until_ms > traffic.ticks() * TICK_MS {
             break;
         }
-        steps.push(Step { from_ms, until_ms, harm });
+        steps.push(Step { from_ms, until_ms, fault });
         free_ms = until_ms + REST_MS;
     }
     steps
@@ -89,24 +89,24 @@ pub fn outages(plan: &mut Plan) -> anyhow::Result<Vec<Step>> {
     let step = |spell: &&[(u64, _)]| Step {
         from_ms: spell[0].0 * TICK_MS,
         until_ms: (spell[0].0 + spell.len() as u64) * TICK_MS,
-        harm: Harm::RegionCutOff(apart),
+        fault: Fault::RegionCutOff(apart),
     };
     Ok(spells.iter().map(step).collect())
 }
 
 impl Faults {
-    fn harm(self, round: usize, spec: &Spec, rng: &mut SmallRng) -> Harm {
-        let blow = if self == Self::Kills { Blow::Kill } else { Blow::Pause };
+    fn fault(self, round: usize, spec: &Spec, rng: &mut SmallRng) -> Fault {
+        let signal = if self == Self::Kills { Signal::Kill } else { Signal::Pause };
         match (self, round % 4) {
-            (Self::Kills | Self::Pauses, 0 | 2) => Harm::Leader(blow),
-            (Self::Kills | Self::Pauses, _) => Harm::Site(blow, rng.random_range(0..spec.sites)),
-            (Self::Partitions, 0) => Harm::LeaderCutFromSites,
-            (Self::Partitions, 2) => Harm::LeaderIsolated,
-            (Self::Partitions, _) => Harm::RegionCutOff(rng.random_range(0..spec.round_trips.len())),
-            (Self::Failovers, 0) => Harm::Leader(Blow::Kill),
-            (Self::Failovers, 1) => Harm::BothLeaders(Blow::Pause),
-            (Self::Failovers, 2) => Harm::Leader(Blow::Pause),
-            (Self::Failovers, _) => Harm::BothLeaders(Blow::Kill),
+            (Self::Kills | Self::Pauses, 0 | 2) => Fault::Leader(signal),
+            (Self::Kills | Self::Pauses, _) => Fault::Site(signal, rng.random_range(0..spec.sites)),
+            (Self::Partitions, 0) => Fault::LeaderCutFromSites,
+            (Self::Partitions, 2) => Fault::LeaderIsolated,
+            (Self::Partitions, _) => Fault::RegionCutOff(rng.random_range(0..spec.round_trips.len())),
+            (Self::Failovers, 0) => Fault::Leader(Signal::Kill),
+            (Self::Failovers, 1) => Fault::BothLeaders(Signal::Pause),
+            (Self::Failovers, 2) => Fault::Leader(Signal::Pause),
+            (Self::Failovers, _) => Fault::BothLeaders(Signal::Kill),
         }
     }
 }

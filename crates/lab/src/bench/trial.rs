@@ -12,14 +12,14 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use super::clients::{Clients, Seen};
-use super::harm::Harm;
+use super::fault::Fault;
 use super::meter::{Meter, Reading};
 use super::report::{Evidence, Intake};
 use crate::background::Background;
 use crate::cluster::{Cluster, Node, Role, Spec, wait_until};
 use crate::load::{Delivery, Encoder, Feed, Format};
 use crate::oracle::Ledger;
-use crate::promises::{Applied, Fault, FaultKind, Record, Sighting};
+use crate::promises::{Applied, FaultKind, FaultSpan, Record, Sighting};
 use crate::scenario::Traffic;
 use crate::{clock, lock};
 
@@ -32,14 +32,14 @@ const SIGHT_PATIENCE: Duration = Duration::from_secs(90);
 
 /// A run in progress.
 pub struct Trial {
-    /// The processes. Tell the checker with [`Self::note_fault`] of any harm done to them directly.
+    /// The processes. Tell the checker with [`Self::note_fault`] of any fault injected into them directly.
     pub cluster: Cluster,
-    pub(super) harms: Vec<(u64, Harm)>,
+    pub(super) injected: Vec<(u64, Fault)>,
     traffic: Arc<Traffic>,
     encoder: Arc<Encoder>,
     start_ms: u64,
     configs: Vec<Applied>,
-    faults: Vec<Fault>,
+    faults: Vec<FaultSpan>,
     shared: Arc<Shared>,
     tasks: JoinSet<anyhow::Result<()>>,
     stop: CancellationToken,
@@ -95,7 +95,7 @@ impl Trial {
             encoder: Arc::new(Encoder::new(format, traffic.rules())),
             start_ms: first_tick(Tick((clock::unix_ms() + LEAD_MS).div_ceil(TICK_MS))).0 * TICK_MS,
             shared: Arc::new(shared),
-            harms: Vec::new(),
+            injected: Vec::new(),
             faults: Vec::new(),
             tasks: JoinSet::new(),
             stop: CancellationToken::new(),
@@ -197,7 +197,7 @@ impl Trial {
 
     /// Tells the checker of a fault.
     pub fn note_fault(&mut self, kind: FaultKind, unix_ms: Range<u64>) {
-        self.faults.push(Fault { from_ms: unix_ms.start, until_ms: unix_ms.end, kind });
+        self.faults.push(FaultSpan { from_ms: unix_ms.start, until_ms: unix_ms.end, kind });
     }
 
     /// Tells the checker that the next of the later configurations was applied.
@@ -235,8 +235,9 @@ impl Trial {
             maintenance: Vec::new(),
         };
         let readings = std::mem::take(&mut *lock(&shared.readings));
-        let harms = self.harms.into_iter().map(|(at_ms, harm)| (at_ms, format!("{harm:?}"))).collect();
-        Ok((Evidence { record, intake, readings, harms, stretches, prometheus: None }, self.cluster))
+        let injected =
+            self.injected.into_iter().map(|(at_ms, fault)| (at_ms, format!("{fault:?}"))).collect();
+        Ok((Evidence { record, intake, readings, injected, stretches, prometheus: None }, self.cluster))
     }
 }
 

@@ -16,7 +16,7 @@ use crate::promises::{Channel, Sighting};
 /// Clients 0 and 1 stream, and the next two poll.
 pub const STREAMS: usize = 2;
 pub const CLIENTS: usize = STREAMS + 2;
-/// A replica ends its streams when it has been unable to vouch for this long.
+/// A replica ends its streams when it has been without a read lease for this long.
 const STREAM_GRACE_MS: u64 = 2000;
 /// A client leaves a stream that has been silent for this long, although it should have a comment every 500 ms.
 const STREAM_SILENCE_MS: u64 = 1000;
@@ -69,7 +69,9 @@ impl World<'_> {
         };
         process.catch_up(head);
         let copy = process.copy.clone();
-        let Some(view) = process.word(replica.clock.read(&self.outside.agenda)).cloned() else { return };
+        let Some(view) = process.read_lease(replica.clock.read(&self.outside.agenda)).cloned() else {
+            return;
+        };
         for live in &view.rules {
             if let Some((_, change)) = copy.statuses.get(&live.name).filter(|(term, _)| *term == view.term) {
                 let status = render::status(change, live, &view, &copy.stored.fleet);
@@ -85,7 +87,7 @@ impl World<'_> {
         let is_silent = self.paused.contains_key(&node) || self.outside.network.unpowered.contains(&node);
         let process = self.replicas[index].process.as_ref();
         let copy = process
-            .filter(|process| now_ms < process.vouched_ms + STREAM_GRACE_MS)
+            .filter(|process| now_ms < process.leased_ms + STREAM_GRACE_MS)
             .map(|process| process.copy.clone());
         let stays = match copy {
             _ if is_silent => now_ms < stream.heard_ms + STREAM_SILENCE_MS,

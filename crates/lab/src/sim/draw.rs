@@ -5,7 +5,7 @@ use rand::seq::{IndexedRandom, index};
 use rand::{Rng, SeedableRng};
 use safezone_protocol::TICK_MS;
 
-use super::plan::{Cue, Disk, Episode, Mishap, Plan, Target, Way};
+use super::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 use super::world::BOOT_MS;
 use super::{Lie, Regions};
 use crate::oracle::Truth;
@@ -30,7 +30,7 @@ impl Plan {
 
     /// The same, with only rules that watch the whole fleet and keep the 3 s. Two seeds in 400 have 800 sites.
     ///
-    /// Even seeds have restless traffic, under which the protocol is mostly paced or taking cuts. Odd seeds have
+    /// Even seeds have restless traffic, under which the protocol is mostly pushing or taking cuts. Odd seeds have
     /// quiet traffic, under which it is mostly silent, so that one lost message is all that stands for a crossing.
     pub fn draw_without_options(seed: u64) -> Self {
         let regions = (seed >= DISTANT_FROM).then(|| regions_of(seed));
@@ -68,31 +68,31 @@ impl Plan {
         plan.members = sites - joiners;
         let mut dice = Dice { sites, members: plan.members, culprit, lease_ms, ..dice };
         let end_ms = plan.traffic.ticks() * TICK_MS;
-        let mut chores = vec![Mishap::AddSite; joiners];
-        chores.extend(
-            (plan.members > 2 && dice.one_in(6)).then(|| Mishap::RetireSite(dice.site() % plan.members)),
+        let mut edits = vec![Fault::AddSite; joiners];
+        edits.extend(
+            (plan.members > 2 && dice.one_in(6)).then(|| Fault::RetireSite(dice.site() % plan.members)),
         );
         if dice.one_in(5) {
             plan.next_config = Some(dice.next_config(plan.traffic.rules().source()));
-            chores.push(Mishap::ApplyRules);
+            edits.push(Fault::ApplyRules);
         }
         // Each run leaves out some kinds of trouble, so that the others meet each other more often.
         let mut kinds: Vec<usize> = (0..Dice::KINDS).filter(|_| dice.one_in(3)).collect();
         kinds.push(dice.rng.random_range(0..4));
         for _ in 0..dice.pick(&[1, 2, 3, 4, 6, 10]) {
             let mut at_ms = dice.instant(&crossings_ms, end_ms).max(plan.boot_ms + BOOT_MS);
-            plan.episodes.extend(chores.pop().map(|mishap| Episode { at_ms, cue: None, for_ms: 0, mishap }));
+            plan.episodes.extend(edits.pop().map(|fault| Episode { at_ms, cue: None, for_ms: 0, fault }));
             for _ in 0..dice.pick(&[1, 1, 1, 2, 3]) {
                 let kind = dice.pick(&kinds);
                 plan.episodes.extend(dice.trouble(kind, at_ms, plan.coordinators));
                 at_ms += dice.span(1, 6000);
             }
         }
-        plan.episodes.extend(chores.into_iter().map(|mishap| Episode {
+        plan.episodes.extend(edits.into_iter().map(|fault| Episode {
             at_ms: end_ms.midpoint(plan.boot_ms),
             cue: None,
             for_ms: 0,
-            mishap,
+            fault,
         }));
         // These have dice of their own, so that a seed keeps the story that it had before they were added.
         Dice { rng: SmallRng::seed_from_u64(seed ^ 0x7157), ..dice }
@@ -199,7 +199,7 @@ impl Dice {
     /// Makes some clock steps far larger, up to decades, and now and then turns one site hostile.
     fn add_time_and_lies(&mut self, plan: &mut Plan, crossings_ms: &[u64]) {
         for episode in &mut plan.episodes {
-            if let Mishap::ClockStep(_, by_ms) = &mut episode.mishap {
+            if let Fault::ClockStep(_, by_ms) = &mut episode.fault {
                 *by_ms *= self.pick(&[1, 1, 100, 100_000, 40_000_000]);
             }
         }
@@ -207,9 +207,9 @@ impl Dice {
         if self.members > 2 && self.one_in(8) {
             let at_ms =
                 self.instant(crossings_ms, plan.traffic.ticks() * TICK_MS).max(plan.boot_ms + BOOT_MS);
-            let (for_ms, mishap) =
-                (self.span(2000, 40_000), Mishap::Hostile(self.site(), self.pick(&Lie::ALL)));
-            plan.episodes.push(Episode { at_ms, cue: None, for_ms, mishap });
+            let (for_ms, fault) =
+                (self.span(2000, 40_000), Fault::Hostile(self.site(), self.pick(&Lie::ALL)));
+            plan.episodes.push(Episode { at_ms, cue: None, for_ms, fault });
         }
     }
 
@@ -237,57 +237,55 @@ impl Dice {
             Some(Cue::Commit),
         ]);
         let (for_ms, flap_ms) = (self.span(200, 3 * self.lease_ms), self.span(2000, 2 * self.lease_ms));
-        let episode = |mishap| Episode { at_ms, cue, for_ms, mishap };
-        let mishap = match kind {
-            0 => self.pick(&[
-                Mishap::Kill(coordinator, Disk::Intact),
-                Mishap::PowerLoss(coordinator, Disk::Intact),
-            ]),
-            1 => Mishap::Pause(coordinator),
-            2 => Mishap::Isolate(coordinator, way),
-            3 => self.pick(&[Mishap::CutPeers(coordinator, way), Mishap::CutStore(coordinator)]),
-            4 => Mishap::CutSites(coordinator, (0..self.sites).collect(), way),
-            5 => Mishap::CutSites(coordinator, sites, way),
-            6 => return vec![Episode { for_ms: 1, ..episode(Mishap::Reset(coordinator, sites)) }],
+        let episode = |fault| Episode { at_ms, cue, for_ms, fault };
+        let fault = match kind {
+            0 => self
+                .pick(&[Fault::Kill(coordinator, Disk::Intact), Fault::PowerLoss(coordinator, Disk::Intact)]),
+            1 => Fault::Pause(coordinator),
+            2 => Fault::Isolate(coordinator, way),
+            3 => self.pick(&[Fault::CutPeers(coordinator, way), Fault::CutStore(coordinator)]),
+            4 => Fault::CutSites(coordinator, (0..self.sites).collect(), way),
+            5 => Fault::CutSites(coordinator, sites, way),
+            6 => return vec![Episode { for_ms: 1, ..episode(Fault::Reset(coordinator, sites)) }],
             7 => self
-                .pick(&[Mishap::Kill(Target::Site(site), disk), Mishap::PowerLoss(Target::Site(site), disk)]),
-            8 => Mishap::Pause(Target::Site(site)),
-            9 => Mishap::IsolateSites(sites, way),
+                .pick(&[Fault::Kill(Target::Site(site), disk), Fault::PowerLoss(Target::Site(site), disk)]),
+            8 => Fault::Pause(Target::Site(site)),
+            9 => Fault::IsolateSites(sites, way),
             10 => {
                 let flap = |nth| Episode {
                     at_ms: at_ms + nth * (flap_ms + 2500),
                     cue: None,
                     for_ms: flap_ms,
-                    mishap: Mishap::Isolate(Target::Site(site), way),
+                    fault: Fault::Isolate(Target::Site(site), way),
                 };
                 return (0..4).map(flap).collect();
             }
-            11 => Mishap::Jam(anyone, self.span(100, 1500)),
-            12 => Mishap::ClockStep(anyone, step_ms),
-            13 => self.pick(&[Mishap::SlowDisk(site), Mishap::FullDisk(site)]),
-            14 => Mishap::Twin(site),
-            15 => Mishap::Drought(sites),
-            16 => Mishap::StoreStall,
+            11 => Fault::Jam(anyone, self.span(100, 1500)),
+            12 => Fault::ClockStep(anyone, step_ms),
+            13 => self.pick(&[Fault::SlowDisk(site), Fault::FullDisk(site)]),
+            14 => Fault::Duplicate(site),
+            15 => Fault::Drought(sites),
+            16 => Fault::StoreStall,
             17 => {
                 return vec![Episode {
                     for_ms: 1,
-                    ..episode(Mishap::StoreRollback(self.rng.random_range(1..6)))
+                    ..episode(Fault::StoreRollback(self.rng.random_range(1..6)))
                 }];
             }
             _ => {
                 return vec![
-                    episode(Mishap::SlowDisk(site)),
+                    episode(Fault::SlowDisk(site)),
                     Episode {
                         at_ms: at_ms + for_ms / 2,
                         cue: None,
-                        ..episode(Mishap::PowerLoss(Target::Site(site), Disk::Intact))
+                        ..episode(Fault::PowerLoss(Target::Site(site), Disk::Intact))
                     },
                 ];
             }
         };
-        let election = Episode { for_ms: self.pick(&[300, 500, 700]), ..episode(Mishap::StoreStall) };
+        let election = Episode { for_ms: self.pick(&[300, 500, 700]), ..episode(Fault::StoreStall) };
         let with_election = kind < 4 && coordinators > 1 && self.one_in(2);
-        [episode(mishap)].into_iter().chain(with_election.then_some(election)).collect()
+        [episode(fault)].into_iter().chain(with_election.then_some(election)).collect()
     }
 
     /// The text of a scenario in which one rule crosses a few times, and perhaps another hovers.

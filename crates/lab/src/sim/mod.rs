@@ -6,8 +6,8 @@
 mod agenda;
 mod clients;
 mod draw;
+mod faults;
 mod lies;
-mod mishaps;
 mod operator;
 mod options;
 mod plan;
@@ -26,7 +26,7 @@ use std::io::Write;
 pub use self::agenda::Detail;
 use self::agenda::Trace;
 pub use self::lies::Lie;
-pub use self::plan::{Cue, Disk, Episode, Mishap, Plan, Target, Way};
+pub use self::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 pub use self::policies::Policy;
 pub use self::regions::Regions;
 use self::world::World;

@@ -15,7 +15,7 @@ use crate::promises::{self, Applied, FaultKind};
 const FILL_MS: u64 = 1000;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Chore {
+pub enum Edit {
     ApplyRules,
     Add(usize),
     Retire(usize),
@@ -26,38 +26,38 @@ pub enum Chore {
 #[derive(Default)]
 pub struct Operator {
     /// Each with when it was wanted.
-    chores: VecDeque<(Chore, u64)>,
-    /// The term whose leader has taken the first chore.
+    edits: VecDeque<(Edit, u64)>,
+    /// The term whose leader has taken the first edit.
     asked_in: Option<Term>,
     pub added: usize,
 }
 
 impl Operator {
     pub fn is_idle(&self) -> bool {
-        self.chores.is_empty()
+        self.edits.is_empty()
     }
 }
 
 impl World<'_> {
-    pub fn begin_chore(&mut self, chore: Chore) {
+    pub fn begin_edit(&mut self, edit: Edit) {
         if self.operator.is_idle() {
             self.outside.agenda.after(0..=0, Event::Operator);
         }
-        self.operator.chores.push_back((chore, self.outside.agenda.now_ms));
+        self.operator.edits.push_back((edit, self.outside.agenda.now_ms));
     }
 
     pub fn handle_operator(&mut self) {
-        let Some(&(chore, asked_ms)) = self.operator.chores.front() else { return };
+        let Some(&(edit, asked_ms)) = self.operator.edits.front() else { return };
         let stored = self.outside.store.head().stored.clone();
-        let is_done = match chore {
-            Chore::ApplyRules => stored.rules.version > 1,
-            Chore::Add(site) => site < stored.fleet.sites.len(),
-            Chore::Retire(site) => stored.fleet.sites[site].retired,
-            Chore::Excuse(site, _) => stored.fleet.sites[site].maintenance.is_some(),
+        let is_done = match edit {
+            Edit::ApplyRules => stored.rules.version > 1,
+            Edit::Add(site) => site < stored.fleet.sites.len(),
+            Edit::Retire(site) => stored.fleet.sites[site].retired,
+            Edit::Excuse(site, _) => stored.fleet.sites[site].maintenance.is_some(),
         };
         if is_done {
-            self.finish_chore(chore, asked_ms, &stored);
-        } else if self.operator.asked_in != Some(stored.term) && self.ask(chore, &stored).is_some() {
+            self.finish_edit(edit, asked_ms, &stored);
+        } else if self.operator.asked_in != Some(stored.term) && self.ask(edit, &stored).is_some() {
             self.operator.asked_in = Some(stored.term);
         }
         if !self.operator.is_idle() {
@@ -65,7 +65,7 @@ impl World<'_> {
         }
     }
 
-    fn ask(&mut self, chore: Chore, stored: &Stored) -> Option<()> {
+    fn ask(&mut self, edit: Edit, stored: &Stored) -> Option<()> {
         let index = usize::from(stored.leader?.0);
         let replica = &mut self.replicas[index];
         let now = replica.clock.read(&self.outside.agenda);
@@ -73,31 +73,31 @@ impl World<'_> {
             replica.process.as_mut().filter(|_| !self.paused.contains_key(&Node::Coordinator(index)))?;
         let mut fleet = (*stored.fleet).clone();
         fleet.version += 1;
-        match chore {
-            Chore::ApplyRules => {
+        match edit {
+            Edit::ApplyRules => {
                 let rules = RuleSet::parse(self.outside.plan.next_config.as_ref()?).ok()?;
                 return process.machine.apply_rules(now, Arc::new(rules)).ok().map(drop);
             }
-            Chore::Add(site) => fleet.sites.push(self.outside.plan.member(site)),
-            Chore::Retire(site) => fleet.sites[site].retired = true,
-            Chore::Excuse(site, until_unix_ms) => {
+            Edit::Add(site) => fleet.sites.push(self.outside.plan.member(site)),
+            Edit::Retire(site) => fleet.sites[site].retired = true,
+            Edit::Excuse(site, until_unix_ms) => {
                 fleet.sites[site].maintenance = Some(Maintenance { until_unix_ms, reason: String::new() });
             }
         }
         process.machine.apply_fleet(now, Arc::new(fleet)).ok()
     }
 
-    fn finish_chore(&mut self, chore: Chore, asked_ms: u64, stored: &Stored) {
-        (self.operator.asked_in, _) = (None, self.operator.chores.pop_front());
+    fn finish_edit(&mut self, edit: Edit, asked_ms: u64, stored: &Stored) {
+        (self.operator.asked_in, _) = (None, self.operator.edits.pop_front());
         let now_ms = self.outside.agenda.now_ms;
-        match chore {
-            Chore::ApplyRules => {
+        match edit {
+            Edit::ApplyRules => {
                 let applied =
                     Applied { version: stored.rules.version, asked_ms, settled_ms: now_ms + FILL_MS };
                 self.outside.record.configs.push(applied);
                 self.healed_ms = self.healed_ms.max(applied.settled_ms);
             }
-            Chore::Add(site) => {
+            Edit::Add(site) => {
                 let mut faults = self.outside.record.faults.iter_mut();
                 faults
                     .find(|fault| fault.kind == FaultKind::NotInFleet(site))
@@ -105,11 +105,11 @@ impl World<'_> {
                     .for_each(|fault| fault.until_ms = asked_ms);
                 self.note_fault(asked_ms..now_ms, FaultKind::Moving(site));
             }
-            Chore::Excuse(site, until_ms) => {
+            Edit::Excuse(site, until_ms) => {
                 let leave = promises::Maintenance { site, asked_ms, stored_ms: now_ms, until_ms };
                 self.outside.record.maintenance.push(leave);
             }
-            Chore::Retire(site) => {
+            Edit::Retire(site) => {
                 self.note_fault(asked_ms..now_ms, FaultKind::Moving(site));
                 self.note_fault(now_ms..u64::MAX, FaultKind::NotInFleet(site));
             }

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use safezone_rules::RuleSet;
 use toml::{Table, Value};
 
-use super::plan::{Episode, Mishap, Plan, Target, Way};
+use super::plan::{Episode, Fault, Plan, Target, Way};
 use super::world::BOOT_MS;
 
 const REGIONS: [&str; 3] = ["eu", "us", "asia"];
@@ -137,13 +137,13 @@ impl Dice {
         let (site, lease_ms) = (self.0.random_range(0..plan.members), plan.rules.lease_ms());
         let around_ms = plan.episodes.choose(&mut self.0).map_or(0, |episode| episode.at_ms);
         let at_ms = around_ms.saturating_sub(self.0.random_range(0..15_000)).max(plan.boot_ms + BOOT_MS);
-        let mut episode = |at_ms, mishap| Episode {
+        let mut episode = |at_ms, fault| Episode {
             at_ms,
             cue: None,
             for_ms: self.0.random_range(2000..4 * lease_ms),
-            mishap,
+            fault,
         };
-        let (leave, away) = (Mishap::Maintenance(site), Mishap::Isolate(Target::Site(site), Way::Both));
+        let (leave, away) = (Fault::Maintenance(site), Fault::Isolate(Target::Site(site), Way::Both));
         let (leave, mut away) = (episode(at_ms, leave), episode(at_ms, away));
         away.at_ms =
             (at_ms + self.0.random_range(0..12_000)).saturating_sub(4000).max(plan.boot_ms + BOOT_MS);

@@ -34,7 +34,7 @@ pub struct Plan {
     pub regions: Regions,
     /// The most that two sound clocks differ by.
     pub skew_ms: u64,
-    /// The configuration that [`Mishap::ApplyRules`] applies.
+    /// The configuration that [`Fault::ApplyRules`] applies.
     pub next_config: Option<String>,
     /// Who advises the kernel.
     pub policy: Policy,
@@ -93,7 +93,7 @@ pub struct Episode {
     /// How long it lasts.
     pub for_ms: u64,
     /// What it is.
-    pub mishap: Mishap,
+    pub fault: Fault,
 }
 
 /// A step of the protocol at which to strike. The leader is stopped in the middle of whatever it is sending.
@@ -107,7 +107,7 @@ pub enum Cue {
     Commit,
 }
 
-/// Which node a mishap hits.
+/// Which node a fault hits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
     /// A site.
@@ -142,7 +142,7 @@ pub enum Disk {
 
 /// What can go wrong.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Mishap {
+pub enum Fault {
     /// A process is killed, which closes its connections. Only a site has a disk.
     Kill(Target, Disk),
     /// A machine loses power, which leaves the other ends of its connections open.
@@ -172,7 +172,7 @@ pub enum Mishap {
     /// A site's writes fail.
     FullDisk(usize),
     /// A second process takes a site's name, on an empty disk.
-    Twin(usize),
+    Duplicate(usize),
     /// These sites get no input.
     Drought(Vec<usize>),
     /// The store answers nobody.

@@ -7,7 +7,7 @@ use safezone_protocol::Tick;
 use safezone_simnet::Node;
 
 use super::world::World;
-use crate::promises::{Fault, FaultKind};
+use crate::promises::{FaultKind, FaultSpan};
 
 /// A position that a leader has heard is in the store after this long.
 const MARKED_MS: u64 = 11_000;
@@ -19,7 +19,7 @@ impl World<'_> {
         if when.end != u64::MAX {
             self.healed_ms = self.healed_ms.max(when.end);
         }
-        self.outside.record.faults.push(Fault { from_ms: when.start, until_ms: when.end, kind });
+        self.outside.record.faults.push(FaultSpan { from_ms: when.start, until_ms: when.end, kind });
     }
 
     /// Opens and closes each site's faults, after something has gone wrong or been put right.
@@ -53,10 +53,14 @@ impl World<'_> {
             || (0..self.replicas.len()).map(Node::Coordinator).filter(|other| !self.stopped.contains(other));
         let is_mute = self.stopped.contains(&node) || self.sites[site].lie.is_some();
         if is_mute || !running().any(|other| network.passes(node, other)) {
-            // A twin can renew the lease that is in its name.
-            let has_twin = (self.reach.len()..self.sites.len())
+            // A duplicate can renew the lease that is in its name.
+            let has_duplicate = (self.reach.len()..self.sites.len())
                 .any(|host| self.sites[host].site == site && !self.stopped.contains(&Node::Site(host)));
-            return Some(if has_twin { FaultKind::Impaired(site) } else { FaultKind::Unreachable(site) });
+            return Some(if has_duplicate {
+                FaultKind::Impaired(site)
+            } else {
+                FaultKind::Unreachable(site)
+            });
         }
         let is_sound = |other: &Node| !self.active.values().any(|active| active.lost == Some(*other));
         let mut ways = running().filter(is_sound).filter(|other| network.joins(node, *other));
@@ -85,21 +89,25 @@ impl World<'_> {
                 (0..self.replicas.len()).filter(|index| holds(FaultKind::CoordinatorLost(*index))).count();
             let is_gone = |site| holds(FaultKind::Unreachable(site)) || holds(FaultKind::NotInFleet(site));
             if lost >= 2 && (0..self.reach.len()).all(is_gone) {
-                self.outside.record.faults.push(Fault { from_ms, until_ms, kind: FaultKind::OutsideModel });
+                self.outside.record.faults.push(FaultSpan {
+                    from_ms,
+                    until_ms,
+                    kind: FaultKind::OutsideModel,
+                });
             }
         }
     }
 
-    /// A twin is believed only if the real site cannot be heard. Its empty log then looks like a loss of input.
-    pub fn prolong_believed_twins(&mut self) {
+    /// A duplicate is believed only if the real site cannot be heard. Its empty log then looks like a loss of input.
+    pub fn prolong_believed_duplicates(&mut self) {
         let (faults, window_ms) = (self.outside.record.faults.clone(), self.longest_window_ms());
         for (index, ended_ms) in self.doubts.clone() {
-            let Fault { kind: FaultKind::Twin(site), from_ms, until_ms } =
+            let FaultSpan { kind: FaultKind::Duplicate(site), from_ms, until_ms } =
                 &mut self.outside.record.faults[index]
             else {
                 continue;
             };
-            let hides_site = |other: &Fault| {
+            let hides_site = |other: &FaultSpan| {
                 let concerns = match other.kind {
                     FaultKind::Unreachable(other) | FaultKind::Impaired(other) | FaultKind::Moving(other) => {
                         other == *site
@@ -114,13 +122,13 @@ impl World<'_> {
         }
     }
 
-    /// A loss or a twin is found out only when the site is next heard, and the doubt runs from then.
+    /// A loss or a duplicate is found out only when the site is next heard, and the doubt runs from then.
     pub fn prolong_doubts(&mut self) {
         let mut faults = self.outside.record.faults.clone();
         faults.sort_by_key(|fault| fault.from_ms);
         for (index, ended_ms) in self.doubts.clone() {
-            let Fault { kind, until_ms, .. } = &mut self.outside.record.faults[index];
-            let delays = |other: &&Fault| match other.kind {
+            let FaultSpan { kind, until_ms, .. } = &mut self.outside.record.faults[index];
+            let delays = |other: &&FaultSpan| match other.kind {
                 FaultKind::Unreachable(site) | FaultKind::Impaired(site) => kind.site() == Some(site),
                 _ => other.kind == FaultKind::OutsideModel,
             };
@@ -141,8 +149,8 @@ impl World<'_> {
         for fault in &mut self.outside.record.faults {
             let FaultKind::InputLost { site, ticks, noticeable } = &mut fault.kind else { continue };
             let from_ms = Tick::end_ms(*ticks.start()).max(self.outside.record.from_ms);
-            let concerns = |other: &&Fault| other.kind.site().is_none_or(|other| other == *site);
-            let later = |other: &&Fault| other.until_ms > from_ms;
+            let concerns = |other: &&FaultSpan| other.kind.site().is_none_or(|other| other == *site);
+            let later = |other: &&FaultSpan| other.until_ms > from_ms;
             let first_trouble_ms =
                 faults.iter().filter(concerns).filter(later).map(|other| other.from_ms).min();
             let calm_ms = first_trouble_ms.unwrap_or(0).saturating_sub(from_ms);

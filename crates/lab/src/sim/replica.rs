@@ -44,10 +44,10 @@ pub struct Process {
     pub machine: Coordinator,
     /// Its copy of the store, which only moves forward.
     pub copy: Arc<State>,
-    /// The leader's word at the last step.
+    /// The leader's read lease at the last step.
     pub view: Option<Arc<View>>,
-    /// When it could last vouch.
-    pub vouched_ms: u64,
+    /// When it last held a read lease.
+    pub leased_ms: u64,
     /// The copy as the state machine last heard of it.
     told: Stamp,
     request: Option<(u64, Request)>,
@@ -86,13 +86,13 @@ impl Replica {
         if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {
             machine.set_adviser(adviser);
         }
-        let (view, vouched_ms, request, sent, claimed, sites, sockets, dialed, accepted) = Default::default();
+        let (view, leased_ms, request, sent, claimed, sites, sockets, dialed, accepted) = Default::default();
         let told = copy.stamp;
         self.process = Some(Process {
             machine,
             copy,
             view,
-            vouched_ms,
+            leased_ms,
             told,
             request,
             asked_at: Stamp::default(),
@@ -241,8 +241,8 @@ impl Process {
         }
     }
 
-    /// The leader's word, if it covers the copy and still holds.
-    pub fn word(&self, machine: Now) -> Option<&View> {
+    /// The leader's read lease, if it covers the copy and still holds.
+    pub fn read_lease(&self, machine: Now) -> Option<&View> {
         let now = self.machine.now(machine);
         let Stored { term, epoch, .. } = self.copy.stored;
         self.view
@@ -263,8 +263,8 @@ impl Process {
         }
         self.machine.handle_step(now);
         self.view = self.machine.view(now);
-        if self.word(now).is_some() {
-            self.vouched_ms = outside.agenda.now_ms;
+        if self.read_lease(now).is_some() {
+            self.leased_ms = outside.agenda.now_ms;
         }
     }
 

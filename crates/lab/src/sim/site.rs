@@ -19,7 +19,7 @@ use super::agenda::{Clock, Detail};
 use super::plan::Disk;
 use super::world::{Input, Outside};
 use crate::oracle::Ack;
-use crate::promises::{Fault, FaultKind};
+use crate::promises::{FaultKind, FaultSpan};
 
 /// The daemon takes the time that it kept for right, without asking, if its wall clock is this close to it.
 const AGREEMENT_MS: u64 = 1000;
@@ -358,7 +358,7 @@ impl SiteHost {
         if !process.is_filling && process.sequencer.window().wanted_fill().is_some() {
             process.is_filling = true;
             let (from_ms, wait_ms) = (outside.agenda.now_ms, outside.agenda.rng.random_range(10..=500));
-            outside.record.faults.push(Fault {
+            outside.record.faults.push(FaultSpan {
                 from_ms,
                 until_ms: from_ms + wait_ms,
                 kind: FaultKind::Filling(self.site),

@@ -9,7 +9,7 @@ use safezone_simnet::{Network, NetworkEvent, Node, Segment, Socket};
 
 use super::agenda::{Agenda, Clock, Trace};
 use super::clients::{CLIENTS, Clients};
-use super::mishaps::Active;
+use super::faults::Active;
 use super::operator::Operator;
 use super::plan::Plan;
 use super::replica::{Replica, ReplicaTimer};
@@ -99,7 +99,7 @@ pub struct World<'a> {
     /// When the last episode ended, and when its last consequence will have.
     pub last_end_ms: u64,
     pub healed_ms: u64,
-    /// Each loss of input and each twin, as its index among the faults and the end of its episode.
+    /// Each loss of input and each duplicate, as its index among the faults and the end of its episode.
     pub doubts: Vec<(usize, u64)>,
     pub has_rolled_back: bool,
     feeds: Vec<SiteTraffic>,
@@ -182,7 +182,7 @@ impl<'a> World<'a> {
             self.handle(event);
             self.follow_cue();
         }
-        self.prolong_believed_twins();
+        self.prolong_believed_duplicates();
         self.prolong_doubts();
         self.settle_losses();
         self.excuse_total_isolation();

@@ -205,8 +205,8 @@ impl Target {
 /// The messages of the run that differs from this one only in using the built-in correlation.
 fn built_in(runs: &[&Run], run: &Run) -> u64 {
     let scenario = run.case.scenario.replace("-expression", "-correlation");
-    let twin = runs.iter().find(|twin| twin.seed == run.seed && twin.case.scenario == scenario);
-    twin.expect("the row has both").shipped().messages
+    let other = runs.iter().find(|other| other.seed == run.seed && other.case.scenario == scenario);
+    other.expect("the row has both").shipped().messages
 }
 
 /// The highest figure, and the run that has it.

@@ -1,4 +1,4 @@
-//! The file in which whoever hurt the hosts says what they did.
+//! The file in which whoever injected faults says what they did.
 
 use std::path::Path;
 
@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use super::Plan;
 use super::plan::on;
-use crate::promises::{Fault, FaultKind, Maintenance};
+use crate::promises::{FaultKind, FaultSpan, Maintenance};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -65,9 +65,9 @@ impl HostFault {
     }
 
     /// What it means for the promises. Near either end, a site may or may not be reachable.
-    pub fn faults(&self, plan: &Plan) -> anyhow::Result<Vec<Fault>> {
+    pub fn faults(&self, plan: &Plan) -> anyhow::Result<Vec<FaultSpan>> {
         let (from, until, slack) = (self.from, self.until.unwrap_or(f64::INFINITY), self.give_or_take);
-        let fault = |kind, from, until| Fault { from_ms: ms(from), until_ms: ms(until), kind };
+        let fault = |kind, from, until| FaultSpan { from_ms: ms(from), until_ms: ms(until), kind };
         let mut faults = Vec::new();
         for host in &self.hosts {
             let before = faults.len();

@@ -31,12 +31,12 @@ struct Merged {
     sent: BTreeMap<usize, Vec<Sent>>,
     seen: Vec<Seen>,
     readings: Vec<Reading>,
-    harms: Vec<(u64, String)>,
+    injected: Vec<(u64, String)>,
 }
 
 /// Reads every tape under `dirs`. Those of a run that is still going are judged as far as they all reach.
 pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Evidence> {
-    let (start_ms, Merged { plan, sent, seen, readings, mut harms }) = merge(dirs)?;
+    let (start_ms, Merged { plan, sent, seen, readings, mut injected }) = merge(dirs)?;
     let plan = plan.context("no observer's record is among these")?;
     let traffic = plan.story.traffic()?;
     let time_of = |tick: u64| start_ms + tick * TICK_MS;
@@ -61,7 +61,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
     let (file, mut faults) = (faults_file.map(faults::read).transpose()?.unwrap_or_default(), Vec::new());
     for fault in file.fault {
         faults.extend(fault.faults(&plan)?);
-        harms.push((fault.began_ms(), fault.what));
+        injected.push((fault.began_ms(), fault.what));
     }
     let mut ledger = Ledger::new(&[traffic.rules().source()])?;
     if !traffic.keys().is_empty() {
@@ -87,7 +87,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
     };
     let stretches =
         traffic.stretches().map(|(name, ticks)| (name.into(), time_of(ticks.start)..time_of(ticks.end)));
-    Ok(Evidence { record, intake, readings, harms, stretches: stretches.collect(), prometheus: None })
+    Ok(Evidence { record, intake, readings, injected, stretches: stretches.collect(), prometheus: None })
 }
 
 fn merge(dirs: &[PathBuf]) -> anyhow::Result<(u64, Merged)> {
@@ -115,7 +115,7 @@ impl Merged {
                 let json = std::io::read_to_string(DeflateDecoder::new(&packed[..]))?;
                 self.seen.extend(serde_json::from_str::<Vec<Seen>>(&json)?);
             }
-            Entry::Ended { node, at_ms } => self.harms.push((at_ms, format!("{node:?} ended"))),
+            Entry::Ended { node, at_ms } => self.injected.push((at_ms, format!("{node:?} ended"))),
             Entry::Label(_) | Entry::Next { .. } | Entry::Batch(_) => {}
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! A fleet of real processes on this machine, and the means to hurt it.
+//! A fleet of real processes on this machine, and the means to inject faults into it.
 //!
 //! ```no_run
 //! # async fn example(config: &str) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use safezone_coordinator::json::{Cut, ReasonCode, RuleStatus, State};
-use safezone_lab::bench::{Blow, Harm, Trial};
+use safezone_lab::bench::{Fault, Signal, Trial};
 use safezone_lab::clock;
 use safezone_lab::cluster::{Cluster, Node, Spec, wait_until};
 use safezone_lab::load::Format;
@@ -68,18 +68,19 @@ async fn each_cut_covers_the_fleet_of_its_time_as_sites_are_added_and_retired() 
 async fn two_processes_with_one_name_make_the_status_uncertain() {
     let traffic = crossing_traffic(4);
     let mut trial = start(lone(&traffic), &traffic).await;
-    let (twin, from_ms) = (trial.cluster.add_site("site-1").unwrap(), clock::unix_ms());
-    trial.restart(twin).await.unwrap();
+    let (duplicate, from_ms) = (trial.cluster.add_site("site-1").unwrap(), clock::unix_ms());
+    trial.restart(duplicate).await.unwrap();
 
-    let caught =
-        sight(&trial, "the twin is caught", |status| status.reason_code == Some(ReasonCode::DuplicateSite))
-            .await;
+    let caught = sight(&trial, "the duplicate is caught", |status| {
+        status.reason_code == Some(ReasonCode::DuplicateSite)
+    })
+    .await;
     assert!(caught.status.reason.unwrap().contains("site-1"));
-    trial.cluster[twin].kill();
+    trial.cluster[duplicate].kill();
 
     // Only a lease of silence shows that it is gone.
     let doubted_ms = traffic.rules().lease_ms();
-    trial.note_fault(FaultKind::Twin(1), from_ms..clock::unix_ms() + doubted_ms);
+    trial.note_fault(FaultKind::Duplicate(1), from_ms..clock::unix_ms() + doubted_ms);
     next_cut(&trial, "the status is certain again", is_certain).await;
     judge(trial).await;
 }
@@ -100,7 +101,7 @@ async fn a_rule_applied_as_the_leader_is_killed_is_true_over_its_whole_window() 
         std::thread::spawn(move || safezone(&["rules", "apply", file.to_str().unwrap(), "--url", &url]));
     let stored = async || (trial.cluster.get(leader, "/v1/config").await?["version"] == 2).then_some(());
     wait_until("the change is stored", Duration::from_secs(30), stored).await.unwrap();
-    let wound = trial.hurt(Harm::Leader(Blow::Kill)).await.unwrap();
+    let active = trial.inject(Fault::Leader(Signal::Kill)).await.unwrap();
     let is_judged = |status: &RuleStatus| status.rule == "uneven-latency" && is_certain(status);
     let first = trial.sight("the new rule has a value", is_judged).await.unwrap();
     assert_eq!((first.status.status, first.status.rules_version), (State::Firing, 2));
@@ -109,7 +110,7 @@ async fn a_rule_applied_as_the_leader_is_killed_is_true_over_its_whole_window() 
     trial.note_config(Applied { version: 2, asked_ms, settled_ms: first.at_ms });
 
     next_cut(&trial, "the old rules go on", is_certain).await;
-    trial.mend(wound).await.unwrap();
+    trial.heal(active).await.unwrap();
     let (_, cluster) = judge(trial).await;
     audit(&cluster, first.status.epoch);
 }

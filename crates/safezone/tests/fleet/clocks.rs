@@ -7,7 +7,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use safezone_coordinator::json::{RuleStatus, State};
-use safezone_lab::bench::{Blow, Harm, Trial};
+use safezone_lab::bench::{Fault, Signal, Trial};
 use safezone_lab::clock;
 use safezone_lab::cluster::{Cluster, Node, Role, Spec};
 use safezone_lab::load::Format;
@@ -93,12 +93,12 @@ async fn nodes_that_start_a_year_off_take_the_time_of_the_others() {
     let first = next_cut(&trial, "the fleet agrees", is_certain).await;
     assert!(first.epoch / 1_000_000 <= clock::unix_ms() / 1000 + 1, "the term came from the wrong clock");
 
-    for (harm, node) in
-        [(Harm::Site(Blow::Kill, 1), Node::Site(1)), (Harm::Leader(Blow::Kill), Node::Coordinator(0))]
+    for (fault, node) in
+        [(Fault::Site(Signal::Kill, 1), Node::Site(1)), (Fault::Leader(Signal::Kill), Node::Coordinator(0))]
     {
-        let wound = trial.hurt(harm).await.unwrap();
+        let active = trial.inject(fault).await.unwrap();
         set_clock(&trial.cluster, node, -YEAR_MS);
-        trial.mend(wound).await.unwrap();
+        trial.heal(active).await.unwrap();
         next_cut(&trial, "the node is back", |status: &RuleStatus| status.status == State::Firing).await;
     }
     judge(trial).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use safezone_coordinator::json::State;
-use safezone_lab::bench::{Blow, Harm};
+use safezone_lab::bench::{Fault, Signal};
 use safezone_lab::cluster::{Role, Spec};
 use safezone_lab::promises::DEADLINE_MS;
 
@@ -36,10 +36,10 @@ async fn both_leaders_freezing_delays_no_alert_past_3_s_when_they_are_70_ms_apar
     for (nth, after_ms) in [(1, 100), (2, 400)] {
         let crossing_ms = crossing_ms(&trial, &traffic, nth);
         trial.run_until(crossing_ms + after_ms).await.unwrap();
-        let wound = trial.hurt(Harm::BothLeaders(Blow::Pause)).await.unwrap();
+        let active = trial.inject(Fault::BothLeaders(Signal::Pause)).await.unwrap();
         state(&trial, State::Firing).await;
         trial.run_until(crossing_ms + DEADLINE_MS + 500).await.unwrap();
-        trial.mend(wound).await.unwrap();
+        trial.heal(active).await.unwrap();
     }
     judge(trial).await;
 }

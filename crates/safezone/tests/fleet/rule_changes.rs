@@ -1,7 +1,7 @@
 //! Changing the rules of a fleet under load.
 
 use safezone_coordinator::json::{Config, State};
-use safezone_lab::bench::{Blow, Harm, Trial};
+use safezone_lab::bench::{Fault, Signal, Trial};
 use safezone_lab::clock;
 use safezone_lab::cluster::{Cluster, Node};
 use safezone_lab::load::Format;
@@ -23,19 +23,19 @@ async fn a_rule_applied_to_a_paused_leader_reaches_a_site_that_was_down() {
     state(&trial, State::Firing).await;
     let standby = Node::Coordinator((trial.cluster.leader().await.unwrap() + 2) % 3);
     let client = client(&[trial.cluster.url(standby).to_owned()]);
-    let site = trial.hurt(Harm::Site(Blow::Kill, 3)).await.unwrap();
+    let site = trial.inject(Fault::Site(Signal::Kill, 3)).await.unwrap();
 
     // The standby forwards the call to a leader that never answers.
-    let leader = trial.hurt(Harm::Leader(Blow::Pause)).await.unwrap();
+    let leader = trial.inject(Fault::Leader(Signal::Pause)).await.unwrap();
     let asked_ms = clock::unix_ms();
     let version = client.apply(&next, false).await.unwrap().version;
-    trial.mend(leader).await.unwrap();
+    trial.heal(leader).await.unwrap();
     trial.run_until(asked_ms + 4000).await.unwrap();
 
     // The next leader dies with the rule stored, and one site yet to hear of it.
-    let leader = trial.hurt(Harm::Leader(Blow::Kill)).await.unwrap();
-    trial.mend(site).await.unwrap();
-    trial.mend(leader).await.unwrap();
+    let leader = trial.inject(Fault::Leader(Signal::Kill)).await.unwrap();
+    trial.heal(site).await.unwrap();
+    trial.heal(leader).await.unwrap();
     let alert = trial.sight("the new rule fires", |status| status.rule == "spread" && status.value.is_some());
     let alert = alert.await.unwrap();
     assert_eq!((alert.status.status, alert.status.rules_version), (State::Firing, version));

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use safezone_coordinator::json::State;
-use safezone_lab::bench::{Blow, Harm, Trial};
+use safezone_lab::bench::{Fault, Signal, Trial};
 use safezone_lab::clock;
 use safezone_lab::cluster::{Cluster, Node, Role, wait_until};
 use safezone_lab::promises::FaultKind;
@@ -101,10 +101,10 @@ async fn epochs_rise_though_a_member_on_an_old_disk_outvotes_what_was_committed(
     trial.cluster[knowing].kill();
     trial.cluster[forgetful].kill();
     trial.cluster.spawn(lagging).unwrap();
-    let wound = trial.hurt(Harm::Leader(Blow::Kill)).await.unwrap();
+    let active = trial.inject(Fault::Leader(Signal::Kill)).await.unwrap();
     swap_disks(&mut trial, &[(forgetful, Some(old))]).await;
     trial.note_fault(FaultKind::OutsideModel, from_ms..clock::unix_ms());
-    trial.mend(wound).await.unwrap();
+    trial.heal(active).await.unwrap();
     one_alert(&trial, epoch).await;
     judge(trial).await;
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::process::Command;
 
 use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
-use safezone_lab::bench::{Blow, Harm, Trial, Wound};
+use safezone_lab::bench::{ActiveFault, Fault, Signal, Trial};
 use safezone_lab::clock;
 use safezone_lab::cluster::Node;
 use safezone_lab::promises::FaultKind;
@@ -25,7 +25,7 @@ fn finds(across: bool) -> impl Fn(&RuleStatus) -> bool {
 async fn the_rest_are_still_watched_with_one_site_paused(sites: usize) {
     let traffic = crossing_traffic(sites);
     let mut trial = start(replicated(&traffic), &traffic).await;
-    let wound = trial.hurt(Harm::Site(Blow::Pause, SITE)).await.unwrap();
+    let active = trial.inject(Fault::Site(Signal::Pause, SITE)).await.unwrap();
     trial.run_until(clock::unix_ms() + traffic.rules().lease_ms()).await.unwrap();
 
     next_cut(&trial, "the rest have recovered", finds(false)).await;
@@ -36,7 +36,7 @@ async fn the_rest_are_still_watched_with_one_site_paused(sites: usize) {
     assert_eq!(state(&trial, State::Uncertain).await.status.missing_sites, ["site-3"]);
     audit(&trial.cluster, cut.epoch);
 
-    trial.mend(wound).await.unwrap();
+    trial.heal(active).await.unwrap();
     next_cut(&trial, "the site is back", is_certain).await;
     let (report, _) = judge(trial).await;
     assert!(!report.verdict.partial_delays_ms.is_empty(), "{report}");
@@ -54,21 +54,21 @@ async fn with_one_site_of_800_paused_the_others_cuts_go_on_and_give_a_partial_fi
 }
 
 /// Kills the site, and waits until no batch can be stamped with a tick from before.
-async fn take_down(trial: &mut Trial) -> (Wound, Tick) {
-    let wound = trial.hurt(Harm::Site(Blow::Kill, SITE)).await.unwrap();
+async fn take_down(trial: &mut Trial) -> (ActiveFault, Tick) {
+    let active = trial.inject(Fault::Site(Signal::Kill, SITE)).await.unwrap();
     let last_tick = Tick::at(clock::unix_ms());
     trial.run_until(last_tick.end_ms() + TICK_MS).await.unwrap();
-    (wound, last_tick)
+    (active, last_tick)
 }
 
 /// Brings the site back without its input of some ticks.
 async fn the_loss_is_noticed_until_it_leaves_the_window(
     mut trial: Trial,
-    wound: Wound,
+    active: ActiveFault,
     ticks: RangeInclusive<Tick>,
 ) {
     let lost_ms = ticks.end().end_ms();
-    trial.mend(wound).await.unwrap();
+    trial.heal(active).await.unwrap();
     let lost = FaultKind::InputLost { site: SITE, ticks, noticeable: true };
     trial.note_fault(lost, lost_ms..clock::unix_ms() + WINDOW_MS);
 
@@ -85,9 +85,9 @@ async fn a_wiped_site_keeps_the_status_uncertain_until_its_loss_has_left_the_win
     let mut trial = start(lone(&traffic), &traffic).await;
     next_cut(&trial, "the coordinator knows of the site's input", is_certain).await;
 
-    let (wound, last_tick) = take_down(&mut trial).await;
+    let (active, last_tick) = take_down(&mut trial).await;
     trial.cluster.wipe(Node::Site(SITE)).unwrap();
-    the_loss_is_noticed_until_it_leaves_the_window(trial, wound, Tick(0)..=last_tick).await;
+    the_loss_is_noticed_until_it_leaves_the_window(trial, active, Tick(0)..=last_tick).await;
 }
 
 #[tokio::test]
@@ -95,16 +95,16 @@ async fn a_loss_stays_known_when_the_store_is_wiped_too() {
     let traffic = crossing_traffic(4);
     let mut trial = start(lone(&traffic), &traffic).await;
     next_cut(&trial, "the coordinator knows of the site's input", is_certain).await;
-    let (wound, last_tick) = take_down(&mut trial).await;
+    let (active, last_tick) = take_down(&mut trial).await;
     trial.cluster.wipe(Node::Site(SITE)).unwrap();
-    trial.mend(wound).await.unwrap();
+    trial.heal(active).await.unwrap();
     let lost = FaultKind::InputLost { site: SITE, ticks: Tick(0)..=last_tick, noticeable: true };
     trial.note_fault(lost, last_tick.end_ms()..clock::unix_ms() + WINDOW_MS);
     sight(&trial, "the loss is noticed", |status| status.reason_code == Some(ReasonCode::LostInput)).await;
 
-    let wound = trial.hurt(Harm::Leader(Blow::Kill)).await.unwrap();
+    let active = trial.inject(Fault::Leader(Signal::Kill)).await.unwrap();
     trial.cluster.wipe(Node::Coordinator(0)).unwrap();
-    trial.mend(wound).await.unwrap();
+    trial.heal(active).await.unwrap();
     let whole = next_cut(&trial, "the loss has left the window", is_certain).await;
     assert!(Tick(whole.tick) + 2 >= last_tick + WINDOW_MS / TICK_MS);
     judge(trial).await;
@@ -116,13 +116,13 @@ async fn a_site_back_from_an_old_disk_keeps_the_status_uncertain_until_its_loss_
     let mut trial = start(lone(&traffic), &traffic).await;
     let (data, backup) =
         (trial.cluster[Node::Site(SITE)].entry.data.clone(), trial.cluster.dir().join("backup"));
-    let (wound, backup_tick) = take_down(&mut trial).await;
+    let (active, backup_tick) = take_down(&mut trial).await;
     assert!(Command::new("cp").arg("-R").args([&data, &backup]).status().unwrap().success());
-    trial.mend(wound).await.unwrap();
+    trial.heal(active).await.unwrap();
     next_cut(&trial, "the coordinator knows of newer input", is_certain).await;
 
-    let (wound, last_tick) = take_down(&mut trial).await;
+    let (active, last_tick) = take_down(&mut trial).await;
     trial.cluster.wipe(Node::Site(SITE)).unwrap();
     fs::rename(backup, data).unwrap();
-    the_loss_is_noticed_until_it_leaves_the_window(trial, wound, backup_tick + 1..=last_tick).await;
+    the_loss_is_noticed_until_it_leaves_the_window(trial, active, backup_tick + 1..=last_tick).await;
 }

@@ -38,8 +38,8 @@ fn plan(seed: u64, sites: usize, story: &str) -> (Plan, u64) {
     (Plan { boot_ms: 30_000, ..Plan::new(seed, traffic) }, crossing_ms)
 }
 
-fn episode(at_ms: u64, for_ms: u64, mishap: Mishap) -> Episode {
-    Episode { at_ms, cue: None, for_ms, mishap }
+fn episode(at_ms: u64, for_ms: u64, fault: Fault) -> Episode {
+    Episode { at_ms, cue: None, for_ms, fault }
 }
 
 fn assert_seeds_keep_the_promises(seeds: impl IntoParallelIterator<Item = u64>) {

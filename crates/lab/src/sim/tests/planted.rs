@@ -21,7 +21,7 @@ fn missed_references() -> impl Iterator<Item = Plan> {
         let (mut plan, crossing_ms) = plan(1, 5, &story);
         let reset = |at_ms| Episode {
             cue: Some(Cue::References(5)),
-            ..episode(at_ms, 1, Mishap::Reset(Target::Leader, (0..5).collect()))
+            ..episode(at_ms, 1, Fault::Reset(Target::Leader, (0..5).collect()))
         };
         plan.episodes = (0..6).map(|beat| reset(crossing_ms + 1500 * beat)).collect();
         plan
@@ -31,9 +31,9 @@ fn missed_references() -> impl Iterator<Item = Plan> {
 #[test]
 fn acknowledging_before_the_fsync_is_caught() {
     let (mut plan, crossing_ms) = plan(1, 5, FLOOD);
-    let power_loss = Mishap::PowerLoss(Target::Site(0), Disk::Intact);
+    let power_loss = Fault::PowerLoss(Target::Site(0), Disk::Intact);
     plan.episodes = vec![
-        episode(crossing_ms - 9000, 4000, Mishap::SlowDisk(0)),
+        episode(crossing_ms - 9000, 4000, Fault::SlowDisk(0)),
         episode(crossing_ms - 6000, 1000, power_loss),
     ];
     assert_eq!(run(&plan).verdict.broken, []);
@@ -49,7 +49,7 @@ fn sites_that_miss_a_reference_do_not_delay_a_recovery() {
 #[test]
 fn a_lost_floor_does_not_delay_an_alert() {
     let (mut plan, crossing_ms) = plan(1, 5, FLOOD);
-    let cut = Mishap::CutSites(Target::Leader, vec![draw::scout(&plan.traffic).1], Way::In);
+    let cut = Fault::CutSites(Target::Leader, vec![draw::scout(&plan.traffic).1], Way::In);
     plan.episodes = vec![episode(crossing_ms - 1000, 6000, cut)];
     assert_keeps_the_promises(&plan);
 }
@@ -57,14 +57,14 @@ fn a_lost_floor_does_not_delay_an_alert() {
 #[test]
 fn epochs_rise_through_a_failover() {
     let (mut plan, crossing_ms) = plan(1, 5, FLOOD);
-    plan.episodes = vec![episode(crossing_ms, 5000, Mishap::Kill(Target::Leader, Disk::Intact))];
+    plan.episodes = vec![episode(crossing_ms, 5000, Fault::Kill(Target::Leader, Disk::Intact))];
     assert_keeps_the_promises(&plan);
 }
 
 #[test]
 fn a_paused_site_ends_safe_within_its_lease() {
     let (mut plan, crossing_ms) = plan(1, 5, FLOOD);
-    plan.episodes = vec![episode(crossing_ms - 15_000, 12_000, Mishap::Pause(Target::Site(0)))];
+    plan.episodes = vec![episode(crossing_ms - 15_000, 12_000, Fault::Pause(Target::Site(0)))];
     assert_keeps_the_promises(&plan);
 }
 

@@ -34,7 +34,7 @@ fn a_step_of_any_one_clock_changes_nothing_that_a_client_sees() {
     for target in [Target::Leader, Target::Standby(1), Target::Site(0)] {
         for by_ms in [500, -500, 60_000, -5000, YEAR_MS, -30 * YEAR_MS] {
             let steps = [(35_000, 12_000), (crossing_ms - 500, 8000)]
-                .map(|(at_ms, for_ms)| episode(at_ms, for_ms, Mishap::ClockStep(target, by_ms)));
+                .map(|(at_ms, for_ms)| episode(at_ms, for_ms, Fault::ClockStep(target, by_ms)));
             assert_eq!(changes(&run_unbroken(&plan, steps.into())), undisturbed, "{target:?} by {by_ms} ms");
         }
     }
@@ -46,8 +46,8 @@ fn a_node_that_reboots_with_a_wrong_clock_takes_the_fleets_time() {
     let (plan, crossing_ms) = distant_fleet(2);
     for (coordinators, target) in [(1, Target::Leader), (3, Target::Leader), (3, Target::Site(0))] {
         for by_ms in [150, 2000, -2000, YEAR_MS, -YEAR_MS] {
-            let step = episode(36_000, 40_000, Mishap::ClockStep(target, by_ms));
-            let reboot = episode(crossing_ms - 16_000, 1000, Mishap::PowerLoss(target, Disk::Intact));
+            let step = episode(36_000, 40_000, Fault::ClockStep(target, by_ms));
+            let reboot = episode(crossing_ms - 16_000, 1000, Fault::PowerLoss(target, Disk::Intact));
             let outcome = run_unbroken(&Plan { coordinators, ..plan.clone() }, vec![step, reboot]);
             assert!(matches!(outcome.verdict.alert_delays_ms[..], [..=3000]), "{:?}", outcome.verdict);
             let last_term = outcome.record.cuts.iter().map(|cut| cut.epoch / 1_000_000).max();
@@ -62,23 +62,26 @@ fn a_hostile_site_only_makes_itself_missing() {
     let bystander = (draw::scout(&plan.traffic).1 + 1) % 5;
     for lie in Lie::ALL {
         let outcome =
-            run_unbroken(&plan, vec![episode(crossing_ms - 17_000, 25_000, Mishap::Hostile(bystander, lie))]);
+            run_unbroken(&plan, vec![episode(crossing_ms - 17_000, 25_000, Fault::Hostile(bystander, lie))]);
         assert!(matches!(outcome.verdict.partial_delays_ms[..], [..=3000]), "{lie:?}: {:?}", outcome.verdict);
     }
 }
 
 /// Seed 417269.
 #[test]
-fn a_twin_that_appears_during_a_failover_is_in_no_cut() {
+fn a_duplicate_that_appears_during_a_failover_is_in_no_cut() {
     let (plan, _) = distant_fleet(4);
     for lead_ms in (0..1200).step_by(100) {
-        let twin = episode(40_600 - lead_ms, 4000, Mishap::Twin(0));
+        let duplicate = episode(40_600 - lead_ms, 4000, Fault::Duplicate(0));
         let outcome = run_unbroken(
             &plan,
-            vec![twin, episode(40_000, 4000, Mishap::Kill(Target::Leader, Disk::Intact))],
+            vec![duplicate, episode(40_000, 4000, Fault::Kill(Target::Leader, Disk::Intact))],
         );
         let inputs = outcome.record.cuts.iter().flat_map(|cut| &cut.sites);
-        assert!(inputs.into_iter().all(|inputs| inputs.last.is_some()), "a cut has the twin's empty log");
+        assert!(
+            inputs.into_iter().all(|inputs| inputs.last.is_some()),
+            "a cut has the duplicate's empty log"
+        );
         assert!(!times_of(&outcome, ReasonCode::DuplicateSite).is_empty());
         assert!(times_of(&outcome, ReasonCode::LostInput).is_empty());
     }
@@ -89,8 +92,8 @@ fn a_twin_that_appears_during_a_failover_is_in_no_cut() {
 fn one_site_that_returns_to_an_empty_fleet_gives_a_partial_finding_in_time() {
     let (plan, _) = distant_fleet(5);
     for phase_ms in (0..1500).step_by(100) {
-        let all = episode(35_000, 12_000 + phase_ms, Mishap::IsolateSites((0..5).collect(), Way::Both));
-        let rest = episode(35_000, 20_000, Mishap::IsolateSites((1..5).collect(), Way::Both));
+        let all = episode(35_000, 12_000 + phase_ms, Fault::IsolateSites((0..5).collect(), Way::Both));
+        let rest = episode(35_000, 20_000, Fault::IsolateSites((1..5).collect(), Way::Both));
         run_unbroken(&plan, vec![all, rest]);
     }
 }
@@ -102,10 +105,10 @@ fn a_loss_that_the_store_forgets_is_not_dated_anew_by_a_later_restart() {
     let outcome = run_unbroken(
         &Plan { coordinators: 1, ..plan },
         vec![
-            episode(40_000, 500, Mishap::Kill(Target::Site(0), Disk::Empty)),
-            episode(46_000, 8000, Mishap::Kill(Target::Leader, Disk::Intact)),
-            episode(46_100, 1, Mishap::StoreRollback(3)),
-            episode(52_000, 500, Mishap::Kill(Target::Site(0), Disk::Intact)),
+            episode(40_000, 500, Fault::Kill(Target::Site(0), Disk::Empty)),
+            episode(46_000, 8000, Fault::Kill(Target::Leader, Disk::Intact)),
+            episode(46_100, 1, Fault::StoreRollback(3)),
+            episode(52_000, 500, Fault::Kill(Target::Site(0), Disk::Intact)),
         ],
     );
     assert!(times_of(&outcome, ReasonCode::LostInput).last().is_some_and(|ms| *ms < 54_000));
@@ -115,9 +118,9 @@ fn a_loss_that_the_store_forgets_is_not_dated_anew_by_a_later_restart() {
 #[test]
 fn an_empty_disk_is_doubted_for_one_window_even_if_the_old_one_was_empty_too() {
     let (plan, _) = distant_fleet(7);
-    let idle = episode(0, 45_000, Mishap::Drought(vec![0]));
+    let idle = episode(0, 45_000, Fault::Drought(vec![0]));
     let outcome =
-        run_unbroken(&plan, vec![idle, episode(36_000, 500, Mishap::Kill(Target::Site(0), Disk::Empty))]);
+        run_unbroken(&plan, vec![idle, episode(36_000, 500, Fault::Kill(Target::Site(0), Disk::Empty))]);
     assert!(times_of(&outcome, ReasonCode::LostInput).last().is_some_and(|ms| (46_000..48_500).contains(ms)));
 }
 
@@ -125,8 +128,8 @@ fn an_empty_disk_is_doubted_for_one_window_even_if_the_old_one_was_empty_too() {
 #[test]
 fn a_site_that_missed_a_failover_does_not_wait_for_the_paused_leader() {
     let (plan, _) = distant_fleet(8);
-    let deaf = episode(35_000, 7600, Mishap::IsolateSites(vec![0], Way::In));
-    run_unbroken(&plan, vec![deaf, episode(35_050, 24_000, Mishap::Pause(Target::Leader))]);
+    let deaf = episode(35_000, 7600, Fault::IsolateSites(vec![0], Way::In));
+    run_unbroken(&plan, vec![deaf, episode(35_050, 24_000, Fault::Pause(Target::Leader))]);
 }
 
 /// Seed 410828.
@@ -134,9 +137,9 @@ fn a_site_that_missed_a_failover_does_not_wait_for_the_paused_leader() {
 fn sites_whose_other_links_have_died_do_not_wait_for_the_paused_leader() {
     let (plan, _) = distant_fleet(9);
     let episodes = vec![
-        episode(35_000, 3840, Mishap::Isolate(Target::Leader, Way::Out)),
-        episode(37_780, 2930, Mishap::Isolate(Target::Leader, Way::Both)),
-        episode(39_230, 28_500, Mishap::Pause(Target::Leader)),
+        episode(35_000, 3840, Fault::Isolate(Target::Leader, Way::Out)),
+        episode(37_780, 2930, Fault::Isolate(Target::Leader, Way::Both)),
+        episode(39_230, 28_500, Fault::Pause(Target::Leader)),
     ];
     run_unbroken(&plan, episodes);
 }
@@ -146,9 +149,9 @@ fn sites_whose_other_links_have_died_do_not_wait_for_the_paused_leader() {
 fn a_leader_that_hears_nobody_serves_no_old_status_and_the_fleet_recovers() {
     let (plan, _) = distant_fleet(10);
     let episodes = vec![
-        episode(33_000, 24_000, Mishap::CutPeers(Target::Leader, Way::Both)),
-        episode(37_000, 18_000, Mishap::IsolateSites((0..5).collect(), Way::Out)),
-        episode(37_200, 18_000, Mishap::CutPeers(Target::Leader, Way::In)),
+        episode(33_000, 24_000, Fault::CutPeers(Target::Leader, Way::Both)),
+        episode(37_000, 18_000, Fault::IsolateSites((0..5).collect(), Way::Out)),
+        episode(37_200, 18_000, Fault::CutPeers(Target::Leader, Way::In)),
     ];
     let Outcome { record, start_ms, .. } = run_unbroken(&plan, episodes);
     let during = record.sightings.iter().filter(|seen| (47_500..55_000).contains(&(seen.at_ms - start_ms)));
@@ -159,8 +162,8 @@ fn a_leader_that_hears_nobody_serves_no_old_status_and_the_fleet_recovers() {
 #[test]
 fn a_lone_coordinator_that_returns_to_no_sites_says_so_in_time() {
     let (plan, _) = distant_fleet(12);
-    let silence = episode(35_000, 30_000, Mishap::IsolateSites((0..5).collect(), Way::Both));
-    let outage = episode(35_000, 15_000, Mishap::Kill(Target::Leader, Disk::Intact));
+    let silence = episode(35_000, 30_000, Fault::IsolateSites((0..5).collect(), Way::Both));
+    let outage = episode(35_000, 15_000, Fault::Kill(Target::Leader, Disk::Intact));
     run_unbroken(&Plan { coordinators: 1, ..plan }, vec![silence, outage]);
 }
 
@@ -168,11 +171,11 @@ fn a_lone_coordinator_that_returns_to_no_sites_says_so_in_time() {
 #[test]
 fn a_status_that_is_carried_over_a_change_of_fleet_ends_with_the_sites_leases() {
     let (plan, _) = distant_fleet(11);
-    let silence = episode(33_000, 16_000, Mishap::IsolateSites((0..5).collect(), Way::Both));
+    let silence = episode(33_000, 16_000, Fault::IsolateSites((0..5).collect(), Way::Both));
     for at_ms in (33_500..43_000).step_by(700) {
         run_unbroken(
             &Plan { members: 4, ..plan.clone() },
-            vec![silence.clone(), episode(at_ms, 0, Mishap::AddSite)],
+            vec![silence.clone(), episode(at_ms, 0, Fault::AddSite)],
         );
     }
 }

@@ -20,8 +20,8 @@ fn tear_before_crossing(ramp_at: f64) -> Option<Outcome> {
     let (mut plan, crossing_ms) = plan(1, 800, &story);
     let (at_ms, cue) = (crossing_ms - 700, Some(Cue::References(400)));
     plan.episodes = vec![
-        Episode { cue, ..episode(at_ms, 10_000, Mishap::PowerLoss(Target::Leader, Disk::Intact)) },
-        Episode { cue, ..episode(at_ms, 700, Mishap::StoreStall) },
+        Episode { cue, ..episode(at_ms, 10_000, Fault::PowerLoss(Target::Leader, Disk::Intact)) },
+        Episode { cue, ..episode(at_ms, 700, Fault::StoreStall) },
     ];
     let mut world = World::new(&plan, None);
     world.run();
@@ -62,7 +62,7 @@ fn a_crossing_that_every_local_check_passes_fires_with_400_sites_on_each_referen
 #[test]
 fn a_leader_that_is_cut_off_from_the_sites_alone_still_alerts_in_time() {
     let (mut plan, crossing_ms) = plan(2, 800, FLOOD);
-    let cut = Mishap::CutSites(Target::Leader, (0..800).collect(), Way::Both);
+    let cut = Fault::CutSites(Target::Leader, (0..800).collect(), Way::Both);
     plan.episodes = vec![episode(crossing_ms - 1000, 15_000, cut)];
     assert_one_timely_alert(&run(&plan));
 }
@@ -71,7 +71,7 @@ fn a_leader_that_is_cut_off_from_the_sites_alone_still_alerts_in_time() {
 fn with_one_site_of_800_paused_the_rest_give_a_partial_finding() {
     let (mut plan, crossing_ms) = plan(3, 800, FLOOD);
     let bystander = (draw::scout(&plan.traffic).1 + 1) % 800;
-    plan.episodes = vec![episode(crossing_ms - 17_000, 35_000, Mishap::Pause(Target::Site(bystander)))];
+    plan.episodes = vec![episode(crossing_ms - 17_000, 35_000, Fault::Pause(Target::Site(bystander)))];
     let Outcome { record, verdict, .. } = run(&plan);
     assert_eq!(verdict.broken, []);
     assert!(matches!(verdict.partial_delays_ms[..], [..=3000]), "{verdict:?}");
@@ -82,7 +82,7 @@ fn with_one_site_of_800_paused_the_rest_give_a_partial_finding() {
 #[test]
 fn standbys_that_lost_power_long_ago_can_take_over() {
     let (mut plan, crossing_ms) = plan(4, 5, FLOOD);
-    let outage = |at_ms, target| episode(at_ms, 1000, Mishap::PowerLoss(target, Disk::Intact));
+    let outage = |at_ms, target| episode(at_ms, 1000, Fault::PowerLoss(target, Disk::Intact));
     plan.episodes = vec![outage(34_000, Target::Standby(1)), outage(39_000, Target::Standby(2))];
     plan.episodes.push(Episode { for_ms: 10_000, ..outage(crossing_ms - 3500, Target::Leader) });
     assert_one_timely_alert(&run(&plan));
@@ -91,8 +91,8 @@ fn standbys_that_lost_power_long_ago_can_take_over() {
 #[test]
 fn a_standby_that_hears_nobody_does_not_take_over() {
     let (mut plan, _) = plan(5, 5, FLOOD);
-    let cut_sites = Mishap::CutSites(Target::Standby(1), (0..5).collect(), Way::Both);
-    let cut_peers = Mishap::CutPeers(Target::Standby(1), Way::Both);
+    let cut_sites = Fault::CutSites(Target::Standby(1), (0..5).collect(), Way::Both);
+    let cut_peers = Fault::CutPeers(Target::Standby(1), Way::Both);
     plan.episodes = vec![episode(35_000, 40_000, cut_sites), episode(35_000, 40_000, cut_peers)];
     let outcome = run(&plan);
     assert_one_timely_alert(&outcome);
@@ -103,9 +103,9 @@ fn a_standby_that_hears_nobody_does_not_take_over() {
 fn a_deposed_leader_that_hears_no_peer_starts_no_duel_and_takes_over_when_it_is_the_last() {
     let (mut plan, crossing_ms) = plan(7, 5, FLOOD);
     plan.episodes = vec![
-        episode(35_000, 40_000, Mishap::CutPeers(Target::Leader, Way::Both)),
-        episode(40_000, 35_000, Mishap::Kill(Target::Standby(1), Disk::Intact)),
-        episode(crossing_ms, 10_000, Mishap::Kill(Target::Leader, Disk::Intact)),
+        episode(35_000, 40_000, Fault::CutPeers(Target::Leader, Way::Both)),
+        episode(40_000, 35_000, Fault::Kill(Target::Standby(1), Disk::Intact)),
+        episode(crossing_ms, 10_000, Fault::Kill(Target::Leader, Disk::Intact)),
     ];
     // With every coordinator harmed, the checker asks for no deadline.
     let Outcome { record, verdict, start_ms } = run(&plan);
@@ -118,9 +118,9 @@ fn a_deposed_leader_that_hears_no_peer_starts_no_duel_and_takes_over_when_it_is_
 
 #[test]
 fn a_standby_that_wakes_or_returns_deposes_nobody() {
-    for mishap in [Mishap::Pause(Target::Standby(1)), Mishap::Isolate(Target::Standby(1), Way::Both)] {
+    for fault in [Fault::Pause(Target::Standby(1)), Fault::Isolate(Target::Standby(1), Way::Both)] {
         let (mut plan, _) = plan(8, 5, FLOOD);
-        plan.episodes = vec![episode(35_000, 30_000, mishap)];
+        plan.episodes = vec![episode(35_000, 30_000, fault)];
         let outcome = run(&plan);
         assert_one_timely_alert(&outcome);
         assert_eq!(outcome.record.cuts.len(), 3, "a new leader would have restated the status");
@@ -135,7 +135,7 @@ fn a_leader_that_sleeps_blames_no_site() {
         assert_eq!(verdict.broken, []);
         record.sightings.iter().filter_map(|seen| seen.status.reason_code).collect::<Vec<_>>()
     };
-    let nap = |at_ms, for_ms| episode(at_ms, for_ms, Mishap::Pause(Target::Leader));
+    let nap = |at_ms, for_ms| episode(at_ms, for_ms, Fault::Pause(Target::Leader));
     let crossing_ms = plan(10, 5, FLOOD).1;
     let during_a_cut = Episode { cue: Some(Cue::References(5)), ..nap(crossing_ms - 500, 1600) };
     assert_eq!(reasons_after(vec![during_a_cut]), []);
@@ -147,10 +147,10 @@ fn a_site_remembers_its_loss_when_the_store_forgets() {
     let (mut plan, _) = plan(9, 5, FLOOD);
     plan.coordinators = 1;
     plan.episodes = vec![
-        episode(40_000, 500, Mishap::Kill(Target::Site(0), Disk::Empty)),
-        episode(43_000, 500, Mishap::Kill(Target::Leader, Disk::Intact)),
-        episode(43_100, 1, Mishap::StoreRollback(100)),
-        episode(43_200, 100, Mishap::Kill(Target::Site(0), Disk::Intact)),
+        episode(40_000, 500, Fault::Kill(Target::Site(0), Disk::Empty)),
+        episode(43_000, 500, Fault::Kill(Target::Leader, Disk::Intact)),
+        episode(43_100, 1, Fault::StoreRollback(100)),
+        episode(43_200, 100, Fault::Kill(Target::Site(0), Disk::Intact)),
     ];
     let Outcome { record, verdict, start_ms } = run(&plan);
     assert_eq!(verdict.broken, []);
@@ -161,6 +161,6 @@ fn a_site_remembers_its_loss_when_the_store_forgets() {
 #[test]
 fn a_site_whose_disk_recovers_is_back_without_waiting_for_its_heartbeat() {
     let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
-    plan.episodes = vec![episode(crossing_ms - 13_000, 12_000, Mishap::SlowDisk(0))];
+    plan.episodes = vec![episode(crossing_ms - 13_000, 12_000, Fault::SlowDisk(0))];
     assert_eq!(run(&plan).verdict.broken, []);
 }

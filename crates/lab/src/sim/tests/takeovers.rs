@@ -41,8 +41,8 @@ fn delays_ms_across(regions: Regions, seeds: std::ops::Range<u64>) -> Vec<u64> {
         let (mut plan, crossing_ms) =
             plan(seed, 8, &format!("push = [{{ kind = 'surge', curve = {curve:?} }}]"));
         let freeze =
-            |for_ms, mishap| Episode { cue: Some(Cue::Commit), ..episode(crossing_ms - 200, for_ms, mishap) };
-        plan.episodes = vec![freeze(10_000, Mishap::Pause(Target::Leader)), freeze(700, Mishap::StoreStall)];
+            |for_ms, fault| Episode { cue: Some(Cue::Commit), ..episode(crossing_ms - 200, for_ms, fault) };
+        plan.episodes = vec![freeze(10_000, Fault::Pause(Target::Leader)), freeze(700, Fault::StoreStall)];
         let outcome = run_kept(&Plan { regions, round_trip_ms: 180..=200, ..plan });
         first_seen_ms(&outcome, State::Firing, 0).saturating_sub(crossing_ms)
     };
@@ -73,8 +73,8 @@ fn coordinators_150_ms_apart_that_lose_packets_keep_one_leader() {
 fn standbys_that_lost_power_together_reach_every_site_once_the_leader_pauses() {
     for pause_after_ms in [1_500, 3_000, 6_000] {
         let (mut plan, _) = plan(1, 5, FLOOD);
-        let outage = |target| episode(36_000, 3_000, Mishap::PowerLoss(target, Disk::Intact));
-        let pause = episode(36_000 + pause_after_ms, 28_000, Mishap::Pause(Target::Leader));
+        let outage = |target| episode(36_000, 3_000, Fault::PowerLoss(target, Disk::Intact));
+        let pause = episode(36_000 + pause_after_ms, 28_000, Fault::Pause(Target::Leader));
         plan.episodes = vec![outage(Target::Standby(1)), outage(Target::Standby(2)), pause];
         assert!(run_kept(&plan).record.sightings.iter().all(|seen| seen.status.status != State::Uncertain));
     }
@@ -87,8 +87,8 @@ fn sites_find_the_new_leader_when_their_idle_links_died_and_the_old_one_is_pause
     for cut_at_ms in [35_500, 38_500, 41_500] {
         let (mut plan, _) = plan(2, 3, FLOOD);
         plan.episodes = vec![
-            episode(cut_at_ms, 2_700, Mishap::IsolateSites(vec![0, 1, 2], Way::Both)),
-            episode(cut_at_ms + 100, 40_000, Mishap::Pause(Target::Leader)),
+            episode(cut_at_ms, 2_700, Fault::IsolateSites(vec![0, 1, 2], Way::Both)),
+            episode(cut_at_ms + 100, 40_000, Fault::Pause(Target::Leader)),
         ];
         let (outcome, healed_ms) = (run_kept(&plan), cut_at_ms + 2_700);
         assert!(first_seen_ms(&outcome, State::Safe, healed_ms) <= healed_ms + LEASE_MS + 2_000);
@@ -100,9 +100,9 @@ fn sites_find_the_new_leader_when_their_idle_links_died_and_the_old_one_is_pause
 fn sites_find_the_last_coordinator_when_it_lost_power_and_both_others_are_paused() {
     let (mut plan, _) = plan(3, 3, FLOOD);
     plan.episodes = vec![
-        episode(34_000, 11_000, Mishap::PowerLoss(Target::Standby(2), Disk::Intact)),
-        episode(39_000, 40_000, Mishap::Pause(Target::Leader)),
-        episode(43_000, 36_000, Mishap::Pause(Target::Leader)),
+        episode(34_000, 11_000, Fault::PowerLoss(Target::Standby(2), Disk::Intact)),
+        episode(39_000, 40_000, Fault::Pause(Target::Leader)),
+        episode(43_000, 36_000, Fault::Pause(Target::Leader)),
     ];
     assert!(first_seen_ms(&run_kept(&plan), State::Safe, 45_000) <= 49_000);
 }
@@ -112,8 +112,8 @@ fn sites_find_the_last_coordinator_when_it_lost_power_and_both_others_are_paused
 fn a_standby_that_hears_the_sites_but_no_peer_does_not_depose_a_leader_that_writes() {
     let (mut plan, _) = plan(4, 3, FLOOD);
     plan.episodes = vec![
-        episode(36_000, 8_000, Mishap::CutPeers(Target::Standby(1), Way::Both)),
-        episode(36_350, 2_300, Mishap::CutSites(Target::Standby(1), vec![0, 1, 2], Way::Out)),
+        episode(36_000, 8_000, Fault::CutPeers(Target::Standby(1), Way::Both)),
+        episode(36_350, 2_300, Fault::CutSites(Target::Standby(1), vec![0, 1, 2], Way::Out)),
     ];
     assert_eq!(terms_seen(&run_kept(&plan), 30_000, 80_000), 1);
 }
@@ -124,10 +124,10 @@ fn a_lease_that_ends_while_two_leaders_are_lost_in_a_row_turns_the_status_uncert
     let (mut plan, _) = plan(5, 2, FLOOD);
     plan.round_trip_ms = 2..=10;
     plan.episodes = vec![
-        episode(35_000, 20_000, Mishap::IsolateSites(vec![0], Way::Out)),
-        episode(40_000, 3_500, Mishap::Kill(Target::Leader, Disk::Intact)),
-        episode(41_300, 3_100, Mishap::Isolate(Target::Leader, Way::In)),
-        episode(41_300, 700, Mishap::StoreStall),
+        episode(35_000, 20_000, Fault::IsolateSites(vec![0], Way::Out)),
+        episode(40_000, 3_500, Fault::Kill(Target::Leader, Disk::Intact)),
+        episode(41_300, 3_100, Fault::Isolate(Target::Leader, Way::In)),
+        episode(41_300, 700, Fault::StoreStall),
     ];
     assert!(first_seen_ms(&run_kept(&plan), State::Uncertain, 35_000) <= 41_300 + 3_000);
 }
@@ -138,10 +138,10 @@ fn a_leader_that_reaches_no_site_gives_way_to_a_standby_that_reaches_some() {
     let (mut plan, crossing_ms) = plan(7, 5, FLOOD);
     let bystander = (draw::scout(&plan.traffic).1 + 1) % 5;
     plan.episodes = vec![
-        episode(32_000, 45_000, Mishap::Kill(Target::Standby(2), Disk::Intact)),
-        episode(36_000, 40_000, Mishap::CutPeers(Target::Leader, Way::Both)),
-        episode(38_000, 38_000, Mishap::Pause(Target::Site(bystander))),
-        episode(crossing_ms - 6_000, 20_000, Mishap::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
+        episode(32_000, 45_000, Fault::Kill(Target::Standby(2), Disk::Intact)),
+        episode(36_000, 40_000, Fault::CutPeers(Target::Leader, Way::Both)),
+        episode(38_000, 38_000, Fault::Pause(Target::Site(bystander))),
+        episode(crossing_ms - 6_000, 20_000, Fault::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
     ];
     run_kept(&plan);
 }
@@ -150,9 +150,9 @@ fn a_leader_that_reaches_no_site_gives_way_to_a_standby_that_reaches_some() {
 fn the_last_standby_takes_over_from_a_leader_that_reaches_only_the_store() {
     let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
     plan.episodes = vec![
-        episode(35_000, 40_000, Mishap::Kill(Target::Standby(2), Disk::Intact)),
-        episode(crossing_ms - 6_000, 20_000, Mishap::CutPeers(Target::Leader, Way::Both)),
-        episode(crossing_ms - 1_000, 15_000, Mishap::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
+        episode(35_000, 40_000, Fault::Kill(Target::Standby(2), Disk::Intact)),
+        episode(crossing_ms - 6_000, 20_000, Fault::CutPeers(Target::Leader, Way::Both)),
+        episode(crossing_ms - 1_000, 15_000, Fault::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
     ];
     assert!(first_seen_ms(&run_kept(&plan), State::Firing, 0) <= crossing_ms + 3_000);
 }

@@ -1,9 +1,10 @@
 //! The checker, on a sound record that has been falsified in one way at a time.
 
 use safezone_coordinator::json::State;
+use safezone_rules::RuleSet;
 
 use super::*;
-use crate::promises::{Channel, Fault, FaultKind, Promise, Sighting};
+use crate::promises::{Channel, FaultKind, FaultSpan, Promise, Sighting};
 
 fn assert_breaks(promise: Promise, falsify: impl FnOnce(&mut Record)) {
     let Outcome { mut record, verdict, .. } = run(&plan(1, 3, FLOOD).0);
@@ -79,6 +80,77 @@ fn a_stream_that_skips_a_change_is_caught() {
 fn safe_with_a_site_gone_for_a_lease_is_caught() {
     assert_breaks(Promise::UncertainPastLease, |record| {
         let (from_ms, until_ms) = (record.from_ms, record.from_ms + 10_500);
-        record.faults.push(Fault { from_ms, until_ms, kind: FaultKind::Unreachable(0) });
+        record.faults.push(FaultSpan { from_ms, until_ms, kind: FaultKind::Unreachable(0) });
+    });
+}
+
+/// The flood, with sites 0 and 1 in one region and site 2 in another. Site 2 is cut off from 35 s to 65 s.
+fn assert_breaks_with_regions(
+    options: &str,
+    leave: bool,
+    promise: Promise,
+    falsify: impl FnOnce(&mut Record),
+) {
+    let mut plan = plan(1, 3, FLOOD).0;
+    plan.labels = ["eu", "eu", "us"].map(|region| [("region".into(), region.into())].into()).into();
+    plan.rules = RuleSet::parse(&format!("{}\n{options}", plan.rules.source())).unwrap().into();
+    plan.episodes.push(episode(35_000, 30_000, Fault::Isolate(Target::Site(2), Way::Both)));
+    plan.episodes.extend(leave.then(|| episode(33_000, 40_000, Fault::Maintenance(2))));
+    let Outcome { mut record, verdict, .. } = run(&plan);
+    assert_eq!(verdict.broken, []);
+    falsify(&mut record);
+    let broken = promises::check(&record).broken;
+    assert!(broken.iter().any(|broken| broken.promise == promise), "{broken:?}");
+}
+
+fn make_uncertain(record: &mut Record, is_wanted: impl Fn(&Sighting) -> bool) {
+    for seen in record.sightings.iter_mut().filter(|seen| is_wanted(seen)) {
+        (seen.status.status, seen.status.missing_sites) = (State::Uncertain, vec!["site-2".into()]);
+    }
+}
+
+#[test]
+fn a_region_that_waits_for_a_site_of_another_is_caught() {
+    let is_eu = |seen: &Sighting| seen.status.group.values().any(|region| region == "eu");
+    let promise = Promise::UncertainOnlyWithCause;
+    assert_breaks_with_regions("by = ['site.region']", false, promise, |record| {
+        make_uncertain(record, is_eu)
+    });
+    assert_breaks_with_regions("sites = \"region == 'eu'\"", false, promise, |record| {
+        make_uncertain(record, |_| true)
+    });
+}
+
+#[test]
+fn a_region_that_stays_safe_without_its_site_is_caught() {
+    assert_breaks_with_regions("by = ['site.region']", false, Promise::UncertainPastLease, |record| {
+        record
+            .sightings
+            .retain(|seen| seen.status.group.is_empty() || seen.status.status != State::Uncertain);
+    });
+}
+
+#[test]
+fn a_cut_over_other_sites_than_the_rule_selects_is_caught() {
+    for (site, region) in [(1, "us"), (2, "eu")] {
+        assert_breaks_with_regions("sites = \"region == 'eu'\"", false, Promise::ConsistentCut, |record| {
+            record.labels[site].insert("region".into(), region.into());
+        });
+    }
+}
+
+#[test]
+fn leaving_out_a_site_that_has_no_leave_or_whose_leave_has_expired_is_caught() {
+    assert_breaks_with_regions("", true, Promise::ConsistentCut, |record| record.maintenance.clear());
+    assert_breaks_with_regions("", true, Promise::UncertainPastLease, |record| {
+        record.maintenance[0].until_ms -= 15_000
+    });
+}
+
+#[test]
+fn waiting_for_a_site_that_has_leave_is_caught() {
+    assert_breaks_with_regions("", false, Promise::UncertainOnlyWithCause, |record| {
+        let (asked_ms, stored_ms, until_ms) = (record.from_ms, record.from_ms, record.until_ms);
+        record.maintenance.push(promises::Maintenance { site: 2, asked_ms, stored_ms, until_ms });
     });
 }

@@ -7,7 +7,7 @@ use crate::promises::FaultKind;
 
 /// A way to take a process away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Blow {
+pub enum Signal {
     /// `kill -9`.
     Kill,
     /// `kill -STOP`.
@@ -16,13 +16,13 @@ pub enum Blow {
 
 /// One fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Harm {
+pub enum Fault {
     /// A site is taken away.
-    Site(Blow, usize),
+    Site(Signal, usize),
     /// The leading coordinator is.
-    Leader(Blow),
+    Leader(Signal),
     /// The leading coordinator is, together with etcd's leader.
-    BothLeaders(Blow),
+    BothLeaders(Signal),
     /// The leader can reach nothing.
     LeaderIsolated,
     /// The leader can reach its peers and etcd, but no site.
@@ -31,32 +31,32 @@ pub enum Harm {
     RegionCutOff(usize),
 }
 
-/// A harm that has been done and not yet mended.
-#[must_use = "a run ends healthy: pass it to `mend`"]
-pub struct Wound {
-    harm: Harm,
+/// A fault that has been injected and not yet healed.
+#[must_use = "a run ends healthy: pass it to `heal`"]
+pub struct ActiveFault {
+    fault: Fault,
     from_ms: u64,
     /// The nodes that it hit.
     pub nodes: Vec<Node>,
 }
 
-impl Harm {
-    fn blow(self) -> Option<Blow> {
+impl Fault {
+    fn signal(self) -> Option<Signal> {
         match self {
-            Self::Site(blow, _) | Self::Leader(blow) | Self::BothLeaders(blow) => Some(blow),
+            Self::Site(signal, _) | Self::Leader(signal) | Self::BothLeaders(signal) => Some(signal),
             Self::LeaderIsolated | Self::LeaderCutFromSites | Self::RegionCutOff(_) => None,
         }
     }
 }
 
 impl Trial {
-    /// Does the harm now.
-    pub async fn hurt(&mut self, harm: Harm) -> anyhow::Result<Wound> {
+    /// Injects the fault now.
+    pub async fn inject(&mut self, fault: Fault) -> anyhow::Result<ActiveFault> {
         let cluster = &mut self.cluster;
-        let nodes = match harm {
-            Harm::Site(_, site) => vec![Node::Site(site)],
-            Harm::RegionCutOff(region) => cluster.sites_in(region).map(Node::Site).collect(),
-            Harm::BothLeaders(_) => {
+        let nodes = match fault {
+            Fault::Site(_, site) => vec![Node::Site(site)],
+            Fault::RegionCutOff(region) => cluster.sites_in(region).map(Node::Site).collect(),
+            Fault::BothLeaders(_) => {
                 let (leader, etcd) = tokio::try_join!(cluster.leader(), cluster.etcd_leader())?;
                 vec![Node::Coordinator(leader), Node::Etcd(etcd)]
             }
@@ -64,28 +64,28 @@ impl Trial {
         };
         let from_ms = clock::unix_ms();
         for &node in &nodes {
-            match (harm, node) {
-                (Harm::RegionCutOff(region), _) => cluster.network().isolate(Party::Region(region)),
-                (Harm::LeaderIsolated, Node::Coordinator(leader)) => {
+            match (fault, node) {
+                (Fault::RegionCutOff(region), _) => cluster.network().isolate(Party::Region(region)),
+                (Fault::LeaderIsolated, Node::Coordinator(leader)) => {
                     cluster.network().isolate(Party::Coordinator(leader))
                 }
-                (Harm::LeaderCutFromSites, Node::Coordinator(leader)) => {
+                (Fault::LeaderCutFromSites, Node::Coordinator(leader)) => {
                     cluster.network().cut_from_sites(leader)
                 }
-                _ if harm.blow() == Some(Blow::Kill) => cluster[node].kill(),
+                _ if fault.signal() == Some(Signal::Kill) => cluster[node].kill(),
                 _ => cluster[node].pause(),
             }
         }
-        Ok(Wound { harm, from_ms, nodes })
+        Ok(ActiveFault { fault, from_ms, nodes })
     }
 
-    /// Undoes the harm, and tells the checker how long it lasted.
-    pub async fn mend(&mut self, Wound { harm, from_ms, nodes }: Wound) -> anyhow::Result<()> {
+    /// Undoes the fault, and tells the checker how long it lasted.
+    pub async fn heal(&mut self, ActiveFault { fault, from_ms, nodes }: ActiveFault) -> anyhow::Result<()> {
         let mended_ms = clock::unix_ms();
         for &node in &nodes {
-            match harm.blow() {
-                Some(Blow::Kill) => self.restart(node).await?,
-                Some(Blow::Pause) => self.cluster[node].resume(),
+            match fault.signal() {
+                Some(Signal::Kill) => self.restart(node).await?,
+                Some(Signal::Pause) => self.cluster[node].resume(),
                 None => self.cluster.network().heal(),
             }
         }
@@ -103,7 +103,7 @@ impl Trial {
                 Node::Etcd(_) => {}
             }
         }
-        self.harms.push((from_ms, harm));
+        self.injected.push((from_ms, fault));
         Ok(())
     }
 }

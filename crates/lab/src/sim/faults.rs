@@ -1,4 +1,4 @@
-//! Makes each mishap happen, says what it means for the promises, and puts it right.
+//! Makes each fault happen, says what it means for the promises, and puts it right.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -7,8 +7,8 @@ use safezone_protocol::TICK_MS;
 use safezone_simnet::{Node, Wall};
 
 use super::agenda::Detail;
-use super::operator::Chore;
-use super::plan::{Disk, Episode, Mishap, Target, Way};
+use super::operator::Edit;
+use super::plan::{Disk, Episode, Fault, Target, Way};
 use super::site::SiteHost;
 use super::world::{Event, World};
 use crate::promises::FaultKind;
@@ -26,12 +26,12 @@ pub struct Active {
 
 impl World<'_> {
     pub fn begin(&mut self, index: usize) {
-        let Episode { mishap, for_ms, .. } = &self.outside.plan.episodes[index];
-        let (node, now_ms) = (self.node_of(mishap), self.outside.agenda.now_ms);
+        let Episode { fault, for_ms, .. } = &self.outside.plan.episodes[index];
+        let (node, now_ms) = (self.node_of(fault), self.outside.agenda.now_ms);
         // One process has one fate at a time.
         let is_exclusive =
-            |mishap: &Mishap| matches!(mishap, Mishap::Kill(..) | Mishap::PowerLoss(..) | Mishap::Pause(_));
-        if is_exclusive(mishap) && node.is_some_and(|node| self.stopped.contains(&node)) {
+            |fault: &Fault| matches!(fault, Fault::Kill(..) | Fault::PowerLoss(..) | Fault::Pause(_));
+        if is_exclusive(fault) && node.is_some_and(|node| self.stopped.contains(&node)) {
             self.episodes_left -= 1;
             return;
         }
@@ -39,16 +39,16 @@ impl World<'_> {
         self.outside.agenda.tell(
             Detail::Story,
             who,
-            format_args!("BEGIN {} for {for_ms} ms", describe(mishap)),
+            format_args!("BEGIN {} for {for_ms} ms", describe(fault)),
         );
         let when = now_ms..now_ms + for_ms;
-        let lost = node.filter(|_| self.unfits_coordinator(mishap, node));
+        let lost = node.filter(|_| self.unfits_coordinator(fault, node));
         if let Some(Node::Coordinator(coordinator)) = lost {
             self.note_fault(when.clone(), FaultKind::CoordinatorLost(coordinator));
         }
         let node = match node {
-            Some(node) => Some(self.hit_node(index, mishap, node, when.clone())),
-            None => self.hit_fleet(index, mishap, when.clone()),
+            Some(node) => Some(self.hit_node(index, fault, node, when.clone())),
+            None => self.hit_fleet(index, fault, when.clone()),
         };
         self.active.insert(index, Active { node, lost });
         self.outside.agenda.at(when.end, Event::End(index));
@@ -57,26 +57,26 @@ impl World<'_> {
 
     pub fn end(&mut self, index: usize) {
         let Some(Active { node, .. }) = self.active.remove(&index) else { return };
-        let mishap = &self.outside.plan.episodes[index].mishap;
+        let fault = &self.outside.plan.episodes[index].fault;
         let who = node.map_or(String::new(), |node| node.to_string());
-        self.outside.agenda.tell(Detail::Story, who, format_args!("END   {}", describe(mishap)));
+        self.outside.agenda.tell(Detail::Story, who, format_args!("END   {}", describe(fault)));
         self.outside.network.walls.remove(&index);
-        match (mishap, node) {
-            (Mishap::Kill(..) | Mishap::PowerLoss(..), Some(node)) => self.start(node),
-            (Mishap::Pause(_), Some(node)) => self.resume(node),
-            (Mishap::Twin(_), Some(node)) => self.stop(node),
-            (Mishap::Jam(..), Some(node)) => drop(self.outside.network.jams_ms.remove(&node)),
-            (Mishap::ClockStep(_, by_ms), Some(node)) => self.clock_of(node).offset_ms -= by_ms,
-            (Mishap::FullDisk(site), _) => self.sites[*site].is_disk_full = false,
-            (Mishap::Hostile(site, _), _) => {
+        match (fault, node) {
+            (Fault::Kill(..) | Fault::PowerLoss(..), Some(node)) => self.start(node),
+            (Fault::Pause(_), Some(node)) => self.resume(node),
+            (Fault::Duplicate(_), Some(node)) => self.stop(node),
+            (Fault::Jam(..), Some(node)) => drop(self.outside.network.jams_ms.remove(&node)),
+            (Fault::ClockStep(_, by_ms), Some(node)) => self.clock_of(node).offset_ms -= by_ms,
+            (Fault::FullDisk(site), _) => self.sites[*site].is_disk_full = false,
+            (Fault::Hostile(site, _), _) => {
                 self.sites[*site].lie = None;
                 if !self.stopped.contains(&Node::Site(*site)) {
                     self.stop(Node::Site(*site));
                     self.start(Node::Site(*site));
                 }
             }
-            (Mishap::Drought(sites), _) => sites.iter().for_each(|site| self.droughts[*site] -= 1),
-            (Mishap::StoreStall, _) => {
+            (Fault::Drought(sites), _) => sites.iter().for_each(|site| self.droughts[*site] -= 1),
+            (Fault::StoreStall, _) => {
                 self.outside.store.stalls -= 1;
                 self.outside.store.resumes_ms =
                     self.outside.agenda.now_ms + self.outside.plan.regions.election_ms();
@@ -89,8 +89,8 @@ impl World<'_> {
         self.survey_reach();
     }
 
-    fn node_of(&self, mishap: &Mishap) -> Option<Node> {
-        use Mishap::*;
+    fn node_of(&self, fault: &Fault) -> Option<Node> {
+        use Fault::*;
         let (Kill(target, _)
         | PowerLoss(target, _)
         | Pause(target)
@@ -100,7 +100,7 @@ impl World<'_> {
         | CutStore(target)
         | Reset(target, _)
         | Jam(target, _)
-        | ClockStep(target, _)) = mishap
+        | ClockStep(target, _)) = fault
         else {
             return None;
         };
@@ -111,29 +111,26 @@ impl World<'_> {
         })
     }
 
-    fn unfits_coordinator(&self, mishap: &Mishap, node: Option<Node>) -> bool {
-        let is_harmless = matches!(mishap, Mishap::CutSites(..) | Mishap::Reset(..) | Mishap::ClockStep(..));
+    fn unfits_coordinator(&self, fault: &Fault, node: Option<Node>) -> bool {
+        let is_harmless = matches!(fault, Fault::CutSites(..) | Fault::Reset(..) | Fault::ClockStep(..));
         matches!(node, Some(Node::Coordinator(_))) && !is_harmless
     }
 
-    fn hit_node(&mut self, index: usize, mishap: &Mishap, node: Node, when: Range<u64>) -> Node {
+    fn hit_node(&mut self, index: usize, fault: &Fault, node: Node, when: Range<u64>) -> Node {
         let site_nodes = |sites: &[usize]| sites.iter().copied().map(Node::Site).collect::<BTreeSet<_>>();
         let impaired =
             if let Node::Site(site) = node { FaultKind::Impaired(site) } else { FaultKind::OutsideModel };
-        match mishap {
-            Mishap::Kill(_, disk) | Mishap::PowerLoss(_, disk) => {
-                self.outside
-                    .network
-                    .unpowered
-                    .extend(matches!(mishap, Mishap::PowerLoss(..)).then_some(node));
+        match fault {
+            Fault::Kill(_, disk) | Fault::PowerLoss(_, disk) => {
+                self.outside.network.unpowered.extend(matches!(fault, Fault::PowerLoss(..)).then_some(node));
                 self.stop(node);
-                if let (Mishap::PowerLoss(..), Node::Site(site)) = (mishap, node) {
+                if let (Fault::PowerLoss(..), Node::Site(site)) = (fault, node) {
                     self.sites[site].kept = None;
                 }
                 self.swap_disk(node, *disk, when);
             }
-            Mishap::Pause(_) => self.pause(node),
-            Mishap::Isolate(_, way) => {
+            Fault::Pause(_) => self.pause(node),
+            Fault::Isolate(_, way) => {
                 let sites = (0..self.sites.len()).map(Node::Site);
                 self.build_walls(
                     index,
@@ -142,32 +139,30 @@ impl World<'_> {
                     *way,
                 );
             }
-            Mishap::CutSites(_, sites, way) => {
-                self.build_walls(index, [node].into(), site_nodes(sites), *way)
-            }
-            Mishap::CutPeers(_, way) => self.build_walls(index, [node].into(), self.coordinators(), *way),
-            Mishap::CutStore(_) => self.build_walls(index, [node].into(), [Node::Store].into(), Way::Both),
-            Mishap::Reset(_, sites) => {
+            Fault::CutSites(_, sites, way) => self.build_walls(index, [node].into(), site_nodes(sites), *way),
+            Fault::CutPeers(_, way) => self.build_walls(index, [node].into(), self.coordinators(), *way),
+            Fault::CutStore(_) => self.build_walls(index, [node].into(), [Node::Store].into(), Way::Both),
+            Fault::Reset(_, sites) => {
                 // For this instant the links are as good as cut, which matters if the site has no others.
                 self.build_walls(index, [node].into(), site_nodes(sites), Way::Both);
                 self.survey_reach();
                 self.outside.network.reset(&mut self.outside.agenda, node, &site_nodes(sites));
             }
-            Mishap::Jam(_, by_ms) => {
+            Fault::Jam(_, by_ms) => {
                 self.outside.network.jams_ms.insert(node, *by_ms);
                 self.note_fault(when.start..when.end + by_ms, impaired);
             }
-            Mishap::ClockStep(_, by_ms) => {
+            Fault::ClockStep(_, by_ms) => {
                 self.clock_of(node).offset_ms += by_ms;
             }
-            _ => unreachable!("{mishap:?} has no target"),
+            _ => unreachable!("{fault:?} has no target"),
         }
         node
     }
 
-    fn hit_fleet(&mut self, index: usize, mishap: &Mishap, when: Range<u64>) -> Option<Node> {
-        match mishap {
-            Mishap::IsolateSites(sites, way) => {
+    fn hit_fleet(&mut self, index: usize, fault: &Fault, when: Range<u64>) -> Option<Node> {
+        match fault {
+            Fault::IsolateSites(sites, way) => {
                 self.build_walls(
                     index,
                     sites.iter().copied().map(Node::Site).collect(),
@@ -175,29 +170,29 @@ impl World<'_> {
                     *way,
                 );
             }
-            Mishap::SlowDisk(site) => {
+            Fault::SlowDisk(site) => {
                 self.sites[*site].disk_busy_until_ms = when.end;
                 self.note_fault(when, FaultKind::Impaired(*site));
             }
-            Mishap::FullDisk(site) => self.sites[*site].is_disk_full = true,
-            Mishap::Hostile(site, lie) => self.sites[*site].lie = Some(*lie),
-            Mishap::Twin(site) => return Some(self.start_twin(*site, when)),
-            Mishap::Drought(sites) => sites.iter().for_each(|site| self.droughts[*site] += 1),
-            Mishap::StoreStall => self.stall_store(when),
-            Mishap::StoreRollback(transactions) => {
+            Fault::FullDisk(site) => self.sites[*site].is_disk_full = true,
+            Fault::Hostile(site, lie) => self.sites[*site].lie = Some(*lie),
+            Fault::Duplicate(site) => return Some(self.start_duplicate(*site, when)),
+            Fault::Drought(sites) => sites.iter().for_each(|site| self.droughts[*site] += 1),
+            Fault::StoreStall => self.stall_store(when),
+            Fault::StoreRollback(transactions) => {
                 self.outside.store.roll_back(*transactions);
                 self.has_rolled_back = true;
                 self.excuse_gaps();
                 self.note_fault(when, FaultKind::OutsideModel);
             }
-            Mishap::ApplyRules => self.begin_chore(Chore::ApplyRules),
-            Mishap::AddSite => {
-                self.begin_chore(Chore::Add(self.outside.plan.members + self.operator.added));
+            Fault::ApplyRules => self.begin_edit(Edit::ApplyRules),
+            Fault::AddSite => {
+                self.begin_edit(Edit::Add(self.outside.plan.members + self.operator.added));
                 self.operator.added += 1;
             }
-            Mishap::RetireSite(site) => self.begin_chore(Chore::Retire(*site)),
-            Mishap::Maintenance(site) => self.begin_chore(Chore::Excuse(*site, when.end)),
-            _ => unreachable!("{mishap:?} has a target"),
+            Fault::RetireSite(site) => self.begin_edit(Edit::Retire(*site)),
+            Fault::Maintenance(site) => self.begin_edit(Edit::Excuse(*site, when.end)),
+            _ => unreachable!("{fault:?} has a target"),
         }
         None
     }
@@ -242,7 +237,7 @@ impl World<'_> {
         }
     }
 
-    fn start_twin(&mut self, site: usize, when: Range<u64>) -> Node {
+    fn start_duplicate(&mut self, site: usize, when: Range<u64>) -> Node {
         let node = Node::Site(self.sites.len());
         self.sites.push(SiteHost::new(&mut self.outside, node, site));
         self.outside.site_of_host.push(site);
@@ -251,7 +246,7 @@ impl World<'_> {
         let doubt_ms = self.outside.plan.traffic.rules().lease_ms();
         self.healed_ms = self.healed_ms.max(when.end + self.longest_window_ms());
         self.doubts.push((self.outside.record.faults.len(), when.end));
-        self.note_fault(when.start..when.end + doubt_ms, FaultKind::Twin(site));
+        self.note_fault(when.start..when.end + doubt_ms, FaultKind::Duplicate(site));
         node
     }
 
@@ -260,8 +255,8 @@ impl World<'_> {
     }
 }
 
-/// A mishap in few words, even if it lists 800 sites.
-fn describe(mishap: &Mishap) -> String {
-    let text = format!("{mishap:?}");
+/// A fault in few words, even if it lists 800 sites.
+fn describe(fault: &Fault) -> String {
+    let text = format!("{fault:?}");
     if text.len() > 80 { format!("{} … {}", &text[..50], &text[text.len() - 20..]) } else { text }
 }
