@@ -28,7 +28,8 @@ that each names. [docs/](../docs) says how things are now.
 | The coordinator | |
 |---|---|
 | [store](store.md), [under load](coordinator-under-load.md) | Terms, epochs and failover |
-| [pages](pages.md), [dashboard](dashboard.md), [credentials](credentials.md) | What on-call sees, and who may connect |
+| [a store for groups](store-for-groups.md), [charts](charts.md) | Thousands of changes at once, formats with versions, and a day of history |
+| [pages](pages.md), [pages on a bad day](pages-on-a-bad-day.md), [dashboard](dashboard.md), [credentials](credentials.md) | What on-call sees, and who may connect |
 
 | Checking it | |
 |---|---|

@@ -44,6 +44,8 @@ pub(crate) struct Inspector {
     input_stopped_after_ms: u64,
     /// Each site's counts when they were last looked at.
     inputs: HashMap<SiteId, InputHealth>,
+    /// By fingerprint, the rules whose sums were lastingly incomplete when that could last be seen.
+    rule_caveats: HashMap<u64, Reason>,
 }
 
 impl Inspector {
@@ -53,6 +55,7 @@ impl Inspector {
             site_missing_after_ms: ms(args.site_missing_after),
             input_stopped_after_ms: ms(args.input_stopped_after),
             inputs: HashMap::new(),
+            rule_caveats: HashMap::new(),
         }
     }
 
@@ -67,20 +70,38 @@ impl Inspector {
         let mut of_sites: Vec<(SiteId, Kind, String)> = Vec::new();
         let mut troubles = Vec::new();
         let rules: HashMap<_, _> = stored.rules.set.rules().iter().map(|rule| (&rule.name, rule)).collect();
+        let mut last_caveats = std::mem::take(&mut self.rule_caveats);
         for RuleView { name, reason, .. } in &health.view.rules {
             let (Some(rule), Some(reason)) = (rules.get(name), reason) else { continue };
-            match *reason {
-                Reason::MissingSites => {}
+            let faulty_site = match *reason {
+                Reason::MissingSites => None,
                 Reason::DuplicateSite(site)
-                | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked) => {
-                    of_sites.push((site, Kind::SiteFaulty, explain(reason, &[])));
+                | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked) => Some(site),
+                _ => {
+                    if matches!(reason, Reason::Incomplete(_, caveat) if *caveat != Caveat::Filling) {
+                        self.rule_caveats.insert(rule.fingerprint, reason.clone());
+                    }
+                    troubles.push(of_rule(now_ms, rule, reason, &explain(reason, &[])));
+                    continue;
                 }
-                _ => troubles.push(of_rule(now_ms, rule, reason, &explain(reason, &[]))),
+            };
+            of_sites.extend(faulty_site.map(|site| (site, Kind::SiteFaulty, explain(reason, &[]))));
+            // A site's trouble hides the rule's own. That one's ticket stays open, or each outage would close and reopen it.
+            if let Some(hidden) = last_caveats.remove(&rule.fingerprint) {
+                troubles.push(Trouble {
+                    delay_ms: u64::MAX,
+                    ..of_rule(now_ms, rule, &hidden, &explain(&hidden, &[]))
+                });
+                self.rule_caveats.insert(rule.fingerprint, hidden);
             }
         }
+        let window_ticks = stored.rules.set.longest_window_ticks();
         for view in health.sites.iter() {
             let Some(member) = stored.fleet.sites.get(view.site.index()) else { continue };
-            let found = self.inspect_site(view, member, stored.rules.set.longest_window_ticks());
+            let caveat = view.fault.clone().map(|caveat| Reason::Incomplete(view.site, caveat));
+            let fault = view.duplicate.then_some(Reason::DuplicateSite(view.site)).or(caveat);
+            of_sites.extend(fault.map(|reason| (view.site, Kind::SiteFaulty, explain(&reason, &[]))));
+            let found = self.inspect_site(view, member, window_ticks);
             of_sites.extend(found.into_iter().map(|(kind, summary)| (view.site, kind, summary)));
         }
         for (site, kind, summary) in of_sites {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
+use crate::{Caveat, CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
 /// The leader's word that the stored statuses are still right.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +70,8 @@ pub struct SiteView {
     pub present: bool,
     /// Whether a second process with its name has been running lately.
     pub duplicate: bool,
+    /// Whether it says that it has lost input, or cannot take any. A rule gives only one reason, which may hide this.
+    pub fault: Option<Caveat>,
     /// The time since its last valid message, if this leader has had one.
     pub silent_ms: Option<u64>,
     /// How far its last message's tick was behind the leader's clock; negative if ahead.

@@ -7,14 +7,14 @@ use axum::extract::{Path, State};
 use safezone_net::http::ApiError;
 use safezone_protocol::store::{Fleet, Stored};
 use safezone_protocol::timing::Schedule;
-use safezone_protocol::{SiteId, SiteView, Status, TICK_MS};
+use safezone_protocol::{Reason, SiteId, SiteView, Status, TICK_MS};
 use safezone_rules::{Rule, RuleSet};
 
 use super::{Answer, Api, Shared};
 use crate::json::{
     Author, FleetChange, FleetVersion, Input, Maintenance, Site, SiteDetail, Sites, Subject, Traffic,
 };
-use crate::membership;
+use crate::{membership, render};
 
 /// Every member, as the leader sees it.
 #[utoipa::path(get, path = "/v1/sites", operation_id = "list_sites", responses(
@@ -75,6 +75,10 @@ impl Api {
                     until_unix_ms: maintenance.until_unix_ms,
                     reason: maintenance.reason.clone(),
                 }),
+                fault: view
+                    .fault
+                    .clone()
+                    .map(|caveat| render::explain(&Reason::Incomplete(view.site, caveat), &[], &fleet)),
                 input: view.input.map(|input| Input {
                     rejected: input.rejected,
                     late: input.late,

@@ -55,6 +55,8 @@ pub struct Site {
     pub labels: BTreeMap<String, String>,
     /// Its leave to be away. Null once that has expired.
     pub maintenance: Option<Maintenance>,
+    /// Why its sums cannot be relied on although it answers, for people.
+    pub fault: Option<String>,
     /// How its input was faring at its last report, if this leader has had one.
     pub input: Option<Input>,
 }

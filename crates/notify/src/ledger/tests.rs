@@ -63,6 +63,7 @@ impl Story {
             NotifyArgs { input_stopped_after: Duration::from_secs(30).into(), ..NotifyArgs::default() };
         let oslo = SiteView {
             duplicate: false,
+            fault: None,
             site: SiteId(0),
             present: true,
             silent_ms: None,
@@ -294,6 +295,19 @@ fn a_fault_of_a_site_is_its_alert_and_a_fault_of_a_rule_is_the_rules() {
     story.expect(30, "", &["+SafezoneUncertain"]);
     story.reason = None;
     story.expect(31, "", &["-SafezoneUncertain"]);
+}
+
+#[test]
+fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket() {
+    let mut story = Story::new("");
+    story.reason = Some(Reason::Incomplete(SiteId(0), Caveat::TooManyGroups));
+    story.expect(0, "", &["+SafezoneUncertain"]);
+    story.reason = Some(Reason::MissingSites);
+    story.expect(1, "", &[]);
+    story.oslo.fault = Some(Caveat::InputBlocked);
+    story.expect(60, "", &["+SafezoneSiteFaulty oslo"]);
+    story.reason = None;
+    story.expect(61, "", &["-SafezoneUncertain"]);
 }
 
 #[test]

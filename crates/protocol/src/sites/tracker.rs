@@ -10,7 +10,7 @@ use super::{Doubts, MAX_LEAD_MS, Screen, is_timely, lag_ms};
 use crate::message::{LogRepair, Report, ToSite};
 use crate::store::{Fleet, Mark, Stored};
 use crate::timing::{CUT_DEADLINE_MS, Schedule};
-use crate::{CoordinatorId, Now, SiteId, SiteView, TICK_MS, Term, Tick};
+use crate::{Caveat, CoordinatorId, Now, SiteId, SiteView, TICK_MS, Term, Tick};
 
 /// A lease is ended this much early, so that UNCERTAIN is stored by the time it would have ended.
 const COMMIT_MS: u64 = 100;
@@ -386,10 +386,12 @@ impl SiteTracker {
     pub fn views(&self, now: Now, records: impl Fn(SiteId) -> u64) -> Vec<SiteView> {
         let view = |site| {
             let progress = self.get(site)?;
+            let mut caveats = progress.caveats.iter().map(|(_, caveat)| caveat);
             Some(SiteView {
                 site,
                 present: progress.presence == Presence::Present,
                 duplicate: progress.is_duplicate,
+                fault: caveats.find(|it| matches!(it, Caveat::LostInput | Caveat::InputBlocked)).cloned(),
                 silent_ms: progress.heard_ms.map(|ms| now.steady_ms.saturating_sub(ms)),
                 lag_ms: progress.lag_ms,
                 input: progress.input,

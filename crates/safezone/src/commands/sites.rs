@@ -146,6 +146,7 @@ fn row(site: &Site) -> [String; 9] {
 
 fn remarks(site: &Site) -> Vec<String> {
     let mut remarks = Vec::from_iter(site.duplicate.then(|| "two processes use this name".to_owned()));
+    remarks.extend(site.fault.clone());
     if let Some(maintenance) = &site.maintenance {
         let until =
             humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(maintenance.until_unix_ms));

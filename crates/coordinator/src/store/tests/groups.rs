@@ -53,6 +53,7 @@ fn in_force(author: &Author) -> (Vec<AlertId>, Vec<AlertId>) {
 fn a_thousand_groups_store_their_cut_once() {
     let bytes = record(Stamp::default(), &turn(5, 0, 0..1000, true)).0.len();
     let cut_bytes = record(Stamp::default(), &turn(5, 0, 0..1, true)).0.len();
+    println!("1,000 groups take {bytes} bytes, and one takes {cut_bytes}");
     assert!(bytes < cut_bytes + 1000 * 130, "{bytes} bytes, where the cut alone takes {cut_bytes}");
 }
 
