@@ -21,7 +21,7 @@ impl Source for Replica {
 
     fn news(&self, after: Epoch) -> News {
         let copy = self.store.copy();
-        let changes = copy.history.held_after(after).map(|published| published.change.clone());
+        let changes = copy.retained_after(after).into_iter().map(|published| published.change.clone());
         News { stored: copy.stored.clone(), changes: changes.collect() }
     }
 

@@ -61,7 +61,7 @@ pub trait Source: Send + Sync + 'static {
 pub struct News {
     /// The rules, the fleet and the alerts' states, as they are after `changes`.
     pub stored: Stored,
-    /// The changes that are still retained, in order.
+    /// The changes, in order. If some are no longer retained, at least those that are still in force.
     pub changes: Vec<Arc<Change>>,
 }
 

@@ -165,6 +165,9 @@ impl Coordinator {
     /// This replica's copy of the store has a new record.
     pub fn handle_stored(&mut self, machine: Now, stored: Stored) {
         let now = self.now(machine);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_stored(now, &stored);
+        }
         self.stored = stored;
         self.elect(now, Input::Stored((self.stored.term, self.stored.leader)));
     }
@@ -172,7 +175,7 @@ impl Coordinator {
     /// Time has passed. Call it every [`STEP_MS`], after the messages that are waiting.
     pub fn handle_step(&mut self, machine: Now) {
         let now = self.keep_time(machine);
-        if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs()) {
+        if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs(now)) {
             self.elect(now, Input::OutOfEpochs);
         }
         let reach = match self.leader.as_ref().map(|leader| leader.sites_reached(now)) {

@@ -1,8 +1,9 @@
 //! What goes into the record of a claim, and into those of a commit.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use safezone_protocol::store::{Commit, Stored};
+use safezone_protocol::AlertId;
+use safezone_protocol::store::{AlertState, Commit, Stored};
 use safezone_rules::RuleSet;
 
 use super::record::{CheckpointPart, Draft, Packed, Stamp};
@@ -10,6 +11,30 @@ use crate::json::{Edit, Subject};
 
 /// A record takes no further change once it is this large before compression. etcd's default limit is 1.5 MiB.
 const FULL_BYTES: usize = 768 << 10;
+
+type StateUpdate = (AlertId, Option<AlertState>);
+
+/// A commit, with each alert's last state beside that alert's last change. It is worked out once for all its records.
+pub struct CommitPlan<'a> {
+    commit: &'a Commit,
+    /// One entry for each change.
+    with_changes: Vec<Option<&'a StateUpdate>>,
+    /// The states of alerts that have no change, such as those that begin to wait.
+    alone: Vec<&'a StateUpdate>,
+}
+
+impl<'a> CommitPlan<'a> {
+    pub fn new(commit: &'a Commit) -> Self {
+        let mut last: HashMap<_, _> = HashMap::new();
+        last.extend(commit.alerts.iter().map(|update| ((&update.0.rule, &update.0.group), update)));
+        let mut with_changes: Vec<_> =
+            commit.changes.iter().rev().map(|change| last.remove(&(&change.rule, &change.group))).collect();
+        with_changes.reverse();
+        let mut alone: Vec<_> = last.into_values().collect();
+        alone.sort_by_key(|(id, _)| id);
+        Self { commit, with_changes, alone }
+    }
+}
 
 /// What the next record follows.
 pub struct Base {
@@ -37,34 +62,27 @@ impl Base {
     pub fn commit(
         &self,
         stamp: Stamp,
-        commit: &Commit,
+        plan: &CommitPlan,
         edit: Option<Edit>,
     ) -> anyhow::Result<(Packed, bool)> {
         let mut draft = self.draft(stamp);
+        let commit = plan.commit;
         self.add_settings(&mut draft, commit, edit);
 
+        let stored = commit.changes.partition_point(|change| change.epoch <= self.stored.epoch);
+        let is_news = |(id, state): &&StateUpdate| self.stored.alerts.get(id) != state.as_ref();
         let changes =
-            &commit.changes[commit.changes.partition_point(|change| change.epoch <= self.stored.epoch)..];
-        let last_changes: HashMap<_, _> =
-            changes.iter().map(|change| ((&change.rule, &change.group), change.epoch)).collect();
-        let mut states: BTreeMap<_, _> = BTreeMap::new();
-        states.extend(commit.alerts.iter().map(|(id, state)| (id, *state)));
-        states.retain(|id, state| self.stored.alerts.get(id) != state.as_ref());
-
-        for change in changes {
-            draft.push_change(change)?;
-            let is_last = last_changes.get(&(&change.rule, &change.group)) == Some(&change.epoch);
-            if is_last && let Some((id, state)) = states.remove_entry(&change.alert()) {
-                draft.push_alert(id, state);
-            }
-            if draft.bytes() >= FULL_BYTES {
+            commit.changes[stored..].iter().map(Some).zip(plan.with_changes[stored..].iter().copied());
+        let alone = plan.alone.iter().copied().filter(is_news).map(|update| (None, Some(update)));
+        for (taken, (change, update)) in changes.chain(alone).enumerate() {
+            if taken > 0 && draft.bytes() >= FULL_BYTES {
                 return Ok((draft.pack()?, false));
             }
-        }
-        for (id, state) in states {
-            draft.push_alert(id, state);
-            if draft.bytes() >= FULL_BYTES {
-                return Ok((draft.pack()?, false));
+            if let Some(change) = change {
+                draft.push_change(change)?;
+            }
+            if let Some((id, state)) = update.filter(is_news) {
+                draft.push_alert(id, *state);
             }
         }
         Ok((draft.pack()?, true))

@@ -1,7 +1,7 @@
 //! A replica's copy of the store. It only ever moves forward, whatever the store does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::Context;
 use safezone_protocol::store::{Rules, Stored};
@@ -18,12 +18,17 @@ use crate::json::{Config, Edit, Subject};
 /// How many edits of the rules are kept, and how many of the fleet.
 const EDITS_MAX: usize = 1000;
 
+/// More than the members of etcd that a copy follows.
+const REMEMBERED_RECORDS: usize = 8;
+
 /// The copy, for its readers and for those who feed it.
 #[derive(Clone)]
 pub struct SharedCopy {
     pub whole: watch::Sender<LocalCopy>,
     /// Apart from the whole, so that the protocol never waits for its lock.
     pub stored: watch::Sender<Stored>,
+    /// The records that were last taken in. Each comes from every member of etcd, and unpacking it once is enough.
+    last_taken: Arc<Mutex<Vec<Packed>>>,
 }
 
 impl SharedCopy {
@@ -41,7 +46,11 @@ impl SharedCopy {
             marks_record: Stamp::default(),
             retention,
         };
-        Self { whole: watch::Sender::new(whole), stored: watch::Sender::new(seed) }
+        Self {
+            whole: watch::Sender::new(whole),
+            stored: watch::Sender::new(seed),
+            last_taken: Arc::default(),
+        }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -49,8 +58,10 @@ impl SharedCopy {
     }
 
     /// Takes in all of the store's records from the copy's last up to the store's head, or fails and takes none.
-    pub fn take_in(&self, records: Vec<Packed>) -> anyhow::Result<()> {
-        let mut records: Vec<_> = records.iter().map(Packed::unpack).collect::<Result<_, _>>()?;
+    pub fn take_in(&self, mut packed: Vec<Packed>) -> anyhow::Result<()> {
+        let mut last_taken = self.last_taken.lock().unwrap_or_else(PoisonError::into_inner);
+        let fresh = packed.iter().filter(|record| last_taken.iter().all(|taken| taken.0 != record.0));
+        let mut records: Vec<_> = fresh.map(Packed::unpack).collect::<Result<_, _>>()?;
         // Compiling can take long, so it is done before the copy is locked. Only the last rules will ever run.
         let config = records.iter().rev().find_map(|record| record.config.as_ref());
         let rules = config.map(|config| self.compile(config)).transpose()?;
@@ -66,6 +77,10 @@ impl SharedCopy {
             self.stored.send_replace(copy.stored.clone());
             true
         });
+        if let Some(newest) = packed.pop() {
+            last_taken.insert(0, newest);
+            last_taken.truncate(REMEMBERED_RECORDS);
+        }
         Ok(())
     }
 
@@ -111,6 +126,16 @@ impl LocalCopy {
             self.statuses.all().filter(|last| self.history.change(last.change.epoch).is_none()).collect();
         older.sort_by_key(|last| std::cmp::Reverse(last.change.epoch));
         self.history.newest_first().chain(older)
+    }
+
+    /// The retained changes after `cursor`, oldest first. If the history has lost some, those still in force are here.
+    pub fn retained_after(&self, cursor: Epoch) -> Vec<&Arc<Published>> {
+        if self.history.after(cursor, 1).is_ok() {
+            return self.history.held_after(cursor).collect();
+        }
+        let mut changes: Vec<_> = self.newest_first().filter(|past| past.change.epoch > cursor).collect();
+        changes.reverse();
+        changes
     }
 
     pub fn config(&self, version: u64) -> Option<&Config> {

@@ -5,7 +5,7 @@ use safezone_protocol::{CoordinatorId, Term};
 
 use super::Store;
 use super::backend::Rejected;
-use super::compose::Base;
+use super::compose::{Base, CommitPlan};
 use super::record::{Packed, Stamp};
 
 /// One coordinator's way of writing to the store.
@@ -54,6 +54,7 @@ impl Writer {
     }
 
     async fn commit(&mut self, commit: &Commit) -> Reply {
+        let plan = CommitPlan::new(commit);
         loop {
             let base = self.base(commit.term);
             let known = base.head;
@@ -62,7 +63,7 @@ impl Writer {
             }
             let stamp = self.next_stamp(commit.term);
             let edit = self.store.coming_edit.borrow().clone();
-            let (record, whole) = base.commit(stamp, commit, edit).expect("a record is plain data");
+            let (record, whole) = base.commit(stamp, &plan, edit).expect("a record is plain data");
             match self.append(known, stamp, record).await {
                 Ok(head) if head == stamp && whole => return Reply::Committed,
                 // The store has lost commits of this term. Only a new claim mends that.

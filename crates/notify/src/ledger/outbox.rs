@@ -64,7 +64,9 @@ impl Outbox {
             }
         }
         let pages = self.pages.len() - kept.len();
-        tracing::warn!(pages, "a webhook is far behind, so pages that are out of date were dropped");
+        if pages > 0 {
+            tracing::warn!(pages, "a webhook is far behind, so pages that are out of date were dropped");
+        }
         (self.shed_to, self.pages) = (kept.len(), kept);
     }
 }

@@ -127,8 +127,8 @@ impl Leader {
         (on_time, self.sites.members().count())
     }
 
-    pub fn is_out_of_epochs(&self) -> bool {
-        self.publisher.is_exhausted()
+    pub fn is_out_of_epochs(&self, now: Now) -> bool {
+        self.publisher.is_exhausted(now)
     }
 
     /// The claim is durable. The candidate's cut stands if it is fresh and the last leader did nothing meanwhile.
@@ -154,6 +154,11 @@ impl Leader {
         self.sites.set_claimed(self.term);
         self.orders.announce();
         self.drop_unclaimed_states(now);
+    }
+
+    /// This coordinator's copy of the store has moved on.
+    pub fn handle_stored(&mut self, now: Now, stored: &Stored) {
+        self.publisher.note_stored(now, stored.epoch);
     }
 
     /// The commit in flight is durable.

@@ -16,10 +16,10 @@ const MARKS_MS: u64 = 10_000;
 /// The least time from a commit to one that is made only for news in the marks.
 const URGENT_MARKS_MS: u64 = 100;
 
-/// A commit that takes longer than this may mean that this coordinator alone has lost the store.
+/// A commit that makes no progress for this long may mean that this coordinator alone has lost the store.
 const STALL_MS: u64 = 300;
 
-/// A term is given up when it has fewer epochs left than this, or when this many changes wait for the store.
+/// A term is given up when it has fewer epochs left than this, or when this many changes wait for a stalled store.
 const SPARE_EPOCHS: u64 = 50_000;
 
 #[derive(Debug)]
@@ -28,8 +28,10 @@ pub(super) struct Commits {
     pub epoch: Epoch,
     next: Commit,
     in_flight: Option<Commit>,
-    /// When the last commit was sent.
-    sent_ms: u64,
+    /// When the last commit was sent, or the store last took a part of it.
+    progressed_ms: u64,
+    /// The last epoch that the store is known to hold.
+    stored_epoch: Epoch,
     stall_ms: u64,
     /// Whether a commit is wanted even if it is empty.
     owes_sign: bool,
@@ -43,9 +45,10 @@ impl Commits {
             epoch: Epoch::start_of(term),
             next: Commit { term, ..Commit::default() },
             in_flight: None,
-            sent_ms: now.steady_ms,
+            progressed_ms: now.steady_ms,
             // A write takes two round trips, and a third if a packet is lost.
             stall_ms: STALL_MS + 3 * distance.extra_ms(),
+            stored_epoch: stored.epoch,
             owes_sign: false,
             rules_version: stored.rules.version,
             marks_due_ms: now.steady_ms + MARKS_MS / 10,
@@ -88,7 +91,7 @@ impl Commits {
 
     /// Makes the marks due, but not so soon after the last that one site could keep the store busy.
     pub fn save_marks_now(&mut self) {
-        self.marks_due_ms = self.marks_due_ms.min(self.sent_ms + URGENT_MARKS_MS);
+        self.marks_due_ms = self.marks_due_ms.min(self.progressed_ms + URGENT_MARKS_MS);
     }
 
     pub fn show_life(&mut self) {
@@ -112,7 +115,7 @@ impl Commits {
         }
         let empty = Commit { term: self.next.term, ..Commit::default() };
         let commit = std::mem::replace(&mut self.next, empty);
-        (self.in_flight, self.sent_ms) = (Some(commit.clone()), now.steady_ms);
+        (self.in_flight, self.progressed_ms) = (Some(commit.clone()), now.steady_ms);
         Some(commit)
     }
 
@@ -133,18 +136,57 @@ impl Commits {
             && self.in_flight.as_ref().is_none_or(|commit| commit.changes.is_empty())
     }
 
+    /// The store holds the changes up to `epoch`.
+    ///
+    /// When tens of thousands of groups fire together, their commit takes seconds and is stored in parts. If that passed
+    /// for a stall, each leader in turn would be replaced half way through restating them, and none would ever page.
+    /// See `a_large_commit_is_not_stalled_while_its_parts_keep_arriving`.
+    pub fn note_stored(&mut self, now: Now, epoch: Epoch) {
+        if epoch > self.stored_epoch {
+            (self.stored_epoch, self.progressed_ms) = (epoch, now.steady_ms);
+        }
+    }
+
     /// Whether something that matters waits for a store that is slow.
     pub fn is_stalled(&self, now: Now) -> bool {
         let matters = |commit: &Commit| !is_empty(commit) || !is_empty(&self.next);
-        self.in_flight.as_ref().is_some_and(matters) && now.steady_ms > self.sent_ms + self.stall_ms
+        self.in_flight.as_ref().is_some_and(matters) && now.steady_ms > self.progressed_ms + self.stall_ms
     }
 
-    pub fn is_exhausted(&self) -> bool {
+    pub fn is_exhausted(&self, now: Now) -> bool {
         let end = Epoch::start_of(Term(self.next.term.0 + 1));
-        self.epoch.0 + SPARE_EPOCHS >= end.0 || self.next.changes.len() as u64 >= SPARE_EPOCHS
+        self.epoch.0 + SPARE_EPOCHS >= end.0
+            || (self.next.changes.len() as u64 >= SPARE_EPOCHS && self.is_stalled(now))
     }
 }
 
 fn is_empty(Commit { changes, rules, fleet, marks, alerts, .. }: &Commit) -> bool {
     changes.is_empty() && rules.is_none() && fleet.is_none() && marks.is_none() && alerts.is_empty()
+}
+
+#[cfg(test)]
+mod tests {
+    use safezone_rules::RuleSet;
+
+    use super::*;
+    use crate::Decision;
+
+    #[test]
+    fn a_large_commit_is_not_stalled_while_its_parts_keep_arriving() {
+        let at = |ms| Now { unix_ms: ms, steady_ms: ms };
+        let set = Arc::new(RuleSet::parse("[[rule]]\nname = 'r'\nvalue = 'count()'\nabove = 1").unwrap());
+        let stored = Stored::new(Rules { version: 1, set }, Arc::default());
+        let mut commits = Commits::new(at(0), Term(1), Distance::default(), &stored);
+        (0..SPARE_EPOCHS)
+            .for_each(|_| commits.push(at(0), AlertId::of_rule("r"), 1, Status::Firing(Decision::default())));
+        assert!(!commits.is_exhausted(at(0)));
+
+        let commit = commits.take(at(0), BTreeMap::new).unwrap();
+        for (part, change) in (1..=10).zip(&commit.changes) {
+            assert!(!commits.is_stalled(at(part * STALL_MS)));
+            commits.note_stored(at(part * STALL_MS), change.epoch);
+        }
+        commits.note_stored(at(11 * STALL_MS), commit.changes[9].epoch);
+        assert!(commits.is_stalled(at(11 * STALL_MS + 1)));
+    }
 }

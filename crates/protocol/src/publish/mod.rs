@@ -18,7 +18,7 @@ use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::store::{AlertState, Commit, Fleet, Mark, Request, Stored};
 use crate::timing::{Distance, LEADER_HEARTBEAT_MS, READ_LEASE_MS};
-use crate::{AlertId, CoordinatorId, Now, RuleView, SiteId, Status, Term, View};
+use crate::{AlertId, CoordinatorId, Epoch, Now, RuleView, SiteId, Status, Term, View};
 
 /// What the leader knows beside the changes that it has pushed.
 #[derive(Debug)]
@@ -114,6 +114,11 @@ impl Publisher {
         outbox.tell_peers(&PeerMessage::LeaderHeartbeat { term, sent_unix_ms: now.unix_ms, view });
     }
 
+    /// The store holds the changes up to `epoch`, which may be only a part of the commit in flight.
+    pub fn note_stored(&mut self, now: Now, epoch: Epoch) {
+        self.commits.note_stored(now, epoch);
+    }
+
     /// The commit in flight is durable. Returns it.
     pub fn committed(&mut self) -> Option<Commit> {
         let commit = self.commits.landed()?;
@@ -145,8 +150,8 @@ impl Publisher {
     }
 
     /// Whether the term is close to its last epoch, and must be given up.
-    pub fn is_exhausted(&self) -> bool {
-        self.commits.is_exhausted()
+    pub fn is_exhausted(&self, now: Now) -> bool {
+        self.commits.is_exhausted(now)
     }
 
     fn grant(&self, now: Now, snapshot: Snapshot) -> ReadLease {

@@ -15,7 +15,7 @@ use safezone_protocol::{
 };
 use safezone_rules::RuleSet;
 
-use super::compose::Base;
+use super::compose::{Base, CommitPlan};
 use super::record::{Packed, Stamp};
 use super::{Gone, Retention, Store, Writer};
 
@@ -100,7 +100,10 @@ fn restatement(term: u64, after: u64, sites: u32, windows: u64) -> Commit {
 
 /// The record that a commit begins with in an empty store.
 fn record(stamp: Stamp, commit: &Commit) -> Packed {
-    Base { head: Stamp::default(), stored: seed(0), checkpoint: None }.commit(stamp, commit, None).unwrap().0
+    Base { head: Stamp::default(), stored: seed(0), checkpoint: None }
+        .commit(stamp, &CommitPlan::new(commit), None)
+        .unwrap()
+        .0
 }
 
 /// A coordinator, as the store sees it.
