@@ -78,6 +78,7 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     let (traffic, metrics) = (Traffic::register(&mut registry), Metrics::register(&mut registry));
     let server = Server::bind(options.listen, &security)?;
     let listener = on(&runtimes.sites, || Listener::bind(options.link, &security, &traffic))?;
+    let listener = listener.up_to(options.wire.max_wire_version);
     let store = on(&runtimes.core, || open_store(options, seed.clone(), &security))?;
     let (driver, mailbox) = driver::channel();
     let replica = Replica::new(id, options.coordinators(server.url()), store, driver);
@@ -160,7 +161,9 @@ impl Protocol {
         let Self { replica, mailbox, listener, security, traffic, site_urls, metrics } = self;
         replica.store.confirm().await;
         let hello = Hello::peer(&replica.me().name);
-        let dialer = |peer: &Peer| Dialer::new(&security, &peer.link, hello.clone(), &traffic);
+        let dialer = |peer: &Peer| {
+            Dialer::new(&security, &peer.link, hello.clone(), &traffic).up_to(listener.newest())
+        };
         let peers = Peers::dial(replica.others().map(|(id, peer)| (id, dialer(peer))));
         runtimes.sites.spawn(Acceptor::new(&replica, site_urls, runtimes.core.clone()).run(listener));
         Driver::new(replica.id, peers, &replica.store, mailbox, metrics).run().await;

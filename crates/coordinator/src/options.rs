@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use humantime::Duration;
 use safezone_net::SecurityArgs;
+use safezone_net::link::WireArgs;
 use safezone_notify::NotifyArgs;
 use safezone_protocol::CoordinatorId;
 use safezone_protocol::store::{Fleet, Rules, Stored};
@@ -73,6 +74,9 @@ pub struct Options {
     #[command(flatten)]
     pub pages: NotifyArgs,
 
+    /// The wire format.
+    #[command(flatten)]
+    pub wire: WireArgs,
     /// Certificates and tokens.
     #[command(flatten)]
     pub security: SecurityArgs,

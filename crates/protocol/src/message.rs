@@ -10,7 +10,6 @@ use std::sync::{Arc, OnceLock};
 
 use safezone_rules::Rule;
 use safezone_zones::{Condition, Side, Zone};
-use serde::{Deserialize, Serialize};
 
 use self::keyed::{KeyedOrder, KeyedReport};
 use crate::clock::Reading;
@@ -21,7 +20,7 @@ use crate::{Caveat, CoordinatorId, InputHealth, LogId, Now, SiteId, Span, Term, 
 pub type RuleIndex = usize;
 
 /// From a coordinator to a site.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum ToSite {
     /// What to watch and what to send. Always answered by a report.
     Order(Order),
@@ -39,7 +38,7 @@ pub enum ToSite {
 }
 
 /// Brings a site up to the leader's plan.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Order {
     /// Who orders.
     pub leader: CoordinatorId,
@@ -70,7 +69,7 @@ pub struct Order {
 }
 
 /// What a site must put right after its log has lost input.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogRepair {
     /// The process that showed the loss. Another with the same name may have a sound copy of the same log.
     pub incarnation: u64,
@@ -81,7 +80,7 @@ pub struct LogRepair {
 }
 
 /// Asks a site for one rule's sums at one tick. If the site keeps floors for that rule, it states new ones too.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Ask {
     /// The tick.
     pub tick: Tick,
@@ -92,7 +91,7 @@ pub struct Ask {
 }
 
 /// How a site is to watch one rule.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Directive {
     /// Send the sums at every judged tick.
     Push,
@@ -101,7 +100,7 @@ pub enum Directive {
 }
 
 /// A side of a limit that floors can keep a value on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Goal {
     /// Whether the limit is the rule's `recover_at`.
     pub recovery: bool,
@@ -126,7 +125,7 @@ impl Goal {
 }
 
 /// A goal, and how much room the fleet has before it fails. That only guides how a site shapes its floors.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Aim {
     /// The goal.
     pub goal: Goal,
@@ -135,7 +134,7 @@ pub struct Aim {
 }
 
 /// A site's share of a reference, in units of 2^-32, so that shares add up exactly.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Share(pub u32);
 
 impl Share {
@@ -149,7 +148,7 @@ impl Share {
 }
 
 /// The point that all sites build one rule's zone around.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Reference {
     /// The version of the plan that brought it in.
     pub version: u64,
@@ -160,7 +159,6 @@ pub struct Reference {
     /// What sites keep floors for. Near a limit that is both of its sides, so that each site stays within a band.
     pub aims: Vec<Aim>,
     /// One for each aim, derived once in each process.
-    #[serde(skip)]
     zones: OnceLock<Vec<Option<Zone>>>,
 }
 
@@ -186,7 +184,7 @@ impl PartialEq for Reference {
 }
 
 /// From a site to a coordinator.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum FromSite {
     /// Nearly always this.
     Report(Report),
@@ -195,7 +193,7 @@ pub enum FromSite {
 }
 
 /// Everything that a site says. A heartbeat is a report with no samples.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Report {
     /// The process that speaks.
     pub process: Process,
@@ -222,7 +220,7 @@ pub struct Report {
 }
 
 /// One run of a site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Process {
     /// Random, and new with each start.
     pub incarnation: u64,
@@ -235,7 +233,7 @@ pub struct Process {
 }
 
 /// One site's sums for one rule at one tick.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Sample {
     /// The rule.
     pub rule: RuleIndex,
@@ -260,7 +258,7 @@ impl Sample {
 }
 
 /// A site's promises: to keep its floors or say so, and to speak again by a certain beat.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Standing {
     /// Counts this process's reports, so that a lost one is noticed.
     pub number: u64,
@@ -276,7 +274,7 @@ pub struct Standing {
 
 /// A site's promise that at every judged tick `n`, `φ(share · reference + sums(n) − base)` is at or above its floor,
 /// for the φ of each floor's goal. If that fails, the site reports at once.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Promise {
     /// The version of the reference.
     pub reference: u64,
@@ -289,7 +287,7 @@ pub struct Promise {
 }
 
 /// A line that a site keeps a margin above.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Floor {
     /// Which margin.
     pub goal: Goal,
@@ -301,7 +299,7 @@ pub struct Floor {
 
 /// What one coordinator knows of the leader. From it another can tell whether the leader is gone or only out of
 /// its own reach, and how far apart the two are.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ping {
     /// The latest term that the sender knows to have been claimed.
     pub term: Term,
@@ -326,7 +324,7 @@ impl Ping {
 }
 
 /// Returns a ping's time to its sender, as an RTCP receiver report does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Echo {
     /// That ping's `sent_ms`.
     pub sent_ms: u64,
@@ -335,7 +333,7 @@ pub struct Echo {
 }
 
 /// Between coordinators.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum PeerMessage {
     /// The leader is alive, and its store works.
     LeaderHeartbeat {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Caveat, CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
 /// The leader's word that the stored statuses are still right.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct View {
     /// Who says so.
     pub leader: CoordinatorId,
@@ -41,7 +41,7 @@ pub struct Point {
 }
 
 /// One rule, between changes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct RuleView {
     /// The rule's name.
     pub name: String,

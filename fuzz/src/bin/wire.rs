@@ -2,18 +2,20 @@
 
 #![no_main]
 
-use safezone_protocol::message::{PeerMessage, Report, ToSite};
-use safezone_protocol::wire::{Codec, Message};
+use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
+use safezone_protocol::wire::{Codec, Message, Version};
 
 libfuzzer_sys::fuzz_target!(|frames: Vec<&[u8]>| {
-    link::<ToSite>(&frames);
-    link::<Report>(&frames);
-    link::<PeerMessage>(&frames);
+    for version in Version::ALL {
+        link::<ToSite>(version, &frames);
+        link::<FromSite>(version, &frames);
+        link::<PeerMessage>(version, &frames);
+    }
 });
 
 /// Whatever is decoded must also come unchanged through a second link, as it would when relayed.
-fn link<M: Message + std::fmt::Debug>(frames: &[&[u8]]) {
-    let [mut first, mut sender, mut receiver] = [(); 3].map(|()| Codec::<M>::default());
+fn link<M: Message + std::fmt::Debug>(version: Version, frames: &[&[u8]]) {
+    let [mut first, mut sender, mut receiver] = [version, Version::default(), Version::default()].map(Codec::<M>::new);
     for message in frames.iter().map_while(|frame| first.decode(frame).ok()) {
         let mut bytes = Vec::new();
         sender.encode(&message, &mut bytes);

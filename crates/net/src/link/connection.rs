@@ -1,11 +1,12 @@
 //! A link that has been admitted.
 
 use futures::future::OptionFuture;
-use safezone_protocol::wire::{Codec, Message};
+use safezone_protocol::wire::{Codec, Message, Version};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::LinkError;
 use super::frame::{FrameReader, FrameWriter, Frames, MAX_MESSAGE_BYTES};
+use super::traffic::{OpenLink, Traffic};
 use crate::security::Certified;
 
 /// A link that sends `Out` and receives `In`. Dropping it, or both of its halves, closes it.
@@ -15,10 +16,22 @@ pub struct Link<Out, In> {
 }
 
 impl<Out: Message, In: Message> Link<Out, In> {
-    pub(super) fn new(frames: Frames, remote: Option<Certified>, seat: Option<OwnedSemaphorePermit>) -> Self {
+    pub(super) fn new(
+        frames: Frames,
+        version: Version,
+        traffic: &Traffic,
+        remote: Option<Certified>,
+        seat: Option<OwnedSemaphorePermit>,
+    ) -> Self {
         Self {
-            sender: Sender { frames: frames.writer, codec: Codec::default() },
-            receiver: Receiver { frames: frames.reader, codec: Codec::default(), remote, _seat: seat },
+            sender: Sender { frames: frames.writer, codec: Codec::new(version) },
+            receiver: Receiver {
+                frames: frames.reader,
+                codec: Codec::new(version),
+                remote,
+                _seat: seat,
+                _open: traffic.open(version),
+            },
         }
     }
 
@@ -74,6 +87,7 @@ pub struct Receiver<M> {
     codec: Codec<M>,
     remote: Option<Certified>,
     _seat: Option<OwnedSemaphorePermit>,
+    _open: OpenLink,
 }
 
 impl<M: Message> Receiver<M> {

@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use safezone_protocol::wire::Message;
+use safezone_protocol::wire::{Message, Version};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::frame::Frames;
-use super::greeting::MAX_GREETING_BYTES;
+use super::greeting::{MAX_GREETING_BYTES, read_answer};
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::{Security, socket};
 
@@ -32,6 +32,7 @@ pub struct Dialer {
     address: String,
     hello: Hello,
     traffic: Traffic,
+    newest: Version,
     must_pause: bool,
 }
 
@@ -43,8 +44,14 @@ impl Dialer {
             address: address.into(),
             hello,
             traffic: traffic.clone(),
+            newest: Version::default(),
             must_pause: false,
         }
+    }
+
+    /// Speaks no wire version that is newer than this.
+    pub fn up_to(self, newest: Version) -> Self {
+        Self { newest, ..self }
     }
 
     /// Dials until a link is up. An attempt comes after a pause, unless it is the first or the last timed out.
@@ -86,11 +93,8 @@ impl Dialer {
             frames.writer.flow = self.traffic.sent.clone();
             frames.reader.flow = self.traffic.received.clone();
         }
-        frames.writer.write(&self.hello.encode()).await?;
-        let refusal = frames.reader.read(MAX_GREETING_BYTES).await?;
-        if !refusal.is_empty() {
-            return Err(LinkError::Refused(String::from_utf8_lossy(&refusal).into_owned()));
-        }
-        Ok(Link::new(frames, certified, None))
+        frames.writer.write(&self.hello.encode(self.newest)).await?;
+        let version = read_answer(&frames.reader.read(MAX_GREETING_BYTES).await?, self.newest)?;
+        Ok(Link::new(frames, version, &self.traffic, certified, None))
     }
 }

@@ -1,12 +1,12 @@
-//! The first frame in each direction. Its start never changes, so any two versions can tell each other why they
-//! cannot talk.
+//! The first frame in each direction, in which the two ends agree on the newest wire version that both speak. Its
+//! layout never changes, so any two releases can either talk or tell each other why they cannot.
 //!
-//! A hello is [`MAGIC`], the wire version in two bytes, the role in one, the name, a newline and the URL.
-//! The answer is empty to admit, and otherwise the reason for refusing.
+//! A hello is [`MAGIC`], the dialer's newest version in two bytes, the role in one, the name, a newline and the URL.
+//! An answer that admits is a zero byte and the link's version in two. Any other is the reason for refusing.
 
 use std::fmt;
 
-use safezone_protocol::wire::{VERSION, WireError};
+use safezone_protocol::wire::{Version, WireError};
 
 use super::LinkError;
 
@@ -14,6 +14,46 @@ const MAGIC: &[u8] = b"SZLK";
 
 /// The longest hello, and the longest answer.
 pub(super) const MAX_GREETING_BYTES: usize = 2048;
+
+/// The flag that holds a node back to an older wire version.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct WireArgs {
+    /// The newest wire version to speak. Each link uses the newest that both of its ends speak
+    #[arg(long, value_name = "N", env = "SAFEZONE_MAX_WIRE_VERSION", default_value_t, value_parser = parse_version)]
+    pub max_wire_version: Version,
+}
+
+fn parse_version(text: &str) -> Result<Version, String> {
+    text.parse()
+        .ok()
+        .and_then(Version::from_number)
+        .ok_or_else(|| format!("this release speaks {}", up_to(Version::default())))
+}
+
+/// Names the versions that a node speaks.
+fn up_to(newest: Version) -> String {
+    match Version::ALL[0] {
+        oldest if oldest == newest => format!("wire version {newest}"),
+        oldest => format!("wire versions {oldest} to {newest}"),
+    }
+}
+
+/// The answer that opens a link.
+pub(super) fn admission(version: Version) -> Vec<u8> {
+    [&[0], &version.number().to_be_bytes()[..]].concat()
+}
+
+/// The version of the link that an answer opens, for a dialer that speaks up to `newest`.
+pub(super) fn read_answer(answer: &[u8], newest: Version) -> Result<Version, LinkError> {
+    let &[0, high, low] = answer else {
+        return Err(LinkError::Refused(String::from_utf8_lossy(answer).into_owned()));
+    };
+    let chosen = u16::from_be_bytes([high, low]);
+    Version::from_number(chosen).filter(|version| *version <= newest).ok_or_else(|| {
+        let ours = up_to(newest);
+        LinkError::Refused(format!("this node speaks {ours}, not {chosen}; upgrade the older of the two"))
+    })
+}
 
 /// What kind of node is dialing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,21 +95,23 @@ impl Hello {
         Self { role: Role::Peer, name: name.into(), url: None }
     }
 
-    pub(super) fn encode(&self) -> Vec<u8> {
+    pub(super) fn encode(&self, newest: Version) -> Vec<u8> {
         let text = format!("{}\n{}", self.name, self.url.as_deref().unwrap_or_default());
-        [MAGIC, &VERSION.to_be_bytes(), &[self.role as u8], text.as_bytes()].concat()
+        [MAGIC, &newest.number().to_be_bytes(), &[self.role as u8], text.as_bytes()].concat()
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self, LinkError> {
+    /// Also gives the version that the link is to have, for a listener that speaks up to `newest`.
+    pub(super) fn decode(bytes: &[u8], newest: Version) -> Result<(Self, Version), LinkError> {
         let malformed = || WireError("not a safezone greeting");
         let (version, rest) =
             bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or_else(malformed)?;
-        let version = u16::from_be_bytes(*version);
-        if version != VERSION {
-            return Err(LinkError::Refused(format!(
-                "this coordinator speaks wire version {VERSION}, not {version}; upgrade the older of the two"
-            )));
-        }
+        let offered = u16::from_be_bytes(*version);
+        let version = Version::from_number(offered.min(newest.number())).ok_or_else(|| {
+            let ours = up_to(newest);
+            LinkError::Refused(format!(
+                "this coordinator speaks {ours}, not {offered}; upgrade the older of the two"
+            ))
+        })?;
         let (role, text) = match rest {
             [0, text @ ..] => (Role::Site, text),
             [1, text @ ..] => (Role::Peer, text),
@@ -77,7 +119,7 @@ impl Hello {
         };
         let (name, url) =
             str::from_utf8(text).ok().and_then(|text| text.split_once('\n')).ok_or_else(malformed)?;
-        Ok(Self { role, name: name.to_owned(), url: (!url.is_empty()).then(|| url.to_owned()) })
+        Ok((Self { role, name: name.to_owned(), url: (!url.is_empty()).then(|| url.to_owned()) }, version))
     }
 }
 
@@ -88,14 +130,29 @@ mod tests {
     #[test]
     fn a_hello_is_read_as_it_was_written() {
         for hello in [Hello::site("site-7", "http://127.0.0.1:9100"), Hello::peer("coordinator-1")] {
-            assert_eq!(Hello::decode(&hello.encode()).unwrap(), hello);
+            assert_eq!(Hello::decode(&hello.encode(Version::V4), Version::V4).unwrap().0, hello);
         }
     }
 
     #[test]
-    fn another_version_is_told_what_to_do() {
-        let mut bytes = Hello::peer("coordinator-1").encode();
-        bytes[MAGIC.len()] = 0xff;
-        assert!(matches!(Hello::decode(&bytes), Err(LinkError::Refused(why)) if why.contains("upgrade")));
+    fn the_bytes_of_a_greeting_never_change() {
+        assert_eq!(Hello::site("a", "b").encode(Version::V4), b"SZLK\0\x04\0a\nb");
+        assert_eq!(admission(Version::V3), b"\0\0\x03");
+    }
+
+    #[test]
+    fn a_dialer_of_a_future_release_is_offered_our_newest_version() {
+        assert_eq!(Hello::decode(b"SZLK\0\x63\x01a\n", Version::V4).unwrap().1, Version::V4);
+    }
+
+    #[test]
+    fn either_end_says_what_to_do_if_the_other_is_too_old() {
+        let errors = [
+            Hello::decode(b"SZLK\0\x02\x01a\n", Version::V4).err(),
+            read_answer(b"\0\0\x02", Version::V4).err(),
+        ];
+        for error in errors {
+            assert!(error.unwrap().to_string().contains("speaks wire versions 3 to 4, not 2; upgrade"));
+        }
     }
 }

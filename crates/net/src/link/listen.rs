@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use safezone_protocol::wire::Message;
+use safezone_protocol::wire::{Message, Version};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::frame::{Frames, frame};
-use super::greeting::MAX_GREETING_BYTES;
+use super::greeting::{MAX_GREETING_BYTES, admission};
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::Security;
 use crate::security::Certified;
@@ -27,6 +27,7 @@ pub struct Listener {
     port: Port,
     security: Security,
     traffic: Traffic,
+    newest: Version,
     greetings: JoinSet<Result<Incoming, (SocketAddr, LinkError)>>,
     quiet_until: Instant,
 }
@@ -36,7 +37,24 @@ impl Listener {
     pub fn bind(address: SocketAddr, security: &Security, traffic: &Traffic) -> anyhow::Result<Self> {
         let port = Port::bind(address, security, MAX_CONNECTIONS)?;
         let (security, traffic) = (security.clone(), traffic.clone());
-        Ok(Self { port, security, traffic, greetings: JoinSet::new(), quiet_until: Instant::now() })
+        Ok(Self {
+            port,
+            security,
+            traffic,
+            newest: Version::default(),
+            greetings: JoinSet::new(),
+            quiet_until: Instant::now(),
+        })
+    }
+
+    /// Speaks no wire version that is newer than this.
+    pub fn up_to(self, newest: Version) -> Self {
+        Self { newest, ..self }
+    }
+
+    /// The newest wire version that it speaks.
+    pub fn newest(&self) -> Version {
+        self.newest
     }
 
     /// The address that was bound.
@@ -59,8 +77,10 @@ impl Listener {
 
     fn start_greeting(&mut self, accepted: Accepted) {
         let remote = accepted.remote;
-        let greeting =
-            timeout(GREETING_TIMEOUT, greet(accepted, self.security.clone(), self.traffic.clone()));
+        let greeting = timeout(
+            GREETING_TIMEOUT,
+            greet(accepted, self.security.clone(), self.traffic.clone(), self.newest),
+        );
         self.greetings.spawn(async move { async { greeting.await? }.await.map_err(|error| (remote, error)) });
     }
 
@@ -72,24 +92,29 @@ impl Listener {
     }
 }
 
-async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Result<Incoming, LinkError> {
+async fn greet(
+    accepted: Accepted,
+    security: Security,
+    traffic: Traffic,
+    newest: Version,
+) -> Result<Incoming, LinkError> {
     let Accepted { tcp, remote, seat } = accepted;
     socket::tune(&tcp, WRITE_PATIENCE)?;
     let hangup = Hangup::watch(&tcp)?;
     let (stream, certified) = security.accept_link(tcp).await?;
     let mut frames = Frames::new(stream);
     let greeting = frames.reader.read(MAX_GREETING_BYTES).await?;
-    let hello = Hello::decode(&greeting).and_then(|hello| match &certified {
+    let hello = Hello::decode(&greeting, newest).and_then(|(hello, version)| match &certified {
         Some(certified) if !certified.is(hello.role, &hello.name) => Err(LinkError::Refused(format!(
             "the certificate is not that of {} {:?}; check --name and --credentials",
             hello.role, hello.name
         ))),
-        _ => Ok(hello),
+        _ => Ok((hello, version)),
     });
     if let Err(LinkError::Refused(why)) = &hello {
         frames.writer.write(why.as_bytes()).await?;
     }
-    let hello = hello?;
+    let (hello, version) = hello?;
     // A coordinator that wakes from a pause finds the hellos of attempts that were given up long ago. Admitting one
     // would displace that site's live link.
     if hangup.has_come() {
@@ -97,10 +122,10 @@ async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Resu
     }
     if hello.role == Role::Site {
         traffic.received.count(frame(&greeting).len());
-        frames.reader.flow = traffic.received;
-        frames.writer.flow = traffic.sent;
+        frames.reader.flow = traffic.received.clone();
+        frames.writer.flow = traffic.sent.clone();
     }
-    Ok(Incoming { hello, remote, frames, certified, seat })
+    Ok(Incoming { hello, remote, version, traffic, frames, certified, seat })
 }
 
 /// A node that waits to be admitted or refused.
@@ -109,6 +134,8 @@ pub struct Incoming {
     pub hello: Hello,
     /// Where it calls from.
     pub remote: SocketAddr,
+    version: Version,
+    traffic: Traffic,
     frames: Frames,
     certified: Option<Certified>,
     seat: OwnedSemaphorePermit,
@@ -117,14 +144,13 @@ pub struct Incoming {
 impl Incoming {
     /// Opens the link.
     pub async fn admit<Out: Message, In: Message>(mut self) -> Result<Link<Out, In>, LinkError> {
-        self.frames.writer.write(&[]).await?;
-        Ok(Link::new(self.frames, self.certified, Some(self.seat)))
+        self.frames.writer.write(&admission(self.version)).await?;
+        Ok(Link::new(self.frames, self.version, &self.traffic, self.certified, Some(self.seat)))
     }
 
     /// Closes the connection, with a reason for the dialer's log.
     pub async fn refuse(mut self, why: impl AsRef<str>) {
         let why = why.as_ref();
-        assert!(!why.is_empty(), "an empty answer admits");
         tracing::debug!(remote = %self.remote, name = self.hello.name, why, "refused a link");
         let _ = self.frames.writer.write(why.as_bytes()).await;
     }

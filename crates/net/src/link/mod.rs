@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use connection::{Link, Receiver, Sender};
 pub use dial::Dialer;
-pub use greeting::{Hello, Role};
+pub use greeting::{Hello, Role, WireArgs};
 pub use listen::{Incoming, Listener};
 use safezone_protocol::wire::WireError;
 pub use traffic::Traffic;

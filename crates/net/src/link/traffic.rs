@@ -2,13 +2,26 @@
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use safezone_protocol::wire::Version;
 
 /// A node's link traffic: whole frames, greetings included, before TLS. Links between coordinators are left out.
 #[derive(Clone, Debug, Default)]
 pub struct Traffic {
     pub(super) sent: Flow,
     pub(super) received: Flow,
+    /// The links that are up, by wire version. These include links between coordinators.
+    links: Family<[(&'static str, u16); 1], Gauge>,
+}
+
+/// Counts a link as up for as long as this lives.
+pub(super) struct OpenLink(Gauge);
+
+impl Drop for OpenLink {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
 }
 
 /// The traffic in one direction.
@@ -36,7 +49,15 @@ impl Traffic {
         });
         registry.register("safezone_link_messages", "Messages between sites and coordinators", messages);
         registry.register("safezone_link_bytes", "Framed bytes between sites and coordinators", bytes);
-        Self { sent, received }
+        let traffic = Self { sent, received, links: Family::default() };
+        registry.register("safezone_links", "Links that are up, by wire version", traffic.links.clone());
+        traffic
+    }
+
+    pub(super) fn open(&self, version: Version) -> OpenLink {
+        let links = self.links.get_or_create(&[("wire_version", version.number())]).clone();
+        links.inc();
+        OpenLink(links)
     }
 
     /// The messages so far, in both directions.

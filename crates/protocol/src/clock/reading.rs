@@ -1,7 +1,5 @@
 //! What one node tells another of its clocks, and what the other can be sure of from that.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Clock, TOLERANCE_MS};
 use crate::Now;
 use crate::timing::MAX_ROUND_TRIP_MS;
@@ -19,7 +17,7 @@ const ECHO_MS: u64 = 2_000;
 const MAX_MS: i64 = 1 << 50;
 
 /// A node's clocks at the instant when it sent a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Reading {
     /// Its steady clock.
     pub steady_ms: u64,
@@ -36,7 +34,7 @@ pub struct Reading {
 }
 
 /// Why a [`Reading`] is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Purpose {
     /// It is answered only if it looks wrong.
     Tell,

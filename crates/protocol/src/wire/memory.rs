@@ -1,0 +1,179 @@
+//! What both ends of a link remember of its messages, and predict from that. It is all integer arithmetic, so the two
+//! always agree.
+
+use super::bits::{digits, zigzag};
+
+/// The most numbers that one link remembers, which take 3 MiB. Any others are sent with no prediction.
+const MAX_REMEMBERED: usize = 1 << 16;
+
+/// Nothing is remembered of rules beyond this many.
+const MAX_RULES: usize = 1 << 12;
+
+/// Names a series of numbers that one another predict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    // Each rule has its own series in these places. It is the rule that was last sent in `Place::Rule`.
+    SpanFirst,
+    Dimensions,
+    Reference,
+    Share,
+    Slack,
+    Level,
+    Slope,
+    Trend,
+    Session,
+    /// There is a series for each of the rule's sums, in the order in which they are sent.
+    Sum,
+
+    // The link has one series in each of these.
+    Rule,
+    Incarnation,
+    BootTick,
+    BootPosition,
+    LostThrough,
+    Term,
+    Digest,
+    Log,
+    Through,
+    Position,
+    Rejected,
+    Late,
+    Unreadable,
+    Idle,
+    Tick,
+    SpanLast,
+    Number,
+    Version,
+    Since,
+    NextDue,
+    Steady,
+    Offset,
+    WallLead,
+    Unix,
+    Epoch,
+    Site,
+
+    /// A number that is expected to be near 0, and is not remembered.
+    None,
+}
+
+/// How a place's next number is predicted.
+enum Model {
+    /// It is the same as the last.
+    Same,
+    /// It takes the same step as the last did.
+    SameStep,
+    /// It is as far from the latest number in another of the link's places as it was last time.
+    Follows(Place),
+}
+
+impl Place {
+    /// The place of the length of a list whose items are in this place.
+    pub fn of_length(self) -> Self {
+        if self == Self::Sum { Self::Dimensions } else { Self::None }
+    }
+
+    fn model(self) -> Model {
+        match self {
+            Self::Through | Self::Position | Self::Number => Model::SameStep,
+            Self::Tick | Self::NextDue => Model::Follows(Self::Through),
+            Self::SpanLast => Model::Follows(Self::Position),
+            Self::SpanFirst => Model::Follows(Self::SpanLast),
+            Self::Since => Model::Follows(Self::Version),
+            _ => Model::Same,
+        }
+    }
+}
+
+/// What a number is expected to be, and how many digits its error is expected to have.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Guess {
+    pub value: i128,
+    pub width: u32,
+}
+
+impl Guess {
+    /// What is sent for a number.
+    pub fn error(self, number: i128) -> u128 {
+        zigzag(number.wrapping_sub(self.value))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Series {
+    last: i128,
+    /// The last step, or the last distance from the place that it follows.
+    gap: i128,
+    /// A moving average of the digits in its errors, in sixteenths.
+    sixteenths: u32,
+    /// How many numbers it has had, up to 4.
+    seen: u32,
+}
+
+/// Every series of one direction of one link.
+#[derive(Debug, Default)]
+pub struct Memory {
+    link: Vec<Series>,
+    rules: Vec<Vec<Series>>,
+    remembered: usize,
+    /// The rule that is being sent, and how many of its sums have been.
+    rule: usize,
+    sums_sent: usize,
+}
+
+impl Memory {
+    /// The prediction of the next number in a place.
+    pub fn guess(&mut self, place: Place) -> Guess {
+        let Some(&mut Series { last, gap, sixteenths, .. }) = self.series(place) else {
+            return Guess::default();
+        };
+        let value = match place.model() {
+            Model::Same => last,
+            Model::SameStep => last.wrapping_add(gap),
+            Model::Follows(other) => self.last(other).wrapping_add(gap),
+        };
+        Guess { value, width: sixteenths / 16 }
+    }
+
+    /// Notes the number that came after a guess.
+    pub fn learn(&mut self, place: Place, guess: Guess, number: i128) {
+        let followed = if let Model::Follows(other) = place.model() { Some(self.last(other)) } else { None };
+        if let Some(series) = self.series(place) {
+            // A series' first number was not predicted, so it says nothing of steps or errors.
+            if series.seen > 0 {
+                series.gap = number.wrapping_sub(series.last);
+                let earlier = series.sixteenths * (series.seen - 1);
+                series.sixteenths = (earlier + 16 * digits(guess.error(number))) / series.seen;
+            }
+            series.gap = followed.map_or(series.gap, |other| number.wrapping_sub(other));
+            (series.last, series.seen) = (number, (series.seen + 1).min(4));
+        }
+        match place {
+            Place::Rule => (self.rule, self.sums_sent) = (number.try_into().unwrap_or(MAX_RULES), 0),
+            Place::Sum => self.sums_sent += 1,
+            _ => {}
+        }
+    }
+
+    fn last(&mut self, place: Place) -> i128 {
+        self.series(place).map_or(0, |series| series.last)
+    }
+
+    fn series(&mut self, place: Place) -> Option<&mut Series> {
+        let (list, index) = match (place, (place as usize).checked_sub(Place::Rule as usize)) {
+            (Place::None, _) => return None,
+            (_, Some(index)) => (&mut self.link, index),
+            _ if self.rule >= MAX_RULES => return None,
+            _ => {
+                self.rules.resize(self.rules.len().max(self.rule + 1), Vec::new());
+                let nth = if place == Place::Sum { self.sums_sent } else { 0 };
+                (&mut self.rules[self.rule], place as usize + nth)
+            }
+        };
+        if index >= list.len() && self.remembered < MAX_REMEMBERED {
+            self.remembered += index + 1 - list.len();
+            list.resize(index + 1, Series::default());
+        }
+        list.get_mut(index)
+    }
+}

@@ -1,0 +1,117 @@
+//! The binary form of messages. The caller frames them, and agrees on a [`Version`] when it opens a link.
+//!
+//! `schema` says which fields are sent, and in what order. Both ends of a link predict each number from the earlier
+//! ones (`memory`), and only the error is sent, in about as many bits as it has (`bits`). A field that is as predicted
+//! takes one bit, so a routine report is little more than its sums.
+//!
+//! The bytes of a version never change, and `tests/wire` pins them. To change them, add a version, and keep the one
+//! before it for a release. Whatever is new must be safe to leave out on an older link, as a standby may relay a
+//! message from a link of one version to a link of another.
+
+mod bits;
+mod field;
+mod memory;
+mod schema;
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use safezone_rules::{Rule, RuleSet};
+
+use self::field::{Field, Reader, Writer};
+use self::memory::{Memory, Place};
+use crate::message::{FromSite, PeerMessage, Report, ToSite};
+
+/// A version of the wire format that this release speaks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Version {
+    /// A sum's change takes whole bytes, in LEB128.
+    V3 = 3,
+    /// A sum's change takes about as many bits as its earlier changes had.
+    #[default]
+    V4 = 4,
+}
+
+impl Version {
+    /// All of them, the oldest first. The default is the newest.
+    pub const ALL: [Self; 2] = [Self::V3, Self::V4];
+
+    /// The version with this number, if this release speaks it.
+    pub fn from_number(number: u16) -> Option<Self> {
+        Self::ALL.into_iter().find(|version| version.number() == number)
+    }
+
+    /// Its number.
+    pub fn number(self) -> u16 {
+        self as u16
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.number().fmt(f)
+    }
+}
+
+/// The most bytes that an honest site's message can take under these rules, with room to spare.
+pub fn max_report_bytes(rules: &RuleSet) -> usize {
+    /// The longest encoding of one sum, and of all else in a sample.
+    const SUM_BYTES: usize = 19;
+    const SAMPLE_BYTES: usize = 128;
+    /// A report holds one rule's sums for at most this many ticks.
+    const TICKS: usize = 16;
+    /// A keyed rule speaks only of its exceptions, which take about a megabyte at worst.
+    const KEYED_BYTES: usize = 4 << 20;
+    let plain = |rule: &Rule| TICKS * (SAMPLE_BYTES + SUM_BYTES * rule.condition.dims());
+    let bytes = rules.rules().iter().map(|rule| if rule.is_keyed() { KEYED_BYTES } else { plain(rule) });
+    bytes.fold(64 << 10, usize::saturating_add)
+}
+
+/// Bytes that are not a message. The link must be closed.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct WireError(pub &'static str);
+
+/// A message that can cross a link.
+pub trait Message: Field + Clone {}
+
+impl Message for ToSite {}
+impl Message for FromSite {}
+impl Message for Report {}
+impl Message for PeerMessage {}
+
+/// One end of one direction of one connection. It remembers earlier messages in order to predict the next, so it
+/// must see every message in order, and a new connection needs a new one.
+#[derive(Debug)]
+pub struct Codec<M> {
+    version: Version,
+    memory: Memory,
+    message: PhantomData<M>,
+}
+
+impl<M> Default for Codec<M> {
+    fn default() -> Self {
+        Self::new(Version::default())
+    }
+}
+
+impl<M> Codec<M> {
+    /// A codec for a new link.
+    pub fn new(version: Version) -> Self {
+        Self { version, memory: Memory::default(), message: PhantomData }
+    }
+}
+
+impl<M: Message> Codec<M> {
+    /// Appends a message to `out`.
+    pub fn encode(&mut self, message: &M, out: &mut Vec<u8>) {
+        message.put(&mut Writer::new(self.version, &mut self.memory, out), Place::None);
+    }
+
+    /// Reads one whole message. Its time and memory are in proportion to the bytes.
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<M, WireError> {
+        let mut reader = Reader::new(self.version, &mut self.memory, bytes);
+        let message = M::get(&mut reader, Place::None)?;
+        reader.finish().map(|()| message)
+    }
+}

@@ -1,0 +1,134 @@
+//! The layout of every message. This file defines the bytes: the order of fields and variants in the types themselves
+//! means nothing to a link. A type that gains a field does not compile until it is given a place here.
+//!
+//! `field: Place` has the field predicted from the earlier numbers in that [`Place`].
+
+use safezone_zones::{Side, Undefined};
+
+use super::WireError;
+use super::field::{Field, Reader, Writer, enums, numbers, place, structs};
+use super::memory::Place;
+use crate::clock::{Purpose, Reading};
+use crate::message::keyed::{KeyedOrder, KeyedReport};
+use crate::message::{
+    Aim, Ask, Directive, Echo, Floor, FromSite, Goal, LogRepair, Order, PeerMessage, Ping, Process, Promise,
+    Reference, Report, Sample, Share, Standing, ToSite,
+};
+use crate::timing::Distance;
+use crate::{
+    Caveat, CoordinatorId, Epoch, InputHealth, LogId, Mode, Point, Reason, RuleView, SiteId, Span, Term,
+    Tick, View,
+};
+
+numbers!(CoordinatorId, Epoch, LogId, Share, SiteId, Term, Tick);
+
+// From a site.
+enums! {
+    FromSite { 0 => Report(report), 1 => Clock(reading, report) }
+    Caveat {
+        0 => Filling, 1 => LacksField(name), 2 => ShortLog, 3 => LostInput, 4 => InputBlocked, 5 => TooManyGroups,
+    }
+    Side { 0 => Safe, 1 => Across, 2 => TooFewRecords }
+    Purpose { 0 => Tell, 1 => Ask, 2 => Answer }
+}
+structs! {
+    Report {
+        process, term: Term, rules_digest: Digest, through: Through, log: Log, position: Position, input,
+        caveats, samples, standing, keyed,
+    }
+    Process { incarnation: Incarnation, boot_tick: BootTick, boot_position: BootPosition, lost_through: LostThrough }
+    InputHealth { rejected: Rejected, late: Late, unreadable: Unreadable, idle_ticks: Idle }
+    Sample { rule: Rule, tick: Tick, span, sums: Sum, caveat, promise }
+    Span { last: SpanLast, first: SpanFirst }
+    Promise { reference: Reference, floors, trend: Trend, broke }
+    Floor { goal, level: Level, slope: Slope }
+    Goal { recovery, side }
+    Standing { number: Number, complete, wants_ack, version: Version, next_due: NextDue }
+    Reading { steady_ms: Steady, offset_ms: Offset, wall_lead_ms: WallLead, echo_ms, is_set, purpose }
+}
+
+// To a site.
+enums! {
+    ToSite {
+        0 => Order(order),
+        1 => Ack { incarnation: Incarnation, number: Number },
+        2 => ProbeLink(coordinator),
+        3 => Clock(reading),
+    }
+    Directive { 0 => Push, 1 => Watch(reference, share: Share) }
+    Distance { 0 => Local, 1 => Nearby, 2 => Regional, 3 => Continental, 4 => Overseas, 5 => Global }
+}
+structs! {
+    Order {
+        leader, term: Term, claimed, distance, rules_digest: Digest, rules, version: Version, since: Since,
+        directives, asks, probe, repair, keyed,
+    }
+    Ask { rule: Rule, tick: Tick, aim }
+    Aim { goal, slack: Slack }
+    LogRepair { incarnation: Incarnation, renew, lost_through }
+}
+
+// Between coordinators.
+enums! {
+    PeerMessage {
+        0 => Up(site: Site, report),
+        1 => Down(site: Site, message),
+        2 => LeaderHeartbeat { term: Term, sent_unix_ms: Unix, view },
+        3 => Ping(ping),
+        4 => Clock(reading),
+    }
+    Mode { 0 => Zone, 1 => Pushing }
+    Reason {
+        0 => MissingSites, 1 => DuplicateSite(site), 2 => Incomplete(site, caveat), 3 => Undefined(why),
+        4 => Unrecognized,
+    }
+    Undefined { 0 => TooFewRecords, 1 => NoVariance, 2 => OutOfDomain }
+}
+structs! {
+    Ping { term: Term, leader, leader_silent_ms, sent_ms: Steady, echo, round_trip_ms }
+    Echo { sent_ms, held_ms }
+    View { leader, term: Term, epoch: Epoch, until_unix_ms: Unix, missing: Site, rules }
+    RuleView { name, checked_through: Tick, reason, missing: Site, excluded: Site, exact, estimate, mode }
+    Point { tick: Tick, value }
+}
+
+/// Its zones are not sent, as each process derives them.
+impl Field for Reference {
+    fn put(&self, writer: &mut Writer<'_>, _: Place) {
+        self.version.put(writer, Place::Reference);
+        self.anchor.put(writer, Place::Tick);
+        self.sums.put(writer, Place::Sum);
+        self.aims.put(writer, Place::None);
+    }
+
+    fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
+        let (version, anchor) = (Field::get(reader, Place::Reference)?, Field::get(reader, Place::Tick)?);
+        Ok(Self::new(version, anchor, Field::get(reader, Place::Sum)?, Field::get(reader, Place::None)?))
+    }
+}
+
+/// A keyed rule's section has a compact encoding of its own. Only its large numbers are taken out and predicted.
+impl Field for KeyedOrder {
+    fn put(&self, writer: &mut Writer<'_>, _: Place) {
+        self.session.put(writer, Place::Session);
+        self.from.put(writer, Place::Tick);
+        writer.section(&Self { session: 0, from: Tick(0), ..self.clone() });
+    }
+
+    fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
+        let (session, from) = (Field::get(reader, Place::Session)?, Field::get(reader, Place::Tick)?);
+        Ok(Self { session, from, ..reader.section()? })
+    }
+}
+
+impl Field for KeyedReport {
+    fn put(&self, writer: &mut Writer<'_>, _: Place) {
+        self.session.put(writer, Place::Session);
+        writer.section(&Self { session: 0, ..self.clone() });
+    }
+
+    fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
+        let session = Field::get(reader, Place::Session)?;
+        Ok(Self { session, ..reader.section()? })
+    }
+}

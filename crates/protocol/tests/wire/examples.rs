@@ -1,0 +1,209 @@
+//! Short conversations that use every field and every variant. The golden files pin their bytes.
+
+use std::sync::Arc;
+
+use safezone_protocol::clock::{Purpose, Reading};
+use safezone_protocol::message::*;
+use safezone_protocol::timing::Distance;
+use safezone_protocol::*;
+use safezone_zones::{Side, Undefined};
+
+const START: Tick = Tick(18_000_000_000);
+const TERM: Term = Term(1_800_000_000);
+const DIGEST: u64 = 0xfedc_ba98_7654_3210;
+const INCARNATION: u64 = 0x0123_4567_89ab_cdef;
+
+/// The `nth` report of a site that pushes these sums at every beat.
+pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
+    let (tick, position) = (START + 15 * nth, 70_000 + 15 * nth);
+    let span = Some(Span { first: position - 6_000, last: position });
+    Report {
+        process: Process {
+            incarnation: INCARNATION,
+            boot_tick: START - 9_000,
+            boot_position: 61_000,
+            lost_through: Tick(5),
+        },
+        term: TERM,
+        rules_digest: DIGEST,
+        through: tick,
+        log: LogId(0x9f2c_55aa_1234),
+        position,
+        input: InputHealth { rejected: 11, late: 22, unreadable: 33, idle_ticks: 0 },
+        caveats: Vec::new(),
+        samples: vec![Sample { rule: 0, tick, span, sums, caveat: None, promise: None }],
+        keyed: Vec::new(),
+        standing: Some(Standing {
+            number: nth + 1,
+            complete: false,
+            wants_ack: false,
+            version: 3,
+            next_due: tick + 90,
+        }),
+    }
+}
+
+fn reading(steady_ms: u64, purpose: Purpose) -> Reading {
+    let echo_ms = (purpose == Purpose::Answer).then_some(777);
+    Reading {
+        steady_ms,
+        offset_ms: 1_799_999_000_000,
+        wall_lead_ms: -4,
+        echo_ms,
+        is_set: purpose != Purpose::Ask,
+        purpose,
+    }
+}
+
+fn goals() -> [Goal; 3] {
+    [Side::Safe, Side::Across, Side::TooFewRecords].map(|side| Goal { recovery: side == Side::Across, side })
+}
+
+pub fn from_site() -> Vec<FromSite> {
+    let sums = |nth: i128| vec![90_000_000 + 700 * nth * nth, -(1 << 80) - (nth << 30), 0];
+    let mut troubled = pushed(6, sums(6));
+    let caveats = [
+        Caveat::Filling,
+        Caveat::LacksField("status".into()),
+        Caveat::ShortLog,
+        Caveat::LostInput,
+        Caveat::InputBlocked,
+        Caveat::TooManyGroups,
+    ];
+    troubled.caveats = (1..).zip(caveats).collect();
+    troubled.input.idle_ticks = 44;
+    troubled.standing = troubled.standing.map(|standing| Standing { wants_ack: true, ..standing });
+    let floors =
+        goals().into_iter().zip([0.0, -0.5, 1e-3]).map(|(goal, slope)| Floor { goal, level: 123.456, slope });
+    troubled.samples[0].promise =
+        Some(Promise { reference: 2, floors: floors.collect(), trend: 0.25, broke: true });
+    let caveat = Some(Caveat::Filling);
+    troubled.samples.push(Sample {
+        rule: 1,
+        tick: START,
+        span: None,
+        sums: vec![i128::MIN, i128::MAX],
+        caveat,
+        promise: None,
+    });
+
+    let mut messages = vec![
+        FromSite::Clock(reading(1_000, Purpose::Ask), None),
+        FromSite::Clock(reading(1_250, Purpose::Tell), Some(pushed(0, sums(0)))),
+    ];
+    messages.extend((1..6).map(|nth| FromSite::Report(pushed(nth, sums(nth.into())))));
+    messages.push(FromSite::Report(troubled));
+    messages.push(FromSite::Report(Report { samples: Vec::new(), standing: None, ..pushed(7, Vec::new()) }));
+    messages
+}
+
+/// An order that only asks for sums.
+pub fn ask(nth: u64, distance: Distance) -> Order {
+    Order {
+        leader: CoordinatorId(2),
+        term: TERM,
+        claimed: true,
+        distance,
+        rules_digest: DIGEST,
+        rules: None,
+        version: 3 + nth,
+        since: 2 + nth,
+        directives: Vec::new(),
+        asks: vec![Ask { tick: START + 15 * nth, rule: 1, aim: None }],
+        keyed: Vec::new(),
+        probe: false,
+        repair: None,
+    }
+}
+
+pub fn to_site() -> Vec<ToSite> {
+    let aims = goals().map(|goal| Aim { goal, slack: 0.037 });
+    let watch = |version: u64| {
+        let sums = vec![7_000_000_000 + 9_000 * i128::from(version), -5];
+        Directive::Watch(
+            Arc::new(Reference::new(version, START + version, sums, aims.into())),
+            Share(5_368_709),
+        )
+    };
+    let mut messages = vec![
+        ToSite::Clock(reading(9_000, Purpose::Answer)),
+        ToSite::Order(Order {
+            rules: Some("lease = \"10s\"".into()),
+            since: 0,
+            directives: vec![(0, Directive::Push), (1, watch(3))],
+            asks: vec![Ask { tick: START, rule: 1, aim: Some(aims[1]) }],
+            probe: true,
+            repair: Some(LogRepair {
+                incarnation: INCARNATION,
+                renew: Some(LogId(9)),
+                lost_through: Some(START - 7),
+            }),
+            ..ask(0, Distance::Local)
+        }),
+        ToSite::Order(Order { directives: vec![(1, watch(4))], claimed: false, ..ask(1, Distance::Nearby) }),
+        ToSite::Ack { incarnation: INCARNATION, number: 7 },
+        ToSite::ProbeLink(CoordinatorId(1)),
+    ];
+    let distances = [Distance::Regional, Distance::Continental, Distance::Overseas, Distance::Global];
+    messages.extend((2..).zip(distances).map(|(nth, distance)| ToSite::Order(ask(nth, distance))));
+    messages
+}
+
+pub fn between_peers() -> Vec<PeerMessage> {
+    let reasons = [
+        Reason::MissingSites,
+        Reason::DuplicateSite(SiteId(3)),
+        Reason::Incomplete(SiteId(4), Caveat::ShortLog),
+        Reason::Undefined(Undefined::TooFewRecords),
+        Reason::Undefined(Undefined::NoVariance),
+        Reason::Undefined(Undefined::OutOfDomain),
+        Reason::Unrecognized,
+    ];
+    let certain = RuleView {
+        name: "errors".into(),
+        checked_through: START,
+        reason: None,
+        missing: vec![SiteId(3)],
+        excluded: vec![SiteId(5), SiteId(799)],
+        exact: Some(Point { tick: START - 15, value: 0.125 }),
+        estimate: Some(-2.5),
+        mode: Mode::Zone,
+    };
+    let uncertain = |reason| RuleView {
+        reason: Some(reason),
+        exact: None,
+        estimate: None,
+        mode: Mode::Pushing,
+        ..certain.clone()
+    };
+    let view = View {
+        leader: CoordinatorId(2),
+        term: TERM,
+        epoch: Epoch::start_of(TERM),
+        until_unix_ms: START.end_ms() + 900,
+        missing: vec![SiteId(3), SiteId(4)],
+        rules: reasons.map(uncertain).into_iter().chain([certain.clone()]).collect(),
+    };
+    let echo = Some(Echo { sent_ms: 4_000, held_ms: 30 });
+    let leader = Some(CoordinatorId(2));
+    vec![
+        PeerMessage::Ping(Ping::default()),
+        PeerMessage::Ping(Ping {
+            term: TERM,
+            leader,
+            leader_silent_ms: Some(80),
+            sent_ms: 5_000,
+            echo,
+            round_trip_ms: 12,
+        }),
+        PeerMessage::Clock(reading(5_100, Purpose::Tell)),
+        PeerMessage::LeaderHeartbeat { term: TERM, sent_unix_ms: START.end_ms(), view: None },
+        PeerMessage::LeaderHeartbeat {
+            term: TERM,
+            sent_unix_ms: START.end_ms() + 100,
+            view: Some(Arc::new(view)),
+        },
+        PeerMessage::Up(SiteId(17), pushed(0, vec![1_000, 2_000])),
+        PeerMessage::Down(SiteId(17), ToSite::Order(ask(0, Distance::Local))),
+    ]
+}

@@ -1,0 +1,128 @@
+//! The codec remembers earlier messages, so it is tested on sequences.
+
+mod examples;
+
+use std::fmt::Debug;
+
+use proptest::prelude::*;
+use safezone_protocol::Tick;
+use safezone_protocol::message::{Floor, FromSite, Goal, PeerMessage, Promise, Report, ToSite};
+use safezone_protocol::timing::Distance;
+use safezone_protocol::wire::{Codec, Message, Version};
+use safezone_zones::Side;
+
+use self::examples::pushed;
+
+/// The bytes of each message on a new link, which must give the message back. As text, a NaN equals itself.
+fn send<M: Message + Debug>(version: Version, messages: impl IntoIterator<Item = M>) -> Vec<Vec<u8>> {
+    let (mut sender, mut receiver) = (Codec::new(version), Codec::<M>::new(version));
+    let send = |message| {
+        let mut bytes = Vec::new();
+        sender.encode(&message, &mut bytes);
+        assert_eq!(format!("{:?}", receiver.decode(&bytes).unwrap()), format!("{message:?}"));
+        bytes
+    };
+    messages.into_iter().map(send).collect()
+}
+
+fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
+    vec![
+        ("from a site", send(version, examples::from_site())),
+        ("to a site", send(version, examples::to_site())),
+        ("between coordinators", send(version, examples::between_peers())),
+    ]
+}
+
+/// If this fails, nodes of this release cannot talk with those of the last. Do not accept the new bytes: add a version.
+#[test]
+fn the_bytes_of_a_version_never_change() {
+    for version in Version::ALL {
+        let mut text = String::new();
+        for (title, frames) in conversations(version) {
+            text += &format!("# {title}\n");
+            for frame in frames {
+                text.extend(frame.iter().map(|byte| format!("{byte:02x}")).chain(["\n".into()]));
+            }
+        }
+        insta::assert_snapshot!(format!("version-{version}"), text);
+    }
+}
+
+#[test]
+fn a_routine_report_takes_four_bytes_besides_its_sums() {
+    let frames =
+        send(Version::V3, (0..20).map(|nth| FromSite::Report(pushed(nth, vec![i128::from(nth); 30]))));
+    assert_eq!(frames[19].len(), 30 + 4);
+}
+
+#[test]
+fn sums_that_move_by_ten_bits_take_twelve_and_not_two_bytes() {
+    let reports = || (0..20).map(|nth| pushed(nth, vec![(1 << 80) + i128::from(nth % 2) * 300; 80]));
+    let [old, new] = Version::ALL.map(|version| send(version, reports())[19].len());
+    assert!(old > 80 * 2 && new <= 80 * 12 / 8, "{old} and {new} bytes");
+}
+
+#[test]
+fn an_ask_takes_four_bytes_and_an_acknowledgement_one() {
+    let asks = send(Version::V4, (0..20).map(|nth| ToSite::Order(examples::ask(nth, Distance::Local))));
+    let acks = send(Version::V4, (0..20).map(|number| ToSite::Ack { incarnation: u64::MAX, number }));
+    assert_eq!((asks[19].len(), acks[19].len()), (4, 1));
+}
+
+#[test]
+fn a_short_message_cannot_claim_much_memory() {
+    let mut bytes = Vec::new();
+    Codec::default().encode(&pushed(0, vec![0; 1 << 20]), &mut bytes);
+    assert!(bytes.len() < 140_000);
+    let error = Codec::<Report>::default().decode(&bytes).unwrap_err();
+    assert_eq!(error.to_string(), "malformed message: a list is too long");
+}
+
+#[test]
+fn more_sums_and_rules_than_a_link_remembers_still_arrive() {
+    let report = |nth: u64| {
+        let mut report = pushed(nth, (0..70_000).map(|sum| sum * i128::from(nth)).collect());
+        report.samples[0].rule = [0, 1, usize::MAX][nth as usize % 3];
+        report
+    };
+    send(Version::V4, (0..5).map(report));
+}
+
+/// Reads a conversation with one byte changed, as far as it can be read. Nothing may panic.
+fn read_damaged<M: Message + Debug>(version: Version, messages: Vec<M>, at: prop::sample::Index, flip: u8) {
+    let mut frames = send(version, messages);
+    let mut bytes: Vec<_> = frames.iter_mut().flatten().collect();
+    **at.get_mut(&mut bytes) ^= flip;
+    let mut receiver = Codec::<M>::new(version);
+    send(Version::default(), frames.iter().map_while(|frame| receiver.decode(frame).ok()));
+}
+
+proptest! {
+    #[test]
+    fn any_sequence_of_reports_arrives_unchanged(
+        version in prop::sample::select(&Version::ALL),
+        parts in prop::collection::vec(
+            (any::<(u64, u32, u8)>(), 0..3usize, prop::collection::vec(any::<i128>(), 0..4)),
+            1..20,
+        ),
+    ) {
+        send(version, parts.into_iter().map(|((number, float, shift), rule, sums)| {
+            let sums = sums.iter().map(|sum| sum >> (shift / 2)).collect();
+            let mut report = Report { through: Tick(number), position: !number, ..pushed(0, sums) };
+            let goal = Goal { recovery: false, side: Side::Safe };
+            let floors = vec![Floor { goal, level: f32::from_bits(float), slope: f32::from_bits(float << 16) }];
+            report.samples[0].rule = rule;
+            report.samples[0].promise = Some(Promise { reference: number, floors, trend: -0.0, broke: false });
+            report
+        }));
+    }
+
+    #[test]
+    fn damaged_bytes_are_an_error_or_a_message_that_can_be_relayed(
+        version in prop::sample::select(&Version::ALL), at: prop::sample::Index, flip in 1..=255_u8,
+    ) {
+        read_damaged::<FromSite>(version, examples::from_site(), at, flip);
+        read_damaged::<ToSite>(version, examples::to_site(), at, flip);
+        read_damaged::<PeerMessage>(version, examples::between_peers(), at, flip);
+    }
+}
