@@ -30,7 +30,7 @@ pub struct NotLeader;
 /// One coordinator: a standby, a candidate or the leader.
 ///
 /// Its methods take a reading of the machine's clocks. All that lies below them sees only the fleet's time.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Coordinator {
     outbox: Outbox,
     stored: Stored,
@@ -299,7 +299,9 @@ impl Coordinator {
         while let Some(action) = self.election.poll_action() {
             match (action, self.leader.as_deref_mut().filter(|leader| leader.is_claimed())) {
                 (Action::Stand(term, distance), _) => {
-                    let last_view = self.lease.as_ref().and_then(|lease| lease.recent(now));
+                    let earlier = self.leader.take().inspect(|_| self.outbox.store(Request::Abandon));
+                    let own_view = earlier.and_then(|leader| leader.view(now));
+                    let last_view = own_view.as_deref().or_else(|| self.lease.as_ref()?.recent(now));
                     let leader = Leader::new(now, self.outbox.me, term, distance, &self.stored, last_view);
                     self.leader = Some(Box::new(leader));
                 }
@@ -307,9 +309,7 @@ impl Coordinator {
                     self.outbox.store(Request::Claim { expected, term, only_if_idle });
                 }
                 (Action::StepDown, _) => {
-                    if let Some(view) = self.leader.take().and_then(|leader| leader.view(now)) {
-                        self.lease = Some(HeldLease::ended(now, view));
-                    }
+                    self.leader = None;
                     self.outbox.store(Request::Abandon);
                 }
                 (Action::Ping(peer, ping), _) => {

@@ -16,7 +16,7 @@ const FIRST_WAIT_MS: u64 = 1_500;
 /// The wait doubles up to this, so that a lasting partition costs next to nothing.
 const MAX_WAIT_MS: u64 = 24_000;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct LinkProbes {
     due_ms: u64,
     wait_ms: u64,

@@ -18,7 +18,7 @@ pub enum Output {
     Event(Event),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Outbox {
     pub me: CoordinatorId,
     pub coordinators: u8,

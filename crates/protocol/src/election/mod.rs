@@ -70,7 +70,7 @@ pub(crate) enum Input {
 /// What the election asks for.
 #[derive(Clone, Debug)]
 pub(crate) enum Action {
-    /// Start to collect the first cut of a term.
+    /// Start to collect the first cut of a term, in place of any other term.
     Stand(Term, Distance),
     Claim {
         expected: Term,
@@ -293,9 +293,6 @@ impl Election {
     }
 
     fn become_candidate(&mut self, now: Now, cause: Option<Cause>) {
-        if !matches!(self.role, Role::Follower) {
-            self.actions.push_back(Action::StepDown);
-        }
         let term = Term((self.highest_term.0 + 1).max(now.unix_ms / 1_000));
         let distance = self.peers.distance();
         (self.highest_term, self.role) = (term, Role::Candidate { term, distance, has_claimed: false });

@@ -19,7 +19,7 @@ pub(super) struct Summary<'a> {
 }
 
 /// It is UNCERTAIN while any of its groups is, and otherwise FIRING while any is.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct GroupedRule {
     shown: Option<Gist>,
 }

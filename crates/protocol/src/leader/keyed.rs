@@ -27,7 +27,7 @@ pub(super) struct Setting<'a> {
     pub saved: &'a BTreeMap<AlertId, AlertState>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct WatchedKeys {
     /// The labels that its sites have in common, of those in the rule's `by`.
     pub labels: Group,

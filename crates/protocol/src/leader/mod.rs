@@ -41,7 +41,7 @@ const STALE_CLAIM_MS: u64 = CUT_DEADLINE_MS / 2;
 /// A leader that has not stepped for this long may have slept through a beat.
 const PAUSE_MS: u64 = 1_000;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Leader {
     me: CoordinatorId,
     term: Term,

@@ -12,7 +12,7 @@ use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId, Tick};
 
 /// The version of the plan, and the orders that are being drawn up.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Orders {
     version: u64,
     /// The first version under the present rules and fleet. A site that is further behind is sent the whole plan.

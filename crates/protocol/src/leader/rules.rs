@@ -16,7 +16,7 @@ use crate::store::Fleet;
 use crate::{AlertId, Group, SiteId};
 
 /// One rule over one scope: the kernel's monitor, and the policy's notes on it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Watched {
     pub id: AlertId,
     pub rule: RuleIndex,
@@ -30,7 +30,7 @@ pub(super) struct Watched {
 }
 
 /// One rule, and its monitors.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct RunningRule {
     pub rule: Arc<Rule>,
     /// One, or one for each group of site labels.

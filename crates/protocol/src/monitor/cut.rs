@@ -18,7 +18,7 @@ pub(crate) struct Part {
 }
 
 /// The sums that have come for one tick. It is a cut once every site that is present has sent them.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct PendingCut {
     parts: BTreeMap<SiteId, Part>,
     /// The sites that owe their sums, and since when on the steady clock they could have sent them.

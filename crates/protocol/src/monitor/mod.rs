@@ -33,7 +33,7 @@ use crate::timing::PATIENCE_MS;
 use crate::{Now, Reason, SiteId, Status, Tick};
 
 /// How the sites are to keep the leader informed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Method {
     /// They have not been told. Each judged tick takes a cut.
     Unset,
@@ -44,7 +44,7 @@ pub(crate) enum Method {
 }
 
 /// One rule over one set of sites.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Monitor {
     rule: Arc<Rule>,
     index: RuleIndex,

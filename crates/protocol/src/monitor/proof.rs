@@ -24,7 +24,7 @@ use crate::{SiteId, Tick};
 const ROUNDING: f64 = 1e-10;
 
 /// One reference, and the floors that sites have stated under it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Proof {
     reference: Arc<Reference>,
     shares: BTreeMap<SiteId, Share>,

@@ -10,7 +10,7 @@ use crate::store::Fleet;
 use crate::{Now, Reason, SiteId, Tick};
 
 /// The whole fleet, or the sites that a rule's `sites` and `by` select. All lists are sorted.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Scope {
     /// Its place among the leader's scopes. Rules over the same sites share one.
     pub id: usize,

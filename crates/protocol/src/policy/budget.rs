@@ -19,7 +19,7 @@ pub(crate) enum Expense {
     Optional,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct TokenBucket {
     balance: f64,
     depth: f64,
@@ -32,7 +32,7 @@ impl TokenBucket {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct MessageBudget {
     /// Bounds a burst. It refills quickly, so that a few costly beats do not keep a rule pushing for minutes.
     burst: TokenBucket,

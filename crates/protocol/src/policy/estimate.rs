@@ -61,7 +61,7 @@ impl Estimate {
 }
 
 /// What the floors leave open at one judged tick.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Doubt {
     /// The margin that the fleet is expected to have, in the present zone.
     pub margin: f64,

@@ -44,7 +44,7 @@ impl Subject<'_> {
 }
 
 /// What all of a leader's monitors share.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Policy {
     budget: MessageBudget,
     /// How many sites the fleet has, retired ones aside.

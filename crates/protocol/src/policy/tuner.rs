@@ -34,7 +34,7 @@ enum Stage {
 }
 
 /// What one monitor has cost lately, and where its value is heading.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Tuner {
     /// Whether the rule is slow, and the rule set so small that pushing it costs next to nothing.
     always_pushes: bool,

@@ -22,7 +22,7 @@ const STALL_MS: u64 = 300;
 /// A term is given up when it has fewer epochs left than this, or when this many changes wait for a stalled store.
 const SPARE_EPOCHS: u64 = 50_000;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Commits {
     /// The last epoch given out.
     pub epoch: Epoch,

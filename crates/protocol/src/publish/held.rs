@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::timing::PROMISE_MS;
 use crate::{Now, Term, View};
 
-/// The last view that any leader gave, this coordinator included.
+/// The last view that another coordinator gave as the leader.
 #[derive(Clone, Debug)]
 pub(crate) struct HeldLease {
     view: Arc<View>,
@@ -19,11 +19,6 @@ impl HeldLease {
     pub fn new(now: Now, sent_unix_ms: u64, view: Arc<View>) -> Self {
         let until_ms = now.steady_ms + view.until_unix_ms.saturating_sub(sent_unix_ms);
         Self { view, received_ms: now.steady_ms, until_ms }
-    }
-
-    /// The view of a term that this coordinator has given up. It is never served.
-    pub fn ended(now: Now, view: Arc<View>) -> Self {
-        Self { view, received_ms: now.steady_ms, until_ms: 0 }
     }
 
     /// The view, if it is of `term` and holds by both clocks: the wall clock may be behind the leader's, and the

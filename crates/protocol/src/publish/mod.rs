@@ -21,7 +21,7 @@ use crate::timing::{Distance, LEADER_HEARTBEAT_MS, READ_LEASE_MS};
 use crate::{AlertId, CoordinatorId, Epoch, Now, RuleView, SiteId, Status, Term, View};
 
 /// What the leader knows beside the changes that it has pushed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Snapshot {
     pub missing: Vec<SiteId>,
     pub rules: Vec<RuleView>,
@@ -29,7 +29,7 @@ pub(crate) struct Snapshot {
     pub valid_until_ms: u64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct ReadLease {
     view: Arc<View>,
     /// When it ends on the steady clock.
@@ -37,7 +37,7 @@ struct ReadLease {
 }
 
 /// One term's writes to the store, and the read lease on them.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Publisher {
     me: CoordinatorId,
     term: Term,

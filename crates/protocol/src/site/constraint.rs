@@ -32,7 +32,7 @@ impl Context<'_> {
 }
 
 /// A site's part of the reference.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Local {
     pub reference: Arc<Reference>,
     pub share: Share,
@@ -46,7 +46,7 @@ impl Local {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Constraint {
     local: Local,
     shaper: Shaper,

@@ -9,7 +9,7 @@ use crate::monitor::difference;
 const ERROR_BEATS: usize = 3;
 
 /// One margin, and how it is expected to move with each tick.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Forecast {
     /// The margin at the base.
     pub margin: f64,

@@ -14,7 +14,7 @@ const RECENT_TICKS: usize = 32;
 /// How many older beats are kept.
 const OLDER_BEATS: usize = 24;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct History {
     recent: VecDeque<SealedTick>,
     older: VecDeque<SealedTick>,

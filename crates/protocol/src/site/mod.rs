@@ -68,7 +68,7 @@ pub enum Output {
 }
 
 /// One site. It keeps a link to every coordinator.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Site {
     process: Process,
     term: Term,

@@ -12,7 +12,7 @@ use crate::message::{Ask, Directive, Order, RuleIndex, Sample};
 use crate::timing::{Distance, Schedule};
 use crate::{SealedTick, Tick};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct SitePlan {
     pub rules: Arc<RuleSet>,
     pub schedule: Schedule,

@@ -24,7 +24,7 @@ pub(super) enum Cause {
 }
 
 /// One goal, as the site sees it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Outlook {
     goal: Goal,
     /// The site's part of the fleet's slack when it was last told.
@@ -46,7 +46,7 @@ impl Outlook {
 }
 
 /// Shapes one site's floors under one reference.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Shaper {
     outlooks: Vec<Outlook>,
     is_flat: bool,

@@ -21,7 +21,7 @@ const PROBE_WITHIN_MS: u64 = 1_000;
 /// Such a standby is left out of this many turns, since each report that it loses costs several messages.
 const TURNS_LEFT_OUT: u32 = 20;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Uplink {
     links: BTreeSet<CoordinatorId>,
     pub leader: Option<CoordinatorId>,

@@ -37,7 +37,7 @@ impl Speaker {
 }
 
 /// One coordinator's knowledge of the processes that use one site's name.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Identity {
     incumbent: Option<Speaker>,
     /// Whether the incumbent's link to this coordinator closed, and it has not been heard since.

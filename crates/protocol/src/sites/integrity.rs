@@ -5,7 +5,7 @@ use crate::store::Mark;
 use crate::{LogId, Tick};
 
 /// What is known of one site's log.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct LogIntegrity {
     mark: Option<Mark>,
     /// A log that is shorter than its mark, and must be given a new id.

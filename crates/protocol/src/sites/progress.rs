@@ -33,7 +33,7 @@ pub(crate) enum Floors {
     Replace,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct SiteProgress {
     pub presence: Presence,
     pub route: Route,

@@ -24,7 +24,7 @@ const DEPOSE_GAP_MS: u64 = 600_000;
 const MAX_CAVEAT_BYTES: usize = 256;
 
 /// What one coordinator believes of all sites. It outlives terms.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Screen {
     started_ms: u64,
     sites: BTreeMap<SiteId, Witness>,
@@ -32,7 +32,7 @@ pub(crate) struct Screen {
     contested: BTreeSet<SiteId>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Witness {
     identity: Identity,
     /// The last term that it named.

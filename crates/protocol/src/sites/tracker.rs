@@ -25,7 +25,7 @@ const FLAP_SPAN_MS: u64 = 180_000;
 const FLAPPING_MS: u64 = 45_000;
 
 /// One candidate's or leader's record of every site.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct SiteTracker {
     /// By site id. A retired site has none.
     sites: Vec<Option<SiteProgress>>,
@@ -41,7 +41,7 @@ pub(crate) struct SiteTracker {
 }
 
 /// What the leader is to do with a report.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Accepted {
     /// Whether it speaks of the present.
     pub timely: bool,
@@ -55,7 +55,7 @@ pub(crate) struct Accepted {
 }
 
 /// What an order for one site must take into account.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Addressee {
     /// The standby that relays for it.
     pub via: Option<CoordinatorId>,

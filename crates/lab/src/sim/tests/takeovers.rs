@@ -143,7 +143,8 @@ fn a_leader_that_reaches_no_site_gives_way_to_a_standby_that_reaches_some() {
         episode(38_000, 38_000, Fault::Pause(Target::Site(bystander))),
         episode(crossing_ms - 6_000, 20_000, Fault::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
     ];
-    run_kept(&plan);
+    // The first leader, its successor, and no duel once the first has most of its sites back.
+    assert!(terms_seen(&run_kept(&plan), 30_000, 76_000) <= 2);
 }
 
 #[test]

@@ -19,13 +19,13 @@ const MOVERS: usize = 10;
 const EXPLAINED_GROUPS: usize = 32;
 
 /// What has changed in a step.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Changes {
     pub statuses: Vec<(GroupKey, Status)>,
     pub states: Vec<(GroupKey, Option<AlertState>)>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Group {
     alert: Alert,
     /// The last tick at which it was judged, and why that finding was not whole.
@@ -46,7 +46,7 @@ impl Group {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Alerts {
     rule: Arc<Rule>,
     recovery: Condition,

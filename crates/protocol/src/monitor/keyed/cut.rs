@@ -57,7 +57,7 @@ pub(super) fn inputs<'a>(
 }
 
 /// A query that is waiting for sites.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct PendingQuery {
     pub query: Arc<Query>,
     /// From when, on the steady clock, sites can answer.

@@ -18,7 +18,7 @@ struct Directive {
     version: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Directory {
     version: u64,
     next_serial: Serial,

@@ -11,7 +11,7 @@ use crate::monitor::Scope;
 use crate::{Caveat, Cut, Reason, SiteId};
 
 /// What the members of a closed round have in common.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Round {
     pub coverage: Coverage,
     /// Their shares, added up.

@@ -61,7 +61,7 @@ pub(crate) struct Summary {
 }
 
 /// One keyed rule over one set of sites.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct KeyedMonitor {
     index: RuleIndex,
     session: u64,

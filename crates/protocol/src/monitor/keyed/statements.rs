@@ -26,7 +26,7 @@ struct Named {
     floor: KeyFloor,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Statements {
     /// The tick of the last update, and the window then.
     pub tick: Tick,

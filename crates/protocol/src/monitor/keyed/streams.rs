@@ -15,7 +15,7 @@ const MAX_NUMBERS: usize = 16_000_000;
 /// A site is never this many updates ahead of the round, unless it is faulty.
 const MAX_QUEUED: usize = 16;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Stream {
     incarnation: Option<u64>,
     /// The last update that was taken, with its tick. `None` if the site has to start a new stream.
@@ -61,7 +61,7 @@ impl Stream {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Streams {
     by_site: BTreeMap<SiteId, Stream>,
     max_pushed: usize,

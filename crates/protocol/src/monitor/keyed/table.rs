@@ -41,7 +41,7 @@ impl Totals {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Table {
     keys: GroupSlots,
     totals: Vec<Totals>,

@@ -27,7 +27,7 @@ const SURPRISE_KEYS: f64 = 100.0;
 /// Lenders beyond the usual ones are let go, one in each round, once no more have been needed for this long.
 const SETTLING_TICKS: u64 = 6_000;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Lenders {
     stances: BTreeMap<SiteId, Stance>,
     recruits: Vec<SiteId>,

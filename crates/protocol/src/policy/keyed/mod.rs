@@ -38,7 +38,7 @@ const TAKEOVER_TICKS: u64 = 600;
 const LARGE_QUERY: usize = 200;
 
 /// Who must be sent an order.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Advice {
     /// Every site, and the tick after which it will answer.
     pub everyone: Option<Tick>,
@@ -46,7 +46,7 @@ pub(crate) struct Advice {
     pub sites: Vec<SiteId>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct KeyedPolicy {
     lenders: Lenders,
     pushed: PushedKeys,

@@ -35,7 +35,7 @@ struct Movement {
     movers: f64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct PushedKeys {
     keys: BTreeMap<Slot, Movement>,
     /// Keys that sites push because an earlier leader told them to.

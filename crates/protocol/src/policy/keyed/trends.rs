@@ -28,7 +28,7 @@ struct Trend {
     released_at: Option<f64>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Trends(Vec<Trend>);
 
 impl Trends {

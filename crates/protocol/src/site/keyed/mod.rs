@@ -32,7 +32,7 @@ pub(super) enum Urgency {
     Due,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct KeyedRules {
     /// The last tick that was sealed.
     sealed: Tick,

@@ -30,7 +30,7 @@ impl Snapshot {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Snapshots(VecDeque<Snapshot>);
 
 impl Snapshots {

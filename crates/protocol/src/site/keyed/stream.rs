@@ -22,7 +22,7 @@ const ABANDONED_TICKS: u64 = 30;
 /// ticks promises to speak at the next one. It weighs the last tick by this much.
 const NEWS_WEIGHT: f32 = 0.1;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Stream {
     index: RuleIndex,
     /// `None` until a leader or candidate asks for this stream.

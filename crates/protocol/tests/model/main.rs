@@ -1,0 +1,181 @@
+//! A model check of the shipped coordinator and site: the election, the kernel, the clocks and the publisher.
+//!
+//! A state is a whole small fleet. Time passes in slots, and before each slot the checker tries every choice: to
+//! begin any fault, to end one, or to do nothing. After the last slot the faults are held for longer than a lease,
+//! and then healed. So it covers every order and spacing of a few faults around a crossing, where the simulator
+//! draws some at random. docs/testing.md says what it leaves out.
+
+mod client;
+mod fault;
+mod store;
+mod world;
+
+use std::fmt::{self, Write};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::fault::{Fault, Node};
+use self::world::{LEASE_MS, World};
+
+/// A little over the wait for a takeover, so that the next choice falls into the failover.
+const SLOT_MS: u64 = 440;
+
+/// A healed fleet must serve the right status within this long: the two leases for which a duplicate counts,
+/// a takeover and a cut.
+const RECOVERY_MS: u64 = 2 * LEASE_MS + 5_000;
+
+/// The bounds of one check.
+struct Scope {
+    coordinators: u8,
+    faults: Vec<Fault>,
+    /// How many faults one run may have, and in how many slots.
+    most_faults: usize,
+    slots: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Choice {
+    Wait,
+    Begin(Fault),
+    End(Fault),
+    HoldAndHeal,
+}
+
+#[derive(Clone)]
+struct State {
+    world: Arc<Mutex<World>>,
+    slot: u64,
+    faults_begun: usize,
+    /// Of all that `Debug` shows of the world, which is every field.
+    fingerprint: u64,
+}
+
+impl State {
+    fn world(&self) -> MutexGuard<'_, World> {
+        self.world.lock().unwrap()
+    }
+
+    fn new(world: World, slot: u64, faults_begun: usize) -> Self {
+        struct Hashing(DefaultHasher);
+        impl Write for Hashing {
+            fn write_str(&mut self, text: &str) -> fmt::Result {
+                self.0.write(text.as_bytes());
+                Ok(())
+            }
+        }
+        let mut hashing = Hashing(DefaultHasher::new());
+        write!(hashing, "{slot} {faults_begun} {world:?}").unwrap();
+        Self { world: Arc::new(world.into()), slot, faults_begun, fingerprint: hashing.0.finish() }
+    }
+}
+
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.fingerprint.hash(hasher);
+    }
+}
+
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        self.fingerprint == other.fingerprint
+    }
+}
+
+impl Model for Scope {
+    type State = State;
+    type Action = Choice;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(World::settled(self.coordinators, SLOT_MS + SLOT_MS / 2), 0, 0)]
+    }
+
+    fn actions(&self, state: &State, choices: &mut Vec<Choice>) {
+        if state.slot == self.slots {
+            choices.push(Choice::HoldAndHeal);
+        } else if state.slot < self.slots {
+            let active = state.world().faults().clone();
+            let unused = self.faults.iter().filter(|fault| active.iter().all(|other| fault.can_meet(*other)));
+            choices.push(Choice::Wait);
+            choices.extend(active.iter().copied().filter(|fault| fault.can_end()).map(Choice::End));
+            choices
+                .extend(unused.filter(|_| state.faults_begun < self.most_faults).copied().map(Choice::Begin));
+        }
+    }
+
+    fn next_state(&self, state: &State, choice: Choice) -> Option<State> {
+        let mut world = state.world().clone();
+        match choice {
+            Choice::Wait => {}
+            Choice::Begin(fault) => world.begin(fault),
+            Choice::End(fault) => world.end(fault),
+            Choice::HoldAndHeal => {
+                world.run(LEASE_MS);
+                world.faults().clone().into_iter().for_each(|fault| world.end(fault));
+                world.run_until_recovered(RECOVERY_MS);
+            }
+        }
+        world.run(SLOT_MS);
+        let faults_begun = state.faults_begun + usize::from(matches!(choice, Choice::Begin(_)));
+        Some(State::new(world, state.slot + 1, faults_begun))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("no SAFE without cover", |_, state: &State| {
+                !state.world().client.saw_wrong_status
+            }),
+            Property::always("epochs rise", |_, state: &State| !state.world().client.saw_epoch_fall),
+            Property::always("a healed cluster gets a leader", |scope: &Self, state: &State| {
+                state.slot <= scope.slots || state.world().has_recovered
+            }),
+        ]
+    }
+}
+
+fn check(scope: Scope) {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let name = format!("{} coordinators and {} faults", scope.coordinators, scope.most_faults);
+    let checker = scope.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_dfs().join();
+    println!("{} states of {name}", checker.unique_state_count());
+    if let Some((property, path)) = checker.discoveries().into_iter().next() {
+        panic!("broke \"{property}\" after {:?}", path.into_actions());
+    }
+}
+
+#[test]
+fn three_coordinators_survive_any_two_faults() {
+    let (leader, standby, site) = (Node::Coordinator(0), Node::Coordinator(1), Node::Site(0));
+    let mut faults = vec![Fault::DuplicateSite, Fault::StoreStall, Fault::StoreRollback, Fault::StoreWiped];
+    for id in [0, 1] {
+        faults.extend([
+            Fault::Crash(id),
+            Fault::CutFromPeers(id),
+            Fault::CutFromSites(id),
+            Fault::CutFromStore(id),
+        ]);
+    }
+    faults.extend([leader, standby, site].map(Fault::Pause));
+    faults.extend([Fault::ClockAhead(leader), Fault::ClockBehind(leader), Fault::ClockAhead(site)]);
+    check(Scope { coordinators: 3, faults, most_faults: 2, slots: 5 });
+}
+
+#[test]
+fn epochs_rise_when_the_store_forgets_a_failover() {
+    let lost = [Fault::Crash(0), Fault::Crash(1), Fault::CutFromPeers(0), Fault::CutFromStore(0)];
+    let faults = lost.into_iter().chain([Fault::Pause(Node::Coordinator(0)), Fault::StoreRollback]).collect();
+    check(Scope { coordinators: 3, faults, most_faults: 3, slots: 5 });
+}
+
+#[test]
+fn a_lone_coordinator_survives_any_two_faults() {
+    let (leader, site) = (Node::Coordinator(0), Node::Site(0));
+    let mut faults = vec![Fault::Crash(0), Fault::CutFromSites(0), Fault::DuplicateSite, Fault::StoreWiped];
+    faults.extend(
+        [leader, site]
+            .into_iter()
+            .flat_map(|node| [Fault::Pause(node), Fault::ClockAhead(node), Fault::ClockBehind(node)]),
+    );
+    check(Scope { coordinators: 1, faults, most_faults: 2, slots: 6 });
+}

@@ -1,0 +1,54 @@
+//! The store: one compare-and-swap, as the daemon's writer uses it.
+
+use safezone_protocol::store::{Commit, Reply, Request, Stored};
+use safezone_protocol::{Change, CoordinatorId, Term};
+
+/// The store's content, or a coordinator's copy of it.
+#[derive(Clone, Debug)]
+pub struct Content {
+    /// The term and the time of the last write. A copy never moves back in this order.
+    pub stamp: (Term, u64),
+    pub stored: Stored,
+    pub last_change: Option<Change>,
+}
+
+impl Content {
+    pub fn catch_up(&mut self, head: &Self) -> bool {
+        let is_behind = self.stamp < head.stamp;
+        if is_behind {
+            self.clone_from(head);
+        }
+        is_behind
+    }
+
+    /// Carries out a request of the coordinator that has `copy`, which was at `asked_at` when it asked.
+    pub fn carry_out(
+        &mut self,
+        (id, copy): (CoordinatorId, &mut Self),
+        (request, asked_at): (Request, (Term, u64)),
+        now_ms: u64,
+    ) -> Option<Reply> {
+        copy.catch_up(self);
+        let is_claim = matches!(request, Request::Claim { .. });
+        let commit = match request {
+            Request::Abandon => return None,
+            Request::Claim { expected, term, only_if_idle } => {
+                let is_open = copy.stored.term <= expected && copy.stored.term < term;
+                (is_open && !(only_if_idle && copy.stamp > asked_at))
+                    .then(|| Commit { term, ..Commit::default() })
+            }
+            Request::Commit(commit) => Some(commit).filter(|commit| {
+                (copy.stored.term, copy.stored.leader, copy.stamp) == (commit.term, Some(id), self.stamp)
+            }),
+        };
+        let Some(commit) = commit else { return Some(Reply::Refused(copy.stored.clone())) };
+        (copy.stamp, copy.stored.term, copy.stored.leader) = ((commit.term, now_ms), commit.term, Some(id));
+        copy.stored.marks = commit.marks.unwrap_or_else(|| copy.stored.marks.clone());
+        copy.stored.update_alerts(commit.alerts);
+        if let Some(change) = commit.changes.last() {
+            (copy.stored.epoch, copy.last_change) = (change.epoch, Some(change.clone()));
+        }
+        self.clone_from(copy);
+        Some(if is_claim { Reply::Claimed(copy.stored.clone()) } else { Reply::Committed })
+    }
+}

@@ -1,0 +1,384 @@
+//! Two sites, their coordinators and a store, in which every message takes one step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use safezone_protocol::clock::{Clock, SiteClock};
+use safezone_protocol::coordinator::{self, Coordinator};
+use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
+use safezone_protocol::site::{self, Boot, Site};
+use safezone_protocol::store::{Fleet, Request, Rules, Stored};
+use safezone_protocol::{CoordinatorId, LogId, Now, SealedTick, SiteId, Status, Term, Tick};
+use safezone_rules::RuleSet;
+
+use crate::client::Client;
+use crate::fault::{Fault, Node};
+use crate::store::Content;
+
+pub const LEASE_MS: u64 = 5_000;
+const CONFIG: &str = r#"
+    lease = "5s"
+    fields.origin = { type = "category", values = ["east", "west"] }
+    rule = [{ name = "concentration", value = "entropy(origin)", below = 0.8 }]
+"#;
+
+const START_MS: u64 = 1_500_000_000;
+const STEP_MS: u64 = 20;
+const CLOCK_STEP_MS: u64 = 60_000;
+const REDIAL_MS: u64 = 300;
+const SITES: usize = 2;
+
+/// A store that goes backward is down for this long, as docs/guarantees.md assumes.
+const RESTORE_MS: u64 = 1_500;
+
+#[derive(Clone, Debug)]
+enum Message {
+    Up(usize, FromSite),
+    Down(u8, ToSite),
+    Peer(u8, PeerMessage),
+    /// The link between this site's machine and this coordinator has come up or gone down.
+    Link(usize, u8, bool),
+}
+
+#[derive(Clone, Debug)]
+struct Replica {
+    machine: Coordinator,
+    copy: Content,
+    request: Option<(Request, (Term, u64))>,
+}
+
+#[derive(Clone, Debug)]
+struct SiteHost {
+    machine: Site,
+    clock: SiteClock,
+    sealed: Tick,
+}
+
+#[derive(Clone, Debug)]
+pub struct World {
+    now_ms: u64,
+    coordinators: u8,
+    replicas: BTreeMap<u8, Replica>,
+    hosts: BTreeMap<usize, SiteHost>,
+    /// The machine that holds each site's link to each coordinator, and when each machine may next dial.
+    links: BTreeMap<(usize, u8), usize>,
+    redial_ms: BTreeMap<(usize, u8), u64>,
+    inboxes: BTreeMap<Node, Vec<Message>>,
+    store: Content,
+    backup: Content,
+    store_down_until_ms: u64,
+    faults: BTreeSet<Fault>,
+    pub client: Client,
+    pub has_recovered: bool,
+}
+
+impl World {
+    /// A fleet that is SAFE and silent under coordinator 0, and whose first site crosses in `crossing_in_ms`.
+    pub fn settled(coordinators: u8, crossing_in_ms: u64) -> Self {
+        const SETTLE_MS: u64 = 9_500;
+        let set = Arc::new(RuleSet::parse(CONFIG).unwrap());
+        let fleet = Arc::new(Fleet::of((0..SITES).map(|site| format!("site-{site}"))));
+        let stored = Stored::new(Rules { version: 1, set }, fleet);
+        let store = Content { stamp: Default::default(), stored, last_change: None };
+        let (replicas, hosts, links, redial_ms, inboxes, faults, client) = Default::default();
+        let mut world = Self {
+            now_ms: START_MS,
+            coordinators,
+            replicas,
+            hosts,
+            links,
+            redial_ms,
+            inboxes,
+            backup: store.clone(),
+            store,
+            store_down_until_ms: 0,
+            faults,
+            client,
+            has_recovered: false,
+        };
+        world.client.crossing = Tick::at(START_MS + SETTLE_MS + crossing_in_ms);
+        (0..SITES).for_each(|host| world.start_site(host));
+        world.run(SETTLE_MS);
+        let last = world.store.last_change.as_ref().map(|change| &change.status);
+        assert!(matches!(last, Some(Status::Safe(_))) && world.store.stored.leader == Some(CoordinatorId(0)));
+        Self { backup: world.store.clone(), ..world }
+    }
+
+    pub fn faults(&self) -> &BTreeSet<Fault> {
+        &self.faults
+    }
+
+    pub fn begin(&mut self, fault: Fault) {
+        match fault {
+            Fault::Crash(id) => self.stop_coordinator(id),
+            Fault::DuplicateSite => self.start_site(SITES),
+            Fault::StoreRollback => self.store = self.backup.clone(),
+            Fault::StoreWiped => {
+                let stored = Stored::new(self.store.stored.rules.clone(), self.store.stored.fleet.clone());
+                self.store = Content { stamp: Default::default(), stored, last_change: None };
+                (0..self.coordinators).for_each(|id| self.stop_coordinator(id));
+            }
+            _ => {}
+        }
+        if matches!(fault, Fault::StoreRollback | Fault::StoreWiped) {
+            self.store_down_until_ms = self.now_ms + RESTORE_MS;
+        }
+        self.faults.insert(fault);
+    }
+
+    pub fn end(&mut self, fault: Fault) {
+        self.faults.remove(&fault);
+        if fault == Fault::DuplicateSite {
+            self.hosts.remove(&SITES);
+            self.close_links(|host, _| host == SITES);
+        }
+    }
+
+    pub fn run(&mut self, duration_ms: u64) {
+        (0..duration_ms / STEP_MS).for_each(|_| _ = self.step());
+    }
+
+    /// Runs until every replica serves FIRING, for at most `patience_ms`.
+    pub fn run_until_recovered(&mut self, patience_ms: u64) {
+        self.has_recovered = (0..patience_ms / STEP_MS).any(|_| self.step() == self.coordinators);
+    }
+
+    /// Gives the number of replicas that serve FIRING.
+    fn step(&mut self) -> u8 {
+        self.now_ms += STEP_MS;
+        self.dial();
+        let mut sent = Vec::new();
+        for host in 0..=SITES {
+            self.step_site(host, &mut sent);
+        }
+        for id in 0..self.coordinators {
+            self.step_coordinator(id, &mut sent);
+        }
+        sent.into_iter().for_each(|(to, message)| self.post(to, message));
+        // Coordinators are less than a step apart.
+        for id in 0..self.coordinators {
+            self.read_inbox(id);
+        }
+        let is_heard = |id| self.runs(Node::Coordinator(id)) && !self.has(Fault::CutFromSites(id));
+        let can_be_heard = self.runs(Node::Site(0)) && (0..self.coordinators).any(is_heard);
+        self.client.note_site(self.now_ms, can_be_heard);
+        (0..self.coordinators).map(|id| u8::from(self.ask(id))).sum()
+    }
+
+    /// Asks a replica as its API does: after a linearizable read, and under the leader's read lease.
+    fn ask(&mut self, id: u8) -> bool {
+        let machine = self.clocks(Node::Coordinator(id));
+        let can_answer = self.runs(Node::Coordinator(id)) && self.reaches_store(id);
+        let Some(replica) = self.replicas.get(&id).filter(|_| can_answer) else { return false };
+        let copy = if replica.copy.stamp < self.store.stamp { &self.store } else { &replica.copy };
+        let (Some(view), Some(change)) = (replica.machine.view(machine), &copy.last_change) else {
+            return false;
+        };
+        let is_covered = view.term == copy.stored.term && view.epoch <= change.epoch;
+        if !is_covered || change.epoch.term() != view.term {
+            return false;
+        }
+        self.client.note_answer(self.now_ms, change);
+        matches!(change.status, Status::Firing(_))
+    }
+
+    fn step_site(&mut self, host: usize, sent: &mut Vec<(Node, Message)>) {
+        let (node, machine) = (Node::Site(host), self.clocks(Node::Site(host)));
+        let runs = self.runs(node);
+        let Some(site) = self.hosts.get_mut(&host).filter(|_| runs) else { return };
+        let mut outgoing = Vec::new();
+        let now = site.clock.clock().read(machine);
+        while site.sealed < now.tick() - 1 {
+            site.sealed = (site.sealed + 1).max(now.tick() - 60);
+            let east = if host == 0 && site.sealed >= self.client.crossing { 900_000 } else { 50_000 };
+            let sealed = SealedTick {
+                tick: site.sealed,
+                rules: self.store.stored.rules.set.clone(),
+                sums: vec![east, 50_000, 0],
+                groups: Vec::new(),
+                spans: vec![None],
+                caveats: Vec::new(),
+                log: LogId(7),
+                position: 0,
+                input: Default::default(),
+            };
+            site.machine.handle_sealed(now, sealed);
+        }
+        for message in self.inboxes.remove(&node).unwrap_or_default() {
+            match message {
+                Message::Down(from, message) => {
+                    let answer = site.clock.handle_message(machine, CoordinatorId(from), &message);
+                    outgoing.extend(answer.map(|answer| (from, answer)));
+                    site.machine.handle_message(now, CoordinatorId(from), message);
+                }
+                Message::Link(_, id, up) => {
+                    site.clock.handle_link(CoordinatorId(id));
+                    site.machine.handle_link(now, CoordinatorId(id), up);
+                }
+                Message::Up(..) | Message::Peer(..) => unreachable!("only coordinators get these"),
+            }
+        }
+        site.machine.handle_timeout(now);
+        while let Some(output) = site.machine.poll_output() {
+            if let site::Output::Send(to, report) = output {
+                outgoing.push((to.0, site.clock.wrap(machine, to, report)));
+            }
+        }
+        outgoing.retain(|(to, _)| {
+            self.links.get(&(host % SITES, *to)) == Some(&host) && !self.has(Fault::CutFromSites(*to))
+        });
+        sent.extend(
+            outgoing.into_iter().map(|(to, message)| (Node::Coordinator(to), Message::Up(host, message))),
+        );
+    }
+
+    fn step_coordinator(&mut self, id: u8, sent: &mut Vec<(Node, Message)>) {
+        let (machine, reaches_store) = (self.clocks(Node::Coordinator(id)), self.reaches_store(id));
+        if !self.replicas.contains_key(&id) && reaches_store && !self.has(Fault::Crash(id)) {
+            let machine =
+                Coordinator::new(machine, CoordinatorId(id), self.coordinators, self.store.stored.clone());
+            self.replicas.insert(id, Replica { machine, copy: self.store.clone(), request: None });
+        }
+        self.read_inbox(id);
+        let runs = self.runs(Node::Coordinator(id));
+        let Some(replica) = self.replicas.get_mut(&id).filter(|_| runs) else { return };
+        if reaches_store {
+            if replica.copy.catch_up(&self.store) {
+                replica.machine.handle_stored(machine, replica.copy.stored.clone());
+            }
+            // A request that has just been replaced is not carried out.
+            self.carry_out(id, sent);
+            let Some(replica) = self.replicas.get_mut(&id) else { return };
+            let writer = (CoordinatorId(id), &mut replica.copy);
+            let reply =
+                replica.request.take().and_then(|request| self.store.carry_out(writer, request, self.now_ms));
+            reply.into_iter().for_each(|reply| replica.machine.handle_reply(machine, reply));
+        }
+        self.replicas.get_mut(&id).into_iter().for_each(|replica| replica.machine.handle_step(machine));
+        self.carry_out(id, sent);
+    }
+
+    fn read_inbox(&mut self, id: u8) {
+        let (node, machine) = (Node::Coordinator(id), self.clocks(Node::Coordinator(id)));
+        let runs = self.runs(node);
+        let Some(replica) = self.replicas.get_mut(&id).filter(|_| runs) else { return };
+        let site = |host: usize| SiteId((host % SITES).try_into().unwrap());
+        for message in self.inboxes.remove(&node).unwrap_or_default() {
+            match message {
+                Message::Up(host, message) => replica.machine.handle_message(machine, site(host), message),
+                Message::Peer(from, message) => {
+                    replica.machine.handle_peer(machine, CoordinatorId(from), message)
+                }
+                Message::Link(host, _, up) => replica.machine.handle_link(machine, site(host), up),
+                Message::Down(..) => unreachable!("only sites get these"),
+            }
+        }
+    }
+
+    fn carry_out(&mut self, id: u8, sent: &mut Vec<(Node, Message)>) {
+        while let Some(replica) = self.replicas.get_mut(&id)
+            && let Some(output) = replica.machine.poll_output()
+        {
+            match output {
+                coordinator::Output::Store(request) => replica.request = Some((request, replica.copy.stamp)),
+                coordinator::Output::Site(site, message) if !self.has(Fault::CutFromSites(id)) => {
+                    let host = self.links.get(&(site.index(), id));
+                    sent.extend(host.map(|host| (Node::Site(*host), Message::Down(id, message))));
+                }
+                coordinator::Output::Peer(CoordinatorId(to), message)
+                    if !self.has(Fault::CutFromPeers(id)) && !self.has(Fault::CutFromPeers(to)) =>
+                {
+                    sent.push((Node::Coordinator(to), Message::Peer(id, message)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Each machine dials the coordinators that it has no link to. A new link displaces the site's old one.
+    fn dial(&mut self) {
+        let coordinators = self.coordinators;
+        for (host, id) in (0..=SITES).flat_map(|host| (0..coordinators).map(move |id| (host, id))) {
+            let is_due = self.redial_ms.get(&(host, id)).is_none_or(|ms| self.now_ms >= *ms);
+            let both_run = self.runs(Node::Site(host)) && self.runs(Node::Coordinator(id));
+            if !is_due || !both_run || self.has(Fault::CutFromSites(id)) {
+                continue;
+            }
+            match self.links.insert((host % SITES, id), host) {
+                Some(holder) if holder == host => continue,
+                Some(displaced) => self.hang_up(displaced, id),
+                None => {}
+            }
+            self.post(Node::Site(host), Message::Link(host, id, true));
+            self.post(Node::Coordinator(id), Message::Link(host, id, true));
+        }
+    }
+
+    fn close_links(&mut self, closes: impl Fn(usize, u8) -> bool) {
+        for ((_, id), host) in
+            self.links.extract_if(.., |(_, id), host| closes(*host, *id)).collect::<Vec<_>>()
+        {
+            self.hang_up(host, id);
+            self.post(Node::Coordinator(id), Message::Link(host, id, false));
+        }
+    }
+
+    fn hang_up(&mut self, host: usize, id: u8) {
+        self.redial_ms.insert((host, id), self.now_ms + REDIAL_MS);
+        self.post(Node::Site(host), Message::Link(host, id, false));
+    }
+
+    fn post(&mut self, to: Node, message: Message) {
+        if self.exists(to) {
+            self.inboxes.entry(to).or_default().push(message);
+        }
+    }
+
+    fn start_site(&mut self, host: usize) {
+        let now = self.clocks(Node::Site(host));
+        let boot = Boot {
+            incarnation: self.now_ms + host as u64,
+            tick: now.tick(),
+            position: 0,
+            lost_through: None,
+            term: self.store.stored.term,
+            rules: self.store.stored.rules.set.clone(),
+        };
+        let clock = SiteClock::guess(Clock::from_wall(now));
+        self.inboxes.remove(&Node::Site(host));
+        self.hosts.insert(host, SiteHost { machine: Site::new(boot), clock, sealed: now.tick() - 30 });
+    }
+
+    fn stop_coordinator(&mut self, id: u8) {
+        self.replicas.remove(&id);
+        self.inboxes.remove(&Node::Coordinator(id));
+        self.close_links(|_, other| other == id);
+    }
+
+    fn clocks(&self, node: Node) -> Now {
+        let step_ms = |fault| if self.has(fault) { CLOCK_STEP_MS } else { 0 };
+        let unix_ms = self.now_ms + step_ms(Fault::ClockAhead(node)) - step_ms(Fault::ClockBehind(node));
+        Now { unix_ms, steady_ms: self.now_ms - START_MS + 1_000 }
+    }
+
+    fn exists(&self, node: Node) -> bool {
+        match node {
+            Node::Coordinator(id) => self.replicas.contains_key(&id),
+            Node::Site(host) => self.hosts.contains_key(&host),
+        }
+    }
+
+    fn runs(&self, node: Node) -> bool {
+        self.exists(node) && !self.has(Fault::Pause(node))
+    }
+
+    fn reaches_store(&self, id: u8) -> bool {
+        self.now_ms >= self.store_down_until_ms
+            && !self.has(Fault::StoreStall)
+            && !self.has(Fault::CutFromStore(id))
+    }
+
+    fn has(&self, fault: Fault) -> bool {
+        self.faults.contains(&fault)
+    }
+}
