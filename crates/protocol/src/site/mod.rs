@@ -151,9 +151,12 @@ impl Site {
             if self.uplink.has_just_reported() && self.uplink.leader != Some(coordinator) {
                 return;
             }
-            let mut links = self.uplink.usual_links();
-            links.retain(|link| *link != coordinator && self.uplink.leader.is_some());
-            links.push(coordinator);
+            let usual = self.uplink.usual_links();
+            // A standby takes a report that wants an acknowledgement for a sign that the leader is not answering.
+            if !usual.contains(&coordinator) {
+                self.aside(coordinator);
+            }
+            let links = if self.uplink.leader.is_some() { usual } else { vec![coordinator] };
             self.report(now, Occasion::Doubt, &links);
         } else {
             // Whatever broke this link may have broken the others, and only using them will tell.
