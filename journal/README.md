@@ -29,11 +29,13 @@ that each names. [docs/](../docs) says how things are now.
 |---|---|
 | [store](store.md), [under load](coordinator-under-load.md) | Terms, epochs and failover |
 | [a store for groups](store-for-groups.md), [charts](charts.md) | Thousands of changes at once, formats with versions, and a day of history |
+| [election](election.md), [distance](distance.md), [half-open links](half-open-links.md) | Who takes over and when, across regions, and how sites find them |
 | [pages](pages.md), [pages on a bad day](pages-on-a-bad-day.md), [dashboard](dashboard.md), [credentials](credentials.md) | What on-call sees, and who may connect |
 
 | Checking it | |
 |---|---|
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
+| [model check](model-check.md) | Every order of a few faults, on the shipped code |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, and what CI tests of them |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |

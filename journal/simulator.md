@@ -56,7 +56,7 @@ About one fresh seed in 6,000. The checker has not been taught to excuse them.
 | 304108, 307617, 319546 | Two coordinators are paused or cut off within seconds, and a site counts as missing though it is up |
 | 306079, 401135, 410828, 411229 | A late partial finding, and three that are UNCERTAIN for too long. Not traced |
 
-The first row could be closed by acknowledging heartbeats, which would double calm traffic.
+The rows about elections and links are traced in [election.md](election.md#the-seeds).
 
 ## Bugs that it found
 

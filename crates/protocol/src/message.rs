@@ -12,7 +12,6 @@ use safezone_rules::Rule;
 use safezone_zones::{Condition, Side, Zone};
 
 use self::keyed::{KeyedOrder, KeyedReport};
-use crate::clock::Reading;
 use crate::timing::Distance;
 use crate::{Caveat, CoordinatorId, InputHealth, LogId, Now, SiteId, Span, Term, Tick, View};
 
@@ -295,6 +294,34 @@ pub struct Floor {
     pub level: f32,
     /// How it moves with each tick.
     pub slope: f32,
+}
+
+/// A node's clocks at the instant when it sent a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Reading {
+    /// Its steady clock.
+    pub steady_ms: u64,
+    /// How far its idea of the fleet's time is ahead of that.
+    pub offset_ms: i64,
+    /// How far its wall clock is ahead of its idea of the fleet's time.
+    pub wall_lead_ms: i64,
+    /// A time that the *receiver's* steady clock had certainly reached: its last reading, plus the time since that came.
+    pub echo_ms: Option<u64>,
+    /// Whether its time has been confirmed by others, and is no longer its own guess.
+    pub is_set: bool,
+    /// Whether it wants a reading in return.
+    pub purpose: Purpose,
+}
+
+/// Why a [`Reading`] is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Purpose {
+    /// It is answered only if it looks wrong.
+    Tell,
+    /// It is always answered.
+    Ask,
+    /// It is never answered.
+    Answer,
 }
 
 /// What one coordinator knows of the leader. From it another can tell whether the leader is gone or only out of

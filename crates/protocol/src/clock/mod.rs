@@ -14,9 +14,9 @@ mod tests;
 
 pub(crate) use self::coordinator::CoordinatorClock;
 use self::reading::Bounds;
-pub use self::reading::{Purpose, Reading};
 pub use self::site::{ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 use crate::Now;
+pub use crate::message::{Purpose, Reading};
 use crate::timing::MAX_SKEW_MS;
 
 /// Two clocks that are no further apart than this agree.

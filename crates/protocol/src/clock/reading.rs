@@ -2,6 +2,7 @@
 
 use super::{Clock, TOLERANCE_MS};
 use crate::Now;
+use crate::message::{Purpose, Reading};
 use crate::timing::MAX_ROUND_TRIP_MS;
 
 /// The longest that a message takes within the timing model.
@@ -15,34 +16,6 @@ const ECHO_MS: u64 = 2_000;
 
 /// Larger numbers from another node are cut down to this, so that no sum of them overflows. It is 35,000 years.
 const MAX_MS: i64 = 1 << 50;
-
-/// A node's clocks at the instant when it sent a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Reading {
-    /// Its steady clock.
-    pub steady_ms: u64,
-    /// How far its idea of the fleet's time is ahead of that.
-    pub offset_ms: i64,
-    /// How far its wall clock is ahead of its idea of the fleet's time.
-    pub wall_lead_ms: i64,
-    /// A time that the *receiver's* steady clock had certainly reached: its last reading, plus the time since that came.
-    pub echo_ms: Option<u64>,
-    /// Whether its time has been confirmed by others, and is no longer its own guess.
-    pub is_set: bool,
-    /// Whether it wants a reading in return.
-    pub purpose: Purpose,
-}
-
-/// Why a [`Reading`] is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Purpose {
-    /// It is answered only if it looks wrong.
-    Tell,
-    /// It is always answered.
-    Ask,
-    /// It is never answered.
-    Answer,
-}
 
 /// The last reading that came on a link, to be echoed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

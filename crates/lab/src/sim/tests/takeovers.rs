@@ -138,12 +138,12 @@ fn a_missing_site_delays_no_finding_when_the_store_goes_backward_and_two_leaders
     let (mut plan, crossing_ms) = plan(8, 4, FLOOD);
     let bystander = (draw::scout(&plan.traffic).1 + 1) % 4;
     plan.episodes = vec![
-        episode(33_000, crossing_ms - 27_000, Mishap::IsolateSites(vec![bystander], Way::Out)),
-        episode(crossing_ms - 3_400, 1, Mishap::StoreRollback(4)),
-        episode(crossing_ms - 1_900, 330, Mishap::CutPeers(Target::Leader, Way::Both)),
-        episode(crossing_ms - 1_900, 700, Mishap::StoreStall),
-        episode(crossing_ms, 14_000, Mishap::CutStore(Target::Leader)),
-        episode(crossing_ms, 700, Mishap::StoreStall),
+        episode(33_000, crossing_ms - 27_000, Fault::IsolateSites(vec![bystander], Way::Out)),
+        episode(crossing_ms - 3_400, 1, Fault::StoreRollback(4)),
+        episode(crossing_ms - 1_900, 330, Fault::CutPeers(Target::Leader, Way::Both)),
+        episode(crossing_ms - 1_900, 700, Fault::StoreStall),
+        episode(crossing_ms, 14_000, Fault::CutStore(Target::Leader)),
+        episode(crossing_ms, 700, Fault::StoreStall),
     ];
     run_kept(&plan);
 }
@@ -153,11 +153,11 @@ fn a_missing_site_delays_no_finding_when_the_store_goes_backward_and_two_leaders
 fn a_site_that_wakes_while_every_coordinator_is_paused_rejoins_when_the_leader_wakes() {
     let (mut plan, _) = plan(9, 8, FLOOD);
     plan.episodes = vec![
-        episode(35_000, 12_000, Mishap::Pause(Target::Site(6))),
-        episode(42_700, 13_900, Mishap::Pause(Target::Standby(2))),
-        episode(45_300, 6_400, Mishap::Pause(Target::Standby(1))),
-        episode(47_050, 1_660, Mishap::Pause(Target::Leader)),
-        episode(47_050, 700, Mishap::StoreStall),
+        episode(35_000, 12_000, Fault::Pause(Target::Site(6))),
+        episode(42_700, 13_900, Fault::Pause(Target::Standby(2))),
+        episode(45_300, 6_400, Fault::Pause(Target::Standby(1))),
+        episode(47_050, 1_660, Fault::Pause(Target::Leader)),
+        episode(47_050, 700, Fault::StoreStall),
     ];
     assert!(first_seen_ms(&run_kept(&plan), State::Safe, 48_710) <= 48_710 + 3_000);
 }
@@ -168,9 +168,9 @@ fn a_site_whose_clock_stepped_ahead_while_its_link_died_is_back_within_a_heartbe
     let (mut plan, _) = plan(10, 3, FLOOD);
     plan.coordinators = 1;
     plan.episodes = (0..4)
-        .map(|nth| episode(33_000 + nth * 5_550, 3_050, Mishap::Isolate(Target::Site(1), Way::In)))
+        .map(|nth| episode(33_000 + nth * 5_550, 3_050, Fault::Isolate(Target::Site(1), Way::In)))
         .collect();
-    plan.episodes.push(episode(37_200, 900, Mishap::ClockStep(Target::Site(1), 19_500)));
+    plan.episodes.push(episode(37_200, 900, Fault::ClockStep(Target::Site(1), 19_500)));
     run_kept(&plan);
 }
 
