@@ -24,7 +24,7 @@ was last heard, where it used to take two leases or a window. An order to rename
 
 ## What the simulator taught
 
-Each of these was a failing seed among the first thousand, or among those that had found earlier bugs.
+Each of these seeds failed on an early version.
 
 | Seed | What happened | The rule that was missing |
 |---|---|---|
@@ -33,6 +33,9 @@ Each of these was a failing seed among the first thousand, or among those that h
 | 440, 466 | A site that had been missing for seconds sat out its 1.4 s, and the alert was late | The wait is for the old process. One that is missing, or has had time to dial, has had it |
 | 552 | The real site's link timed out in a partition, which passed for its exit | A closed link is enough only if the newcomer's log continues the mark |
 | 852 | Two clones took turns to displace the real site | Each displacement starts the wait again |
+| 1007964 | A standby that was cut off from the real site believed the clone, and then took over | Only a leader, which asks on every route, can end the wait |
+| 2000568, 2000721 | The fight for the links made the site miss a cut, and a missing site had no wait | The wait is skipped only if the old process has been silent too |
+| 1005933 | A standby woke and relayed old reports that named a log since renamed, which passed for a second loss | A report that is no newer than the mark says nothing about the log |
 
 **What is left.** If the real site cannot be heard for 1.4 s while a clone can, the clone is believed. Nobody can tell that from a
 restart on an old disk, and it is treated as one: if its log is shorter than the mark, rules are UNCERTAIN for a window.

@@ -45,5 +45,9 @@ processes under load, with no fault declared to the checker.
 
 - **A leader should catch up as soon as most nodes are 100 ms ahead.** While it slews back toward the wall clocks, the sites that it
   has not yet corrected are just that. It stepped forward again, and was still 531 ms off after an hour. The margin is now 300 ms.
+- **One tolerance serves both to agree and to correct.** Over a 200 ms round trip, a clock 150 ms ahead neither looked right nor was certainly
+  100 ms wrong, so its site asked for ever (seed 1007995). A guess that does not look right is now moved by whatever is certain.
+- **A coordinator that does not know the time can simply sit still.** Its other start-up wait then did not run either, and a lone
+  coordinator that returned to missing sites said so late (seed 1000609). The two now run together.
 - **A site with nobody to ask is rare.** `safezone local` starts every site before any coordinator. So the wait ends as soon as all
   connections are refused, and a wrong guess that no batch rests on is taken back for free. The first version began a new log.

@@ -280,6 +280,9 @@ impl Coordinator {
         if self.leader.as_mut().is_some_and(|leader| !leader.sites_mut().is_attending(site)) {
             self.screen.handle_missing(site);
         }
+        if self.leading().is_none() {
+            self.screen.handle_standing_by(site);
+        }
         if !self.screen.admit(now, site, via.is_none(), &report, &self.stored) {
             return;
         }

@@ -71,6 +71,11 @@ impl Identity {
         self.is_missing = true;
     }
 
+    /// Starts a challenger's probation afresh.
+    pub fn restart_probation(&mut self) {
+        self.challenged_ms = None;
+    }
+
     /// Takes a timely report, and says whether it counts. `mark` names the process that a
     /// leader has believed already, and `started_ms` is when this coordinator began to take links.
     pub fn admit(
@@ -94,7 +99,9 @@ impl Identity {
             }
             Some(known) if known.overlaps(speaker) => {
                 self.duplicate_through = self.duplicate_through.max(Some(known.through.min(speaker.through)));
-                self.is_missing || is_marked == Some(true) || self.outlasts_probation(now)
+                // Two processes that take each other's links also make the site miss its deadlines.
+                let is_gone = self.is_missing && known.through.end_ms() + 2 * PROBATION_MS < now.unix_ms;
+                is_gone || is_marked == Some(true) || self.outlasts_probation(now)
             }
             // A last message of a process that has been replaced.
             Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,

@@ -66,6 +66,12 @@ impl Screen {
         self.sites.entry(site).or_default().identity.handle_missing();
     }
 
+    /// This coordinator does not lead, so no probation runs. It may be the one that is cut off from the incumbent,
+    /// and unlike a leader it does not ask on every route.
+    pub fn handle_standing_by(&mut self, site: SiteId) {
+        self.sites.entry(site).or_default().identity.restart_probation();
+    }
+
     /// Whether a report is within the bounds that any honest one keeps. Only such a report is relayed.
     pub fn is_well_formed(now: Now, report: &Report) -> bool {
         let is_short = |caveat: &Caveat| match caveat {

@@ -50,8 +50,10 @@ fn sites_that_miss_a_reference_do_not_delay_a_recovery() {
 fn a_lost_floor_does_not_delay_an_alert() {
     let (mut plan, crossing_ms) = plan(1, 5, FLOOD);
     let cut = Fault::CutSites(Target::Leader, vec![draw::scout(&plan.traffic).1], Way::In);
-    plan.episodes = vec![episode(crossing_ms - 1000, 6000, cut)];
-    assert_keeps_the_promises(&plan);
+    for (seed, lead_ms) in (1..=4).flat_map(|seed| [0, 300, 600, 1000].map(|lead_ms| (seed, lead_ms))) {
+        (plan.seed, plan.episodes) = (seed, vec![episode(crossing_ms - lead_ms, 6000, cut.clone())]);
+        assert_keeps_the_promises(&plan);
+    }
 }
 
 #[test]

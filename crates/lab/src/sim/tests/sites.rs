@@ -44,14 +44,26 @@ fn a_step_of_any_one_clock_changes_nothing_that_a_client_sees() {
 #[test]
 fn a_node_that_reboots_with_a_wrong_clock_takes_the_fleets_time() {
     let (plan, crossing_ms) = distant_fleet(2);
-    for (coordinators, target) in [(1, Target::Leader), (3, Target::Leader), (3, Target::Site(0))] {
+    let (kill, power_loss) =
+        (|target| Fault::Kill(target, Disk::Intact), |target| Fault::PowerLoss(target, Disk::Intact));
+    for (coordinators, target, outage, has_anyone_to_ask) in [
+        (1, Target::Leader, kill(Target::Leader), true),
+        // Its sites do not know that their links are dead, so it may have to lead on its own clock for a while.
+        (1, Target::Leader, power_loss(Target::Leader), false),
+        (3, Target::Leader, power_loss(Target::Leader), true),
+        (3, Target::Site(0), power_loss(Target::Site(0)), true),
+    ] {
         for by_ms in [150, 2000, -2000, YEAR_MS, -YEAR_MS] {
             let step = episode(36_000, 40_000, Fault::ClockStep(target, by_ms));
-            let reboot = episode(crossing_ms - 16_000, 1000, Fault::PowerLoss(target, Disk::Intact));
+            let reboot = episode(crossing_ms - 16_000, 1000, outage.clone());
             let outcome = run_unbroken(&Plan { coordinators, ..plan.clone() }, vec![step, reboot]);
             assert!(matches!(outcome.verdict.alert_delays_ms[..], [..=3000]), "{:?}", outcome.verdict);
             let last_term = outcome.record.cuts.iter().map(|cut| cut.epoch / 1_000_000).max();
-            assert!(last_term <= Some(outcome.record.until_ms / 1000), "a term came from the wrong clock");
+            let is_in_the_past = last_term <= Some(outcome.record.until_ms / 1000);
+            assert!(
+                is_in_the_past || !has_anyone_to_ask,
+                "a term came from the wrong clock after {outage:?}"
+            );
         }
     }
 }
@@ -85,6 +97,19 @@ fn a_duplicate_that_appears_during_a_failover_is_in_no_cut() {
         assert!(!times_of(&outcome, ReasonCode::DuplicateSite).is_empty());
         assert!(times_of(&outcome, ReasonCode::LostInput).is_empty());
     }
+}
+
+/// Seed 1007964.
+#[test]
+fn a_standby_that_hears_only_a_duplicate_does_not_believe_it_when_it_takes_over() {
+    let (plan, _) = distant_fleet(13);
+    let episodes = vec![
+        episode(34_000, 9000, Fault::CutSites(Target::Standby(1), vec![0], Way::Both)),
+        episode(34_000, 9000, Fault::CutPeers(Target::Standby(1), Way::In)),
+        episode(36_000, 12_000, Fault::Duplicate(0)),
+        episode(43_000, 4000, Fault::Kill(Target::Leader, Disk::Intact)),
+    ];
+    assert!(times_of(&run_unbroken(&plan, episodes), ReasonCode::LostInput).is_empty());
 }
 
 /// Seed 31100.
