@@ -88,7 +88,8 @@ impl Leader {
             let wait_ms = first.map(|tick| tick.end_ms().saturating_sub(now.unix_ms));
             self.sites.require(site, self.orders.version, now.steady_ms + wait_ms.unwrap_or(0) + PATIENCE_MS);
             if self.sites.is_attending(site) {
-                self.policy.spend(1);
+                // A keyed rule has a budget of its own.
+                self.policy.spend(usize::from(!asks.is_empty() || !keyed.contains_key(&site)));
                 let order = Order { probe: first.is_none(), ..self.order_for(site, asks) };
                 outbox.send(site, self.sites.addressee(site).via, ToSite::Order(order));
             }

@@ -22,8 +22,12 @@ impl Leader {
         if accepted.timely {
             self.witness(report.term);
         }
+        // A keyed rule has a budget of its own.
+        let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();
         self.take_keyed(site, &mut report);
-        if accepted.samples || accepted.floors != Floors::Ignore {
+        if (accepted.samples || accepted.floors != Floors::Ignore)
+            && !(is_only_keyed && accepted.floors == Floors::Add)
+        {
             self.take_samples(site, report, accepted.floors);
         }
         let via = self.sites.addressee(site).via;

@@ -81,6 +81,11 @@ impl Streams {
         self.by_site.len()
     }
 
+    /// Whether the last update of any site passes a test.
+    pub fn any(&self, test: impl FnMut(&Update) -> bool) -> bool {
+        self.by_site.values().filter_map(Stream::last).any(test)
+    }
+
     pub fn get(&self, site: SiteId) -> Option<&Stream> {
         self.by_site.get(&site)
     }

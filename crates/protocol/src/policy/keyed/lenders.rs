@@ -10,7 +10,7 @@ use crate::monitor::keyed::KeyedMonitor;
 use crate::{SiteId, Tick};
 
 /// The part of the fleet's records that the lenders should hold, once any key needs cover.
-const USUAL_PART: f64 = 0.25;
+const USUAL_PART: f64 = 0.5;
 
 /// That part doubles, up to this, while many keys need more.
 const LARGEST_PART: f64 = 0.85;
@@ -23,6 +23,9 @@ const SITES_FOR_RECORDS: f64 = 0.6;
 
 /// An order and an answer cost a site about as much as lending this many keys does.
 const SURPRISE_KEYS: f64 = 100.0;
+
+/// A new leader must take in all the lenders' floors before it can prove anything. This bounds them.
+const MAX_FLOORS: usize = 2_000_000;
 
 /// Lenders beyond the usual ones are let go, one in each round, once no more have been needed for this long.
 const SETTLING_TICKS: u64 = 6_000;
@@ -91,7 +94,8 @@ impl Lenders {
         self.recruits.clear();
         for &(size, site, _) in sites.iter().filter(|site| !site.2) {
             let has_earned = self.earned >= 1.0 && reach(records, count) < LARGEST_PART;
-            if reach(records, count) >= wanted && !has_earned {
+            if (reach(records, count) >= wanted && !has_earned) || count * monitor.table().len() > MAX_FLOORS
+            {
                 break;
             }
             self.earned = (self.earned - 1.0).max(0.0);

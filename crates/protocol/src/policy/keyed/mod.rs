@@ -5,10 +5,12 @@
 
 mod lenders;
 mod pushed;
+mod storm;
 mod trends;
 
 use self::lenders::Lenders;
 use self::pushed::PushedKeys;
+use self::storm::Storm;
 use self::trends::Trends;
 use crate::message::keyed::{Mode, Stance};
 use crate::monitor::Scope;
@@ -50,12 +52,15 @@ pub(crate) struct Advice {
 pub(crate) struct KeyedPolicy {
     lenders: Lenders,
     pushed: PushedKeys,
+    storm: Storm,
     trends: Trends,
     /// The last round that was looked at, and the last in which all sites were sent an order.
     round: Option<Tick>,
     ordered: Option<Tick>,
     /// The last round in which sites were asked to lend.
     recruited: Option<Tick>,
+    /// Whether sites have yet to be told to start or stop pushing every key.
+    owes_stances: bool,
     tokens: f64,
     /// Until when a query waits for new lenders, on the steady clock.
     waits_until_ms: u64,
@@ -66,10 +71,12 @@ impl KeyedPolicy {
         Self {
             lenders: Lenders::default(),
             pushed: PushedKeys::default(),
+            storm: Storm::default(),
             trends: Trends::default(),
             round: None,
             ordered: None,
             recruited: None,
+            owes_stances: false,
             tokens: 1.0,
             waits_until_ms: 0,
         }
@@ -77,7 +84,10 @@ impl KeyedPolicy {
 
     /// What a site should state by default, if this leader has decided that.
     pub fn stance_for(&self, site: SiteId) -> Option<Stance> {
-        self.lenders.stance_for(site)
+        if self.storm.is_pushing() {
+            return Some(Stance::Push);
+        }
+        self.lenders.stance_for(site).or(self.storm.has_happened().then_some(Stance::Exceptions))
     }
 
     /// Advises the monitor, which has just taken a step.
@@ -92,6 +102,7 @@ impl KeyedPolicy {
         self.pushed.note_inherited(&judged, monitor);
         let is_urgent = rounds.backlog == 0 && self.trends.update(&judged, monitor);
         if is_new_round {
+            self.owes_stances |= rounds.backlog == 0 && self.storm.update(monitor);
             self.tokens = (self.tokens + EARLY_ORDERS / rounds.backlog.max(1) as f64).min(SAVED_ORDERS);
             self.pushed.update(monitor);
         }
@@ -119,12 +130,17 @@ impl KeyedPolicy {
         advice.everyone = if monitor.is_blocked() || monitor.lacks_whole_cut(scope) {
             self.prepare_order(monitor);
             monitor.ask(now, 0, scope);
+            self.storm.spend(1.0);
             Some(tick)
         } else if has_open && (is_affordable || monitor.is_blocked_at(next)) {
             self.prepare_order(monitor);
             monitor.ask(now, rounds.interval, scope);
             Some(next)
+        } else if self.owes_stances {
+            self.prepare_order(monitor);
+            Some(next)
         } else if is_affordable
+            && !self.storm.is_pushing()
             && (is_urgent || (is_new_round && self.is_order_worthwhile(idle_rounds, monitor)))
         {
             self.prepare_order(monitor).then_some(next)
@@ -159,6 +175,8 @@ impl KeyedPolicy {
             self.trends.release(slot, margin);
         }
         (self.ordered, self.tokens) = (Some(monitor.tick()), (self.tokens - 1.0).max(0.0));
+        self.owes_stances = false;
+        self.storm.spend(1.0);
         monitor.directory().version() != version
     }
 }

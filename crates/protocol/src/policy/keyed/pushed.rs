@@ -22,7 +22,7 @@ const SITE_STEPS: f64 = 4.0;
 const LASTING_ROUNDS: f64 = 60.0;
 
 /// The part of a margin that the gaps under sites' floors add up to: once shared equally, and once by records.
-const GAP_PART: f64 = 0.125;
+const GAP_PART: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Movement {

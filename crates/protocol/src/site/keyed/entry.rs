@@ -11,11 +11,11 @@ use crate::{GroupSums, Tick};
 const ORPHAN_TICKS: u64 = 1_200;
 
 /// With no directive, a floor lies under the margin by this part of the margin's size…
-const GAP_PART: f64 = 0.4;
+const GAP_PART: f64 = 0.25;
 
 /// …and by this many times the fall that broke the last floor. That fall is often one bad record, which tells the
 /// site the scale of its margin's steps, whatever the statistic.
-const GAP_FALLS: f64 = 1.5;
+const GAP_FALLS: f64 = 1.0;
 
 /// A floor is raised once the margin is this many gaps above it.
 const LOOSE_GAPS: f64 = 3.0;

@@ -25,6 +25,8 @@ pub(super) struct Statements {
     share: u32,
     room: usize,
     stance: Stance,
+    /// Whether the stream states the sums of every key. One that does cannot state floors, and the reverse.
+    pushes_all: bool,
     version: u64,
     /// The keys that have an entry. A key's slot here is its number in the stream.
     keys: GroupSlots,
@@ -43,6 +45,7 @@ impl Statements {
             share: 0,
             room: 0,
             stance: Stance::default(),
+            pushes_all: false,
             version: 0,
             keys: GroupSlots::default(),
             entries: Vec::new(),
@@ -51,7 +54,11 @@ impl Statements {
     }
 
     pub fn stance(&self) -> Stance {
-        if self.zone.is_some() { self.stance } else { Stance::Push }
+        match self.stance {
+            _ if self.zone.is_none() => Stance::Push,
+            Stance::Push if !self.pushes_all => Stance::Exceptions,
+            stance => stance,
+        }
     }
 
     pub fn begin_session(&mut self, order: &KeyedOrder, now: Tick) {
@@ -102,6 +109,11 @@ impl Statements {
 
     /// Makes every statement true of `snapshot`, and says how. With `starts`, the other side holds none of them.
     pub fn check(&mut self, snapshot: &Snapshot, before: Option<&Snapshot>, starts: bool) -> Update {
+        // With more keys than the leader has room for, floors are better than leaving some unwatched.
+        let fits =
+            snapshot.table.slots() <= if self.pushes_all { self.room } else { self.room - self.room / 8 };
+        let pushes_all = self.zone.is_none() || (self.stance == Stance::Push && fits);
+        let starts = (std::mem::replace(&mut self.pushes_all, pushes_all) != pushes_all) || starts;
         let (stance, tick, table) = (self.stance(), snapshot.tick, &*snapshot.table);
         let mut update =
             Update { window: snapshot.window.clone(), version: self.version, stance, ..Update::default() };
@@ -182,7 +194,7 @@ impl Statements {
         }
         update.size = (4.0 * libm::log2(records)) as u8; // saturates, to 0 for no records
 
-        let limit = if stance == Stance::Push { self.room.min(self.max_entries) } else { self.max_entries };
+        let limit = if self.zone.is_none() { self.room.min(self.max_entries) } else { self.max_entries };
         let room = limit.saturating_sub(self.keys.occupied());
         update.window.crowded |= new.len() > room;
         new.truncate(room);

@@ -112,12 +112,11 @@ impl Stream {
         let before = self.statements.stance();
         self.statements.adopt(order, sealed);
         let after = self.statements.stance();
-        self.recheck |= after == Stance::Lend && before != after;
+        self.recheck |= (before, after) == (Stance::Exceptions, Stance::Lend);
         self.query = order.query.clone().or(self.query.take());
 
         let lacks_updates = order.have == 0 || ((order.resend || probe) && order.have < self.number);
-        let changes_kind = (before == Stance::Push) != (after == Stance::Push);
-        if is_new || changes_kind || (lacks_updates && !self.send_again(order.have)) {
+        if is_new || (lacks_updates && !self.send_again(order.have)) {
             self.next = if is_new { order.from } else { order.from.min(self.next) };
             (self.starts, self.sent) = (true, self.number);
             self.updates.clear();
@@ -166,8 +165,8 @@ impl Stream {
     }
 
     fn check(&mut self, snapshot: Snapshot, urgency: Urgency) {
-        let starts = std::mem::take(&mut self.starts);
-        let mut update = self.statements.check(&snapshot, self.checked.as_ref(), starts);
+        let mut update =
+            self.statements.check(&snapshot, self.checked.as_ref(), std::mem::take(&mut self.starts));
         let tick = self.checked.insert(snapshot).tick;
         self.news_rate += NEWS_WEIGHT * (f32::from(update.has_news()) - self.news_rate);
         let last = self.updates.back().map(|last| (&last.window.caveat, last.window.crowded, last.version));
@@ -175,7 +174,7 @@ impl Stream {
         if urgency == Urgency::News && !update.has_news() && is_same && update.dropped.is_empty() {
             return;
         }
-        if starts {
+        if update.start.is_some() {
             self.stated = (Tick(0), Span { first: 0, last: 0 });
         }
         self.number += 1;

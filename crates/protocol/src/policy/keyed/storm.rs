@@ -1,0 +1,65 @@
+//! The bound on a storm: when orders cost too much, every site pushes every key for a while.
+//!
+//! With the 3 s deadline, each key that is found open costs an order and an answer. Where keys are so small that one
+//! bad record is news, that happens at every beat, and is three times the messages of pushing.
+
+use crate::Tick;
+use crate::message::keyed::Stance;
+use crate::monitor::keyed::KeyedMonitor;
+
+/// The orders and answers that each site may cost in a round, on average.
+const INCOME: f64 = 0.45;
+
+/// How many it may cost in a burst…
+const BURST: f64 = 16.0;
+
+/// …with one more for this many keys, since spelling out that many for pushing takes the bytes of a message.
+const KEYS_FOR_A_MESSAGE: f64 = 40.0;
+
+/// Sites push for this many rounds at first. That doubles for as long as the storm comes straight back.
+const ROUNDS: u64 = 200;
+const MAX_ROUNDS: u64 = 2_400;
+
+#[derive(Debug, Default)]
+pub(super) struct Storm {
+    /// The messages for each site that have been spent beyond the income.
+    debt: f64,
+    /// When the last spell of pushing ends, and its length in rounds.
+    spell: Option<(Tick, u64)>,
+    is_pushing: bool,
+}
+
+impl Storm {
+    pub fn is_pushing(&self) -> bool {
+        self.is_pushing
+    }
+
+    /// Whether some site may be pushing every key because it was told to.
+    pub fn has_happened(&self) -> bool {
+        self.spell.is_some()
+    }
+
+    pub fn spend(&mut self, messages: f64) {
+        self.debt += messages;
+    }
+
+    /// Takes in a round. True if sites are to start or stop pushing.
+    pub fn update(&mut self, monitor: &KeyedMonitor) -> bool {
+        let tick = monitor.tick();
+        self.debt = (self.debt - INCOME).max(0.0);
+        let is_overdrawn = self.debt > BURST + monitor.table().len() as f64 / KEYS_FOR_A_MESSAGE;
+        let is_inherited =
+            self.spell.is_none() && monitor.streams().any(|update| update.stance == Stance::Push);
+        if !self.is_pushing && monitor.has_zone() && (is_overdrawn || is_inherited) {
+            let interval = monitor.rounds().interval;
+            let recent = self.spell.filter(|(end, rounds)| tick.since(*end) < rounds * interval);
+            let rounds = recent.map_or(ROUNDS, |(_, rounds)| (2 * rounds).min(MAX_ROUNDS));
+            self.spell = Some((tick + rounds * interval, rounds));
+        }
+        let is_pushing = self.spell.is_some_and(|(end, _)| tick < end);
+        if is_pushing {
+            self.debt = 0.0;
+        }
+        std::mem::replace(&mut self.is_pushing, is_pushing) != is_pushing
+    }
+}
