@@ -1,6 +1,7 @@
 //! The protocol, told as transcripts. Read the snapshots beside this file; regenerate them with
 //! `INSTA_UPDATE=always cargo test -p safezone-protocol`. The rule is `entropy(origin)` below 0.8.
 
+mod groups;
 mod stage;
 mod tell;
 

@@ -1,6 +1,6 @@
 //! Three sites and their coordinators on a network of 50 ms each way, with a transcript of all that is said.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Write;
 use std::sync::Arc;
 
@@ -9,8 +9,10 @@ use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
-use safezone_protocol::{Caveat, CoordinatorId, Epoch, LogId, Now, SealedTick, SiteId, Term, Tick};
-use safezone_rules::RuleSet;
+use safezone_protocol::{
+    Caveat, CoordinatorId, Epoch, GroupSums, LogId, Now, SealedTick, SiteId, Term, Tick,
+};
+use safezone_rules::{GroupKey, RuleSet};
 
 use crate::tell;
 
@@ -22,6 +24,15 @@ origin = { type = "category", values = ["east", "west"] }
 name = "concentration"
 value = "entropy(origin)"
 below = 0.8
+"#;
+
+/// A rule's statistic, limit and options follow.
+const KEYED_CONFIG: &str = r#"
+fields = { customer.type = "string", status.type = "number" }
+
+[[rule]]
+name = "by-customer"
+by = ["customer"]
 "#;
 
 pub const START_MS: u64 = 1_500_000;
@@ -49,13 +60,31 @@ pub struct Stage {
     pub dead: Option<u8>,
     /// Whether the sites are still filling the rule's window from their logs.
     pub filling: bool,
+    /// With a keyed rule, each site's window instead: requests and errors for each customer.
+    pub customers: [BTreeMap<String, [i128; 2]>; 3],
+    /// A site that has more customers than it watches.
+    pub crowded: Option<usize>,
     transcript: String,
 }
 
 impl Stage {
     /// A fleet that has just started.
     pub fn new(coordinators: u8) -> Self {
-        let set = Arc::new(RuleSet::parse(CONFIG).unwrap());
+        Self::with_config(coordinators, CONFIG)
+    }
+
+    /// The same with one rule that is grouped by customer.
+    pub fn keyed(coordinators: u8, rule: &str) -> Self {
+        Self::with_config(coordinators, &format!("{KEYED_CONFIG}{rule}"))
+    }
+
+    /// Sets a customer's requests and errors in a site's window.
+    pub fn set(&mut self, site: usize, customer: &str, sums: [i128; 2]) {
+        self.customers[site].insert(customer.into(), sums);
+    }
+
+    fn with_config(coordinators: u8, config: &str) -> Self {
+        let set = Arc::new(RuleSet::parse(config).unwrap());
         let now = Now { unix_ms: START_MS, steady_ms: START_MS };
         let store = Stored {
             term: Term(0),
@@ -87,6 +116,8 @@ impl Stage {
             cut_off: BTreeSet::new(),
             dead: None,
             filling: false,
+            customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
+            crowded: None,
             transcript: String::new(),
         };
         (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
@@ -132,14 +163,21 @@ impl Stage {
     }
 
     fn seal(&mut self, now: Now, tick: Tick) {
-        for ((site, window), growth) in self.sites.iter_mut().zip(&mut self.windows).zip(self.growth) {
+        for (index, site) in self.sites.iter_mut().enumerate() {
+            let (window, growth) = (&mut self.windows[index], self.growth[index]);
             *window = [window[0] + growth[0], window[1] + growth[1]];
             let (rules, sums) = (self.store.rules.set.clone(), vec![window[0], window[1], 0]);
-            let (spans, caveats) = (vec![None], Vec::from_iter(self.filling.then_some((0, Caveat::Filling))));
+            let caveat = (self.crowded == Some(index)).then_some(Caveat::TooManyGroups);
+            let caveat = self.filling.then_some(Caveat::Filling).or(caveat);
+            let (spans, caveats) = (vec![None], Vec::from_iter(caveat.map(|caveat| (0, caveat))));
+            let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));
+            let has_groups =
+                rules.rules()[0].is_keyed() && site.schedule().seals_groups_at(&rules.rules()[0], tick);
+            let groups = Vec::from_iter(has_groups.then(|| (0, Arc::new(GroupSums::from_rows(2, rows)))));
             site.handle_sealed(
                 now,
                 SealedTick {
-                    groups: Vec::new(),
+                    groups,
                     tick,
                     rules,
                     sums,

@@ -1,12 +1,15 @@
 //! Messages in a few words each. A tick is given as the time at which it ends.
 
+use safezone_protocol::message::keyed::{KeyedOrder, KeyedReport, Mode, Stance};
 use safezone_protocol::message::{Directive, Report, ToSite};
 use safezone_protocol::{Change, Status, Tick};
+
+use safezone_rules::GroupKey;
 
 use crate::stage::START_MS;
 
 fn time(tick: Tick) -> String {
-    format!("{:.1}", (tick.end_ms() - START_MS) as f64 / 1e3)
+    format!("{:.1}", (tick.end_ms() as f64 - START_MS as f64) / 1e3)
 }
 
 fn sentence(words: impl IntoIterator<Item = String>, otherwise: &str) -> String {
@@ -26,7 +29,10 @@ pub fn report(report: &Report) -> String {
     });
     let ack =
         report.standing.as_ref().filter(|standing| standing.wants_ack).map(|_| "please confirm".to_owned());
-    sentence(samples.chain(ack), "heartbeat")
+    sentence(
+        samples.chain(report.keyed.iter().flat_map(|(_, keyed)| keyed_report(keyed))).chain(ack),
+        "heartbeat",
+    )
 }
 
 pub fn to_site(message: &ToSite) -> String {
@@ -40,7 +46,47 @@ pub fn to_site(message: &ToSite) -> String {
         Directive::Watch(..) => "new reference".to_owned(),
     });
     let asks = order.asks.iter().map(|ask| format!("send sums at {}", time(ask.tick)));
+    let asks = asks.chain(order.keyed.iter().flat_map(|(_, keyed)| keyed_order(keyed)));
     sentence(order.probe.then(|| "probe".to_owned()).into_iter().chain(directives).chain(asks), "order")
+}
+
+fn names(keys: &[GroupKey]) -> String {
+    keys.iter().flat_map(GroupKey::values).collect::<Vec<_>>().join(" and ")
+}
+
+fn keyed_report(report: &KeyedReport) -> Vec<String> {
+    let mut words = Vec::new();
+    for update in &report.updates {
+        words.extend(update.start.map(|_| format!("new stream at {}", time(Tick(update.ticks)))));
+        words.extend((!update.names.is_empty()).then(|| format!("names {}", names(&update.names))));
+        words.extend((!update.floors.is_empty()).then(|| format!("floors {:?}", update.floors)));
+        words.extend((!update.moved.is_empty()).then(|| format!("sums move by {:?}", update.differences)));
+        words.extend((!update.has_news()).then(|| "no change".to_owned()));
+    }
+    words.extend(report.answer.iter().map(|answer| format!("answers {:?}", answer.sums)));
+    words
+}
+
+fn keyed_order(order: &KeyedOrder) -> Vec<String> {
+    let directives = &order.directives;
+    let mut words =
+        Vec::from_iter((order.have == 0).then(|| format!("start a stream at {}", time(order.from))));
+    words.extend((order.stance == Some(Stance::Lend)).then(|| "lend".to_owned()));
+    words.extend((!directives.names.is_empty()).then(|| format!("names {}", names(&directives.names))));
+    let mode = |mode: &Mode| match mode {
+        Mode::Push => "push",
+        Mode::Floor(..) => "keep a floor for",
+        Mode::Default => "stop pushing",
+    };
+    words.extend(
+        directives
+            .modes
+            .iter()
+            .zip(&directives.serials)
+            .map(|(it, serial)| format!("{} #{serial}", mode(it))),
+    );
+    words.extend(order.query.iter().map(|query| format!("send {:?} at {}", query.serials, time(query.tick))));
+    words
 }
 
 pub fn change(change: &Change) -> String {
@@ -51,7 +97,9 @@ pub fn change(change: &Change) -> String {
     };
     let evidence = change.status.decision().map(|decision| {
         let cut = &decision.cut;
-        format!(": {:.3} over {} sites at {}", decision.value.unwrap(), cut.inputs.len(), time(cut.tick))
+        let value = decision.value.map(|value| format!(" {value:.3}")).unwrap_or_default();
+        format!(":{value} over {} sites at {}", cut.inputs.len(), time(cut.tick))
     });
-    format!("epoch {} {name}{}", change.epoch, evidence.unwrap_or_default())
+    let group = if change.group.is_empty() { String::new() } else { format!("{} ", change.group) };
+    format!("epoch {} {group}{name}{}", change.epoch, evidence.unwrap_or_default())
 }

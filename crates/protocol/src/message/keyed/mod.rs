@@ -21,9 +21,6 @@ pub type KeyNumber = u32;
 /// The leader's number for a key in its directives. No two keys of one session have the same.
 pub type Serial = u32;
 
-/// How long the leader remembers a directive to keep a [`Mode::Floor`]. Sites follow it for twice as long.
-pub const DIRECTIVE_TICKS: u64 = 36_000;
-
 /// The part of an order that is about one keyed rule. An order that has none for a rule ends the site's stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeyedOrder {
@@ -87,6 +84,19 @@ pub enum Mode {
     Push,
     /// A floor that lies under the margin by about the first amount, plus the second for each record.
     Floor(KeyFloor, KeyFloor),
+    /// Whatever it states of keys that have no directive.
+    Default,
+}
+
+impl Mode {
+    /// For how many ticks the leader remembers such a directive. Sites remember it for twice as long.
+    pub fn lifetime(self) -> u64 {
+        match self {
+            Self::Push => u64::MAX,
+            Self::Floor(..) => 36_000,
+            Self::Default => 600,
+        }
+    }
 }
 
 /// Asks every site for the sums of some keys at a tick, and at judged ticks before it.

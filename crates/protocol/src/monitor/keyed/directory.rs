@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::table::{Slot, Table};
 use crate::Tick;
-use crate::message::keyed::{DIRECTIVE_TICKS, Directives, Mode, Serial};
+use crate::message::keyed::{Directives, Mode, Serial};
 
 #[derive(Clone, Copy, Debug)]
 struct Directive {
@@ -71,10 +71,9 @@ impl Directory {
         serial
     }
 
-    /// Forgets old directives to keep a floor, and returns their keys. Sites end them by themselves.
+    /// Forgets the directives whose time is up, and returns their keys. Sites end them by themselves.
     pub(super) fn expire(&mut self, now: Tick) -> Vec<Slot> {
-        let is_old =
-            |_: &Serial, it: &mut Directive| it.mode != Mode::Push && now.since(it.given) > DIRECTIVE_TICKS;
+        let is_old = |_: &Serial, it: &mut Directive| now.since(it.given) > it.mode.lifetime();
         let slots: Vec<_> =
             self.directives.extract_if(.., is_old).map(|(_, directive)| directive.slot).collect();
         for slot in &slots {

@@ -35,6 +35,9 @@ impl KeyedMonitor {
         if !(closes || have_changed || is_newly_doubted || self.table.has_changes()) {
             return;
         }
+        if have_changed || is_newly_doubted {
+            self.answered.1.clear();
+        }
         if have_changed {
             self.table.change_all();
             self.alerts.sites_changed();
@@ -100,6 +103,9 @@ impl KeyedMonitor {
             if since > tick || judged > Some(tick) {
                 continue; // it is being cut between this round and the next, or has been
             }
+            if self.answered.0 == tick && self.answered.1.binary_search(&slot).is_ok() {
+                continue;
+            }
             let is_settled = if self.is_cut(slot) {
                 let flaw = round.coverage.flaw_of(|site| watched.contains(&(slot, site)));
                 let across = self.is_across(slot, self.table.sums(slot), flaw.is_none());
@@ -152,6 +158,8 @@ impl KeyedMonitor {
         let coverages: Vec<_> = (0..query.depth()).map(cover).collect();
         let cut = inputs(query.tick, pending.windows(0), scope);
         self.cut = Some((cut.clone(), coverages[0].flaw.clone()));
+        self.answered = (query.tick, pending.keys.iter().map(|(slot, _)| *slot).collect());
+        self.answered.1.sort_unstable();
         for (&(slot, row), &depth) in pending.keys.iter().zip(&query.depths) {
             if self.open.remove(&slot).is_none() {
                 continue;

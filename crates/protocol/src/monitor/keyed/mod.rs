@@ -92,6 +92,8 @@ pub(crate) struct KeyedMonitor {
     gave_up: bool,
     query: Option<PendingQuery>,
     queries: u64,
+    /// The tick of the last query that was answered, and its keys in order. Late news of those adds nothing.
+    answered: (Tick, Vec<Slot>),
     /// The latest cut, and why it is not whole or has been in doubt since.
     cut: Option<(Arc<Cut>, Option<Reason>)>,
     summary: Option<Summary>,
@@ -139,6 +141,7 @@ impl KeyedMonitor {
             gave_up: false,
             query: None,
             queries: 0,
+            answered: Default::default(),
             cut: None,
             summary: None,
             covered_through: None,
@@ -247,7 +250,7 @@ impl KeyedMonitor {
             }
             (self.gathering, self.gave_up) = (None, false);
             self.streams.close(self.tick, &mut self.table);
-            self.streams.retry_overflowed(&self.table);
+            self.streams.retry_overflowed(self.tick);
         }
         self.judge_round(closes, scope);
         let is_covered = !self.is_blocked();

@@ -12,6 +12,9 @@ use crate::{LogId, SiteId, Tick};
 /// The most key numbers that all streams of one rule hold together. Each takes 12 bytes.
 const MAX_NUMBERS: usize = 16_000_000;
 
+/// A stream whose keys found no room starts anew this often.
+const RETRY_TICKS: u64 = 1_200;
+
 /// A site is never this many updates ahead of the round, unless it is faulty.
 const MAX_QUEUED: usize = 16;
 
@@ -66,6 +69,7 @@ pub(crate) struct Streams {
     by_site: BTreeMap<SiteId, Stream>,
     max_pushed: usize,
     numbers: usize,
+    retried: Tick,
     /// Whether a site's statements have come or gone as a whole.
     have_changed: bool,
     /// The sites that must be told what to send.
@@ -74,7 +78,14 @@ pub(crate) struct Streams {
 
 impl Streams {
     pub(super) fn new(max_pushed: usize) -> Self {
-        Self { by_site: BTreeMap::new(), max_pushed, numbers: 0, have_changed: false, to_order: Vec::new() }
+        Self {
+            by_site: BTreeMap::new(),
+            max_pushed,
+            numbers: 0,
+            retried: Tick(0),
+            have_changed: false,
+            to_order: Vec::new(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -135,11 +146,12 @@ impl Streams {
         self.to_order.push(site);
     }
 
-    /// Asks for a new stream from the sites whose keys found no room, if there is room now.
-    pub(super) fn retry_overflowed(&mut self, table: &Table) {
-        let overflowed: Vec<_> =
-            self.statements().filter(|(_, it)| it.overflowed).map(|(site, _)| site).collect();
-        if table.has_room_to_spare() && self.numbers < MAX_NUMBERS / 2 {
+    /// Now and then, asks for a new stream from the sites whose keys found no room. Those keys may have gone.
+    pub(super) fn retry_overflowed(&mut self, tick: Tick) {
+        if tick.since(self.retried) >= RETRY_TICKS {
+            self.retried = tick;
+            let overflowed: Vec<_> =
+                self.statements().filter(|(_, it)| it.overflowed).map(|(site, _)| site).collect();
             overflowed.into_iter().for_each(|site| self.restart(site));
         }
     }

@@ -78,10 +78,6 @@ impl Table {
         self.keys.occupied()
     }
 
-    pub(super) fn has_room_to_spare(&self) -> bool {
-        self.len() < self.max_keys - self.max_keys / 8
-    }
-
     pub fn dims(&self) -> usize {
         self.dims
     }

@@ -97,7 +97,8 @@ impl PushedKeys {
         for &(slot, margin) in &calm {
             let gap = |parts: f64| KeyFloor::under(GAP_PART * margin / parts.max(1.0)).unwrap_or_default();
             let mode = Mode::Floor(gap(monitor.streams().len() as f64), gap(monitor.records(slot) as f64));
-            monitor.direct(slot, mode);
+            let is_needless = monitor.bound(slot).is_none() || monitor.records(slot) == 0;
+            monitor.direct(slot, if is_needless { Mode::Default } else { mode });
             self.keys.remove(&slot);
         }
         calm

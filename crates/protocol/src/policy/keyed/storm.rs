@@ -47,12 +47,13 @@ impl Storm {
     pub fn update(&mut self, monitor: &KeyedMonitor) -> bool {
         let tick = monitor.tick();
         self.debt = (self.debt - INCOME).max(0.0);
-        let is_overdrawn = self.debt > BURST + monitor.table().len() as f64 / KEYS_FOR_A_MESSAGE;
+        let interval = monitor.rounds().interval;
+        let recent = self.spell.filter(|(end, rounds)| tick.since(*end) < rounds * interval);
+        let spelling = if recent.is_some() { 0.0 } else { monitor.table().len() as f64 / KEYS_FOR_A_MESSAGE };
+        let is_overdrawn = self.debt > BURST + spelling;
         let is_inherited =
             self.spell.is_none() && monitor.streams().any(|update| update.stance == Stance::Push);
         if !self.is_pushing && monitor.has_zone() && (is_overdrawn || is_inherited) {
-            let interval = monitor.rounds().interval;
-            let recent = self.spell.filter(|(end, rounds)| tick.since(*end) < rounds * interval);
             let rounds = recent.map_or(ROUNDS, |(_, rounds)| (2 * rounds).min(MAX_ROUNDS));
             self.spell = Some((tick + rounds * interval, rounds));
         }

@@ -4,11 +4,17 @@
 
 use safezone_rules::GroupKey;
 
-use crate::message::keyed::{DIRECTIVE_TICKS, KeyFloor, KeyNumber, Mode, Serial, Stance, Update};
+use crate::message::keyed::{KeyFloor, KeyNumber, Mode, Serial, Stance, Update};
 use crate::{GroupSums, Tick};
 
 /// An earlier leader's directive to push is followed for this long, in which the new one takes it over.
 const ORPHAN_TICKS: u64 = 1_200;
+
+/// An exception that comes back need not be spelled out again, so a key keeps its number for this long at the default…
+const IDLE_TICKS: u64 = 36_000;
+
+/// …or for this long if it has no records.
+const EMPTY_TICKS: u64 = 1_200;
 
 /// With no directive, a floor lies under the margin by this part of the margin's size…
 const GAP_PART: f64 = 0.25;
@@ -70,7 +76,7 @@ impl Entry {
     }
 
     pub fn direct(&mut self, mode: Mode, now: Tick) {
-        let ends = if mode == Mode::Push { Tick(u64::MAX) } else { now + 2 * DIRECTIVE_TICKS };
+        let ends = now + mode.lifetime().saturating_mul(2);
         if self.directive.replace((mode, ends)).is_none_or(|(old, _)| old != mode) {
             self.gap = None;
         }
@@ -114,12 +120,15 @@ impl Entry {
     /// A floor that is not above the margin. With `None`, the sums are to be stated instead.
     pub fn next_floor(&mut self, stance: Stance, reading: Reading, review_ticks: u64) -> Option<KeyFloor> {
         let Reading { tick, margin, fall, records } = reading;
-        if records > 0.0 && (stance == Stance::Lend || self.floor() != KeyFloor::ZERO) {
+        if records > 0.0 && (stance != Stance::Exceptions || self.floor() != KeyFloor::ZERO) {
             self.needed = tick;
         }
         if stance == Stance::Push || self.is_pushed() {
             self.gap = None;
             return None;
+        }
+        if records == 0.0 && margin >= 0.0 && !self.was_needed_lately(tick) && !self.is_directed() {
+            return Some(KeyFloor::ZERO);
         }
         let (mut gap, lends) = match self.directive {
             Some((Mode::Floor(fixed, each), _)) => (fixed.value() + each.value() * records, true),
@@ -147,9 +156,12 @@ impl Entry {
 
     /// Whether it is at the default and likely to stay there, so that its number can be freed.
     pub fn is_idle(&self, floor: Option<KeyFloor>, reading: Reading) -> bool {
-        // An exception that comes back need not be spelled out again, so a key is kept for longer while it has records.
-        let patience = if reading.records > 0.0 { DIRECTIVE_TICKS } else { ORPHAN_TICKS };
+        let patience = if reading.records > 0.0 { IDLE_TICKS } else { EMPTY_TICKS };
         floor == Some(KeyFloor::ZERO) && !self.is_directed() && reading.tick.since(self.needed) > patience
+    }
+
+    pub fn was_needed_lately(&self, now: Tick) -> bool {
+        now.since(self.needed) <= EMPTY_TICKS
     }
 
     pub fn say_floor(&mut self, number: KeyNumber, floor: KeyFloor, update: &mut Update) {

@@ -20,6 +20,7 @@ const MIN_REVIEW_TICKS: u64 = 1_200;
 pub(super) struct Statements {
     condition: Condition,
     zone: Option<DefaultZone>,
+    fires_when_silent: bool,
     review_ticks: u64,
     max_entries: usize,
     share: u32,
@@ -39,6 +40,7 @@ impl Statements {
         Self {
             condition: rule.condition.clone(),
             zone: rule.condition.default_zone(),
+            fires_when_silent: rule.key_limits.forget_after_ticks > 0,
             review_ticks: rule.window_ticks.max(MIN_REVIEW_TICKS),
             // Entries outlive their keys for a while.
             max_entries: 2 * rule.key_limits.max_groups,
@@ -122,6 +124,8 @@ impl Statements {
             self.entries.iter_mut().for_each(Entry::unsay);
         }
         let slots = self.admit(table, tick, &mut update);
+        // A rare key that comes back need not be spelled out again. But where a silent key fires, the window says when to forget it.
+        let keeps_absent = !self.fires_when_silent && self.keys.occupied() < self.room / 2;
         let zeros = vec![0; self.condition.dims()];
         let (mut rank, mut last_serial, mut idle) = (0, 0, Vec::new());
         for (index, slot) in slots.into_iter().enumerate() {
@@ -140,8 +144,12 @@ impl Statements {
             }
             let was_named = entry.said != Said::Nothing;
             let floor = entry.next_floor(stance, reading, self.review_ticks);
-            let is_default =
-                if stance == Stance::Push { slot.is_none() } else { entry.is_idle(floor, reading) };
+            let is_default = match stance {
+                Stance::Push => {
+                    slot.is_none() && !(keeps_absent && was_named && entry.was_needed_lately(tick))
+                }
+                _ => entry.is_idle(floor, reading),
+            };
             if is_default {
                 update.dropped.extend(was_named.then_some(number));
                 entry.unsay();

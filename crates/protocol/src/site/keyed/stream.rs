@@ -18,6 +18,9 @@ const KEPT_UPDATES: usize = 4;
 /// A candidate that has been silent for this long has lost.
 const ABANDONED_TICKS: u64 = 30;
 
+/// A report takes at most this long to be taken in.
+const IN_FLIGHT_TICKS: u64 = 2;
+
 /// An acknowledgement doubles what a report costs. So a site that has news at more than about half of the judged
 /// ticks promises to speak at the next one. It weighs the last tick by this much.
 const NEWS_WEIGHT: f32 = 0.1;
@@ -102,6 +105,9 @@ impl Stream {
         if Some(order.session) < self.session {
             return;
         }
+        // A candidate that has just won asks again before it can have the stream's start, which may be large.
+        let is_on_its_way =
+            self.paused == Some(order.session) && sealed.since(self.ordered) <= IN_FLIGHT_TICKS;
         let is_new = self.session.replace(order.session).or(self.paused.take()) != Some(order.session);
         (self.index, self.ordered) = (index, sealed);
         (self.interval, self.every_round) = (order.interval, order.every_round);
@@ -116,7 +122,7 @@ impl Stream {
         self.query = order.query.clone().or(self.query.take());
 
         let lacks_updates = order.have == 0 || ((order.resend || probe) && order.have < self.number);
-        if is_new || (lacks_updates && !self.send_again(order.have)) {
+        if is_new || (lacks_updates && !is_on_its_way && !self.send_again(order.have)) {
             self.next = if is_new { order.from } else { order.from.min(self.next) };
             (self.starts, self.sent) = (true, self.number);
             self.updates.clear();

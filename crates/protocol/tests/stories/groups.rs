@@ -1,0 +1,152 @@
+//! A keyed rule: errors above 10% for each customer. Each site starts with 1,000 good requests from each of two.
+
+use insta::assert_snapshot;
+
+use crate::stage::Stage;
+
+const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.1\n";
+
+fn settled(coordinators: u8, rule: &str) -> Stage {
+    let mut stage = Stage::keyed(coordinators, rule);
+    stage.run(15_000);
+    stage
+}
+
+/// The changes of status in a transcript, without their times and epochs.
+fn changes(transcript: &str) -> Vec<String> {
+    let changes = transcript.lines().filter_map(|line| line.split_once("*** epoch ")?.1.split_once(' '));
+    changes.map(|(_, change)| change.split(':').next().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn calm_keys_are_never_mentioned() {
+    assert_snapshot!(Stage::keyed(1, ERRORS).run(20_000));
+}
+
+#[test]
+fn a_lender_covers_the_exceptions_of_other_sites() {
+    let mut stage = settled(1, ERRORS);
+    (0..2).for_each(|site| stage.set(site, "cove", [100_000, 0]));
+    stage.set(2, "dune", [5, 1]);
+    stage.set(0, "dune", [9_000, 0]);
+    let first = stage.run(12_000);
+    stage.set(2, "cove", [5, 1]);
+    assert_snapshot!(first + "        cove has an error at site-2\n" + &stage.run(3_000));
+}
+
+#[test]
+fn a_key_that_crosses_with_no_warning_is_asked_for_and_then_pushed() {
+    let mut stage = settled(1, ERRORS);
+    stage.set(1, "acme", [2_000, 1_000]);
+    let crossing = stage.run(3_000);
+    stage.set(1, "acme", [1_000, 0]);
+    assert_snapshot!(crossing + "        the errors leave the window\n" + &stage.run(1_500));
+}
+
+#[test]
+fn with_a_long_for_the_answers_travel_with_the_heartbeats() {
+    let mut stage = settled(1, &format!("{ERRORS}for = '20s'"));
+    stage.set(1, "acme", [2_000, 1_000]);
+    assert_snapshot!(stage.run(40_000));
+}
+
+#[test]
+fn a_new_leader_finds_a_pushed_key_in_its_first_round() {
+    let mut stage = settled(2, ERRORS);
+    stage.set(1, "acme", [2_000, 1_000]);
+    stage.run(3_000);
+    stage.dead = Some(0);
+    assert_snapshot!(stage.run(1_400));
+}
+
+#[test]
+fn a_wait_that_the_last_leader_had_not_cut_yet_starts_where_the_value_crossed() {
+    let fired_after = |death_ms: Option<u64>| {
+        let mut stage = settled(2, &format!("{ERRORS}for = '1m'"));
+        // An order for another key uses up what may be sent early.
+        stage.set(0, "tiny", [1, 1]);
+        stage.run(9_000);
+        stage.set(0, "tiny", [100, 1]);
+        stage.set(1, "acme", [2_000, 1_000]);
+        (0..90).find(|second| {
+            stage.dead = death_ms.filter(|ms| second * 1_000 >= *ms).map(|_| 0);
+            stage.run(1_000).contains("acme\"} FIRING")
+        })
+    };
+    assert!(fired_after(None).is_some_and(|second| (60..80).contains(&second)));
+    assert_eq!(fired_after(Some(30_000)), fired_after(None));
+}
+
+#[test]
+fn a_for_that_is_no_multiple_of_the_beat_ends_with_a_cut_between_beats() {
+    let mut stage = settled(1, &format!("{ERRORS}for = '2s'"));
+    stage.set(1, "acme", [2_000, 1_000]);
+    assert_snapshot!(stage.run(2_900));
+}
+
+#[test]
+fn a_firing_group_has_a_partial_finding_while_a_site_is_missing() {
+    let mut stage = settled(1, ERRORS);
+    stage.set(1, "acme", [2_000, 1_000]);
+    stage.run(3_000);
+    stage.cut_off.insert((2, 0));
+    let uncertain = ["{customer=\"acme\"} UNCERTAIN (MissingSites)", "UNCERTAIN (MissingSites)"];
+    assert_eq!(changes(&stage.run(5_000)), uncertain);
+    stage.cut_off.clear();
+    assert_eq!(changes(&stage.run(10_000)), ["{customer=\"acme\"} FIRING", "FIRING"]);
+}
+
+#[test]
+fn a_site_with_too_many_keys_keeps_the_rule_from_safe_and_leaves_watched_groups_whole() {
+    let mut stage = settled(1, ERRORS);
+    stage.crowded = Some(2);
+    let unwatched = "UNCERTAIN (Incomplete(SiteId(2), TooManyGroups))";
+    assert_eq!(changes(&stage.run(3_000)), [unwatched]);
+
+    stage.set(1, "acme", [2_000, 1_000]);
+    stage.set(1, "unknown-at-site-2", [2_000, 1_000]);
+    let mut found = changes(&stage.run(3_000));
+    found.sort();
+    let partial = format!("{{customer=\"unknown-at-site-2\"}} {unwatched}");
+    assert_eq!(found, ["FIRING", "{customer=\"acme\"} FIRING", &partial]);
+}
+
+#[test]
+fn a_leader_that_has_no_room_for_more_keys_is_not_safe_until_they_have_gone() {
+    let mut stage = settled(1, &format!("{ERRORS}max_groups = 8"));
+    stage.set(0, "acme", [2_000, 1_000]);
+    stage.run(3_000);
+    let flood =
+        |stage: &mut Stage, sums| (0..15).for_each(|key| stage.set(key % 3, &format!("flood-{key}"), sums));
+    flood(&mut stage, [1, 1]);
+    stage.run(3_000);
+    stage.set(0, "acme", [2_000, 0]);
+    flood(&mut stage, [0, 0]);
+    let found = changes(&stage.run(3_000));
+    assert!(found.iter().any(|it| it.starts_with("{customer=\"acme\"}")), "{found:?}");
+    assert!(found.last().is_some_and(|it| it.contains("TooManyGroups")), "{found:?}");
+    assert_eq!(changes(&stage.run(400_000)).last().map(String::as_str), Some("SAFE"));
+}
+
+#[test]
+fn a_key_that_has_gone_silent_fires_below_a_count_until_it_is_forgotten() {
+    let mut stage = settled(1, "value = 'sum(status)'\nbelow = 1\n");
+    (0..3).for_each(|site| stage.set(site, "acme", [1_000, 9]));
+    (0..3).for_each(|site| stage.set(site, "bolt", [1_000, 9]));
+    stage.run(3_000);
+    (0..3).for_each(|site| stage.set(site, "acme", [0, 0]));
+    assert_eq!(changes(&stage.run(3_000)), ["{customer=\"acme\"} FIRING", "FIRING"]);
+    stage.customers.iter_mut().for_each(|customers| _ = customers.remove("acme"));
+    assert_eq!(changes(&stage.run(3_000)), ["{customer=\"acme\"} SAFE", "SAFE"]);
+}
+
+#[test]
+fn a_new_key_with_an_error_at_every_beat_costs_little_more_than_pushing() {
+    let (mut stage, beats) = (settled(1, &format!("{ERRORS}min_records = 100")), 200);
+    let mut messages = 0;
+    for beat in 0..beats {
+        stage.set(beat % 3, &format!("new-{beat}"), [1, 1]);
+        messages += stage.run(1_500).matches('→').count();
+    }
+    assert!(messages < 3 * beats * 5 / 4, "{messages} messages");
+}
