@@ -42,15 +42,18 @@ impl Schedule {
         if rule.for_ms >= (self.heartbeat_ticks + self.beat_ticks + 10) * TICK_MS {
             return tick.0.is_multiple_of(self.heartbeat_ticks);
         }
+        let step = if self.beat_ticks.is_multiple_of(PANE_TICKS) { PANE_TICKS } else { self.beat_ticks };
         let ends_wait = |ms: u64| {
-            self.cut_for_wait(Tick(ms.div_ceil(TICK_MS))).0 % self.beat_ticks == tick.0 % self.beat_ticks
+            ms.div_ceil(TICK_MS).next_multiple_of(step) % self.beat_ticks == tick.0 % self.beat_ticks
         };
         [0, rule.for_ms, rule.keep_firing_for_ms].into_iter().any(ends_wait)
     }
 
-    /// The first tick from `end` on at which a site can seal its groups.
-    pub(crate) fn cut_for_wait(self, end: Tick) -> Tick {
-        let step = if self.beat_ticks.is_multiple_of(PANE_TICKS) { PANE_TICKS } else { self.beat_ticks };
-        Tick(end.0.next_multiple_of(step))
+    /// The first tick from `from` on that holds them. A wait that began under another beat may end at any tick.
+    pub(crate) fn next_groups_at(self, rule: &Rule, from: Tick) -> Tick {
+        (from.0..)
+            .map(Tick)
+            .find(|tick| self.seals_groups_at(rule, *tick))
+            .expect("every heartbeat holds them")
     }
 }

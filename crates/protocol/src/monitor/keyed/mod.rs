@@ -483,7 +483,10 @@ impl KeyedMonitor {
 
     /// The first tick after the round's at which a cut could end some group's wait.
     pub fn next_wait_end(&self) -> Option<Tick> {
-        let ends = self.alerts.wait_ends().map(|(slot, end)| (slot, self.schedule.cut_for_wait(end)));
+        let ends = self
+            .alerts
+            .wait_ends()
+            .map(|(slot, end)| (slot, self.schedule.next_groups_at(self.alerts.rule(), end)));
         ends.filter(|(slot, end)| self.alerts.judged(*slot) < Some(*end)).map(|(_, end)| end).min()
     }
 

@@ -144,8 +144,8 @@ impl KeyedPolicy {
             && (is_urgent || (is_new_round && self.is_order_worthwhile(idle_rounds, monitor)))
         {
             self.prepare_order(monitor).then_some(next)
-        } else if let Some(end) =
-            monitor.next_wait_end().filter(|end| rounds.backlog == 0 && *end > tick && *end < next)
+        } else if rounds.backlog == 0
+            && let Some(end) = monitor.next_wait_end().filter(|end| *end > tick && *end < next)
             && end < now.tick() + LEAD_TICKS
         {
             monitor.ask_between(now, end, scope);
