@@ -20,7 +20,7 @@ const KEYS_FOR_A_MESSAGE: f64 = 40.0;
 const ROUNDS: u64 = 200;
 const MAX_ROUNDS: u64 = 2_400;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Storm {
     /// The messages for each site that have been spent beyond the income.
     debt: f64,
