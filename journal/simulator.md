@@ -26,6 +26,12 @@ sealing, and models the rest. A seed takes about 0.13 s of CPU. [testing.md](../
 | **360003b** | **0..10000** | used to find bugs | **0** |
 | 360003b | 400000..420000 | fresh | 4 |
 | b2ad2f0, and again ead3647 | 0..10000 | used to find bugs | 0 |
+| 2713c23, `--without-options` | 1000000..1008000 | fresh | 9 |
+| 590b2a9, `--without-options` | 2000000..2008000 | fresh | 8 |
+
+The last two are after the leader and the election were rebuilt, and cannot be set beside the others. They excuse no clock step and no
+held-back SAFE, excuse a duplicate site for one lease, and have hostile sites. Most of their failures were in the new code for
+[clocks](fleet-time.md#wrong-guesses) and [duplicates](duplicate-sites.md#what-the-simulator-taught).
 
 Seeds up to 80,000 were used to find bugs, on the commits in between. The 10,000 at 10f5fc2, of which 50 have 800 sites,
 had 167,343 cuts recomputed, and 12.0 million ticks at which only one status was right.
@@ -36,27 +42,35 @@ had 167,343 cuts recomputed, and 12.0 million ticks at which only one status was
 | Partial findings | 109 | 512 ms | 1,752 ms | 2,501 ms |
 | Recoveries | 13,408 | 767 ms | 1,675 ms | 43,665 ms |
 
-Recoveries include those for which SAFE is held back, for up to 45 s, after a site has flapped.
+Recoveries include those for which SAFE was then held back, for up to 45 s, after a site has flapped.
 
 ## What still fails
 
-About one fresh seed in 6,000. The checker has not been taught to excuse them. 
+Of those 17 seeds, these fail still, with `--without-options`. The checker has not been taught to excuse them.
 
-| Seeds | What happens |
+| Seed | What happens |
 |---|---|
-| 111377, 126027, 213009 | A site's links to the standbys died in silence, and then the leader was paused. Its kernel takes the heartbeats, so the site never dials again. UNCERTAIN until the pause ends |
-| 32448 | A dead link again, at a site that is silent while it waits for its clock to catch up. FIRING comes 0.8 s late, after a partial finding that is across |
-| 221910 | A standby that is cut off from its peers, and hears the sites but cannot reach them, takes over. UNCERTAIN for 0.6 s |
-| 106840 | The store goes backward, a site is missing, and then the leader is lost. The partial finding is late |
-| 31100 | All sites were gone, and one returns to a paced rule just after a beat. The partial finding is 30 ms late |
-| 105126 | The store forgets a loss of input, which is found again and dated later. UNCERTAIN for another window |
-| 118436 | A site that had no input yet gets an empty disk. The leader cannot know that nothing was lost; the checker expects it to |
-| 417269 | A twin answers a new leader before the real site does. **SAFE is stored on a cut with the twin's empty window**, and UNCERTAIN follows 0.26 s later. Without asking every process that has the name, nobody can tell |
-| 311297 | Two leaders are lost within 1.4 s, while a site's lease ends. Clients get 503, and hold FIRING for 4 s too long |
-| 304108, 307617, 319546 | Two coordinators are paused or cut off within seconds, and a site counts as missing though it is up |
-| 306079, 401135, 410828, 411229 | A late partial finding, and three that are UNCERTAIN for too long. Not traced |
+| 2007963 | A site goes missing, and for 33 ms **the partial finding is across on a value that is not**. Not traced |
+| 2004040 | The store forgets its marks, a lone coordinator returns, and a duplicate answers before the real site, whose link has died unnoticed. **SAFE is stored on the duplicate's empty window**, and UNCERTAIN follows 0.29 s later. Nothing is left to tell the two apart |
+| 2006971 | A site gets two empty disks in turn while its clock is years off and coordinators fail. The loss is doubted for longer than the checker allows. Not traced |
 
-The rows about elections and links are traced in [election.md](election.md#the-seeds).
+Two more pass now, though nothing was changed for them, so their causes may remain. In 2001355 a hostile site's one permitted
+election came on top of two lost leaders. In 2002795 a standby served an older epoch just after the store had gone backward.
+
+## The seeds that used to fail
+
+Each was traced at 25d0f9c, and is kept as a [story](../crates/lab/src/sim/tests/sites.rs) that names it.
+
+| Seeds | What happened | What changed |
+|---|---|---|
+| 417269 | A duplicate answered a new leader first, and SAFE was stored on its empty window | [Standbys know which process is which](duplicate-sites.md) |
+| 105126 | The store forgot a loss of input, and a later restart of the site dated it anew | The site reports the date that it was told |
+| 31100 | All sites were gone, and one returned just after a beat. The partial finding was 30 ms late | It passes under the rebuilt leader, at every phase of the beat |
+| 410828, 411229 | A site's only working link was to a paused leader, so it stayed missing for over 12 s | Sites test their other links in turn |
+| 118436, 401135, 716720 | A site whose log held nothing got an empty disk, and was doubted for a window | **The checker.** No report can show that the old log took nothing more |
+| 712439 | No site could be heard and two coordinators were cut off, so clients got 503 | **The checker.** The guarantees always had this exception |
+
+Those about elections and links, 306079 among them, are traced in [election.md](election.md#the-seeds).
 
 ## Bugs that it found
 

@@ -92,6 +92,9 @@ impl Identity {
             self.link_holder = Some(id);
         }
         let is_marked = mark.map(|mark| mark.incarnation == id);
+        // Processes that take each other's links also make the site miss its deadlines, so missing is not enough.
+        let is_silent = |known: Speaker| known.through.end_ms() + 2 * PROBATION_MS < now.unix_ms;
+        let is_gone = self.is_missing && self.incumbent.is_none_or(is_silent);
         let is_believed = match self.incumbent {
             Some(known) if known.process.incarnation == id => {
                 speaker = Speaker { through: known.through.max(speaker.through), ..known };
@@ -99,8 +102,6 @@ impl Identity {
             }
             Some(known) if known.overlaps(speaker) => {
                 self.duplicate_through = self.duplicate_through.max(Some(known.through.min(speaker.through)));
-                // Two processes that take each other's links also make the site miss its deadlines.
-                let is_gone = self.is_missing && known.through.end_ms() + 2 * PROBATION_MS < now.unix_ms;
                 is_gone || is_marked == Some(true) || self.outlasts_probation(now)
             }
             // A last message of a process that has been replaced.
@@ -110,12 +111,12 @@ impl Identity {
                 let has_same_log =
                     |mark: &Mark| mark.log == report.log && mark.position <= report.process.boot_position;
                 let has_restarted = self.has_hung_up && mark.is_none_or(has_same_log);
-                has_restarted || self.is_missing || is_marked == Some(true) || self.outlasts_probation(now)
+                has_restarted || is_gone || is_marked == Some(true) || self.outlasts_probation(now)
             }
             None => {
                 // The marked process has been dialing since this coordinator started, if it is alive.
                 let had_time = !self.was_displaced && now.steady_ms >= started_ms + PROBATION_MS;
-                had_time || self.is_missing || is_marked != Some(false) || self.outlasts_probation(now)
+                had_time || is_gone || is_marked != Some(false) || self.outlasts_probation(now)
             }
         };
         if is_believed {
