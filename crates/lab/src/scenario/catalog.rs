@@ -16,6 +16,7 @@ macro_rules! embed {
 pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
     "kestrel", "calm", "drain", "slow", "surge", "step", "waves", "hover", "sites-down", "sites-down-crossing",
     "flapping", "blinking", "square-wave", "opposing", "pinned",
+    "median", "shallow", "hover-recover", "jump", "jump-one",
     "many-rules", "many-calm", "failover", "failover-hover", "testbed", "testbed-customers",
     "customers", "customers-calm", "customers-sparse", "customers-bad-day", "customers-sparse-bad-day"
 );

@@ -17,6 +17,12 @@ pub struct Script {
     pub keep_limits: bool,
     /// How far a calm rule's limit lies beyond its worst value, relatively.
     pub gap: f64,
+    /// Put a calm rule's limit at its median value instead.
+    pub limit_at_median: bool,
+    /// Give each rule a `recover_at` this far from its limit, relatively.
+    pub recovery_gap: Option<f64>,
+    /// This often, one region hands all its traffic to the next, for half of that time.
+    pub region_fails_every: Option<Ticks>,
     pub sites: usize,
     pub regions: usize,
     pub rate: f64,
@@ -41,6 +47,9 @@ impl Default for Script {
             rules: "entropy".into(),
             keep_limits: false,
             gap: 0.05,
+            limit_at_median: false,
+            recovery_gap: None,
+            region_fails_every: None,
             sites: 800,
             regions: 8,
             rate: 150_000.0,

@@ -60,7 +60,23 @@ pub fn profiles(script: &Script, timeline: Timeline, seed: u64) -> Vec<Profile> 
             sites[takers[rng.random_range(0..takers.len())]].moves.push((when, moved));
         }
     }
+    if let Some(every) = script.region_fails_every {
+        for start in (every.0 / 2..timeline.ticks()).step_by(every.0 as usize) {
+            fail_region(&mut sites, rng.random_range(0..script.regions), start..start + every.0 / 2);
+        }
+    }
     sites
+}
+
+/// Each of a region's sites hands all its traffic to the site after it, which is in the next region.
+fn fail_region(sites: &mut [Profile], region: usize, when: Range<u64>) {
+    for from in 0..sites.len() {
+        if sites[from].region == region {
+            let (moved, to) = (sites[from].size, (from + 1) % sites.len());
+            sites[from].moves.push((when.clone(), -moved));
+            sites[to].moves.push((when.clone(), moved));
+        }
+    }
 }
 
 /// Log-normal sizes with a mean of 1, spread so that the largest is `busiest`, or as near as a small

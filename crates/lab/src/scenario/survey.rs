@@ -69,6 +69,9 @@ impl<'a> Survey<'a> {
         for (index, (rule, table)) in self.rules.rules().iter().zip(tables).enumerate() {
             let limit = self.limits[index].map_or_else(|| self.place_limit(stage, index), Ok)?;
             table[if toward_limit(rule) > 0.0 { "above" } else { "below" }] = limit.into();
+            if let (Some(gap), Some(table)) = (stage.script.recovery_gap, table.as_table_mut()) {
+                table.insert("recover_at".into(), (limit - toward_limit(rule) * gap * limit.abs()).into());
+            }
         }
         Ok(())
     }
@@ -81,7 +84,7 @@ impl<'a> Survey<'a> {
             toward_limit(rule) * value(rule, &window)
         });
         let story = values.skip((stage.timeline.fill_ticks / STEP_TICKS).saturating_sub(1) as usize);
-        let story: Vec<f64> = story.filter(|value| value.is_finite()).collect();
+        let mut story: Vec<f64> = story.filter(|value| value.is_finite()).collect();
         let first = *story.first().with_context(|| format!("`{}` never has a value", rule.name))?;
         let worst = story.iter().copied().fold(first, f64::max);
 
@@ -89,6 +92,10 @@ impl<'a> Survey<'a> {
         if pushes.any(|(push, aim)| aim.rule == index && push.kind != PushKind::Swing) {
             ensure!(worst > first, "bad traffic does not move `{}` toward its limit", rule.name);
             return Ok(toward_limit(rule) * (first + CROSSING_AT * (worst - first)));
+        }
+        if stage.script.limit_at_median {
+            story.sort_by(f64::total_cmp);
+            return Ok(toward_limit(rule) * story[story.len() / 2]);
         }
         Ok(toward_limit(rule) * (worst + stage.script.gap * worst.abs().max(0.1)))
     }

@@ -147,9 +147,9 @@ impl Suite {
 
     fn story(&self, &Job { ref case, seed, .. }: &Job) -> Result<Story> {
         let (sites, lease) = (case.sites.or(self.sites), Some(Duration::from_secs(case.lease_s)));
-        let settings = RuleSettings { wait: case.for_s.map(Duration::from_secs), ..RuleSettings::default() };
-        let options =
-            scenario::Options { seed, sites, lease, duration: self.duration, settings, ..Default::default() };
+        let (wait, window) = (case.for_s.map(Duration::from_secs), case.window_s.map(Duration::from_secs));
+        let settings = RuleSettings { wait, window, ..RuleSettings::default() };
+        let options = scenario::Options { seed, sites, lease, settings, duration: self.duration, ..Default::default() };
         Ok(Story::new(Scenario::load(&case.scenario)?.plan(&options)?))
     }
 

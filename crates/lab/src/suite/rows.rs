@@ -9,7 +9,7 @@ use safezone_backtest::{Protocol, Report};
 
 const CALM: &[&str] = &["calm", "drain"];
 const CROSSING: &[&str] = &["slow", "surge"];
-const STORMS: &[&str] = &["hover", "square-wave", "opposing", "pinned", "step"];
+const STORMS: &[&str] = &["hover", "square-wave", "opposing", "pinned", "step", "waves", "median", "shallow"];
 const USUAL_LEASE_S: u64 = 10;
 const LARGE_FLEET_SITES: usize = 10_000;
 
@@ -22,12 +22,16 @@ pub(super) struct Case {
     pub scenario: String,
     /// Replaces the `for` of every rule.
     pub for_s: Option<u64>,
+    /// Replaces the window.
+    pub window_s: Option<u64>,
 }
 
 impl Case {
     /// The scenario, and what is changed in it.
     pub fn name(&self) -> String {
-        self.for_s.map_or_else(|| self.scenario.clone(), |for_s| format!("{}, for {for_s} s", self.scenario))
+        let wait = self.for_s.map(|for_s| format!(", for {for_s} s")).unwrap_or_default();
+        let window = self.window_s.map(|window_s| format!(", window {window_s} s")).unwrap_or_default();
+        format!("{}{wait}{window}", self.scenario)
     }
 }
 
@@ -61,12 +65,8 @@ pub(super) struct Row {
 impl Row {
     /// A row over scenarios as they are written.
     fn of(name: &str, scenarios: &[&str], targets: &[Target]) -> Self {
-        let case = |scenario: &&str| Case {
-            sites: None,
-            lease_s: USUAL_LEASE_S,
-            scenario: scenario.to_string(),
-            for_s: None,
-        };
+        let case =
+            |scenario: &&str| Case { sites: None, lease_s: USUAL_LEASE_S, for_s: None, window_s: None, scenario: scenario.to_string() };
         Self { name: name.into(), cases: scenarios.iter().map(case).collect(), targets: targets.into() }
     }
 
@@ -90,29 +90,39 @@ impl Row {
 pub(super) fn all() -> Vec<Row> {
     use Target::*;
     let any_fleet = [
-        Row::of_both("calm", CALM, &[Messages(0.16)]),
-        Row::of_both("long-lease", CALM, &[Messages(0.06)]).with(|case| case.lease_s = 30),
-        Row::of_both("crossing", CROSSING, &[Messages(0.22), Below(Protocol::Classic), Below(Protocol::Fgm)]),
-        Row::of_both("any-trace", &[CALM, CROSSING, STORMS].concat(), &[Messages(0.73), Worst10s(2.0)]),
+        Row::of_both("calm", CALM, &[Messages(0.119)]),
+        Row::of_both("long-lease", CALM, &[Messages(0.042)]).with(|case| case.lease_s = 30),
+        Row::of_both("crossing", CROSSING, &[Messages(0.139), Below(Protocol::Classic), Below(Protocol::Fgm)]),
+        Row::of_both("any-trace", &[CALM, CROSSING, STORMS].concat(), &[Messages(0.69), Worst10s(2.0), TimesPushBytes(1.05)]),
     ];
     let ordinary_crossings = [CROSSING, &["step", "waves"]].concat();
+    let with_for = |case: &mut Case| case.for_s = Some(60);
     let usual_fleet = [
-        Row::of_both("sites-down", &["sites-down"], &[Messages(0.17)]),
+        Row::of_both("waves", &["waves"], &[Messages(0.30)]),
+        Row::of_both("median", &["median"], &[Messages(0.38)]),
+        Row::of_both("shallow", &["shallow"], &[Messages(0.30)]),
+        Row::of_both("for", &[CALM, CROSSING, STORMS].concat(), &[Messages(0.15)]).with(with_for),
+        Row::of_both("recover-at", &["hover-recover"], &[Messages(0.16)]),
+        Row::of("many-rules-for", &["many-rules"], &[Messages(0.16), Bytes(60.0)]).with(with_for),
+        Row::of("window-5m", &["many-calm"], &[Messages(0.13)]).with(|case| case.window_s = Some(300)),
+        Row::of("window-1m", &["many-calm"], &[Messages(0.22)]).with(|case| case.window_s = Some(60)),
+        Row::of_both("jump", &["jump", "jump-one"], &[MedianDelayMs { limit: 350, least_alerts: 200 }]),
+        Row::of_both("sites-down", &["sites-down"], &[Messages(0.118)]),
         Row::of_both("partial-finding", &["sites-down-crossing"], &[AlertWithinMs(3_000), Worst10s(2.0)]),
-        Row::of_both("flapping", &["flapping", "blinking"], &[Messages(0.20)]),
-        Row::of("many-rules", &["many-rules"], &[Messages(0.75), Worst10s(2.0), Bytes(250.0)]),
-        Row::of("built-ins", &["calm-builtins", "drain-builtins"], &[Messages(0.16)]),
+        Row::of_both("flapping", &["flapping", "blinking"], &[Messages(0.124)]),
+        Row::of("many-rules", &["many-rules"], &[Messages(0.69), Worst10s(2.0), Bytes(187.0)]),
+        Row::of("built-ins", &["calm-builtins", "drain-builtins"], &[Messages(0.12)]),
         Row::of_pair(
             "expression",
             &[CALM, CROSSING].concat(),
             ["expression", "correlation"],
             &[TimesBuiltIn(1.5)],
         ),
-        Row::of("many-calm", &["many-calm"], &[Messages(0.17), Bytes(50.0)]),
+        Row::of("many-calm", &["many-calm"], &[Messages(0.131), Bytes(46.5)]),
         Row::of_both(
             "delay",
             &ordinary_crossings,
-            &[MedianDelayMs { limit: 500, least_alerts: 200 }, Messages(0.73), Worst10s(2.0)],
+            &[MedianDelayMs { limit: 220, least_alerts: 200 }, Messages(0.69), Worst10s(2.0)],
         ),
     ];
     let bad_days = &["customers-bad-day", "customers-sparse-bad-day"];
