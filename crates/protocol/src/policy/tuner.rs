@@ -181,6 +181,13 @@ impl Tuner {
     }
 
     fn account(&mut self, advice: Advice, monitor: &Monitor, scope: &Scope) -> Advice {
+        if tune!(DEBUG, 0.0) > 0.0 {
+            match &advice {
+                Advice::Poll { tick, sites, .. } => eprintln!("{tick} {} poll {} excess {:.2}", monitor.rule().name, sites.len(), self.excess),
+                Advice::Resync { tick, why, .. } => eprintln!("{tick} {} resync {why:?} excess {:.2} waste {:.2}", monitor.rule().name, self.excess, self.waste),
+                Advice::Push { tick, why } => eprintln!("{tick} {} push {why:?} excess {:.2}", monitor.rule().name, self.excess),
+            }
+        }
         match &advice {
             Advice::Poll { sites, .. } => {
                 let cost = 2.0 * sites.len() as f64 / scope.present.len().max(1) as f64;
@@ -353,9 +360,9 @@ impl Tuner {
             || monitor.pending().values().any(|cut| cut.is_waiting() && cut.expects_all(&scope.present));
         let goal = Goal::new(rule, false, Side::Safe);
         // One tick after the crossing, so that a forecast that is slightly early does not waste the cut.
-        let has_crossed = |tick: &Tick| {
-            estimate.slack(rule, goal, *tick - tune!(LAG, 1.0) as u64).is_some_and(|slack| slack < 0.0)
-        };
+        let is_seen_across = estimate.seen.is_some_and(|value| rule.condition.limit.is_across(value));
+        let lag = if is_seen_across { 0 } else { tune!(LAG, 1.0) as u64 };
+        let has_crossed = |tick: &Tick| estimate.slack(rule, goal, *tick - lag).is_some_and(|slack| slack < 0.0);
         let ticks = ((now.tick() - 1).0..=Cadence::horizon(now).0).map(Tick).filter(|tick| *tick > cut.tick);
         let tick = ticks.filter(|_| is_urgent).find(has_crossed)?;
         let is_repeat = tick.since(self.extra_cuts[0]) < tune!(REPEAT, 300.0) as u64;

@@ -88,10 +88,10 @@ impl Constraint {
 
     /// Between judged ticks: if a margin has fallen far through its floor, states new floors and gives true.
     pub fn check_for_alarm(&mut self, context: Context<'_>, sealed: &SealedTick) -> bool {
-        let Some(depth) = self.shaper.alarm_depth().filter(|_| sealed.tick > self.checked) else {
+        let Some((watched, depth)) = self.shaper.alarm().filter(|_| sealed.tick > self.checked) else {
             return false;
         };
-        let fell = self.rooms(context, sealed).any(|(_, room)| room < -depth);
+        let fell = self.rooms(context, sealed).any(|(goal, room)| goal == watched && room < -depth);
         if fell {
             self.restate(context, sealed, Cause::Alarm);
         }

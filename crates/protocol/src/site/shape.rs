@@ -50,13 +50,13 @@ impl Outlook {
 pub(super) struct Shaper {
     outlooks: Vec<Outlook>,
     is_flat: bool,
-    alarm_depth: Option<f64>,
+    alarm: Option<(Goal, f64)>,
 }
 
 impl Shaper {
     pub fn new(local: &Local) -> Self {
         let outlooks = local.reference.aims.iter().map(|aim| Outlook::new(local, *aim)).collect();
-        Self { outlooks, is_flat: false, alarm_depth: None }
+        Self { outlooks, is_flat: false, alarm: None }
     }
 
     /// The leader has said which goal matters now, and how much slack there is.
@@ -90,7 +90,7 @@ impl Shaper {
             trend: 0.0,
             broke: cause != Cause::Routine,
         };
-        (self.is_flat, self.alarm_depth) = (true, None);
+        (self.is_flat, self.alarm) = (true, None);
         for outlook in &self.outlooks {
             let Some(forecast) = Forecast::of(local, outlook.goal, context, sealed, cause == Cause::Alarm)
             else {
@@ -112,21 +112,17 @@ impl Shaper {
                     if outlook.goal.side == Side::Across { forecast.trend } else { -forecast.trend };
                 promise.trend = toward_firing as f32;
             }
-            let is_quiet = forecast.error * horizon * tune!(QUIET, 2.0) < slack;
-            if outlook.goal.side == Side::Safe
-                && self.outlooks.len() == 1
-                && is_quiet
-                && !context.cadence.is_slow
-            {
-                self.alarm_depth = Some(tune!(ALARM, 0.2) * slack);
+            if outlook.goal.side == Side::Safe && !context.cadence.is_slow {
+                let noise = tune!(QUIET, 2.0) * forecast.error * horizon;
+                self.alarm = Some((outlook.goal, noise.max(tune!(ALARM, 0.2) * slack)));
             }
         }
         promise
     }
 
-    /// How far through its floor a margin must fall for the site to speak between beats. None near the limit.
-    pub fn alarm_depth(&self) -> Option<f64> {
-        self.alarm_depth
+    /// The margin whose sudden fall is worth an alarm, and how far through its floor it must fall for that.
+    pub fn alarm(&self) -> Option<(Goal, f64)> {
+        self.alarm
     }
 
     /// Whether floors with this much room left should be stated afresh. `outlives` says whether they would be
