@@ -34,7 +34,7 @@ impl Estimate {
         let newest: Vec<&Sample> =
             scope.present.iter().filter_map(|site| newest_of(monitor, *site)).collect();
         let sums = add_up(rule.condition.dims(), newest.iter().map(|sample| &sample.sums[..]));
-        let seen = rule.condition.judge(&sums).value();
+        let seen = rule.condition.estimate(&sums);
         let mut estimate = Self { sums, seen, from: cut.tick, moved: 0.0, trend: 0.0 };
         if matches!(monitor.method(), Method::Floors(_)) {
             for sample in newest {

@@ -4,6 +4,7 @@
 
 mod budget;
 mod estimate;
+mod funds;
 pub(crate) mod keyed;
 mod shares;
 mod tuner;
@@ -12,11 +13,12 @@ use std::collections::BTreeMap;
 
 pub(crate) use self::budget::Expense;
 use self::budget::MessageBudget;
+use self::funds::Funds;
 pub(crate) use self::tuner::Tuner;
 use crate::advice::{Advice, Why};
 use crate::monitor::{Method, Monitor, Scope};
 use crate::timing::Schedule;
-use crate::{Now, Tick};
+use crate::Now;
 
 macro_rules! tune {
     ($name:ident, $default:expr) => {{
@@ -51,42 +53,6 @@ pub(crate) struct Policy {
     sites: usize,
 }
 
-/// The budget, less what has been asked for and not yet paid.
-pub(super) struct Funds<'a> {
-    budget: &'a MessageBudget,
-    sites: f64,
-    /// The part of the fleet that gets an order in this step.
-    ordered: f64,
-    /// The part of the fleet that owes an answer, at each tick. All rules share an answer.
-    answers: BTreeMap<Tick, f64>,
-}
-
-impl Funds<'_> {
-    /// Whether this many sites can be ordered to answer at a tick.
-    pub fn affords(&self, tick: Tick, sites: usize, expense: Expense) -> bool {
-        let part = sites as f64 / self.sites;
-        let owed = self.answers.get(&tick).copied().unwrap_or(0.0);
-        let cost = (self.ordered + part).min(1.0) + self.answers.values().sum::<f64>() + part.min(1.0 - owed);
-        self.budget.affords(cost, expense)
-    }
-
-    /// Whether every site gets an order in this step anyway.
-    pub fn orders_all(&self) -> bool {
-        self.ordered > 0.95
-    }
-
-    fn await_answers(&mut self, tick: Tick, sites: usize) {
-        let owed = self.answers.entry(tick).or_default();
-        *owed = (*owed + sites as f64 / self.sites).min(1.0);
-    }
-
-    fn commit(&mut self, advice: &Advice, scope: &Scope) {
-        let sites = if let Advice::Poll { sites, .. } = advice { sites.len() } else { scope.present.len() };
-        self.ordered = (self.ordered + sites as f64 / self.sites).min(1.0);
-        self.await_answers(advice.tick(), sites);
-    }
-}
-
 impl Policy {
     pub fn new(now: Now) -> Self {
         Self { budget: MessageBudget::full(now), sites: 0 }
@@ -114,11 +80,7 @@ impl Policy {
         subjects: &mut [Subject<'_>],
     ) -> Vec<Option<Advice>> {
         self.budget.refill(now, schedule);
-        let sites = self.sites.max(1) as f64;
-        let mut funds = Funds { budget: &self.budget, sites, ordered: 0.0, answers: BTreeMap::new() };
-        for (tick, cut) in subjects.iter().flat_map(|subject| subject.monitor.pending()) {
-            funds.await_answers(*tick, cut.awaited().len());
-        }
+        let mut funds = Funds::new(&self.budget, self.sites, subjects.iter().map(|subject| subject.monitor));
         subjects.iter_mut().for_each(|subject| subject.tuner.observe(now, subject.monitor, subject.scope));
 
         // Releasing a rule saves messages only if no other keeps the same sites pushing. Otherwise it saves bytes.
@@ -149,10 +111,10 @@ impl Policy {
 
     /// Turns to pushing before the budget is spent, since that costs 1 a beat whatever the data do.
     fn stop_storm(&self, now: Now, subjects: &[Subject<'_>], funds: &Funds<'_>, all: &mut [Option<Advice>]) {
-        if self.budget.affords(0.0, Expense::Floors) && funds.affords(now.tick(), 0, Expense::Pushing) {
+        if self.budget.affords(0.0, Expense::Floors) && funds.affords(now.tick(), &[], Expense::Pushing) {
             return;
         }
-        let is_last_resort = funds.ordered > 0.0 && !funds.affords(now.tick(), 0, Expense::Pushing);
+        let is_last_resort = funds.orders_any() && !funds.affords(now.tick(), &[], Expense::Pushing);
         // Broken floors cost two messages each, and a site that pushes any one rule reports them for nothing.
         let mut worst: BTreeMap<usize, (f64, usize)> = BTreeMap::new();
         for (index, subject) in subjects.iter().enumerate().filter(|(_, it)| !it.monitor.cadence().is_slow) {

@@ -173,7 +173,7 @@ impl Tuner {
     ) -> Option<Advice> {
         let tick = monitor.cadence().coming(now);
         let is_free =
-            funds.orders_all() && funds.answers.contains_key(&tick) && monitor.covered_through() < Some(tick);
+            funds.asks_all(tick, &scope.present) && monitor.covered_through() < Some(tick);
         let is_wanted =
             matches!(monitor.method(), Method::Push) && self.is_ready_for_floors() && !self.always_pushes;
         let advice = (is_free && is_wanted).then(|| self.resync(monitor, scope, tick, Why::MoreRoom))??;
@@ -183,7 +183,7 @@ impl Tuner {
     fn account(&mut self, advice: Advice, monitor: &Monitor, scope: &Scope) -> Advice {
         if tune!(DEBUG, 0.0) > 0.0 {
             match &advice {
-                Advice::Poll { tick, sites, .. } => eprintln!("{tick} {} poll {} excess {:.2}", monitor.rule().name, sites.len(), self.excess),
+                Advice::Poll { tick, sites, .. } => eprintln!("{tick} {} poll {} excess {:.2} waste {:.2}", monitor.rule().name, sites.len(), self.excess, self.waste),
                 Advice::Resync { tick, why, .. } => eprintln!("{tick} {} resync {why:?} excess {:.2} waste {:.2}", monitor.rule().name, self.excess, self.waste),
                 Advice::Push { tick, why } => eprintln!("{tick} {} push {why:?} excess {:.2}", monitor.rule().name, self.excess),
             }
@@ -224,7 +224,7 @@ impl Tuner {
                 let wanted = is_first
                     && self.is_ready_for_floors()
                     && (saves_messages || self.waste_of_bytes(monitor));
-                (wanted && funds.affords(tick, scope.present.len(), expense))
+                (wanted && funds.affords(tick, &scope.present, expense))
                     .then(|| self.resync(monitor, scope, tick, Why::MoreRoom))?
             }
             Method::Floors(_) if is_covered || is_cut || self.stage.1 == Stage::Cut => None,
@@ -275,13 +275,15 @@ impl Tuner {
             return self.make_room(facts, proof, goal, tick, slack);
         }
         let sites = doubt.sites_to_poll(if has_ended { tune!(AGAIN, 0.6) } else { tune!(POLL, 0.6) });
+        if tune!(DEBUG, 0.0) > 1.0 { eprintln!("   slack {slack:.5} margin {:.5} widths {:.5} ended {has_ended}", doubt.margin, doubt.widths.iter().map(|w| w.0).sum::<f64>()); }
         let part = sites.len() as f64 / scope.present.len() as f64;
         let is_few =
-            !sites.is_empty() && part <= tune!(MOST, 0.7) && doubt.margin > tune!(STALE, 0.5) * slack;
+            !sites.is_empty() && part <= tune!(MOST, 0.7) && doubt.margin > tune!(STALE, 0.5) * slack
+            && (self.waste < tune!(RENEW, 1000.0) || doubt.margin > tune!(FRESH, 0.9) * slack);
         let has_time = !has_ended || schedule.spare_ms() >= MAX_ROUND_TRIP_MS || monitor.cadence().is_slow;
         let is_cheap =
-            self.excess + 2.0 * part <= tune!(EXCESS, 4.0) && (!facts.is_pushing_anyway || part < 0.05);
-        if !is_few || !has_time || !is_cheap || !funds.affords(tick, sites.len(), Expense::Poll) {
+            self.excess + 2.0 * part <= tune!(EXCESS, 4.0) && (!facts.is_pushing_anyway || part < tune!(ALONGSIDE, 0.05));
+        if !is_few || !has_time || !is_cheap || !funds.affords(tick, &sites, Expense::Poll) {
             return Some(self.resync_or_push(facts, tick, Why::Doubt));
         }
         self.stage.1 = if has_ended { Stage::PolledAgain } else { Stage::Planned };
@@ -300,7 +302,7 @@ impl Tuner {
         let told = proof.reference().aims.iter().find(|aim| aim.goal == goal)?.slack;
         let is_tight = aim(goal, slack).slack > 3.0 * told || proof.reference().aims.len() > 1;
         let is_worth_it = is_tight && self.waste > tune!(WIDEN, 3.0);
-        (is_worth_it && facts.funds.affords(tick, facts.scope.present.len(), Expense::Optional))
+        (is_worth_it && facts.funds.affords(tick, &facts.scope.present, Expense::Optional))
             .then(|| self.resync(facts.monitor, facts.scope, tick, Why::MoreRoom))?
     }
 
@@ -309,7 +311,7 @@ impl Tuner {
         let is_slow_or_pushing = facts.monitor.cadence().is_slow || facts.is_pushing_anyway;
         if self.excess + 2.0 > tune!(EXCESS, 4.0) || (is_slow_or_pushing && why != Why::Start) {
             Advice::Push { tick, why: Why::NearTheLimit }
-        } else if !facts.funds.affords(tick, facts.scope.present.len(), Expense::Poll) {
+        } else if !facts.funds.affords(tick, &facts.scope.present, Expense::Poll) {
             Advice::Push { tick, why: Why::BudgetSpent }
         } else {
             self.resync(facts.monitor, facts.scope, tick, why)
@@ -377,7 +379,7 @@ impl Tuner {
             || is_noise
             || is_near_beat
             || is_asked()
-            || !funds.affords(tick, scope.present.len(), Expense::Optional)
+            || !funds.affords(tick, &scope.present, Expense::Optional)
         {
             return None;
         }

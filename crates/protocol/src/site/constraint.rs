@@ -44,6 +44,12 @@ impl Local {
         let zone = self.reference.zone_of(rule, goal);
         zone.map_or(f64::NEG_INFINITY, |zone| zone.margin(self.share.fraction(), drift))
     }
+
+    /// How far a drift moves the whole fleet's margin. A small share feels the zone's curvature far more than that.
+    pub fn effect(&self, rule: &Rule, goal: Goal, drift: &[i128]) -> f64 {
+        let zone = self.reference.zone_of(rule, goal);
+        zone.map_or(0.0, |zone| zone.margin(1.0, drift) - zone.margin(1.0, &vec![0; drift.len()]))
+    }
 }
 
 #[derive(Clone, Debug)]

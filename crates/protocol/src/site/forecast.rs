@@ -16,7 +16,7 @@ pub(super) struct Forecast {
     /// How the margin will move up to the next heartbeat, if the sums go on as they just did.
     /// This is a chord, and φ is concave, so the margin would stay above it all the way.
     pub slope: f64,
-    /// How it is moving now.
+    /// How the site is moving the whole fleet's margin now.
     pub trend: f64,
     /// How wrong such a forecast has usually been.
     pub error: f64,
@@ -46,7 +46,7 @@ impl Forecast {
         let (slope, trend) = step(sealed, ticks).map_or((0.0, 0.0), |last| {
             let times = i128::from(heartbeat_ticks / ticks);
             let ahead: Vec<i128> = last.iter().map(|sum| sum.saturating_mul(times)).collect();
-            (slope_over(heartbeat_ticks, &ahead), slope_over(ticks, &last))
+            (slope_over(heartbeat_ticks, &ahead), local.effect(context.rule, goal, &last) / ticks as f64)
         });
         // Each step is tried from the base. The way back along them all may well lead out of the zone.
         let newest = context.schedule.beat_at(sealed.tick);

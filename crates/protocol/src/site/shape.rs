@@ -41,7 +41,7 @@ impl Outlook {
     /// The site's part of the slack. Over the fleet these add up to about the real slack, so floors follow it
     /// without anybody being told.
     fn slack(&self) -> f64 {
-        (self.told + self.moved).max(tune!(LEAST, 0.5) * self.told).max(0.0)
+        (self.told + tune!(OWN, 1.0) * self.moved).min(tune!(CAP, 1e9) * self.told.abs()).max(tune!(LEAST, 0.5) * self.told).max(0.0)
     }
 }
 

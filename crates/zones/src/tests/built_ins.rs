@@ -4,8 +4,8 @@ use proptest::prelude::*;
 use proptest::test_runner::{TestCaseResult, TestRunner};
 
 use super::records::{Record, built_ins, sums, textbook_value, window_pair};
-use super::{Fleet, condition, correlation_as_expression, difference, fleet, limit_between};
-use crate::{Condition, Finding, Limit, Statistic, Zone};
+use super::{Fleet, condition, correlation_as_expression, difference, fleet, limit_between, limit_just_beyond};
+use crate::{Condition, Finding, Limit, Side, Statistic, Zone};
 
 #[derive(Debug)]
 struct Case {
@@ -78,6 +78,25 @@ fn margins_never_add_up_to_more_than_zero_across_the_limit() {
         if let Some(zone) = limit.and_then(|limit| condition(statistic, limit).zone(&reference)) {
             prop_assert!(zone.margin(1.0, &difference(&point, &reference)) <= 0.0);
             prop_assert!(case.fleet.total_margin(&zone, &reference, &point) <= 0.0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_zone_for_the_other_side_rejects_a_value_that_has_not_quite_crossed() {
+    for_every_built_in(|statistic, case| {
+        let values = textbook_value(statistic, &case.before).zip(textbook_value(statistic, &case.after));
+        let Some((from, to)) = values else { return Ok(()) };
+        let (reference, point) = (sums(statistic, &case.before), sums(statistic, &case.after));
+        let (limit, side) = limit_just_beyond(from, to, textbook_error(to), case.fires_above);
+        if let Some(zone) = condition(statistic, limit).zone_for(&reference, side) {
+            prop_assert!(zone.margin(1.0, &difference(&point, &reference)) <= 0.0);
+            prop_assert!(case.fleet.total_margin(&zone, &reference, &point) <= 0.0);
+        }
+        let far_off = condition(statistic, Limit::Above(from + case.offset * (from.abs() + 0.1)));
+        for zone in [Side::Safe, Side::Across].into_iter().filter_map(|side| far_off.zone_for(&reference, side)) {
+            case.fleet.check_shape(&zone, &reference, &point)?;
         }
         Ok(())
     });

@@ -6,7 +6,7 @@ use proptest::sample::select;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{TestCaseResult, TestRunner};
 
-use super::{Fleet, condition, difference, fleet, limit_between};
+use super::{Fleet, condition, difference, fleet, limit_between, limit_just_beyond};
 use crate::smooth::{Bound, curvature};
 use crate::{Binary, Expr, Finding, Limit, Statistic, Unary, derive};
 
@@ -109,6 +109,12 @@ impl Case {
         let Some((from, from_error)) = self.value(&self.reference) else { return Ok(0) };
         let mut zones = 0;
         for (index, point) in self.points.iter().enumerate() {
+            if let Some((to, error)) = self.value(point) {
+                let (limit, side) = limit_just_beyond(from, to, error + from_error, index % 2 == 0);
+                let other = derive::zone_for(&condition(&self.statistic(), limit), &self.reference, side, bound);
+                let margin = other.map_or(0.0, |zone| zone.margin(1.0, &difference(point, &self.reference)));
+                prop_assert!(margin <= 0.0, "{point:?} has not crossed {limit:?}");
+            }
             let limit = match self.value(point) {
                 Some((to, error)) => limit_between(from, to, error + from_error, index % 2 == 0),
                 // No limit, however far off, may let an undefined point in.

@@ -14,7 +14,7 @@ mod totals;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::{Condition, Expr, Limit, Statistic, Zone};
+use crate::{Condition, Expr, Limit, Side, Statistic, Zone};
 
 fn condition(statistic: &Statistic, limit: Limit) -> Condition {
     Condition { statistic: statistic.clone(), limit, min_records: 1 }
@@ -92,6 +92,13 @@ fn limit_between(from: f64, to: f64, error: f64, fires_above: bool) -> Option<Li
     } else {
         Limit::Below(threshold)
     })
+}
+
+/// A limit that a move from `from` to `to` just fails to reach, and the side that lies beyond it.
+fn limit_just_beyond(from: f64, to: f64, error: f64, fires_above: bool) -> (Limit, Side) {
+    let threshold = if to > from { to + error } else { to - error };
+    let limit = if fires_above { Limit::Above(threshold) } else { Limit::Below(threshold) };
+    (limit, if (to > from) == fires_above { Side::Across } else { Side::Safe })
 }
 
 /// Correlation as an operator would write it, over the built-in's own sums.

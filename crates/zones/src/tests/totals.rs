@@ -6,7 +6,7 @@ use proptest::sample::select;
 use super::{difference, fleet};
 use crate::Binary::{Add, Div, Max, Min, Mul, Sub};
 use crate::Expr::{Constant, Total};
-use crate::{Condition, Finding, Limit, Statistic, Unary, Undefined};
+use crate::{Condition, Finding, Limit, Side, Statistic, Unary, Undefined};
 
 pub const DIMS: usize = 4;
 
@@ -76,6 +76,10 @@ proptest! {
         for limit in [Limit::Above(value), Limit::Above(value.next_down()), Limit::Below(value), Limit::Below(value.next_up())] {
             let condition = Condition { min_records, ..condition(&statistic, limit) };
             let changed = side(condition.judge(&reference)) != side(condition.judge(&point));
+            for wrong in [Side::Safe, Side::Across].into_iter().filter(|it| condition.judge(&point).side() != Some(*it)) {
+                let margin = condition.zone_for(&reference, wrong).map(|zone| fleet.total_margin(&zone, &reference, &point));
+                prop_assert!(margin <= Some(0.0), "{limit:?}, {wrong:?}");
+            }
             if let Some(zone) = condition.zone(&reference).filter(|_| changed) {
                 prop_assert!(zone.margin(1.0, &difference(&point, &reference)) <= 0.0, "{limit:?}");
                 prop_assert!(fleet.total_margin(&zone, &reference, &point) <= 0.0, "{limit:?}");
