@@ -6,6 +6,12 @@ use super::tune;
 use crate::timing::Schedule;
 use crate::{Now, TICK_MS};
 
+/// A grant brings the average's bucket up to this, which is enough to stop pushing…
+const GRANT: f64 = 7.0;
+
+/// …and is made at most this often.
+const GRANT_EVERY_MS: u64 = 600_000;
+
 /// Something to spend on. Each must leave enough for the steps back to pushing, at 2 a step.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Expense {
@@ -39,13 +45,15 @@ pub(super) struct MessageBudget {
     /// Bounds the average. Pushing costs 1 a beat, so even a fleet that pushes saves a little.
     average: TokenBucket,
     filled_ms: u64,
+    /// When the next grant may be made.
+    grant_due_ms: u64,
 }
 
 impl MessageBudget {
     pub fn full(now: Now) -> Self {
         let burst = TokenBucket::full(tune!(BURST, 10.5), 1.35);
-        let average = TokenBucket::full(tune!(DEPTH, 18.0), tune!(INCOME, 1.012));
-        Self { burst, average, filled_ms: now.steady_ms }
+        let average = TokenBucket::full(tune!(DEPTH, 17.0), tune!(INCOME, 1.012));
+        Self { burst, average, filled_ms: now.steady_ms, grant_due_ms: 0 }
     }
 
     pub fn refill(&mut self, now: Now, schedule: Schedule) {
@@ -53,6 +61,14 @@ impl MessageBudget {
         let beats = elapsed_ms as f64 / (schedule.beat_ticks * TICK_MS) as f64;
         for bucket in [&mut self.burst, &mut self.average] {
             bucket.balance = (bucket.balance + beats * bucket.income_per_beat).min(bucket.depth);
+        }
+    }
+
+    /// The fleet is pushing though its values have long been calm. Pushing saves so little that an empty bucket
+    /// would take ten minutes to pay for the order that ends it, so now and then it is given enough.
+    pub fn grant(&mut self, now: Now) {
+        if self.average.balance < GRANT && now.steady_ms >= self.grant_due_ms {
+            (self.average.balance, self.grant_due_ms) = (GRANT, now.steady_ms + GRANT_EVERY_MS);
         }
     }
 

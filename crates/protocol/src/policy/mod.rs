@@ -80,7 +80,6 @@ impl Policy {
         subjects: &mut [Subject<'_>],
     ) -> Vec<Option<Advice>> {
         self.budget.refill(now, schedule);
-        let mut funds = Funds::new(&self.budget, self.sites, subjects.iter().map(|subject| subject.monitor));
         subjects.iter_mut().for_each(|subject| subject.tuner.observe(now, subject.monitor, subject.scope));
 
         // Releasing a rule saves messages only if no other keeps the same sites pushing. Otherwise it saves bytes.
@@ -88,6 +87,11 @@ impl Policy {
         for subject in subjects.iter().filter(|subject| subject.pushes_every_beat()) {
             *pushing.entry(subject.scope.id).or_default() |= !subject.tuner.is_ready_for_floors();
         }
+        let mut pushed = subjects.iter().filter(|subject| subject.pushes_every_beat()).peekable();
+        if pushed.peek().is_some() && pushed.all(|subject| subject.tuner.has_long_been_calm()) {
+            self.budget.grant(now);
+        }
+        let mut funds = Funds::new(&self.budget, self.sites, subjects.iter().map(|subject| subject.monitor));
         let mut all: Vec<Option<Advice>> = Vec::with_capacity(subjects.len());
         for subject in subjects.iter_mut() {
             let is_pushing_anyway = pushing.get(&subject.scope.id) == Some(&true);

@@ -20,6 +20,9 @@ const REPORTS_MS: u64 = MAX_ROUND_TRIP_MS / 2 + 20;
 /// A slow rule with no more sums than this is always pushed. They cost less than the heartbeat's own packet.
 const FEW_SUMS: usize = 64;
 
+/// A rule that is pushed has long been calm once floors would have saved this many messages for each site.
+const LONG_CALM: f64 = 8.0;
+
 /// How far the policy has got with one judged tick.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
@@ -101,6 +104,10 @@ impl Tuner {
         self.savings >= tune!(RELEASE, 1.0)
     }
 
+    pub(super) fn has_long_been_calm(&self) -> bool {
+        self.savings >= LONG_CALM
+    }
+
     /// Takes note of the latest cut, and renews the estimate.
     pub(super) fn observe(&mut self, _: Now, monitor: &Monitor, scope: &Scope) {
         let Some(cut) = monitor.cut() else { return };
@@ -142,10 +149,8 @@ impl Tuner {
             .and_then(|it| it.slack(rule, goal, cut.tick + tune!(AHEAD, 3.0) as u64 * interval));
         let room = at_cut.min(ahead.unwrap_or(at_cut)).max(0.0) / noise.max(f64::MIN_POSITIVE);
         let saved = (1.0 - tune!(EVEN, 2.0) / room).max(-1.0);
-        self.savings = (self.savings + saved)
-            .clamp(-tune!(GRUDGE, 1.0), tune!(RELEASE, 1.0) + 0.5)
-            .min(if saved < 0.0 { 0.0 } else { 99.0 });
-        self.savings = if self.savings.is_nan() { 0.0 } else { self.savings };
+        // One beat at which floors would not have paid cancels the savings before it.
+        self.savings = if saved > 0.0 { self.savings + saved } else { (self.savings.min(0.0) + saved).max(-tune!(GRUDGE, 1.0)) };
     }
 
     pub(super) fn advise(
