@@ -149,7 +149,8 @@ impl Suite {
         let (sites, lease) = (case.sites.or(self.sites), Some(Duration::from_secs(case.lease_s)));
         let (wait, window) = (case.for_s.map(Duration::from_secs), case.window_s.map(Duration::from_secs));
         let settings = RuleSettings { wait, window, ..RuleSettings::default() };
-        let options = scenario::Options { seed, sites, lease, settings, duration: self.duration, ..Default::default() };
+        let options =
+            scenario::Options { seed, sites, lease, settings, duration: self.duration, ..Default::default() };
         Ok(Story::new(Scenario::load(&case.scenario)?.plan(&options)?))
     }
 

@@ -65,8 +65,13 @@ pub(super) struct Row {
 impl Row {
     /// A row over scenarios as they are written.
     fn of(name: &str, scenarios: &[&str], targets: &[Target]) -> Self {
-        let case =
-            |scenario: &&str| Case { sites: None, lease_s: USUAL_LEASE_S, for_s: None, window_s: None, scenario: scenario.to_string() };
+        let case = |scenario: &&str| Case {
+            sites: None,
+            lease_s: USUAL_LEASE_S,
+            for_s: None,
+            window_s: None,
+            scenario: scenario.to_string(),
+        };
         Self { name: name.into(), cases: scenarios.iter().map(case).collect(), targets: targets.into() }
     }
 
@@ -92,8 +97,16 @@ pub(super) fn all() -> Vec<Row> {
     let any_fleet = [
         Row::of_both("calm", CALM, &[Messages(0.119)]),
         Row::of_both("long-lease", CALM, &[Messages(0.042)]).with(|case| case.lease_s = 30),
-        Row::of_both("crossing", CROSSING, &[Messages(0.139), Below(Protocol::Classic), Below(Protocol::Fgm)]),
-        Row::of_both("any-trace", &[CALM, CROSSING, STORMS].concat(), &[Messages(0.69), Worst10s(2.0), TimesPushBytes(1.05)]),
+        Row::of_both(
+            "crossing",
+            CROSSING,
+            &[Messages(0.139), Below(Protocol::Classic), Below(Protocol::Fgm)],
+        ),
+        Row::of_both(
+            "any-trace",
+            &[CALM, CROSSING, STORMS].concat(),
+            &[Messages(0.69), Worst10s(2.0), TimesPushBytes(1.05)],
+        ),
     ];
     let ordinary_crossings = [CROSSING, &["step", "waves"]].concat();
     let with_for = |case: &mut Case| case.for_s = Some(60);

@@ -7,6 +7,9 @@ use crate::message::{Goal, Sample};
 use crate::monitor::{CompletedCut, Method, Monitor, Proof, Scope, add_up, difference};
 use crate::{SiteId, Tick};
 
+/// A site leads a move if it makes up this part of the fleet's trend.
+const LEADING_PART: f64 = 0.2;
+
 /// A site's newest known sums: its base, or its part of the last cut.
 pub(crate) fn newest_of(monitor: &Monitor, site: SiteId) -> Option<&Sample> {
     let base = if let Method::Floors(proof) = monitor.method() { proof.base_of(site) } else { None };
@@ -25,6 +28,8 @@ pub(super) struct Estimate {
     /// How far the trends take the value toward firing by `from`, and with each tick after it.
     moved: f64,
     trend: f64,
+    /// The sites that each make up a good part of the trend toward firing.
+    pub leaders: Vec<SiteId>,
 }
 
 impl Estimate {
@@ -35,13 +40,18 @@ impl Estimate {
             scope.present.iter().filter_map(|site| newest_of(monitor, *site)).collect();
         let sums = add_up(rule.condition.dims(), newest.iter().map(|sample| &sample.sums[..]));
         let seen = rule.condition.estimate(&sums);
-        let mut estimate = Self { sums, seen, from: cut.tick, moved: 0.0, trend: 0.0 };
+        let mut estimate = Self { sums, seen, from: cut.tick, moved: 0.0, trend: 0.0, leaders: Vec::new() };
         if matches!(monitor.method(), Method::Floors(_)) {
             for sample in newest {
                 let trend = trend_of(sample);
                 estimate.moved -= trend * ticks_from(cut.tick, sample.tick);
                 estimate.trend += trend;
             }
+            let leads = |site: &SiteId| {
+                newest_of(monitor, *site)
+                    .is_some_and(|sample| trend_of(sample) > LEADING_PART * estimate.trend.abs())
+            };
+            estimate.leaders = scope.present.iter().copied().filter(leads).collect();
         } else if let Some((earlier, Ok(before), Ok(after))) =
             earlier.map(|it| (it.tick, it.value, cut.value))
         {

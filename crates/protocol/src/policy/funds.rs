@@ -19,7 +19,11 @@ pub(super) struct Funds<'a> {
 }
 
 impl<'a> Funds<'a> {
-    pub fn new<'m>(budget: &'a MessageBudget, sites: usize, monitors: impl Iterator<Item = &'m Monitor>) -> Self {
+    pub fn new<'m>(
+        budget: &'a MessageBudget,
+        sites: usize,
+        monitors: impl Iterator<Item = &'m Monitor>,
+    ) -> Self {
         let mut awaited: BTreeMap<Tick, usize> = BTreeMap::new();
         for (tick, cut) in monitors.flat_map(Monitor::pending) {
             let most = awaited.entry(*tick).or_default();

@@ -15,10 +15,10 @@ pub(crate) use self::budget::Expense;
 use self::budget::MessageBudget;
 use self::funds::Funds;
 pub(crate) use self::tuner::Tuner;
+use crate::Now;
 use crate::advice::{Advice, Why};
 use crate::monitor::{Method, Monitor, Scope};
 use crate::timing::Schedule;
-use crate::Now;
 
 macro_rules! tune {
     ($name:ident, $default:expr) => {{

@@ -148,9 +148,13 @@ impl Tuner {
             .as_ref()
             .and_then(|it| it.slack(rule, goal, cut.tick + tune!(AHEAD, 3.0) as u64 * interval));
         let room = at_cut.min(ahead.unwrap_or(at_cut)).max(0.0) / noise.max(f64::MIN_POSITIVE);
-        let saved = (1.0 - tune!(EVEN, 2.0) / room).max(-1.0);
+        let saved = (1.0 - tune!(EVEN, 1.5) / room).max(-1.0);
         // One beat at which floors would not have paid cancels the savings before it.
-        self.savings = if saved > 0.0 { self.savings + saved } else { (self.savings.min(0.0) + saved).max(-tune!(GRUDGE, 1.0)) };
+        self.savings = if saved > 0.0 {
+            self.savings + saved
+        } else {
+            (self.savings.min(0.0) + saved).max(-tune!(GRUDGE, 1.0))
+        };
     }
 
     pub(super) fn advise(
@@ -164,7 +168,10 @@ impl Tuner {
     ) -> Option<Advice> {
         monitor.cut().filter(|_| !scope.present.is_empty())?;
         let facts = Facts { now, schedule, monitor, scope, funds, is_pushing_anyway };
-        let advice = self.cover(&facts).or_else(|| self.cut_between_beats(&facts))?;
+        let advice = self
+            .cover(&facts)
+            .or_else(|| self.cut_between_beats(&facts))
+            .or_else(|| self.follow_leaders(&facts))?;
         Some(self.account(advice, monitor, scope))
     }
 
@@ -177,8 +184,7 @@ impl Tuner {
         funds: &Funds<'_>,
     ) -> Option<Advice> {
         let tick = monitor.cadence().coming(now);
-        let is_free =
-            funds.asks_all(tick, &scope.present) && monitor.covered_through() < Some(tick);
+        let is_free = funds.asks_all(tick, &scope.present) && monitor.covered_through() < Some(tick);
         let is_wanted =
             matches!(monitor.method(), Method::Push) && self.is_ready_for_floors() && !self.always_pushes;
         let advice = (is_free && is_wanted).then(|| self.resync(monitor, scope, tick, Why::MoreRoom))??;
@@ -188,9 +194,22 @@ impl Tuner {
     fn account(&mut self, advice: Advice, monitor: &Monitor, scope: &Scope) -> Advice {
         if tune!(DEBUG, 0.0) > 0.0 {
             match &advice {
-                Advice::Poll { tick, sites, .. } => eprintln!("{tick} {} poll {} excess {:.2} waste {:.2}", monitor.rule().name, sites.len(), self.excess, self.waste),
-                Advice::Resync { tick, why, .. } => eprintln!("{tick} {} resync {why:?} excess {:.2} waste {:.2}", monitor.rule().name, self.excess, self.waste),
-                Advice::Push { tick, why } => eprintln!("{tick} {} push {why:?} excess {:.2}", monitor.rule().name, self.excess),
+                Advice::Poll { tick, sites, .. } => eprintln!(
+                    "{tick} {} poll {} excess {:.2} waste {:.2}",
+                    monitor.rule().name,
+                    sites.len(),
+                    self.excess,
+                    self.waste
+                ),
+                Advice::Resync { tick, why, .. } => eprintln!(
+                    "{tick} {} resync {why:?} excess {:.2} waste {:.2}",
+                    monitor.rule().name,
+                    self.excess,
+                    self.waste
+                ),
+                Advice::Push { tick, why } => {
+                    eprintln!("{tick} {} push {why:?} excess {:.2}", monitor.rule().name, self.excess)
+                }
             }
         }
         match &advice {
@@ -279,15 +298,22 @@ impl Tuner {
         if !has_ended && doubt.sites_to_poll(tune!(TRUST, 0.9)).is_empty() && doubt.margin > 0.0 {
             return self.make_room(facts, proof, goal, tick, slack);
         }
-        let sites = doubt.sites_to_poll(if has_ended { tune!(AGAIN, 0.6) } else { tune!(POLL, 0.6) });
-        if tune!(DEBUG, 0.0) > 1.0 { eprintln!("   slack {slack:.5} margin {:.5} widths {:.5} ended {has_ended}", doubt.margin, doubt.widths.iter().map(|w| w.0).sum::<f64>()); }
+        let sites = doubt.sites_to_poll(if has_ended { tune!(AGAIN, 0.7) } else { tune!(POLL, 0.8) });
+        if tune!(DEBUG, 0.0) > 1.0 {
+            eprintln!(
+                "   slack {slack:.5} margin {:.5} widths {:.5} ended {has_ended}",
+                doubt.margin,
+                doubt.widths.iter().map(|w| w.0).sum::<f64>()
+            );
+        }
         let part = sites.len() as f64 / scope.present.len() as f64;
-        let is_few =
-            !sites.is_empty() && part <= tune!(MOST, 0.7) && doubt.margin > tune!(STALE, 0.5) * slack
+        let is_few = !sites.is_empty()
+            && part <= tune!(MOST, 0.7)
+            && doubt.margin > tune!(STALE, 0.5) * slack
             && (self.waste < tune!(RENEW, 1000.0) || doubt.margin > tune!(FRESH, 0.9) * slack);
         let has_time = !has_ended || schedule.spare_ms() >= MAX_ROUND_TRIP_MS || monitor.cadence().is_slow;
-        let is_cheap =
-            self.excess + 2.0 * part <= tune!(EXCESS, 4.0) && (!facts.is_pushing_anyway || part < tune!(ALONGSIDE, 0.05));
+        let is_cheap = self.excess + 2.0 * part <= tune!(EXCESS, 4.0)
+            && (!facts.is_pushing_anyway || part < tune!(ALONGSIDE, 0.05));
         if !is_few || !has_time || !is_cheap || !funds.affords(tick, &sites, Expense::Poll) {
             return Some(self.resync_or_push(facts, tick, Why::Doubt));
         }
@@ -356,20 +382,41 @@ impl Tuner {
         Some(Advice::Resync { tick, sums: estimate.sums.clone(), aims, shares, why })
     }
 
+    /// When a very few sites are about to take the value across, asks them for their sums at every tick. A flood
+    /// seldom keeps the pace of its first tick, so the crossing is better watched than forecast.
+    fn follow_leaders(&self, facts: &Facts<'_>) -> Option<Advice> {
+        let Facts { now, schedule, monitor, scope, funds, .. } = *facts;
+        let (rule, estimate, tick) = (monitor.rule(), self.estimate.as_ref()?, Cadence::horizon(now));
+        let sites = &estimate.leaders;
+        let is_few = !sites.is_empty() && sites.len() * tune!(FEW, 50.0) as usize <= scope.present.len();
+        let is_asked =
+            monitor.pending().get(&tick).is_some_and(|cut| sites.iter().all(|site| cut.expects(*site)));
+        let is_imminent = || {
+            let slack = |ticks| estimate.slack(rule, Goal::new(rule, false, Side::Safe), tick + ticks);
+            slack(4 * schedule.beat_ticks).is_some_and(|slack| slack < 0.0)
+        };
+        let is_wanted = is_few && is_urgent(monitor) && !is_asked && is_imminent();
+        (is_wanted && funds.affords(tick, sites, Expense::Optional)).then(|| Advice::Poll {
+            tick,
+            sites: sites.clone(),
+            aim: None,
+        })
+    }
+
     /// Cuts at the tick at which the value is forecast to have crossed, so that the alert need not wait for a beat.
     fn cut_between_beats(&mut self, facts: &Facts<'_>) -> Option<Advice> {
         let Facts { now, monitor, scope, funds, .. } = *facts;
         let (rule, estimate, cut) = (monitor.rule(), self.estimate.as_ref()?, monitor.cut()?);
         let is_pushing = matches!(monitor.method(), Method::Push);
-        // A recovery can wait for the beat, and so can an alert that has a wait anyway.
-        let is_urgent = rule.for_ms == 0 && !monitor.is_firing() && !cut.void && tune!(EXTRA, 1.0) > 0.0;
+        let is_urgent = is_urgent(monitor) && !cut.void && tune!(EXTRA, 1.0) > 0.0;
         let is_asked =
             || monitor.pending().values().any(|cut| cut.is_waiting() && cut.expects_all(&scope.present));
         let goal = Goal::new(rule, false, Side::Safe);
         // One tick after the crossing, so that a forecast that is slightly early does not waste the cut.
         let is_seen_across = estimate.seen.is_some_and(|value| rule.condition.limit.is_across(value));
         let lag = if is_seen_across { 0 } else { tune!(LAG, 1.0) as u64 };
-        let has_crossed = |tick: &Tick| estimate.slack(rule, goal, *tick - lag).is_some_and(|slack| slack < 0.0);
+        let has_crossed =
+            |tick: &Tick| estimate.slack(rule, goal, *tick - lag).is_some_and(|slack| slack < 0.0);
         let ticks = ((now.tick() - 1).0..=Cadence::horizon(now).0).map(Tick).filter(|tick| *tick > cut.tick);
         let tick = ticks.filter(|_| is_urgent).find(has_crossed)?;
         let is_repeat = tick.since(self.extra_cuts[0]) < tune!(REPEAT, 300.0) as u64;
@@ -396,6 +443,11 @@ impl Tuner {
             self.resync(monitor, scope, tick, Why::Crossing).unwrap_or_else(plain)
         })
     }
+}
+
+/// Whether a crossing is worth finding between beats. A recovery can wait, and so can an alert that has a `for`.
+fn is_urgent(monitor: &Monitor) -> bool {
+    monitor.rule().for_ms == 0 && !monitor.is_firing()
 }
 
 fn aim(goal: Goal, slack: f64) -> Aim {

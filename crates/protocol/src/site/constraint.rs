@@ -15,6 +15,9 @@ use crate::monitor::difference;
 use crate::timing::Schedule;
 use crate::{SealedTick, Tick};
 
+/// An ask that comes within this many ticks of an alarm, or of the last such ask, follows up on it.
+const FOLLOWED_TICKS: u64 = 4;
+
 /// What a constraint needs to know of its rule and its site.
 #[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
@@ -109,7 +112,8 @@ impl Constraint {
         if sealed.tick > self.base.tick && sealed.tick >= self.checked {
             self.shaper.note_movement(&self.local, context.rule, &self.drift(context, sealed));
             self.shaper.aim_at(&self.local, aim);
-            self.state(context, sealed, Cause::Routine);
+            let is_followed = sealed.tick.since(self.base.tick) <= FOLLOWED_TICKS && self.shaper.is_sudden();
+            self.state(context, sealed, if is_followed { Cause::FollowUp } else { Cause::Routine });
         }
     }
 

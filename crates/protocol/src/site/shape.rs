@@ -21,6 +21,8 @@ pub(super) enum Cause {
     Break,
     /// A margin fell far through one between beats.
     Alarm,
+    /// The leader asked just after that.
+    FollowUp,
 }
 
 /// One goal, as the site sees it.
@@ -41,7 +43,10 @@ impl Outlook {
     /// The site's part of the slack. Over the fleet these add up to about the real slack, so floors follow it
     /// without anybody being told.
     fn slack(&self) -> f64 {
-        (self.told + tune!(OWN, 1.0) * self.moved).min(tune!(CAP, 1e9) * self.told.abs()).max(tune!(LEAST, 0.5) * self.told).max(0.0)
+        (self.told + tune!(OWN, 1.0) * self.moved)
+            .min(tune!(CAP, 1e9) * self.told.abs())
+            .max(tune!(LEAST, 0.5) * self.told)
+            .max(0.0)
     }
 }
 
@@ -50,13 +55,14 @@ impl Outlook {
 pub(super) struct Shaper {
     outlooks: Vec<Outlook>,
     is_flat: bool,
+    is_sudden: bool,
     alarm: Option<(Goal, f64)>,
 }
 
 impl Shaper {
     pub fn new(local: &Local) -> Self {
         let outlooks = local.reference.aims.iter().map(|aim| Outlook::new(local, *aim)).collect();
-        Self { outlooks, is_flat: false, alarm: None }
+        Self { outlooks, is_flat: false, is_sudden: false, alarm: None }
     }
 
     /// The leader has said which goal matters now, and how much slack there is.
@@ -88,12 +94,12 @@ impl Shaper {
             reference: local.reference.version,
             floors: Vec::new(),
             trend: 0.0,
-            broke: cause != Cause::Routine,
+            broke: matches!(cause, Cause::Break | Cause::Alarm),
         };
         (self.is_flat, self.alarm) = (true, None);
+        self.is_sudden = matches!(cause, Cause::Alarm | Cause::FollowUp);
         for outlook in &self.outlooks {
-            let Some(forecast) = Forecast::of(local, outlook.goal, context, sealed, cause == Cause::Alarm)
-            else {
+            let Some(forecast) = Forecast::of(local, outlook.goal, context, sealed, self.is_sudden) else {
                 continue;
             };
             let slack = outlook.slack();
@@ -101,8 +107,8 @@ impl Shaper {
             let (depth, slope) = if reach <= tune!(FLAT_REACH, 0.28) * slack {
                 (tune!(FLAT, 0.4) * slack, 0.0)
             } else {
-                let fall = (tune!(CAUTION, 3.0) * forecast.error).max(tune!(SPARE, 0.4) * slack / horizon);
-                (tune!(START, 0.06) * slack + tune!(STARTE, 0.0) * forecast.error, forecast.slope - fall)
+                let fall = (tune!(CAUTION, 3.0) * forecast.error).max(tune!(SPARE, 0.8) * slack / horizon);
+                (tune!(START, 0.1) * slack + tune!(STARTE, 0.0) * forecast.error, forecast.slope - fall)
             };
             let level = ((forecast.margin - depth) as f32).next_down();
             promise.floors.push(Floor { goal: outlook.goal, level, slope: slope as f32 });
@@ -113,11 +119,16 @@ impl Shaper {
                 promise.trend = toward_firing as f32;
             }
             if outlook.goal.side == Side::Safe && !context.cadence.is_slow {
-                let noise = tune!(QUIET, 2.0) * forecast.error * horizon;
+                let noise = tune!(QUIET, 10.0) * forecast.error * horizon;
                 self.alarm = Some((outlook.goal, noise.max(tune!(ALARM, 0.2) * slack)));
             }
         }
         promise
+    }
+
+    /// Whether the last floors follow a sudden fall.
+    pub fn is_sudden(&self) -> bool {
+        self.is_sudden
     }
 
     /// The margin whose sudden fall is worth an alarm, and how far through its floor it must fall for that.

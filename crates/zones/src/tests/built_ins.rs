@@ -4,7 +4,9 @@ use proptest::prelude::*;
 use proptest::test_runner::{TestCaseResult, TestRunner};
 
 use super::records::{Record, built_ins, sums, textbook_value, window_pair};
-use super::{Fleet, condition, correlation_as_expression, difference, fleet, limit_between, limit_just_beyond};
+use super::{
+    Fleet, condition, correlation_as_expression, difference, fleet, limit_between, limit_just_beyond,
+};
 use crate::{Condition, Finding, Limit, Side, Statistic, Zone};
 
 #[derive(Debug)]
@@ -95,7 +97,9 @@ fn the_zone_for_the_other_side_rejects_a_value_that_has_not_quite_crossed() {
             prop_assert!(case.fleet.total_margin(&zone, &reference, &point) <= 0.0);
         }
         let far_off = condition(statistic, Limit::Above(from + case.offset * (from.abs() + 0.1)));
-        for zone in [Side::Safe, Side::Across].into_iter().filter_map(|side| far_off.zone_for(&reference, side)) {
+        for zone in
+            [Side::Safe, Side::Across].into_iter().filter_map(|side| far_off.zone_for(&reference, side))
+        {
             case.fleet.check_shape(&zone, &reference, &point)?;
         }
         Ok(())

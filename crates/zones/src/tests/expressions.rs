@@ -111,7 +111,8 @@ impl Case {
         for (index, point) in self.points.iter().enumerate() {
             if let Some((to, error)) = self.value(point) {
                 let (limit, side) = limit_just_beyond(from, to, error + from_error, index % 2 == 0);
-                let other = derive::zone_for(&condition(&self.statistic(), limit), &self.reference, side, bound);
+                let other =
+                    derive::zone_for(&condition(&self.statistic(), limit), &self.reference, side, bound);
                 let margin = other.map_or(0.0, |zone| zone.margin(1.0, &difference(point, &self.reference)));
                 prop_assert!(margin <= 0.0, "{point:?} has not crossed {limit:?}");
             }
