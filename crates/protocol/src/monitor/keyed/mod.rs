@@ -82,7 +82,11 @@ pub(crate) struct KeyedMonitor {
     gathering: Option<u64>,
     /// The tick of the last round that did not follow another. Keys may have been unproved before it.
     first: Tick,
+    /// Whether such keys are asked for at earlier ticks.
     looks_back: bool,
+    /// How many rounds were skipped before any was judged.
+    skipped: u64,
+    /// Whether the leader has slept since the last query.
     has_slept: bool,
     /// What the round was last judged with.
     round: Option<judge::Round>,
@@ -135,6 +139,7 @@ impl KeyedMonitor {
             gathering: None,
             first: Tick(0),
             looks_back: true,
+            skipped: 0,
             has_slept: false,
             round: None,
             open: BTreeMap::new(),
@@ -244,7 +249,7 @@ impl KeyedMonitor {
                 return false;
             }
             if self.should_skip_first_round(scope) {
-                self.first = self.tick + self.rounds.interval;
+                (self.first, self.skipped) = (self.tick + self.rounds.interval, self.skipped + 1);
                 self.open_round(now, self.first);
                 return false;
             }
@@ -260,14 +265,15 @@ impl KeyedMonitor {
         is_covered
     }
 
-    /// When a new term changes the beat, no site has groups for the last tick that would have been a beat. That is no
+    /// When a new term changes the beat, sites have no groups for the last tick that would have been a beat. That is no
     /// reason to be uncertain, and the next beat comes in time.
     fn should_skip_first_round(&self, scope: &Scope) -> bool {
         let is_blank = |(_, statements): (_, &Statements)| statements.window.caveat == Some(Caveat::Filling);
-        let is_first = self.round.is_none()
+        self.round.is_none()
+            && self.skipped < MAX_ROUNDS_BEHIND
             && self.rounds.interval * TICK_MS <= PROMISE_MS
-            && self.doubt_at(self.tick, scope).is_none();
-        is_first && !scope.present.is_empty() && self.streams.statements().all(is_blank)
+            && self.doubt_at(self.tick, scope).is_none()
+            && self.streams.statements().any(is_blank)
     }
 
     fn all_have_spoken(&self) -> bool {
