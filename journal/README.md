@@ -36,6 +36,7 @@ that each names. [docs/](../docs) says how things are now.
 |---|---|
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [model check](model-check.md) | Every order of a few faults, on the shipped code |
+| [one checker](one-checker.md) | Judging waits and 10,000 groups, and push with groups |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, and what CI tests of them |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |

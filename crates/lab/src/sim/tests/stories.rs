@@ -164,3 +164,25 @@ fn a_site_whose_disk_recovers_is_back_without_waiting_for_its_heartbeat() {
     plan.episodes = vec![episode(crossing_ms - 13_000, 12_000, Fault::SlowDisk(0))];
     assert_eq!(run(&plan).verdict.broken, []);
 }
+
+/// The checker would let this wait start again, so the product is held to it here.
+#[test]
+fn a_wait_goes_on_through_a_spell_of_uncertain() {
+    let (mut plan, crossing_ms) = plan(1, 3, FLOOD);
+    plan.rules =
+        safezone_rules::RuleSet::parse(&format!("{}\nfor = '6s'", plan.rules.source())).unwrap().into();
+    let bystander = (draw::scout(&plan.traffic).1 + 1) % 3;
+    plan.episodes.push(episode(
+        crossing_ms - 12_000,
+        16_000,
+        Fault::Isolate(Target::Site(bystander), Way::Both),
+    ));
+    let Outcome { record, verdict, start_ms } = run(&plan);
+    assert_eq!(verdict.broken, []);
+    let fired = record
+        .sightings
+        .iter()
+        .find(|seen| seen.status.status == safezone_coordinator::json::State::Firing)
+        .unwrap();
+    assert!(fired.at_ms - start_ms <= crossing_ms + 6000 + promises::DEADLINE_MS, "{fired:?}");
+}
