@@ -20,3 +20,6 @@ also crosses one link between coordinators. A site that pushes sends one report 
 **What it costs in a fault.** A standby that is paused loses a report, and the leader probes for it. The site then leaves that standby out
 for 20 turns. When the leader loses a standby it asks every site, once, to test that link: two messages each. With a lease under 2 s there is no
 room for a probe, and heartbeats go directly.
+
+**On separate machines**, once, with the coordinators 30, 70 and 150 ms apart: both standbys lost power behind a partition, so that no site saw
+a reset. The leader was frozen 2.6 s after they had been started again, for 28 s. Both served SAFE throughout the freeze, with no site missing.

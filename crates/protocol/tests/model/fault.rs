@@ -16,6 +16,8 @@ pub enum Fault {
     CutFromPeers(u8),
     CutFromSites(u8),
     CutFromStore(u8),
+    /// All three at once.
+    Isolated(u8),
     /// The wall clock steps by a minute, and back when the fault ends.
     ClockAhead(Node),
     ClockBehind(Node),

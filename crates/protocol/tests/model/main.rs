@@ -136,7 +136,10 @@ impl Model for Scope {
 
 fn check(scope: Scope) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let name = format!("{} coordinators and {} faults", scope.coordinators, scope.most_faults);
+    let name = format!(
+        "{} coordinators, {} faults and {} slots",
+        scope.coordinators, scope.most_faults, scope.slots
+    );
     let checker = scope.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_dfs().join();
     println!("{} states of {name}", checker.unique_state_count());
     if let Some((property, path)) = checker.discoveries().into_iter().next() {
@@ -166,6 +169,12 @@ fn epochs_rise_when_the_store_forgets_a_failover() {
     let lost = [Fault::Crash(0), Fault::Crash(1), Fault::CutFromPeers(0), Fault::CutFromStore(0)];
     let faults = lost.into_iter().chain([Fault::Pause(Node::Coordinator(0)), Fault::StoreRollback]).collect();
     check(Scope { coordinators: 3, faults, most_faults: 3, slots: 5 });
+}
+
+#[test]
+fn epochs_rise_when_a_leader_returns_to_a_store_that_has_forgotten_its_successor() {
+    let faults = vec![Fault::Isolated(0), Fault::Pause(Node::Coordinator(0)), Fault::StoreRollback];
+    check(Scope { coordinators: 3, faults, most_faults: 2, slots: 8 });
 }
 
 #[test]

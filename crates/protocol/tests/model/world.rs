@@ -28,8 +28,9 @@ const CLOCK_STEP_MS: u64 = 60_000;
 const REDIAL_MS: u64 = 300;
 const SITES: usize = 2;
 
-/// A store that goes backward is down for this long, as docs/guarantees.md assumes.
-const RESTORE_MS: u64 = 1_500;
+/// A store that goes backward is down for a little over the 1.5 s that docs/replicas.md assumes. It returns in the
+/// first step of a slot, so that a coordinator can return together with it.
+const RESTORE_MS: u64 = 4 * crate::SLOT_MS + STEP_MS;
 
 #[derive(Clone, Debug)]
 enum Message {
@@ -379,6 +380,8 @@ impl World {
     }
 
     fn has(&self, fault: Fault) -> bool {
+        use Fault::{CutFromPeers, CutFromSites, CutFromStore, Isolated};
         self.faults.contains(&fault)
+            || matches!(fault, CutFromPeers(id) | CutFromSites(id) | CutFromStore(id) if self.has(Isolated(id)))
     }
 }
