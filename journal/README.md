@@ -31,6 +31,7 @@ that each names. [docs/](../docs) says how things are now.
 | [a store for groups](store-for-groups.md), [charts](charts.md) | Thousands of changes at once, formats with versions, and a day of history |
 | [election](election.md), [distance](distance.md), [half-open links](half-open-links.md) | Who takes over and when, across regions, and how sites find them |
 | [pages](pages.md), [pages on a bad day](pages-on-a-bad-day.md), [dashboard](dashboard.md), [credentials](credentials.md) | What on-call sees, and who may connect |
+| [demo](demo.md) | How its saving is measured, and the settings in which there was none |
 
 | Checking it | |
 |---|---|

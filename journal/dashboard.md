@@ -30,3 +30,43 @@ flat on the limit.
 
 Clipping in the chart alone would have left the same nonsense in the API and in the list of rules. The forecast that
 times cuts is unchanged, and its swings far from the reference have not been looked into.
+
+## A missing site without a wall of amber
+
+With 800 sites at 99.9% uptime each, some site is away 55% of the time, and then every rule that needs it is UNCERTAIN. The page showed
+them all alike, in amber, so a rule that was far across its limit on the other 799 sites looked like the rest.
+
+| Option | Judgement |
+|---|---|
+| Keep the API's three words, and only sort and tint the rows | Not built. The word UNCERTAIN would still be on every row for half of each day, and people stop reading it |
+| Show the partial finding as SAFE or FIRING | Not built. It would claim what is not proved, and disagree with the API and the pages |
+| Two words of the page's own: ACROSS in red and CALM in grey, with the site named once | Kept. Neither is green, and the notice above them says that the status is UNCERTAIN |
+
+CALM needs a bound, since a partial finding over 5 sites of 800 is no comfort. The list of rules did not say how many sites a rule has, so
+it gained `site_count`. The bound is one site or a tenth of them. That is a judgement, and not a measurement. A rule that is grouped by site
+labels gets only the one site, because a tenth of the fleet may be the whole of a region.
+
+## A thousand groups
+
+The list is asked for every second. With 1,000 groups firing, all of it is 315 kB, and its first 25 rows are 7.9 kB. So the page asks for
+25, and has the coordinator do the searching.
+
+- **By name, not by value.** A group's value is known only at its change, when it has just crossed. Seven customers that went on to
+  fail about 15% of their requests were listed at 5.1 to 5.5%. Sorting by that would only look like sorting by harm. A live value for
+  each firing group would need the leader to publish it, and is not built.
+- **A calm key cannot be listed,** since not hearing of it is the saving. It is looked up by its whole name, and a misspelt name is SAFE too.
+  The page says so beside the answer.
+- **Escaping markup is not enough.** Preact and the content security policy see to that. But a key with U+202E in it turns the text
+  after it around, and one with a zero-width space passes for another customer, so such characters are spelled out.
+
+## 800 sites in a browser test
+
+The tests must pass on two cores, where 800 processes will not run. Canned JSON would be cheap, but would go on passing after the API
+had changed. So the coordinator and three sites are real, and the other 797 are the stand-ins of `bench-leader` with no records, on one thread.
+The test took 29 s under `taskset` with two cores of a busy machine.
+
+Only the chart of a whole day is canned, as no test can wait for one. Points older than an hour may be two minutes apart, and the line
+used to break at any gap of 12 s, so it would have drawn nothing there.
+
+Five faults were planted together, and each failed the one test that it should: keys not spelled out, CALM with no bound, the gap of 12 s, input
+that never counts as stopped, and a rule's `where` left out.

@@ -85,7 +85,7 @@ export function Chart({ rule, series, changes, ticks }) {
         <${Axes} x=${x} y=${y} ticks=${ticks} values=${values} across=${across} />
         <${Limit} rule=${rule} y=${y(rule.limit)} across=${across} />
         ${statuses.map((stretch) => html`<${Stretch} look=${stretch.look} from=${x(stretch.from)} to=${x(stretch.to)} />`)}
-        <path class="estimate" d=${line(points, x, y, gapAfter)} />
+        <path class="estimate ${points.length > width ? "dense" : ""}" d=${line(points, x, y, gapAfter)} />
         <path class="exact" stroke-width=${dotPx} d=${dots([...only("exact"), ...only("partial")], x, y)} />
         <path class="hole" stroke-width=${dotPx * 0.55} d=${dots(only("partial"), x, y)} />
         ${cursor && html`<path class="cursor" d="M${x(cursor.tick)} 0V${PLOT_HEIGHT}" />`}

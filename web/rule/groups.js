@@ -39,7 +39,7 @@ export function Groups({ rule, nowMs }) {
   `;
 }
 
-/** Only the rows that are shown are asked for, so a storm costs the page and the coordinator no more than a few. */
+/** Only the rows that are shown are asked for, so the answer is as small in a storm as on any other day. */
 function List({ rule, query, named, nowMs }) {
   const [limit, setLimit] = useState(FIRST_ROWS);
   const { data, problem } = usePoll(`${rulePath(rule.name)}/groups?${query}&limit=${limit}`, 1000);

@@ -48,6 +48,7 @@ async fn a_region_fires_waits_and_pages_as_a_group_and_keeps_its_wait_through_a_
         alert("regions")["labels"],
         json!({"alertname": "regions", "rule": "regions", "site_region": "eu"})
     );
+    assert!(alert("regions")["generatorURL"].as_str().unwrap().ends_with("/#/rules/regions?site.region=eu"));
     let of_fleet = alert("fleet");
     assert_eq!(
         [&of_fleet["annotations"]["sites"], &of_fleet["annotations"]["regions"]],
