@@ -76,6 +76,11 @@ fn a_hostile_site_only_makes_itself_missing() {
         let outcome =
             run_unbroken(&plan, vec![episode(crossing_ms - 17_000, 25_000, Fault::Hostile(bystander, lie))]);
         assert!(matches!(outcome.verdict.partial_delays_ms[..], [..=3000]), "{lie:?}: {:?}", outcome.verdict);
+        let mut terms: Vec<u64> = outcome.record.cuts.iter().map(|cut| cut.epoch / 1_000_000).collect();
+        terms.sort_unstable();
+        terms.dedup();
+        let latest = outcome.record.until_ms / 1000;
+        assert!(terms.len() <= 2 && terms.last() <= Some(&latest), "{lie:?} moved the term: {terms:?}");
     }
 }
 
