@@ -37,6 +37,8 @@ a table of 11 timers, and the coordinator around it has 376. The new lines measu
 ## The seeds
 
 Each was replayed at 25d0f9c, and its situation is a story in [takeovers.rs](../crates/lab/src/sim/tests/takeovers.rs).
+The stories of the first four rows fail at that commit. Those of the last three pass there too, so they do not reproduce their seeds,
+and what the table says has changed for them is not shown by a test.
 
 | Seeds | What happened | What changed |
 |---|---|---|
@@ -59,6 +61,7 @@ Each was replayed at 25d0f9c, and its situation is a story in [takeovers.rs](../
 ## What still fails
 
 - With one standby dead, the leader cut off from the other and from all sites, and one site missing as well, a partial finding came
-  about 0.1 s late. The story is kept, and marked as failing. Shortening the wait from 1,000 to 850 ms did not cure it.
+  about 0.1 s late. The story is kept, and marked as failing. It passes at 25d0f9c, where a lone standby that reached every site took over at once.
+  Shortening the wait from 1,000 to 850 ms did not cure it.
 - A store that goes backward within a read lease of a commit can let a standby that missed the commit serve the epoch before it. The
   simulator's rollback takes no time, and showed that once. A real one stops etcd for longer.
