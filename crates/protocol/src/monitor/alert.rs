@@ -45,7 +45,7 @@ impl Waits {
     /// Starts a track's wait, or keeps it going.
     fn extend(self, track: &mut Track, tick: Tick) {
         let unbroken = track.wait.filter(|wait| tick.since(wait.seen) < self.lease);
-        let (since, seen) = unbroken.map_or((tick, tick), |wait| (wait.since, wait.seen.max(tick)));
+        let (since, seen) = unbroken.map_or((tick, tick), |wait| (wait.since.min(tick), wait.seen.max(tick)));
         track.wait = Some(Wait { since, seen });
     }
 
@@ -141,7 +141,7 @@ impl Alert {
         self.same_sites = false;
     }
 
-    /// Takes in a finding. Ticks must not go backward.
+    /// Takes in a finding. A cut may come after the proof of a later tick.
     pub fn observe(&mut self, seen: Observation) {
         let AlertState { whole, partial, .. } = &mut self.state;
         let same_sites = std::mem::replace(&mut self.same_sites, true);

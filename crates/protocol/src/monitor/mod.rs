@@ -246,7 +246,9 @@ impl Monitor {
         };
         (self.covered_through, self.before_proof) = (Some(due), Some(covered));
         let (across, whole) = (goal.side == Side::Across, self.is_whole());
-        self.alert.observe(Observation { tick: due, across, whole, is_cut: false });
+        if self.cut.as_ref().is_some_and(|cut| !cut.void) {
+            self.alert.observe(Observation { tick: due, across, whole, is_cut: false });
+        }
     }
 
     fn proves(&self, goal: Goal, tick: Tick, scope: &Scope) -> bool {
