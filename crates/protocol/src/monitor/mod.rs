@@ -64,6 +64,8 @@ pub(crate) struct Monitor {
     covered_through: Option<Tick>,
     /// What `covered_through` was before a proof moved it. A report that was still on its way takes it back there.
     before_proof: Option<Tick>,
+    /// The last tick that a proof covered, even if that was taken back.
+    reached: Tick,
     /// The judged tick that the floors at hand failed to prove.
     unproved: Option<Tick>,
     /// The sums that sites must be asked for.
@@ -86,6 +88,7 @@ impl Monitor {
             reason: None,
             covered_through: None,
             before_proof: None,
+            reached: Tick(0),
             unproved: None,
             asks: Vec::new(),
         }
@@ -237,14 +240,17 @@ impl Monitor {
     fn prove(&mut self, due: Tick, scope: &Scope) {
         let Some(covered) = self.covered_through.filter(|covered| *covered < due) else { return };
         let is_outdated = self.is_whole() && self.cut.as_ref().is_some_and(|cut| cut.void);
-        if self.unproved == Some(due) || covered + self.cadence.interval < due || is_outdated {
+        if self.unproved == Some(due)
+            || covered.max(self.reached) + self.cadence.interval < due
+            || is_outdated
+        {
             return;
         }
         let Some(goal) = self.goal().filter(|goal| self.proves(*goal, due, scope)) else {
             self.unproved = Some(due);
             return;
         };
-        (self.covered_through, self.before_proof) = (Some(due), Some(covered));
+        (self.covered_through, self.before_proof, self.reached) = (Some(due), Some(covered), due);
         let (across, whole) = (goal.side == Side::Across, self.is_whole());
         if self.cut.as_ref().is_some_and(|cut| !cut.void) {
             self.alert.observe(Observation { tick: due, across, whole, is_cut: false });

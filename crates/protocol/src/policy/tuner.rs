@@ -306,11 +306,14 @@ impl Tuner {
                 doubt.widths.iter().map(|w| w.0).sum::<f64>()
             );
         }
+        if sites.is_empty() && is_waiting {
+            return None;
+        }
         let part = sites.len() as f64 / scope.present.len() as f64;
         let is_few = !sites.is_empty()
             && part <= tune!(MOST, 0.7)
             && doubt.margin > tune!(STALE, 0.5) * slack
-            && (self.waste < tune!(RENEW, 1000.0) || doubt.margin > tune!(FRESH, 0.9) * slack);
+            && (self.waste < tune!(RENEW, 1.5) || doubt.margin > tune!(FRESH, 0.9) * slack);
         let has_time = !has_ended || schedule.spare_ms() >= MAX_ROUND_TRIP_MS || monitor.cadence().is_slow;
         let is_cheap = self.excess + 2.0 * part <= tune!(EXCESS, 4.0)
             && (!facts.is_pushing_anyway || part < tune!(ALONGSIDE, 0.05));
