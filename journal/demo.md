@@ -45,4 +45,18 @@ cold start, the incident and the lost site.
 | The last calm, 18 s | 48 | 192 | 37,470 | 94,114 |
 | The whole story | 584 | 1,077 | 377,692 | 1,018,703 |
 
-In that run the failing customer was never shown as pending, though it had been in every earlier one. It fired on time.
+## After keyed orders left the shared budget
+
+The table led to two changes in the protocol: a grouped rule's orders are no longer paid from the other rules' budget, and it can fall back on pushing.
+At 697af6e, with 2,000 customers and one run each:
+
+| `for` | Usual errors | Last calm: messages, bytes | The whole story |
+|---|--:|---|---|
+| 10 s | 0.1% | 25%, 42% | 54%, 39% |
+| 10 s | 0.3% | 25%, 57% | 53%, 49% |
+| 5 s | 0.1% | 167%, 134% | 287%, 85% |
+
+So the other rules are no longer held pushing, but **the 3 s deadline on thin traffic still loses to push.**
+
+The failing customer fires in every run, but in both of these runs with `for = "10s"`, and in the one at 11c8b8b, it was never shown as pending first.
+The leader may put off asking about a key until the last heartbeat at which it could fire, and a wait of two heartbeats is then over when it is found.
