@@ -28,6 +28,8 @@ pub struct Clients {
     streams: [Stream; STREAMS],
     /// The epochs whose cuts are in the record.
     fetched: BTreeSet<Epoch>,
+    /// For each client that polls, the last epoch through which it has read the groups.
+    polled: BTreeMap<usize, Epoch>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -78,6 +80,17 @@ impl World<'_> {
                 self.note(client, Channel::Poll { asked_ms }, status, change, &copy);
             }
         }
+        // The list of groups shows each one's latest status. Only those that are new to this client are noted.
+        let known = self.clients.polled.get(&client).copied();
+        let unread = copy.history.iter().rev().take_while(|change| Some(change.epoch) > known);
+        let mut listed = BTreeSet::new();
+        for change in unread.filter(|change| !change.group.is_empty() && change.epoch.term() == view.term) {
+            if view.rules.iter().any(|live| live.name == change.rule) && listed.insert(change.alert()) {
+                let status = render::change(change, &copy.stored.fleet);
+                self.note(client, Channel::Poll { asked_ms }, status, change, &copy);
+            }
+        }
+        self.clients.polled.insert(client, copy.stored.epoch.max(known.unwrap_or(copy.stored.epoch)));
     }
 
     fn stream(&mut self, client: usize) {
