@@ -454,5 +454,5 @@ fn is_urgent(monitor: &Monitor) -> bool {
 }
 
 fn aim(goal: Goal, slack: f64) -> Aim {
-    Aim { goal, slack: (slack / sites_part()) as f32 }
+    Aim { goal, slack: crate::wire::shorten(slack / sites_part()) }
 }

@@ -111,12 +111,12 @@ impl Shaper {
                 (tune!(START, 0.1) * slack + tune!(STARTE, 0.0) * forecast.error, forecast.slope - fall)
             };
             let level = ((forecast.margin - depth) as f32).next_down();
-            promise.floors.push(Floor { goal: outlook.goal, level, slope: slope as f32 });
+            promise.floors.push(Floor { goal: outlook.goal, level, slope: crate::wire::shorten(slope) });
             if slope != 0.0 {
                 self.is_flat = false;
                 let toward_firing =
                     if outlook.goal.side == Side::Across { forecast.trend } else { -forecast.trend };
-                promise.trend = toward_firing as f32;
+                promise.trend = crate::wire::shorten(toward_firing);
             }
             if outlook.goal.side == Side::Safe && !context.cadence.is_slow {
                 let noise = tune!(QUIET, 10.0) * forecast.error * horizon;

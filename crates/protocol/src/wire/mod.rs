@@ -67,6 +67,13 @@ pub fn max_report_bytes(rules: &RuleSet) -> usize {
     bytes.fold(64 << 10, usize::saturating_add)
 }
 
+/// Rounds an estimate to within 0.4%, which saves two bytes on the wire.
+pub(crate) fn shorten(estimate: f64) -> f32 {
+    let long = estimate as f32;
+    let short = f32::from_bits(long.to_bits().wrapping_add(0x8000) & !0xffff);
+    if long.is_finite() && short.is_finite() { short } else { long }
+}
+
 /// Bytes that are not a message. The link must be closed.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message: {0}")]

@@ -27,5 +27,6 @@ mod stores;
 mod stragglers;
 mod testbed;
 mod torn_reference;
+mod upgrade;
 mod viewers;
 mod wrong_sites;
