@@ -66,3 +66,4 @@ paced rules and cuts, 30 for floors, and 26 for the rest, which hardly changes.
 So f2769bd sends a shape that repeats as one byte, and each difference in about as many bits as it has. We expected 10%, and got 5: **179 → 170**.
 It costs a codec of our own, 140 more lines and a new wire version, and the second message on a link grows, since widths must be learnt.
 It is reverted. Fewer packets would count for more than smaller ones.
+[A later format](wire.md) did go to bits, once the header had grown and wire versions needed a schema anyway.

@@ -115,7 +115,7 @@ impl<M: Message> Codec<M> {
         message.put(&mut Writer::new(self.version, &mut self.memory, out), Place::None);
     }
 
-    /// Reads one whole message. Its time and memory are in proportion to the bytes.
+    /// Reads one whole message, in time that is in proportion to its bytes. It refuses lists that take much memory.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<M, WireError> {
         let mut reader = Reader::new(self.version, &mut self.memory, bytes);
         let message = M::get(&mut reader, Place::None)?;

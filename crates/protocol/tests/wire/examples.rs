@@ -59,18 +59,21 @@ fn goals() -> [Goal; 3] {
     [Side::Safe, Side::Across, Side::TooFewRecords].map(|side| Goal { recovery: side == Side::Across, side })
 }
 
-pub fn from_site() -> Vec<FromSite> {
-    let sums = |nth: i128| vec![90_000_000 + 700 * nth * nth, -(1 << 80) - (nth << 30), 0];
-    let mut troubled = pushed(6, sums(6));
-    let caveats = [
+pub fn caveats() -> [Caveat; 6] {
+    [
         Caveat::Filling,
         Caveat::LacksField("status".into()),
         Caveat::ShortLog,
         Caveat::LostInput,
         Caveat::InputBlocked,
         Caveat::TooManyGroups,
-    ];
-    troubled.caveats = (1..).zip(caveats).collect();
+    ]
+}
+
+pub fn from_site() -> Vec<FromSite> {
+    let sums = |nth: i128| vec![90_000_000 + 700 * nth * nth, -(1 << 80) - (nth << 30), 0];
+    let mut troubled = pushed(6, sums(6));
+    troubled.caveats = (1..).zip(caveats()).collect();
     troubled.input.idle_ticks = 44;
     troubled.standing = troubled.standing.map(|standing| Standing { wants_ack: true, ..standing });
     let floors =

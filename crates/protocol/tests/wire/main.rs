@@ -1,6 +1,7 @@
 //! The codec remembers earlier messages, so it is tested on sequences.
 
 mod examples;
+mod keyed_examples;
 
 use std::fmt::Debug;
 
@@ -30,6 +31,8 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("from a site", send(version, examples::from_site())),
         ("to a site", send(version, examples::to_site())),
         ("between coordinators", send(version, examples::between_peers())),
+        ("a keyed rule, from a site", send(version, [keyed_examples::report()])),
+        ("a keyed rule, to a site", send(version, keyed_examples::orders())),
     ]
 }
 
@@ -123,6 +126,8 @@ proptest! {
     ) {
         read_damaged::<FromSite>(version, examples::from_site(), at, flip);
         read_damaged::<ToSite>(version, examples::to_site(), at, flip);
+        read_damaged::<FromSite>(version, vec![keyed_examples::report()], at, flip);
+        read_damaged::<ToSite>(version, keyed_examples::orders().into(), at, flip);
         read_damaged::<PeerMessage>(version, examples::between_peers(), at, flip);
     }
 }

@@ -19,8 +19,12 @@ async fn versions(cluster: &Cluster, nodes: &[Node]) -> Vec<u16> {
     for &node in nodes {
         let scrape = cluster.http().get(format!("{}/metrics", cluster.url(node))).send().await.unwrap();
         let metrics = scrape.text().await.unwrap();
-        let gauges = metrics.lines().filter_map(|line| line.strip_prefix("safezone_links{wire_version=\"")?.split_once("\"} "));
-        versions.extend(gauges.filter(|(_, links)| *links != "0").map(|(version, _)| version.parse::<u16>().unwrap()));
+        let gauges = metrics
+            .lines()
+            .filter_map(|line| line.strip_prefix("safezone_links{wire_version=\"")?.split_once("\"} "));
+        versions.extend(
+            gauges.filter(|(_, links)| *links != "0").map(|(version, _)| version.parse::<u16>().unwrap()),
+        );
     }
     versions.into_iter().collect()
 }
@@ -75,6 +79,6 @@ async fn a_rolling_upgrade_between_two_wire_versions_breaks_no_promise() {
     next_cut(&trial, "the last recovery", |status| status.status == State::Safe).await;
 
     let (report, cluster) = judge(trial).await;
-    println!("{report}\n{:#?}", report.changes);
+    assert!(report.verdict.alert_delays_ms.len() >= alerts.len(), "{report}");
     alerts.into_iter().for_each(|epoch| audit(&cluster, epoch));
 }

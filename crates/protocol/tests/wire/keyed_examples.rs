@@ -1,0 +1,73 @@
+//! The sections of a keyed rule. Their types derive their bytes, so only the golden files notice a change in those.
+
+use std::sync::Arc;
+
+use safezone_protocol::message::keyed::*;
+use safezone_protocol::message::{FromSite, Order, Report, ToSite};
+use safezone_protocol::timing::Distance;
+use safezone_protocol::{Span, Tick};
+use safezone_rules::GroupKey;
+
+use crate::examples::{ask, caveats, pushed};
+
+const SESSION: u64 = 18_000_000_123;
+
+fn names() -> Vec<GroupKey> {
+    vec![GroupKey::new(["customer-17", "eu"]), GroupKey::new(["customer-204", "eu"])]
+}
+
+fn floor(value: f64) -> KeyFloor {
+    KeyFloor::under(value).unwrap()
+}
+
+pub fn report() -> FromSite {
+    let window = Window { span: Some(Span { first: 40, last: 6_040 }), caveat: None, crowded: true };
+    let update = Update {
+        number: 2,
+        start: Some(5_368_709),
+        ticks: 15,
+        window,
+        again: false,
+        version: 4,
+        stance: Stance::Lend,
+        size: 81,
+        dropped: vec![1],
+        named: vec![2, 5],
+        names: names(),
+        listed: vec![6],
+        serials: vec![300],
+        floored: vec![2, 6],
+        floors: vec![floor(-3.5), floor(900.0)],
+        pushed: vec![5],
+        moved: vec![0],
+        differences: vec![70, -1],
+    };
+    let windows = caveats().map(|caveat| Window { caveat: Some(caveat), ..Window::default() }).into();
+    let answer = Some(Arc::new(Answer { id: 9, windows, sums: vec![1 << 40, 0, -3] }));
+    let keyed = vec![(2, KeyedReport { session: SESSION, updates: vec![Arc::new(update)], answer })];
+    FromSite::Report(Report { keyed, ..pushed(0, vec![1]) })
+}
+
+pub fn orders() -> [ToSite; 3] {
+    let modes = vec![Mode::Push, Mode::Floor(floor(2.0), floor(0.01)), Mode::Default];
+    let directives =
+        Arc::new(Directives { since: 3, version: 4, serials: vec![7, 300, 301], modes, names: names() });
+    let query =
+        Arc::new(Query { id: 9, tick: Tick(18_000_000_150), delay: 90, serials: vec![7], depths: vec![6] });
+    [Stance::Exceptions, Stance::Lend, Stance::Push].map(|stance| {
+        let keyed = KeyedOrder {
+            session: SESSION,
+            share: 5_368_709,
+            room: 2_000,
+            interval: 15,
+            every_round: true,
+            stance: Some(stance),
+            have: 1,
+            resend: false,
+            from: Tick(18_000_000_135),
+            directives: if stance == Stance::Lend { directives.clone() } else { Arc::default() },
+            query: (stance == Stance::Push).then(|| query.clone()),
+        };
+        ToSite::Order(Order { keyed: vec![(2, keyed)], ..ask(0, Distance::Local) })
+    })
+}
