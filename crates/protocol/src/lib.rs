@@ -26,6 +26,7 @@ mod sites;
 mod status;
 pub mod store;
 pub mod timing;
+mod tuning;
 mod view;
 pub mod wire;
 

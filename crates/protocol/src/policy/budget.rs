@@ -2,9 +2,14 @@
 //!
 //! It is two token buckets, and every message is paid from both. Amounts are messages for each site.
 
-use super::tune;
 use crate::timing::Schedule;
 use crate::{Now, TICK_MS};
+
+/// Bounds a burst. It refills quickly, so that a few costly beats do not keep a rule pushing for minutes.
+const BURST: TokenBucket = TokenBucket::full(10.5, 1.35);
+
+/// Bounds the average. Pushing costs 1 a beat, so even a fleet that pushes saves a little.
+const AVERAGE: TokenBucket = TokenBucket::full(17.0, 1.012);
 
 /// A grant brings the average's bucket up to this, which is enough to stop pushing…
 const GRANT: f64 = 7.0;
@@ -40,9 +45,7 @@ impl TokenBucket {
 
 #[derive(Clone, Debug)]
 pub(super) struct MessageBudget {
-    /// Bounds a burst. It refills quickly, so that a few costly beats do not keep a rule pushing for minutes.
     burst: TokenBucket,
-    /// Bounds the average. Pushing costs 1 a beat, so even a fleet that pushes saves a little.
     average: TokenBucket,
     filled_ms: u64,
     /// When the next grant may be made.
@@ -51,9 +54,7 @@ pub(super) struct MessageBudget {
 
 impl MessageBudget {
     pub fn full(now: Now) -> Self {
-        let burst = TokenBucket::full(tune!(BURST, 10.5), 1.35);
-        let average = TokenBucket::full(tune!(DEPTH, 17.0), tune!(INCOME, 1.012));
-        Self { burst, average, filled_ms: now.steady_ms, grant_due_ms: 0 }
+        Self { burst: BURST, average: AVERAGE, filled_ms: now.steady_ms, grant_due_ms: 0 }
     }
 
     pub fn refill(&mut self, now: Now, schedule: Schedule) {
@@ -83,8 +84,8 @@ impl MessageBudget {
         let (burst, average) = match expense {
             Expense::Pushing => (2.0, 2.0),
             Expense::Floors => (4.0, 4.0),
-            Expense::Poll => (4.5, tune!(POLL_LEFT, 7.0)),
-            Expense::Optional => (4.5, tune!(OPTIONAL_LEFT, 9.0)),
+            Expense::Poll => (4.5, 7.0),
+            Expense::Optional => (4.5, 9.0),
         };
         self.burst.balance - amount >= burst && self.average.balance - amount >= average
     }

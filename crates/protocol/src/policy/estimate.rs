@@ -5,10 +5,7 @@ use safezone_zones::{Limit, Side};
 
 use crate::message::{Goal, Sample};
 use crate::monitor::{CompletedCut, Method, Monitor, Proof, Scope, add_up, difference};
-use crate::{SiteId, Tick};
-
-/// A site leads a move if it makes up this part of the fleet's trend.
-const LEADING_PART: f64 = 0.2;
+use crate::{SiteId, Tick, tuning};
 
 /// A site's newest known sums: its base, or its part of the last cut.
 pub(crate) fn newest_of(monitor: &Monitor, site: SiteId) -> Option<&Sample> {
@@ -29,7 +26,7 @@ pub(super) struct Estimate {
     moved: f64,
     trend: f64,
     /// The sites that each make up a good part of the trend toward firing.
-    pub leaders: Vec<SiteId>,
+    pub leading_sites: Vec<SiteId>,
 }
 
 impl Estimate {
@@ -40,7 +37,8 @@ impl Estimate {
             scope.present.iter().filter_map(|site| newest_of(monitor, *site)).collect();
         let sums = add_up(rule.condition.dims(), newest.iter().map(|sample| &sample.sums[..]));
         let seen = rule.condition.estimate(&sums);
-        let mut estimate = Self { sums, seen, from: cut.tick, moved: 0.0, trend: 0.0, leaders: Vec::new() };
+        let mut estimate =
+            Self { sums, seen, from: cut.tick, moved: 0.0, trend: 0.0, leading_sites: Vec::new() };
         if matches!(monitor.method(), Method::Floors(_)) {
             for sample in newest {
                 let trend = trend_of(sample);
@@ -49,9 +47,9 @@ impl Estimate {
             }
             let leads = |site: &SiteId| {
                 newest_of(monitor, *site)
-                    .is_some_and(|sample| trend_of(sample) > LEADING_PART * estimate.trend.abs())
+                    .is_some_and(|sample| trend_of(sample) > tuning::LEADING_PART * estimate.trend.abs())
             };
-            estimate.leaders = scope.present.iter().copied().filter(leads).collect();
+            estimate.leading_sites = scope.present.iter().copied().filter(leads).collect();
         } else if let Some((earlier, Ok(before), Ok(after))) =
             earlier.map(|it| (it.tick, it.value, cut.value))
         {

@@ -34,7 +34,7 @@ impl<'a> Funds<'a> {
 
     /// Whether these sites can be ordered to answer at a tick.
     pub fn affords(&self, tick: Tick, sites: &[SiteId], expense: Expense) -> bool {
-        let orders = self.ordered.len() + sites.iter().filter(|site| !self.ordered.contains(site)).count();
+        let orders = self.ordered.len() + self.count_unordered(sites);
         let mut answers = self.awaited.clone();
         for (tick, asked) in &self.asked {
             *answers.entry(*tick).or_default() += asked.len();
@@ -43,6 +43,11 @@ impl<'a> Funds<'a> {
         *answers.entry(tick).or_default() += sites.iter().filter(is_new).count();
         let answers: usize = answers.values().map(|answers| self.sites.min(*answers)).sum();
         self.budget.affords((orders + answers) as f64 / self.sites as f64, expense)
+    }
+
+    /// How many of these sites get no order in this step so far.
+    pub fn count_unordered(&self, sites: &[SiteId]) -> usize {
+        sites.iter().filter(|site| !self.ordered.contains(site)).count()
     }
 
     pub fn orders_any(&self) -> bool {

@@ -14,22 +14,12 @@ use std::collections::BTreeMap;
 pub(crate) use self::budget::Expense;
 use self::budget::MessageBudget;
 use self::funds::Funds;
+use self::tuner::Facts;
 pub(crate) use self::tuner::Tuner;
 use crate::Now;
 use crate::advice::{Advice, Why};
 use crate::monitor::{Method, Monitor, Scope};
 use crate::timing::Schedule;
-
-macro_rules! tune {
-    ($name:ident, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        #[allow(clippy::disallowed_methods)]
-        *VALUE.get_or_init(|| {
-            std::env::var(stringify!($name)).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        })
-    }};
-}
-pub(crate) use tune;
 
 /// One monitor, as the policy sees it.
 pub(crate) struct Subject<'a> {
@@ -73,14 +63,14 @@ impl Policy {
     }
 
     /// The advice for each subject, if there is any.
-    pub fn advise(
+    pub fn advise<'a>(
         &mut self,
         now: Now,
         schedule: Schedule,
-        subjects: &mut [Subject<'_>],
+        subjects: &mut [Subject<'a>],
     ) -> Vec<Option<Advice>> {
         self.budget.refill(now, schedule);
-        subjects.iter_mut().for_each(|subject| subject.tuner.observe(now, subject.monitor, subject.scope));
+        subjects.iter_mut().for_each(Tuner::observe);
 
         // Releasing a rule saves messages only if no other keeps the same sites pushing. Otherwise it saves bytes.
         let mut pushing: BTreeMap<usize, bool> = BTreeMap::new();
@@ -93,21 +83,28 @@ impl Policy {
         }
         let mut funds = Funds::new(&self.budget, self.sites, subjects.iter().map(|subject| subject.monitor));
         let mut all: Vec<Option<Advice>> = Vec::with_capacity(subjects.len());
+        let facts = |subject: &Subject<'a>| {
+            (subject.monitor, subject.scope, pushing.get(&subject.scope.id) == Some(&true))
+        };
         for subject in subjects.iter_mut() {
-            let is_pushing_anyway = pushing.get(&subject.scope.id) == Some(&true);
-            let advice = subject.tuner.advise(
+            let (monitor, scope, is_pushing_anyway) = facts(subject);
+            let advice = subject.tuner.advise(Facts {
                 now,
                 schedule,
-                subject.monitor,
-                subject.scope,
-                &funds,
+                monitor,
+                scope,
+                funds: &funds,
                 is_pushing_anyway,
-            );
-            advice.iter().for_each(|advice| funds.commit(advice, subject.scope));
+            });
+            advice.iter().for_each(|advice| funds.commit(advice, scope));
             all.push(advice);
         }
-        for (subject, advice) in subjects.iter_mut().zip(&mut all).filter(|(_, advice)| advice.is_none()) {
-            *advice = subject.tuner.share_an_order(now, subject.monitor, subject.scope, &funds);
+        for (subject, advice) in subjects.iter_mut().zip(&mut all).filter(|_| funds.orders_any()) {
+            if !matches!(advice, Some(Advice::Resync { .. } | Advice::Push { .. })) {
+                let (monitor, scope, is_pushing_anyway) = facts(subject);
+                let facts = Facts { now, schedule, monitor, scope, funds: &funds, is_pushing_anyway };
+                *advice = subject.tuner.share_an_order(facts).or(advice.take());
+            }
         }
         self.stop_storm(now, subjects, &funds, &mut all);
         all

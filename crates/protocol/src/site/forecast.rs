@@ -47,9 +47,9 @@ impl Forecast {
             let times = i128::from(heartbeat_ticks / ticks);
             let ahead: Vec<i128> = last.iter().map(|sum| sum.saturating_mul(times)).collect();
             // If the whole fleet moves alike, the site's own margin tells the trend. If the site moves alone, its
-            // small share exaggerates the curvature. It cannot know which, so it believes that only so far.
+            // small share exaggerates the curvature. It cannot know which, so it believes at most twice the latter.
             let alone = local.effect(context.rule, goal, &last) / ticks as f64;
-            let trend = slope_over(ticks, &last).max(alone - crate::policy::tune!(TCAP, 1.0) * alone.abs());
+            let trend = slope_over(ticks, &last).max(alone - alone.abs());
             (slope_over(heartbeat_ticks, &ahead), trend)
         });
         // Each step is tried from the base. The way back along them all may well lead out of the zone.

@@ -23,16 +23,11 @@ use self::uplink::Uplink;
 use crate::cadence::Cadence;
 use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
 use crate::timing::{Distance, Schedule};
+use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick};
 
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
 const MAX_ASK_AHEAD_TICKS: u64 = 50;
-
-/// A site earns one alarm in this many ticks…
-const ALARM_TICKS: u64 = 150;
-
-/// …and can save up this many.
-const ALARM_BURST: u64 = 3;
 
 /// What a site knows when its process starts.
 #[derive(Clone, Debug)]

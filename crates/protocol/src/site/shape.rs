@@ -10,7 +10,7 @@ use super::constraint::{Context, Local};
 use super::forecast::Forecast;
 use crate::SealedTick;
 use crate::message::{Aim, Floor, Goal, Promise};
-use crate::policy::tune;
+use crate::tuning;
 
 /// Why new floors are stated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,10 +43,7 @@ impl Outlook {
     /// The site's part of the slack. Over the fleet these add up to about the real slack, so floors follow it
     /// without anybody being told.
     fn slack(&self) -> f64 {
-        (self.told + tune!(OWN, 1.0) * self.moved)
-            .min(tune!(CAP, 1e9) * self.told.abs())
-            .max(tune!(LEAST, 0.5) * self.told)
-            .max(0.0)
+        (self.told + self.moved).max(tuning::LEAST_SLACK * self.told).max(0.0)
     }
 }
 
@@ -104,11 +101,12 @@ impl Shaper {
             };
             let slack = outlook.slack();
             let reach = (forecast.slope.abs() + forecast.error) * horizon;
-            let (depth, slope) = if reach <= tune!(FLAT_REACH, 0.28) * slack {
-                (tune!(FLAT, 0.4) * slack, 0.0)
+            let (depth, slope) = if reach <= tuning::FLAT_REACH * slack {
+                (tuning::FLAT_DEPTH * slack, 0.0)
             } else {
-                let fall = (tune!(CAUTION, 3.0) * forecast.error).max(tune!(SPARE, 0.8) * slack / horizon);
-                (tune!(START, 0.1) * slack + tune!(STARTE, 0.0) * forecast.error, forecast.slope - fall)
+                let fall =
+                    (tuning::SLOPING_ERRORS * forecast.error).max(tuning::SLOPING_FALL * slack / horizon);
+                (tuning::SLOPING_DEPTH * slack, forecast.slope - fall)
             };
             let level = ((forecast.margin - depth) as f32).next_down();
             promise.floors.push(Floor { goal: outlook.goal, level, slope: crate::wire::shorten(slope) });
@@ -119,8 +117,8 @@ impl Shaper {
                 promise.trend = crate::wire::shorten(toward_firing);
             }
             if outlook.goal.side == Side::Safe && !context.cadence.is_slow {
-                let noise = tune!(QUIET, 10.0) * forecast.error * horizon;
-                self.alarm = Some((outlook.goal, noise.max(tune!(ALARM, 0.2) * slack)));
+                let noise = tuning::ALARM_ERRORS * forecast.error * horizon;
+                self.alarm = Some((outlook.goal, noise.max(tuning::ALARM_DEPTH * slack)));
             }
         }
         promise
@@ -145,7 +143,7 @@ impl Shaper {
         rooms.any(|(goal, room)| {
             let outlook = self.outlooks.iter().find(|outlook| outlook.goal == goal);
             let room = outlook.map_or(0.0, |outlook| room / outlook.slack());
-            room < tune!(ROOM_LO, 0.24) || room > tune!(ROOM_HI, 1.2)
+            !room.is_nan() && !tuning::FLAT_ROOM.contains(&room)
         })
     }
 }
