@@ -8,6 +8,8 @@ that each names. [docs/](../docs) says how things are now.
 | [baseline](baseline.md) | The classic protocol, which everything is measured against |
 | [floors](floors.md) | Why sites check at beats and write their own floors |
 | [silence](silence.md) | What each mechanism earns, and how the tuning went |
+| [kernel](kernel.md) | One small part that alone can say SAFE, and what a wait does while sites are missing |
+| [near the limit](near-the-limit.md) | Polls in place of resyncs, bands, alarms, waits, and what each earns |
 | [wire](wire.md) | Reports as lean as a bare push, and versions that let a fleet be upgraded a node at a time |
 | [zones](zones.md), [expression zones](expression-zones.md) | Safe functions that are proved, for any statistic |
 | [totals and windows](totals-and-windows.md), [default zones](default-zones.md) | Zones for counts, for several windows, and for keys that nobody has mentioned |
