@@ -21,3 +21,8 @@ groups:
         for: 5m
         annotations:
           summary: "The coordinators are too far apart for alerts to arrive within 3 s of a crossing during a failover."
+      - alert: SafezoneLogDamaged
+        # A site looks for damage once, as it starts. The count may never be seen to rise, so it is its level that matters.
+        expr: safezone_site_damaged_segments_total > 0
+        annotations:
+          summary: "Part of the log of {{ $labels.instance }} is damaged, and cannot be audited. Check its disk."

@@ -16,7 +16,7 @@ pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group) -> Labels {
     labels.insert("rule".into(), rule.name.clone());
     // As in Prometheus, a label with an empty value is the same as no label.
     let values =
-        group_label_names(rule).into_iter().zip(&group.0).filter(|(_, (_, value))| !value.is_empty());
+        rule.group_label_names().into_iter().zip(&group.0).filter(|(_, (_, value))| !value.is_empty());
     labels.extend(values.map(|(name, (_, value))| (name, value.clone())));
     labels
 }
@@ -24,7 +24,7 @@ pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group) -> Labels {
 /// The group of `rule` that an alert with these labels would be about.
 pub(crate) fn group_in(labels: &Labels, rule: &Rule) -> Group {
     let values =
-        group_label_names(rule).into_iter().map(|name| labels.get(&name).cloned().unwrap_or_default());
+        rule.group_label_names().into_iter().map(|name| labels.get(&name).cloned().unwrap_or_default());
     Group(rule.by_names.iter().cloned().zip(values).collect())
 }
 
@@ -37,19 +37,3 @@ pub(crate) fn of_site(kind: Kind, site: &Member) -> Labels {
     labels
 }
 
-/// A label's name for each entry of `by`. `site.region` becomes `site_region`. A name that is taken gets `group_` in
-/// front, since two groups must never have the same labels, and a record must never choose an alert's `severity`.
-fn group_label_names(rule: &Rule) -> Vec<String> {
-    let mut names: Vec<String> = Vec::new();
-    for written in &rule.by_names {
-        let mut name = written.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
-        while ["alertname", "rule"].contains(&name.as_str())
-            || rule.labels.contains_key(&name)
-            || names.contains(&name)
-        {
-            name.insert_str(0, "group_");
-        }
-        names.push(name);
-    }
-    names
-}

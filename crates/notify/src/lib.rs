@@ -14,7 +14,6 @@ mod labels;
 mod ledger;
 mod notifier;
 mod options;
-mod template;
 mod troubles;
 mod webhook;
 

@@ -82,7 +82,7 @@ pub struct SiteView {
     pub log: Option<LogId>,
     /// Its last known position in that log.
     pub position: u64,
-    /// The records in its window at its last known sums, for the rule that counts most.
+    /// The records in its window at its last known sums, for the rule that counts most. A keyed rule knows only roughly.
     pub records: u64,
     /// How its input was faring at its last report, if this leader has had one.
     pub input: Option<InputHealth>,

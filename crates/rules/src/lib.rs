@@ -17,6 +17,7 @@ mod rule;
 mod selector;
 pub mod sums;
 mod syntax;
+pub mod template;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};

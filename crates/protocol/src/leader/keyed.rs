@@ -107,6 +107,13 @@ impl WatchedKeys {
         self.monitor.order_for(site, self.policy.stance_for(site))
     }
 
+    /// The records in a site's window at its last update, rounded down by up to a sixth.
+    pub fn records_at(&self, site: SiteId) -> Option<u64> {
+        let size = self.monitor.streams().get(site)?.last()?.size;
+        #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is from 1 to 2^64")]
+        Some(if size == 0 { 0 } else { libm::exp2(f64::from(size) / 4.0) as u64 })
+    }
+
     /// What its groups come to, once that is known.
     pub fn summary<'a>(&'a self, scope: &'a Scope) -> Option<Summary<'a>> {
         let summary = self.monitor.summary()?;

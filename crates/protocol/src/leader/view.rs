@@ -31,7 +31,9 @@ impl Leader {
     pub(crate) fn sites(&self, now: Now) -> Vec<SiteView> {
         let records = |site| {
             let counts = self.watched_at(site).map(|watched| Tuner::records_of(&watched.monitor, site));
-            counts.max().and_then(|count| u64::try_from(count).ok()).unwrap_or(0)
+            let exact = counts.max().and_then(|count| u64::try_from(count).ok());
+            let rough = self.watched_keys().filter_map(|keys| keys.records_at(site));
+            rough.chain(exact).max().unwrap_or(0)
         };
         self.sites.views(now, records)
     }

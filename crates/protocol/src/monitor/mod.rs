@@ -56,7 +56,7 @@ pub(crate) struct Monitor {
     /// The latest cut that was whole.
     whole_cut: Option<CompletedCut>,
     /// The cut at which the alert last started or stopped firing, and which it did. Movers are measured from it.
-    first_cut: Option<(CompletedCut, bool)>,
+    baseline: Option<(CompletedCut, bool)>,
     alert: Alert,
     /// Why the status is uncertain.
     reason: Option<Reason>,
@@ -83,7 +83,7 @@ impl Monitor {
             pending: BTreeMap::new(),
             cut: None,
             whole_cut: None,
-            first_cut: None,
+            baseline: None,
             alert,
             reason: None,
             covered_through: None,
@@ -98,6 +98,7 @@ impl Monitor {
     pub fn succeed(&mut self, old: Self) {
         self.alert.succeed(old.alert);
         (self.reason, self.covered_through) = (old.reason, old.covered_through);
+        self.baseline = old.baseline;
     }
 
     /// The first status of a rule that has just been applied. It claims nothing, so it needs no cover.
@@ -322,12 +323,12 @@ impl Monitor {
         self.reason = cut.flaw.clone().or(undefined.map(Reason::Undefined));
         assert!(self.reason.is_some() || (doubt.is_none() && scope.missing.is_empty()), "a site is in doubt");
         let evidence =
-            || cut.decision(&self.rule.condition, scope, self.first_cut.as_ref().map(|(cut, _)| cut));
+            || cut.decision(&self.rule.condition, scope, self.baseline.as_ref().map(|(cut, _)| cut));
         let doubt = self.reason.as_ref().map(|reason| (reason, &scope.missing[..]));
         let status = self.alert.publish(doubt, undefined.is_none().then_some(evidence))?;
         let fires = self.alert.is_firing(self.is_whole());
-        if status.decision().is_some() && self.first_cut.as_ref().is_none_or(|(_, fired)| *fired != fires) {
-            self.first_cut = Some((cut.clone(), fires));
+        if status.decision().is_some() && self.baseline.as_ref().is_none_or(|(_, fired)| *fired != fires) {
+            self.baseline = Some((cut.clone(), fires));
         }
         Some(status)
     }

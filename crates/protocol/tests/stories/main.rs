@@ -6,6 +6,8 @@ mod stage;
 mod tell;
 
 use insta::assert_snapshot;
+use safezone_protocol::store::{Fleet, Maintenance};
+use safezone_protocol::{SiteId, Status};
 use stage::Stage;
 
 #[test]
@@ -94,5 +96,24 @@ fn a_window_that_fills_during_a_failover_is_not_blamed_on_missing_sites() {
         stage.filling = false;
         let transcript = filling + &stage.run(3_000);
         assert!(transcript.contains("SAFE") && !transcript.contains("MissingSites"), "{transcript}");
+    }
+}
+
+#[test]
+fn movers_are_measured_from_before_a_change_of_the_fleet() {
+    let edits: [fn(&mut Fleet); 2] = [
+        |fleet| fleet.sites[2].retired = true,
+        |fleet| fleet.sites[2].maintenance = Some(Maintenance { until_unix_ms: u64::MAX, reason: String::new() }),
+    ];
+    for edit in edits {
+        let mut stage = Stage::settled(1);
+        let calm_tick = stage.last_change.as_ref().unwrap().status.decision().unwrap().cut.tick;
+        stage.edit_fleet(edit);
+        stage.run(3_000);
+        stage.windows[1] = [900_000, 50_000];
+        stage.run(3_000);
+        let Status::Firing(decision) = stage.last_change.unwrap().status else { panic!("it does not fire") };
+        assert_eq!(decision.moved_since, Some(calm_tick));
+        assert_eq!(Vec::from_iter(decision.movers.iter().map(|mover| mover.site)), [SiteId(1)]);
     }
 }

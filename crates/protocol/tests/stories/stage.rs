@@ -10,7 +10,7 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    Caveat, CoordinatorId, Epoch, GroupSums, LogId, Now, SealedTick, SiteId, Term, Tick,
+    Caveat, Change, CoordinatorId, Epoch, GroupSums, LogId, Now, SealedTick, SiteId, Term, Tick,
 };
 use safezone_rules::{GroupKey, RuleSet};
 
@@ -64,6 +64,8 @@ pub struct Stage {
     pub customers: [BTreeMap<String, [i128; 2]>; 3],
     /// A site that has more customers than it watches.
     pub crowded: Option<usize>,
+    /// The last change that was stored.
+    pub last_change: Option<Change>,
     transcript: String,
 }
 
@@ -118,6 +120,7 @@ impl Stage {
             filling: false,
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             crowded: None,
+            last_change: None,
             transcript: String::new(),
         };
         (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
@@ -160,6 +163,19 @@ impl Stage {
     /// Whether the first coordinator would serve a status now.
     pub fn vouches(&self) -> bool {
         self.coordinators[0].view(Now { unix_ms: self.now_ms, steady_ms: self.now_ms }).is_some()
+    }
+
+    /// The first coordinator, and the time.
+    pub fn first(&mut self) -> (&mut Coordinator, Now) {
+        (&mut self.coordinators[0], Now { unix_ms: self.now_ms, steady_ms: self.now_ms })
+    }
+
+    /// Has the first coordinator change the fleet.
+    pub fn edit_fleet(&mut self, edit: impl FnOnce(&mut Fleet)) {
+        let mut fleet = Fleet { version: self.store.fleet.version + 1, ..Fleet::clone(&self.store.fleet) };
+        edit(&mut fleet);
+        let (leader, now) = self.first();
+        leader.apply_fleet(now, Arc::new(fleet)).unwrap();
     }
 
     fn seal(&mut self, now: Now, tick: Tick) {
@@ -261,9 +277,11 @@ impl Stage {
             }
             Request::Commit(commit) if commit.term == self.store.term => {
                 self.store.update_alerts(commit.alerts);
+                self.store.fleet = commit.fleet.unwrap_or_else(|| self.store.fleet.clone());
                 for change in commit.changes {
                     self.note(&format!("*** {}", tell::change(&change)));
                     self.store.epoch = change.epoch;
+                    self.last_change = Some(change);
                 }
                 Reply::Committed
             }

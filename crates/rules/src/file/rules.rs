@@ -14,7 +14,7 @@ use crate::compile::{Compiled, Compiler};
 use crate::duration::TICK_MS;
 use crate::error::Mistake;
 use crate::syntax::{self, Ast};
-use crate::{Field, GroupBy, KeyLimits, Rule, SiteSelector, Window};
+use crate::{Field, GroupBy, KeyLimits, Rule, SiteSelector, Window, template};
 
 const MAX_NAME_BYTES: usize = 128;
 /// Over all rules, end to end. A cut carries every one of them from every site.
@@ -43,9 +43,9 @@ pub(super) struct RuleEntry {
     window: Option<Text>,
     min_records: Option<Spanned<i64>>,
     #[serde(default)]
-    labels: BTreeMap<Text, String>,
+    labels: BTreeMap<Text, Text>,
     #[serde(default)]
-    annotations: BTreeMap<Text, String>,
+    annotations: BTreeMap<Text, Text>,
     r#for: Option<Text>,
     keep_firing_for: Option<Text>,
     uncertain_for: Option<Text>,
@@ -111,6 +111,7 @@ impl<'a> Rules<'a> {
             uncertain_for_ms: delay_ms(&entry.uncertain_for)?,
             recipe: Arc::new(recipe),
         };
+        self.check_annotations(entry, &rule)?;
         self.keyed_rules += usize::from(rule.is_keyed());
         if rule.is_keyed() && self.keyed_rules > MAX_KEYED_RULES {
             let message = format!("a file holds at most {MAX_KEYED_RULES} rules with a field in `by`");
@@ -118,6 +119,14 @@ impl<'a> Rules<'a> {
         }
         rule.fingerprint = fingerprint(&rule);
         Ok(rule)
+    }
+
+    fn check_annotations(&self, entry: &RuleEntry, rule: &Rule) -> Result<(), Mistake> {
+        let mut labels = rule.group_label_names();
+        labels.extend(rule.labels.keys().cloned().chain(["alertname".into(), "rule".into()]));
+        entry.annotations.values().try_for_each(|text| {
+            template::check(text.get_ref(), &labels).map_err(|mistake| locate(self.source, text, mistake))
+        })
     }
 
     fn claim(&mut self, name: &Text) -> Result<String, Mistake> {
@@ -206,14 +215,14 @@ impl RuleEntry {
 }
 
 /// Labels or annotations, whose names Alertmanager must accept.
-fn label_set(written: &BTreeMap<Text, String>) -> Result<BTreeMap<String, String>, Mistake> {
-    let check = |(name, value): (&Text, &String)| {
+fn label_set(written: &BTreeMap<Text, Text>) -> Result<BTreeMap<String, String>, Mistake> {
+    let check = |(name, value): (&Text, &Text)| {
         let text = name.get_ref();
         let legal = text.starts_with(|c: char| !c.is_ascii_digit())
             && text.chars().all(|c| c.is_ascii_alphanumeric() || c == '_');
         match text.as_str() {
             "alertname" => Err(Mistake::new(&name.span(), "`alertname` is the rule's name", "remove it")),
-            _ if legal => Ok((text.clone(), value.clone())),
+            _ if legal => Ok((text.clone(), value.get_ref().clone())),
             _ => {
                 let help = "use letters, digits and _, with no digit first";
                 Err(Mistake::new(&name.span(), format!("Alertmanager would refuse the name `{text}`"), help))
@@ -223,16 +232,19 @@ fn label_set(written: &BTreeMap<Text, String>) -> Result<BTreeMap<String, String
     written.iter().map(check).collect()
 }
 
-/// Parses the expression in a TOML string and compiles it. A mistake gets its place in the whole file.
+/// Parses the expression in a TOML string and compiles it.
 fn within<T>(
     source: &str,
     text: &Text,
     compile: impl FnOnce(&Ast) -> Result<T, Mistake>,
 ) -> Result<T, Mistake> {
-    syntax::parse(text.get_ref()).and_then(|ast| compile(&ast)).map_err(|mistake| {
-        let [start, end] = [mistake.span.start, mistake.span.end].map(|at| place_in_file(source, text, at));
-        Mistake { span: start.zip(end).map_or(text.span(), |(start, end)| start..end), ..mistake }
-    })
+    syntax::parse(text.get_ref()).and_then(|ast| compile(&ast)).map_err(|mistake| locate(source, text, mistake))
+}
+
+/// Turns a mistake's place in a TOML string into its place in the whole file.
+fn locate(source: &str, text: &Text, mistake: Mistake) -> Mistake {
+    let [start, end] = [mistake.span.start, mistake.span.end].map(|at| place_in_file(source, text, at));
+    Mistake { span: start.zip(end).map_or(text.span(), |(start, end)| start..end), ..mistake }
 }
 
 /// Where a byte of a string's value was written. Escapes such as `\"` only add characters to the file, so

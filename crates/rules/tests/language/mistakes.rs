@@ -97,3 +97,21 @@ fn a_file_needs_no_rules_and_no_settings() {
     assert!(RuleSet::parse(FIELDS).unwrap().rules().is_empty());
     assert_eq!(parse(&[&value("mean(x)")]).unwrap().rules()[0].window_ticks, 6000);
 }
+
+#[test]
+fn a_mistake_in_an_annotations_template_is_found_before_any_page() {
+    let with = |template: &str| {
+        let settings = "value = 'mean(x)'\nby = ['origin', 'site.region']\nlabels = { team = 'edge' }";
+        parse(&[&format!("{settings}\nannotations = {{ note = '{template}' }}")])
+    };
+    with("{{ $labels.origin }} {{ .Labels.site_region|toUpper }} {{ $labels.team }} {{ humanize $value }} }}").unwrap();
+    for (template, expected) in [
+        ("{{ $labels.orign }}", "`origin`"),
+        ("{{ $value }}, {{ $value | humanise }}", "cannot be filled in"),
+        ("{{ if $value }}high{{ end }}", "cannot be filled in"),
+        ("{{ $value }", "never closed"),
+    ] {
+        let told = told(with(template));
+        assert!(told.contains(expected), "{told}");
+    }
+}

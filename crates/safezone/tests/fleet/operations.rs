@@ -36,6 +36,7 @@ async fn promtool_finds_no_fault_in_the_metrics_of_a_site_a_leader_or_a_standby(
 fn promtool_finds_no_fault_in_the_example_configuration() -> Result<()> {
     let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/prometheus");
     passes(Command::new("promtool").args(["check", "rules"]).arg(dir.join("safezone.rules.yml")))?;
+    passes(Command::new("promtool").args(["test", "rules"]).arg(dir.join("safezone.rules.test.yml")))?;
     passes(
         Command::new("promtool").args(["check", "config", "--syntax-only"]).arg(dir.join("prometheus.yml")),
     )

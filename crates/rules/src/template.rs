@@ -1,9 +1,13 @@
 //! The templates in annotations: the part of Prometheus's that alerting rules use in practice.
 //!
-//! An action is `$value` or `$labels.NAME`, passed through any number of formatting functions. Any other action is
-//! left as it was written, since a page with a mistake in it is better than no page.
+//! An action is `$value` or `$labels.NAME`, passed through any number of formatting functions. A file with any
+//! other action is refused, so that the mistake is not first seen in a page.
 
-use crate::labels::Labels;
+use std::collections::BTreeMap;
+
+use crate::error::Mistake;
+
+type Labels = BTreeMap<String, String>;
 
 #[derive(Clone)]
 enum Value {
@@ -11,8 +15,36 @@ enum Value {
     Text(String),
 }
 
+/// Finds the first action that cannot be filled in, in an alert that has these labels.
+pub(crate) fn check(template: &str, label_names: &[String]) -> Result<(), Mistake> {
+    let labels: Labels = label_names.iter().map(|name| (name.clone(), "0".into())).collect();
+    let mut end = 0;
+    while let Some(start) = template[end..].find("{{").map(|at| end + at) {
+        let Some((action, _)) = template[start + 2..].split_once("}}") else {
+            return Err(Mistake::new(&(start..start + 2), "this `{{` is never closed", "add `}}`"));
+        };
+        end = start + action.len() + 4;
+        let mut named = action.split([' ', '|']).filter_map(label_name);
+        if let Some(name) = named.find(|name| !labels.contains_key(*name)) {
+            return Err(Mistake::unknown(&(start..end), "label", name, labels.keys().map(String::as_str)));
+        }
+        if evaluate(action, &labels, 0.0).is_none() {
+            let help = "write `$value` or `$labels.NAME`, and pass it to humanize, humanize1024, humanizePercentage, \
+                        humanizeDuration, toUpper, toLower or printf with one verb";
+            return Err(Mistake::new(&(start..end), "this template cannot be filled in", help));
+        }
+    }
+    Ok(())
+}
+
+fn label_name(operand: &str) -> Option<&str> {
+    operand.strip_prefix("$labels.").or_else(|| operand.strip_prefix(".Labels."))
+}
+
 /// Replaces each `{{ … }}` in a text. What an action gives is never read as a template again.
-pub(crate) fn fill(template: &str, labels: &Labels, value: Option<f64>) -> String {
+///
+/// An action that fails, as when a label that is not a number is formatted as one, is left as it was written.
+pub fn fill(template: &str, labels: &Labels, value: Option<f64>) -> String {
     let (mut filled, mut rest) = (String::new(), template);
     while let Some((before, after)) = rest.split_once("{{")
         && let Some((action, after)) = after.split_once("}}")
@@ -30,10 +62,7 @@ pub(crate) fn fill(template: &str, labels: &Labels, value: Option<f64>) -> Strin
 fn evaluate(action: &str, labels: &Labels, value: f64) -> Option<Value> {
     let operand = |word: &str| match word {
         "$value" | ".Value" => Some(Value::Number(value)),
-        _ => {
-            let name = word.strip_prefix("$labels.").or_else(|| word.strip_prefix(".Labels."))?;
-            Some(Value::Text(labels.get(name).cloned().unwrap_or_default()))
-        }
+        _ => Some(Value::Text(labels.get(label_name(word)?).cloned().unwrap_or_default())),
     };
     let mut stages = action.split('|').map(str::trim);
     let first = stages.next()?;
