@@ -57,7 +57,12 @@ impl Fleet {
                     source.push(tick, &input, window);
                     sealed.extend(source.seen.contains(&tick).then(|| window.seal(Tick(tick))));
                     total.add(&input);
-                    own.extend(truth.fallible.get(&(site as u32)).map(|&site| (site, input.clone())));
+                    own.extend(
+                        u32::try_from(site)
+                            .ok()
+                            .and_then(|site| truth.fallible.get(&site))
+                            .map(|&site| (site, input.clone())),
+                    );
                 }
             }
             anyhow::Ok(inputs)
@@ -84,6 +89,10 @@ pub(super) struct Source<'a> {
 impl Source<'_> {
     fn read(&self, tick: u64, site: usize, input: &mut Input) -> Result<()> {
         let (pane_len, Range { start, end }) = (self.trace.rules().pane_keys().len(), self.ticks.clone());
+        #[expect(
+            clippy::cast_possible_truncation,
+            reason = "these are ticks of one block, which is in memory"
+        )]
         let pane = site * (end - start) as usize + (tick - start) as usize;
         self.panes[pane * pane_len..][..pane_len].clone_into(&mut input.pane);
         input.tables.resize(self.keyed.len(), Vec::new());

@@ -126,6 +126,7 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
     let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
     let tick_sums = shape.sites * rules.pane_keys().len();
     // Every site's table of groups is held once for each beat of a block.
+    #[expect(clippy::cast_possible_truncation, reason = "a beat is a few ticks")]
     let max_ticks = if keyed.is_empty() { MAX_BLOCK_TICKS } else { BEAT_TICKS as usize };
     let block_ticks = (BLOCK_SUMS / tick_sums.max(1)).clamp(1, max_ticks);
     let (mut panes, mut ready, mut next) = (Vec::new(), Block::new(), Block::new());
@@ -137,7 +138,7 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
         let ticks = first..shape.ticks.min(first + block_ticks as u64);
         let count = ticks.end - first;
         let make = || -> Result<()> {
-            panes.resize(tick_sums * count as usize, 0);
+            panes.resize(tick_sums * usize::try_from(count).expect("a block is a few ticks"), 0);
             trace.read(ticks.clone(), &mut panes)?;
             let source = Source { trace, ticks, panes: &panes, seen: seen.clone(), keyed: &keyed };
             fleet.push(&source, &mut truth, &mut next)
@@ -182,12 +183,13 @@ fn play(world: &mut World, block: &Block, shape: Shape, down: &[Vec<u32>]) {
         let (tick, end_ms) = (sealed.tick.0, sealed.tick.end_ms());
         world.run_until(end_ms + SEAL_MS);
         world.seal(end_ms + SEAL_MS, block, index);
-        let now = &down[tick as usize];
+        let index = usize::try_from(tick).expect("`down` has an entry for each tick");
+        let now = &down[index];
         if tick + 1 == shape.fill_ticks {
-            let sites = (0..shape.sites as u32).filter(|site| !now.contains(site));
+            let sites = (0..).take(shape.sites).filter(|site| !now.contains(site));
             sites.for_each(|site| world.set_up(SiteId(site), true));
         } else if tick >= shape.fill_ticks {
-            let before = &down[tick as usize - 1];
+            let before = &down[index - 1];
             now.iter()
                 .filter(|site| !before.contains(site))
                 .for_each(|&site| world.set_up(SiteId(site), false));

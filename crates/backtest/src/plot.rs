@@ -56,7 +56,7 @@ impl Plot<'_> {
     /// A keyed rule has no value of its own, so only its limit is drawn.
     fn value(&mut self, index: usize, rule: &Rule) {
         let ticks = self.outcome.shape.fill_ticks - 1..self.outcome.shape.ticks;
-        let stride = (ticks.end - ticks.start).div_ceil(POINTS as u64) as usize;
+        let stride = usize::try_from((ticks.end - ticks.start).div_ceil(POINTS as u64)).unwrap_or(usize::MAX);
         let oracle = self.outcome.truth.oracle(index).filter(|_| !rule.is_keyed());
         let truths = oracle.and_then(|oracle| oracle.truths(0, Tick(ticks.start)..=Tick(ticks.end - 1), &[]));
         let truths = ticks.zip(truths.unwrap_or_default()).step_by(stride);
@@ -70,6 +70,7 @@ impl Plot<'_> {
 
         let sites = self.outcome.shape.sites;
         self.heading(VALUE_PANEL.start - 20.0, &format!("{}: {} over {sites} sites", rule.name, rule.value));
+        #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is clamped")]
         let decimals = (1.0 - pad.log10()).clamp(0.0, 9.0) as usize;
         for value in [low, (low + high) / 2.0, high] {
             self.grid(y(value), &format!("{value:.decimals$}"));

@@ -195,7 +195,8 @@ impl ProductHub {
             let sites = self.stored.fleet.sites.len();
             let inputs = decision.map(|it| &it.cut.inputs).filter(|inputs| inputs.len() < sites);
             let left_out = inputs.map_or_else(Vec::new, |inputs| {
-                (0..sites as u32)
+                (0..)
+                    .take(sites)
                     .filter(|site| inputs.binary_search_by_key(site, |of| of.site.0).is_err())
                     .collect()
             });
@@ -220,7 +221,7 @@ impl ProductHub {
 
 impl Hub for ProductHub {
     fn coordinators(&self) -> u8 {
-        self.replicas.len() as u8
+        u8::try_from(self.replicas.len()).expect("each coordinator has an id")
     }
 
     fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, site: SiteId, up: bool) {

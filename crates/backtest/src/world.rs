@@ -160,6 +160,7 @@ impl World {
         }
     }
 
+    #[expect(clippy::cast_possible_truncation, reason = "a node's number was made from its id")]
     fn handle(&mut self, event: Event) {
         let now = at(self.agenda.now_ms);
         match event {

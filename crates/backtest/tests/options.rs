@@ -1,5 +1,7 @@
 //! Rule options and groups, replayed from arrays. Each check is also shown a falsified answer, and must object.
 
+#![allow(clippy::unwrap_used, reason = "a test makes its own data")]
+
 use std::io::Cursor;
 use std::time::Duration;
 

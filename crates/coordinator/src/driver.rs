@@ -139,7 +139,7 @@ impl Driver {
         self.machine.handle_step(machine_now());
         share_fleet_time(self.machine.now(machine_now()));
         self.carry_out();
-        self.metrics.links.set(self.links.len() as i64);
+        self.metrics.links.set(i64::try_from(self.links.len()).unwrap_or(i64::MAX));
         let (round_trip_ms, distance) = self.machine.distance();
         let standing = Standing {
             leader: self.machine.leader(),

@@ -131,7 +131,7 @@ impl Options {
         let place = self.peers.iter().position(|peer| peer.name == self.name);
         let place =
             place.with_context(|| format!("--peer must list this coordinator, {}, too", self.name))?;
-        Ok(CoordinatorId(place as u8))
+        Ok(CoordinatorId(place.try_into()?))
     }
 
     /// All coordinators, by id. `url` is where this one serves, in case it is alone.

@@ -2,6 +2,13 @@
 //!
 //! Each figure is the best of many short runs, so that other work on the machine spoils it little.
 
+#![allow(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    clippy::unwrap_used,
+    reason = "a test makes its own data"
+)]
+
 use std::fmt::Write as _;
 use std::hint::black_box;
 use std::io::Write as _;

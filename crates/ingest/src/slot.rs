@@ -115,7 +115,7 @@ impl Converter<'_> {
             Kind::Time => time::parse_unix_ms(text).ok_or(Flaw::Malformed),
             Kind::Category { ref indexes, longest_bytes } => {
                 let declared = (text.len() <= longest_bytes).then(|| indexes.get(text)).flatten();
-                Ok(declared.copied().unwrap_or(indexes.len() as i64))
+                Ok(declared.copied().unwrap_or(i64::try_from(indexes.len()).unwrap_or(i64::MAX)))
             }
         }
     }
@@ -143,6 +143,10 @@ impl Converter<'_> {
         if let Kind::Number { units_in_one, max_units, .. } = *self.kind {
             // Far from a tie, the float and its decimal round alike, and printing it would be wasted.
             let scaled = wide * units_in_one as f64;
+            #[expect(
+                clippy::cast_possible_truncation,
+                reason = "the next line finds a result that is not exact"
+            )]
             let nearest = (scaled + 0.5f64.copysign(scaled)) as i64;
             if (scaled - nearest as f64).abs() + scaled.abs() * F::DOUBT < 0.5 {
                 return bounded(Some(nearest), max_units);

@@ -1,5 +1,12 @@
 //! The simulator, benchmarks, test bed, scenarios and load.
 
+#![allow(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    clippy::cast_possible_wrap,
+    reason = "the lab is not shipped, and rounds random draws to counts throughout"
+)]
+
 pub mod bench;
 pub mod clock;
 pub mod load;

@@ -1,5 +1,7 @@
 //! `safezone-lab backtest`, as a script runs it.
 
+#![allow(clippy::unwrap_used, reason = "a test makes its own data")]
+
 use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;

@@ -1,5 +1,7 @@
 //! Scenarios replayed by the backtest.
 
+#![allow(clippy::unwrap_used, reason = "a test makes its own data")]
+
 use std::time::Duration;
 
 use safezone_backtest::{Change, Options, Outcome, Protocol, State, replay};

@@ -44,8 +44,9 @@ pub fn machine_now() -> Now {
     let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let steady = clock_gettime(STEADY);
     Now {
-        unix_ms: unix.as_millis() as u64,
-        steady_ms: steady.tv_sec as u64 * 1000 + steady.tv_nsec as u64 / 1_000_000,
+        unix_ms: u64::try_from(unix.as_millis()).unwrap_or(u64::MAX),
+        steady_ms: u64::try_from(steady.tv_sec * 1000 + steady.tv_nsec / 1_000_000)
+            .expect("the steady clock counts up from 0"),
     }
 }
 

@@ -1,5 +1,7 @@
 //! No client can hold the HTTP server for long. The clock is paused, so that timeouts pass at once.
 
+#![allow(clippy::unwrap_used, reason = "a test makes its own data")]
+
 use std::time::Duration;
 
 use axum::Router;

@@ -1,5 +1,7 @@
 //! Links over real sockets, with and without credentials.
 
+#![allow(clippy::unwrap_used, reason = "a test makes its own data")]
+
 use std::time::Duration;
 
 use safezone_net::authority::{Authority, Kind};

@@ -6,8 +6,8 @@ use safezone_protocol::{Group, Status};
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use crate::labels::{self, Labels};
 use crate::Evidence;
+use crate::labels::{self, Labels};
 
 /// What an alert is about. Alerts of different kinds fire and resolve apart from each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,8 +92,9 @@ impl Alert {
     /// A firing alert about a rule, or about one of its groups.
     pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, since_ms: u64, evidence: Evidence) -> Self {
         let labels = labels::of_rule(kind, rule, group);
-        let fill =
-            |(name, text): (&String, &String)| (name.clone(), safezone_rules::template::fill(text, &labels, evidence.value));
+        let fill = |(name, text): (&String, &String)| {
+            (name.clone(), safezone_rules::template::fill(text, &labels, evidence.value))
+        };
         let annotations = rule.annotations.iter().map(fill).collect();
         Self {
             group: group.0.iter().cloned().collect(),

@@ -36,4 +36,3 @@ pub(crate) fn of_site(kind: Kind, site: &Member) -> Labels {
     labels.insert("site".into(), site.name.clone());
     labels
 }
-

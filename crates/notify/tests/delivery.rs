@@ -1,5 +1,7 @@
 //! Notifiers that share a pretend store, and page real HTTP receivers.
 
+#![allow(clippy::unwrap_used, reason = "a test makes its own data")]
+
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};

@@ -1,5 +1,7 @@
 //! What rules cost to compile, to add up for each key, and to judge: `cargo bench -p safezone-rules`.
 
+#![allow(clippy::cast_possible_truncation, clippy::cast_possible_wrap, reason = "a test makes its own data")]
+
 use divan::counter::ItemsCount;
 use divan::{Bencher, black_box};
 use safezone_rules::{Batch, Rule, RuleSet};

@@ -52,7 +52,8 @@ impl Decimal {
     /// The number that a text spells, if it can be held with nothing rounded off.
     pub(crate) fn exact(text: &str) -> Option<Self> {
         let digits = Digits::split(text.as_bytes()).ok()?;
-        let decimals = u8::try_from((digits.fraction.len() as i64 - digits.exponent).max(0)).ok()?;
+        let decimals =
+            u8::try_from((i64::try_from(digits.fraction.len()).ok()? - digits.exponent).max(0)).ok()?;
         digits.round(decimals).ok().filter(|_| decimals <= Self::MAX_DECIMALS)
     }
 }
@@ -101,6 +102,12 @@ impl<'a> Digits<'a> {
         Ok(if negative { -size } else { size })
     }
 
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        clippy::cast_possible_wrap,
+        reason = "each is the length of a text, or is clamped to one"
+    )]
     fn round(&self, decimals: u8) -> Result<Decimal, NumberError> {
         let written = (self.whole.len() + self.fraction.len()) as i64;
         // How many digits lie before the point once it has moved. It may be beyond either end.
@@ -185,8 +192,8 @@ mod tests {
         ) {
             let text = format!("{}e{exponent}", Decimal { units, decimals: places }).replace("e0", "");
             let shift = exponent + i32::from(decimals) - i32::from(places);
-            let numerator = units * 10i64.pow(shift.max(0) as u32);
-            let denominator = 10i64.pow((-shift).max(0) as u32);
+            let numerator = units * 10i64.pow(shift.max(0).unsigned_abs());
+            let denominator = 10i64.pow(shift.min(0).unsigned_abs());
             let (floor, rest) = (numerator.div_euclid(denominator), numerator.rem_euclid(denominator));
             let up = 2 * rest > denominator || (2 * rest == denominator && floor % 2 != 0);
             prop_assert_eq!(round(&text, decimals), Ok(floor + i64::from(up)));

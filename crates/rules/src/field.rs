@@ -69,7 +69,7 @@ impl Dictionary {
     pub fn push(&mut self, text: &str) -> i64 {
         self.text.push_str(text);
         self.ends.push(self.text.len());
-        self.ends.len() as i64 - 1
+        i64::try_from(self.ends.len() - 1).expect("a length fits 63 bits")
     }
 
     /// The text that a column's value stands for. [`Batch::ABSENT`] has none.

@@ -61,23 +61,23 @@ pub struct Rule {
 }
 
 impl Rule {
-/// The name of an alert's label for each entry of `by`. `site.region` becomes `site_region`. A name that is taken
-/// gets `group_` in front, since two groups must never have the same labels, and a record must never choose an
-/// alert's `severity`.
-pub fn group_label_names(&self) -> Vec<String> {
-    let mut names: Vec<String> = Vec::new();
-    for written in &self.by_names {
-        let mut name = written.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
-        while ["alertname", "rule"].contains(&name.as_str())
-            || self.labels.contains_key(&name)
-            || names.contains(&name)
-        {
-            name.insert_str(0, "group_");
+    /// The name of an alert's label for each entry of `by`. `site.region` becomes `site_region`. A name that is taken
+    /// gets `group_` in front, since two groups must never have the same labels, and a record must never choose an
+    /// alert's `severity`.
+    pub fn group_label_names(&self) -> Vec<String> {
+        let mut names: Vec<String> = Vec::new();
+        for written in &self.by_names {
+            let mut name = written.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
+            while ["alertname", "rule"].contains(&name.as_str())
+                || self.labels.contains_key(&name)
+                || names.contains(&name)
+            {
+                name.insert_str(0, "group_");
+            }
+            names.push(name);
         }
-        names.push(name);
+        names
     }
-    names
-}
 
     /// Whether it has a `by`.
     pub fn is_grouped(&self) -> bool {

@@ -191,7 +191,12 @@ impl Claim {
             }
         }
         let verdict = problems.iter().map(|problem| problem.verdict).max().unwrap_or(Verdict::Match);
-        Ok(Report { verdict, recomputed_value, records: condition.count(&total) as u64, problems })
+        Ok(Report {
+            verdict,
+            recomputed_value,
+            records: u64::try_from(condition.count(&total).max(0)).unwrap_or(u64::MAX),
+            problems,
+        })
     }
 }
 

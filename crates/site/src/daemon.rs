@@ -104,8 +104,16 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
 
     let server = Server::bind(args.listen, &security)?;
     let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
-    tracing::info!(site = args.name, url, recovery_ms = started.elapsed().as_millis() as u64, "serving");
-    let limits = Limits { max_bytes: args.max_body_size.as_u64() as usize, ..Limits::default() };
+    tracing::info!(
+        site = args.name,
+        url,
+        recovery_ms = u64::try_from(started.elapsed().as_millis()).unwrap_or(u64::MAX),
+        "serving"
+    );
+    let limits = Limits {
+        max_bytes: usize::try_from(args.max_body_size.as_u64()).unwrap_or(usize::MAX),
+        ..Limits::default()
+    };
     let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
     let dialers = || dialers(&url);
 
@@ -159,7 +167,7 @@ impl SiteArgs {
 
     fn retention(&self) -> Retention {
         Retention {
-            audit_ticks: self.audit_retention.as_millis() as u64 / TICK_MS,
+            audit_ticks: u64::try_from(self.audit_retention.as_millis()).unwrap_or(u64::MAX) / TICK_MS,
             max_log_bytes: self.max_log_size.as_u64(),
             max_keys: self.max_keys as usize,
         }

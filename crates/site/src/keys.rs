@@ -148,6 +148,7 @@ impl Keys {
             self.drop_replaced();
         }
         let Self { entries, index, forgotten, hasher } = self;
+        #[expect(clippy::cast_possible_truncation, reason = "entries' numbers are meant to wrap")]
         let number = forgotten.wrapping_add(entries.len() as u32);
         if entries.len() == entries.capacity() {
             // A ring touches all of its memory in time, so doubling would waste up to half.

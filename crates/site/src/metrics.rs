@@ -85,3 +85,8 @@ impl Metrics {
         }
     }
 }
+
+/// A count as a gauge holds it.
+pub fn gauge_value(count: impl TryInto<i64>) -> i64 {
+    count.try_into().unwrap_or(i64::MAX)
+}

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::lock;
 use crate::log::reread;
+use crate::metrics::gauge_value;
 use crate::shared::Shared;
 
 /// A link that falls this many messages behind is dropped. The protocol restates what matters on the next one.
@@ -113,9 +114,9 @@ impl Uplink {
         }
         intake.mark(now.steady_ms, metrics, &mut sealed);
         drop(intake);
-        metrics.sealed_tick.set(sealed.tick.0 as i64);
+        metrics.sealed_tick.set(gauge_value(sealed.tick.0));
         metrics.seal_delay_seconds.observe(now.unix_ms.saturating_sub(sealed.tick.end_ms()) as f64 / 1000.0);
-        metrics.incomplete_rules.set(sealed.caveats.len() as i64);
+        metrics.incomplete_rules.set(gauge_value(sealed.caveats.len()));
         if !sealed.caveats.is_empty() {
             self.start_fill();
         }
@@ -150,8 +151,8 @@ impl Uplink {
                 self.site.handle_link(now, from, false);
             }
         }
-        self.shared.metrics.links.set(self.outboxes.iter().flatten().count() as i64);
-        self.shared.metrics.plan_version.set(self.site.plan_version() as i64);
+        self.shared.metrics.links.set(gauge_value(self.outboxes.iter().flatten().count()));
+        self.shared.metrics.plan_version.set(gauge_value(self.site.plan_version()));
         self.flush();
     }
 

@@ -4,10 +4,10 @@
 
 pub fn put(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
-        out.push(value as u8 | 0x80);
+        out.push(value.to_le_bytes()[0] | 0x80);
         value >>= 7;
     }
-    out.push(value as u8);
+    out.push(value.to_le_bytes()[0]);
 }
 
 #[inline]
@@ -17,10 +17,11 @@ pub fn take(bytes: &mut &[u8]) -> Option<u64> {
 
 /// Zigzag coded, so that small negative values are short too.
 #[inline]
+#[expect(clippy::cast_possible_truncation, reason = "the loop leaves no more than 64 bits")]
 pub fn put_signed(out: &mut Vec<u8>, value: i128) {
-    let mut rest = ((value << 1) ^ (value >> 127)) as u128;
+    let mut rest = ((value << 1) ^ (value >> 127)).cast_unsigned();
     while rest > u128::from(u64::MAX) {
-        out.push(rest as u8 | 0x80);
+        out.push(rest.to_le_bytes()[0] | 0x80);
         rest >>= 7;
     }
     put(out, rest as u64);
@@ -29,7 +30,7 @@ pub fn put_signed(out: &mut Vec<u8>, value: i128) {
 #[inline]
 pub fn take_signed(bytes: &mut &[u8]) -> Option<i128> {
     let zigzag = take_wide(bytes)?;
-    Some((zigzag >> 1) as i128 ^ -((zigzag & 1) as i128))
+    Some((zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
 }
 
 #[inline]

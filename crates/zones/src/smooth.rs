@@ -64,6 +64,7 @@ fn toward_pole(exponent: f64) -> f64 {
     TOWARD_ZERO / (-exponent).max(1.0)
 }
 
+#[expect(clippy::cast_possible_truncation, reason = "the result is used only if it is exact")]
 fn whole(exponent: f64) -> Option<i64> {
     (exponent.fract() == 0.0 && exponent.abs() < 1e15).then_some(exponent as i64)
 }

@@ -110,6 +110,11 @@ impl Check for Counters {
             } else {
                 f64::INFINITY
             };
+            #[expect(
+                clippy::cast_possible_truncation,
+                clippy::cast_sign_loss,
+                reason = "it is meant to round down, and to saturate"
+            )]
             let count = (fallen as u64).min(holding.sites as u64 + 1);
             let rise = count.checked_sub(counter.count).filter(|&rise| rise > 0)?;
             counter.count = count;

@@ -74,7 +74,7 @@ impl<M: Method> RivalHub<M> {
     }
 
     fn sites(&self) -> impl Iterator<Item = SiteId> + use<M> {
-        (0..self.links.len() as u32).map(SiteId)
+        (0..).take(self.links.len()).map(SiteId)
     }
 
     fn send(&mut self, site: SiteId, tick: Tick, body: Down) {

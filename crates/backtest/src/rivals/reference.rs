@@ -95,7 +95,10 @@ fn shares(rule: &Rule, cut: &BTreeMap<SiteId, Vec<i128>>) -> Vec<u64> {
     let counts: Vec<_> = cut.values().map(|sums| rule.condition.count(&sums[rule.range.clone()])).collect();
     let (sites, records) = (counts.len() as i128, counts.iter().sum::<i128>());
     let weights: Vec<_> = counts.iter().map(|count| 9 * count * sites + records + 1).collect();
-    split(WHOLE_SHARE.into(), &weights).into_iter().map(|share| share as u64).collect()
+    split(WHOLE_SHARE.into(), &weights)
+        .into_iter()
+        .map(|share| u64::try_from(share).expect("a share is part of the whole"))
+        .collect()
 }
 
 /// Splits an amount by positive weights, losing nothing to rounding.

@@ -113,7 +113,7 @@ impl Codec {
             sums.iter().zip(&self.layout.places).for_each(|(&sum, &place)| self.sums[place] = sum);
             *sums = self.sums.iter().zip(before).map(|(now, before)| now - before).collect();
         }
-        let ticks_later = tick.0.wrapping_sub(std::mem::replace(&mut self.tick, tick).0) as i64;
+        let ticks_later = tick.0.wrapping_sub(std::mem::replace(&mut self.tick, tick).0).cast_signed();
         postcard::to_allocvec(&(ticks_later, stamp, body)).expect("a vector takes any message")
     }
 

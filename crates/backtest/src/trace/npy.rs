@@ -78,6 +78,7 @@ pub struct Npy {
 
 impl Npy {
     /// Reads the header, and compiles the rule.
+    #[expect(clippy::cast_possible_truncation, reason = "each size is at most MAX_STEP_VALUES")]
     pub fn open(mut input: impl Read + Send + 'static, rule: &ArrayRule) -> Result<Self> {
         ensure!(rule.limit.threshold().is_finite(), "the limit must be a finite number");
         let layout = Layout::read(&mut input)?;
@@ -124,7 +125,7 @@ impl Npy {
             4 => sums.extend(bytes.as_chunks().0.iter().map(|&bytes| i128::from(i32::from_le_bytes(bytes)))),
             _ => sums.extend(bytes.as_chunks().0.iter().map(|&bytes| i128::from(i64::from_le_bytes(bytes)))),
         }
-        for (key, row) in sums.chunks(self.layout.dims as usize).enumerate() {
+        for (key, row) in sums.chunks(usize::try_from(self.layout.dims).unwrap_or(usize::MAX)).enumerate() {
             if let Some(dim) = row[..self.counts].iter().position(|count| *count < 0) {
                 let key = self.layout.keys.map_or(String::new(), |_| format!("{key}, "));
                 bail!(

@@ -46,6 +46,11 @@ fn evaluate(formula: &Expr, mean: &impl Fn(usize) -> RBig) -> Option<RBig> {
     }
 }
 
+#[expect(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    reason = "the exponent is whole, and not negative"
+)]
 fn power(x: RBig, exponent: f64) -> Option<RBig> {
     if exponent < 0.0 {
         return power(x, -exponent).filter(|power| !power.is_zero()).map(|power| RBig::ONE / power);

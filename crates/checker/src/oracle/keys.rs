@@ -48,7 +48,7 @@ impl Numbering {
         self.numbers.extend(unindexed.map(|(number, key)| (key.clone(), number)));
         self.numbers.get(key).copied().unwrap_or_else(|| {
             self.keys.push(key.clone());
-            self.keys.len() as u32 - 1
+            u32::try_from(self.keys.len() - 1).expect("a run has fewer than 2^32 keys")
         })
     }
 }

@@ -53,7 +53,7 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
 }
 
 fn unit(decimals: u32) -> f64 {
-    10f64.powi(decimals as i32)
+    10f64.powi(i32::try_from(decimals).unwrap_or(i32::MAX))
 }
 
 /// Moves the origin to the means' whole parts in integers first, so that little is left to cancel.

@@ -84,9 +84,11 @@ fn groups_of(rules: &RuleSet, rule: &Rule, batch: &Batch) -> Vec<(Key, Vec<i128>
     }
     let text = |(&field, &value): (&usize, &i64)| match &rules.fields()[field].kind {
         FieldKind::String => batch.dictionary(field).get(value).unwrap_or_default().to_owned(),
-        FieldKind::Category { values } => {
-            values.get(value as usize).map_or("other", String::as_str).to_owned()
-        }
+        FieldKind::Category { values } => usize::try_from(value)
+            .ok()
+            .and_then(|index| values.get(index))
+            .map_or("other", String::as_str)
+            .to_owned(),
         FieldKind::Number { decimals } => Decimal { units: value, decimals: *decimals }.to_string(),
     };
     let counted = groups.into_iter().filter(|(_, sums)| sums.iter().any(|sum| *sum != 0));
@@ -98,7 +100,9 @@ fn count(tally: Tally, values: &[i128], sums: &mut [i128]) {
     match tally {
         Tally::Count(test) => sums[0] += values[test.id()],
         Tally::Total(test, term) => sums[0] += values[test.id()] * values[term.id()],
-        Tally::Histogram(test, term, _) => sums[values[term.id()] as usize] += values[test.id()],
+        Tally::Histogram(test, term, _) => {
+            sums[usize::try_from(values[term.id()]).expect("a bucket is an index")] += values[test.id()]
+        }
     }
 }
 

@@ -71,7 +71,7 @@ impl Peers {
 
     /// How many coordinators there are, this one included.
     pub fn coordinators(&self) -> u8 {
-        self.0.len() as u8 + 1
+        u8::try_from(self.0.len() + 1).expect("the flags were checked for too many peers")
     }
 
     /// Queues a message, or drops it if the link is stuck. A stuck link is about to be reset anyway.

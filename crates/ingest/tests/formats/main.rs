@@ -1,5 +1,7 @@
 //! Bodies in every format, through the crate's public interface.
 
+#![allow(clippy::unwrap_used, reason = "a test makes its own data")]
+
 mod bounds;
 mod clients;
 mod json;

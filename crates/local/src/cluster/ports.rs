@@ -28,7 +28,8 @@ impl Ports {
     /// The same seed gives the same ports in the same order, as long as they are free.
     pub fn new(seed: u64) -> Self {
         let range = outside(ephemeral_range().unwrap_or(USUAL_EPHEMERAL));
-        let next_block = (seed % u64::from(blocks_in(&range))) as u16;
+        let next_block =
+            u16::try_from(seed % u64::from(blocks_in(&range))).expect("a remainder is below its divisor");
         Self { range, next_block, claims: Vec::new(), unused: 0..0 }
     }
 

@@ -33,7 +33,7 @@ impl Group {
 
     /// Starts a command in the group.
     pub fn spawn(&self, command: &mut Command) -> anyhow::Result<Child> {
-        let child = command.stdin(Stdio::null()).process_group(self.reaper.id() as i32).spawn();
+        let child = command.stdin(Stdio::null()).process_group(self.reaper.id().cast_signed()).spawn();
         child.with_context(|| format!("cannot start {}; is it installed?", command.get_program().display()))
     }
 }

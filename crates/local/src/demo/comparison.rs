@@ -82,6 +82,7 @@ pub fn print(recording: &Recording, stretches: &[Stretch]) -> anyhow::Result<()>
 }
 
 fn print_pair(unit: &str, real: u64, push: u64) {
+    #[expect(clippy::cast_possible_truncation, reason = "a bar is at most BAR_COLUMNS long")]
     let bar = |count: u64| "█".repeat((BAR_COLUMNS * count).div_ceil(real.max(push).max(1)) as usize);
     let share = 100.0 * real as f64 / push as f64;
     println!("  {unit:<9} push     {:>10}  {}", thousands(push), bar(push));

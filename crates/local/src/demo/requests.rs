@@ -14,6 +14,7 @@ use super::{SITES, region_of};
 pub const CUSTOMERS: usize = 2000;
 pub const FAILING_CUSTOMER: &str = "acme";
 pub const FAILING_REGION: &str = "europe";
+#[expect(clippy::cast_possible_truncation, reason = "a tick is shorter than a second")]
 pub const REQUESTS_PER_S: usize = SITES * BATCH_REQUESTS * (1000 / TICK_MS as usize);
 
 /// Each site gets this many at each tick.
@@ -119,6 +120,7 @@ async fn feed(
     }
 }
 
+#[expect(clippy::cast_possible_truncation, reason = "there are only a few origins")]
 fn draw(sizes: &WeightedIndex<f64>, is_failing: bool) -> Request {
     let mut rng = rand::rng();
     let customer = rng.sample(sizes);

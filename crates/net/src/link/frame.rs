@@ -105,10 +105,10 @@ pub(super) fn frame(payload: &[u8]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(MAX_PREFIX_BYTES + payload.len());
     let mut length = payload.len();
     while length >= 0x80 {
-        frame.push(length as u8 | 0x80);
+        frame.push(length.to_le_bytes()[0] | 0x80);
         length >>= 7;
     }
-    frame.push(length as u8);
+    frame.push(length.to_le_bytes()[0]);
     frame.extend_from_slice(payload);
     frame
 }
@@ -140,7 +140,7 @@ mod tests {
     async fn frames_survive_being_split_anywhere() {
         let (mut near, mut far) = narrow_pipe();
         for length in [0, 1, 127, 128, 513, 16_383, 16_384, 2] {
-            let payload: Vec<u8> = (0..length).map(|byte| byte as u8).collect();
+            let payload: Vec<u8> = (0..=u8::MAX).cycle().take(length).collect();
             let (written, read) =
                 tokio::join!(near.writer.write(&payload), far.reader.read(MAX_MESSAGE_BYTES));
             written.unwrap();

@@ -5,6 +5,8 @@
 //! and then healed. So it covers every order and spacing of a few faults around a crossing, where the simulator
 //! draws some at random. docs/testing.md says what it leaves out.
 
+#![allow(clippy::unwrap_used, reason = "a test makes its own data")]
+
 mod client;
 mod fault;
 mod store;

@@ -1,6 +1,8 @@
 //! The protocol, told as transcripts. Read the snapshots beside this file; regenerate them with
 //! `INSTA_UPDATE=always cargo test -p safezone-protocol`. The rule is `entropy(origin)` below 0.8.
 
+#![allow(clippy::cast_possible_truncation, clippy::unwrap_used, reason = "a test makes its own data")]
+
 mod groups;
 mod stage;
 mod tell;
@@ -103,7 +105,9 @@ fn a_window_that_fills_during_a_failover_is_not_blamed_on_missing_sites() {
 fn movers_are_measured_from_before_a_change_of_the_fleet() {
     let edits: [fn(&mut Fleet); 2] = [
         |fleet| fleet.sites[2].retired = true,
-        |fleet| fleet.sites[2].maintenance = Some(Maintenance { until_unix_ms: u64::MAX, reason: String::new() }),
+        |fleet| {
+            fleet.sites[2].maintenance = Some(Maintenance { until_unix_ms: u64::MAX, reason: String::new() })
+        },
     ];
     for edit in edits {
         let mut stage = Stage::settled(1);

@@ -1,5 +1,7 @@
 //! The codec remembers earlier messages, so it is tested on sequences.
 
+#![allow(clippy::cast_possible_truncation, clippy::unwrap_used, reason = "a test makes its own data")]
+
 mod examples;
 mod keyed_examples;
 

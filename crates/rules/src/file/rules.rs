@@ -238,7 +238,9 @@ fn within<T>(
     text: &Text,
     compile: impl FnOnce(&Ast) -> Result<T, Mistake>,
 ) -> Result<T, Mistake> {
-    syntax::parse(text.get_ref()).and_then(|ast| compile(&ast)).map_err(|mistake| locate(source, text, mistake))
+    syntax::parse(text.get_ref())
+        .and_then(|ast| compile(&ast))
+        .map_err(|mistake| locate(source, text, mistake))
 }
 
 /// Turns a mistake's place in a TOML string into its place in the whole file.

@@ -72,6 +72,7 @@ pub(super) trait Lane: Copy + Default + Ord + From<i64> {
 }
 
 impl Lane for i64 {
+    #[expect(clippy::cast_possible_truncation, reason = "it is clamped")]
     fn nearest(value: i128) -> Self {
         value.clamp(Self::MIN.into(), Self::MAX.into()) as Self
     }
@@ -92,6 +93,11 @@ impl Lane for i64 {
         self.into()
     }
 
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "only the number of a bucket is used as an index"
+    )]
     fn as_bin(self) -> usize {
         self as usize
     }
@@ -119,6 +125,7 @@ impl Lane for i128 {
         self.clamp(-MAX_TERM, MAX_TERM)
     }
 
+    #[expect(clippy::cast_sign_loss, reason = "only the number of a bucket is used as an index")]
     fn as_bin(self) -> usize {
         self as usize
     }
@@ -164,6 +171,7 @@ impl<L: Lane> Columns<L> {
             Node::Indicator(a) => out.extend((0..records).map(|at| L::from(masks[a].contains(at).into()))),
             Node::Bucket(a, ref bounds) => {
                 let bounds: Vec<L> = bounds.iter().map(|&bound| L::nearest(bound)).collect();
+                #[expect(clippy::cast_possible_wrap, reason = "an index fits 63 bits")]
                 let bucket = |value| L::from(bounds.partition_point(|bound| bound < value) as i64);
                 out.extend(values[a].iter().map(bucket));
             }

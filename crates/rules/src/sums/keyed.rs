@@ -113,6 +113,11 @@ impl Rows {
         }
     }
 
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "the column holds indexes into its field's values"
+    )]
     fn entry(&mut self, by: &[(usize, FieldKind)], batch: &Batch, record: usize) -> &mut Option<usize> {
         match self {
             Self::Direct { field, rows } => &mut rows[batch.columns[*field][record] as usize],
@@ -128,6 +133,11 @@ impl Rows {
         }
     }
 
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "the column holds indexes into its field's values"
+    )]
     fn forget(&mut self, batch: &Batch, records: &[usize]) {
         match self {
             Self::Direct { field, rows } => {
@@ -145,7 +155,8 @@ fn write_key(by: &[(usize, FieldKind)], batch: &Batch, record: usize, key: &mut 
         match *kind {
             FieldKind::String => key.extend(batch.dictionary(*field).get(value).unwrap_or_default().bytes()),
             FieldKind::Category { ref values } => {
-                key.extend(values.get(value as usize).map_or(FieldKind::OTHER, String::as_str).bytes());
+                let known = usize::try_from(value).ok().and_then(|index| values.get(index));
+                key.extend(known.map_or(FieldKind::OTHER, String::as_str).bytes());
             }
             // Writing to a vector cannot fail.
             FieldKind::Number { decimals } => _ = write!(key, "{}", Decimal { units: value, decimals }),

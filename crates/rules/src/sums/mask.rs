@@ -9,6 +9,7 @@ pub(super) struct Mask(pub u64);
 
 impl Mask {
     /// Every one of so many records.
+    #[expect(clippy::cast_possible_truncation, reason = "a chunk has at most 64 records")]
     pub fn all(records: usize) -> Self {
         Self(((1u128 << records) - 1) as u64)
     }

@@ -1,5 +1,12 @@
 //! The rule language, through the crate's public interface.
 
+#![allow(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    clippy::unwrap_used,
+    reason = "a test makes its own data"
+)]
+
 mod changes;
 mod groups;
 mod mistakes;

@@ -104,7 +104,10 @@ fn a_mistake_in_an_annotations_template_is_found_before_any_page() {
         let settings = "value = 'mean(x)'\nby = ['origin', 'site.region']\nlabels = { team = 'edge' }";
         parse(&[&format!("{settings}\nannotations = {{ note = '{template}' }}")])
     };
-    with("{{ $labels.origin }} {{ .Labels.site_region|toUpper }} {{ $labels.team }} {{ humanize $value }} }}").unwrap();
+    with(
+        "{{ $labels.origin }} {{ .Labels.site_region|toUpper }} {{ $labels.team }} {{ humanize $value }} }}",
+    )
+    .unwrap();
     for (template, expected) in [
         ("{{ $labels.orign }}", "`origin`"),
         ("{{ $value }}, {{ $value | humanise }}", "cannot be filled in"),

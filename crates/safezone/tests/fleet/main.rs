@@ -1,6 +1,8 @@
 //! Tests on real processes. Most put a small fleet under load, do something to it, and then have the
 //! promise checker judge all that its clients sent and saw.
 
+#![allow(clippy::cast_sign_loss, clippy::unwrap_used, reason = "a test makes its own data")]
+
 mod api;
 mod basics;
 mod changes;

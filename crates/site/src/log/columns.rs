@@ -68,7 +68,7 @@ fn pack_texts(field: usize, dictionary: &Dictionary, column: &[i64], out: &mut V
         let Ok(old) = usize::try_from(value) else { return value };
         *indexes[old].get_or_insert_with(|| {
             used.push(dictionary.get(value).unwrap_or_default());
-            used.len() as i64 - 1
+            i64::try_from(used.len() - 1).expect("a length fits 63 bits")
         })
     };
     let column = column.iter().map(renumber).collect();
@@ -86,11 +86,15 @@ fn pack_block(block: &[i64], out: &mut Vec<u8>) {
     }
     let width = u64::BITS - (max.abs_diff(min) + u64::from(has_absent)).leading_zeros();
     varint::put_signed(out, min.into());
-    out.push(width as u8 | if has_absent { HAS_ABSENT } else { 0 });
+    out.push(u8::try_from(width).expect("a width is at most 64") | if has_absent { HAS_ABSENT } else { 0 });
 
     let (mut word, mut used) = (0u64, 0);
     for &value in block {
-        let code = if value == Batch::ABSENT { largest_code(width) } else { value.wrapping_sub(min) as u64 };
+        let code = if value == Batch::ABSENT {
+            largest_code(width)
+        } else {
+            value.wrapping_sub(min).cast_unsigned()
+        };
         word |= code << used;
         used += width;
         if used >= u64::BITS {
@@ -115,9 +119,11 @@ fn unpack_block(bytes: &mut &[u8], values: usize, column: &mut Vec<i64>) -> Opti
     column.extend((0..values).map(|index| {
         let bit = index * width as usize;
         let word = u128::from_le_bytes(*padded[bit / 8..].first_chunk().expect("it is padded"));
-        match (word >> (bit % 8)) as u64 & largest {
+        #[expect(clippy::cast_possible_truncation, reason = "only the low bits are wanted")]
+        let code = (word >> (bit % 8)) as u64 & largest;
+        match code {
             code if flags & HAS_ABSENT != 0 && code == largest => Batch::ABSENT,
-            code => min.wrapping_add(code as i64),
+            code => min.wrapping_add(code.cast_signed()),
         }
     }));
     Some(())

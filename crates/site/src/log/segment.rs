@@ -57,7 +57,7 @@ impl Segment {
     /// Replaces the content of `buffer` with the segment's.
     pub fn read(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
         buffer.clear();
-        buffer.reserve_exact(self.bytes as usize);
+        buffer.reserve_exact(usize::try_from(self.bytes).unwrap_or(0));
         File::open(&self.path)?.take(self.bytes).read_to_end(buffer).map(drop)
     }
 

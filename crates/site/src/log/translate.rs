@@ -72,7 +72,10 @@ impl Conversion {
                 Some(divisor.map_or(Self::TooCoarse, |divisor| Self::Round { divisor }))
             }
             (FieldKind::Category { values: old }, FieldKind::Category { values: new }) => {
-                let other = new.iter().all(|value| old.contains(value)).then_some(new.len() as i64);
+                let other = new
+                    .iter()
+                    .all(|value| old.contains(value))
+                    .then_some(i64::try_from(new.len()).expect("a length fits 63 bits"));
                 Some(Self::Reindex(
                     old.iter().map(|value| Some(index_of(value, new))).chain([other]).collect(),
                 ))
@@ -124,5 +127,6 @@ fn convert(column: &mut [i64], replacement: impl Fn(i64) -> Option<i64>) -> bool
 
 /// What a category's column holds for a text.
 fn index_of(text: &str, values: &[String]) -> i64 {
-    values.iter().position(|known| known == text).unwrap_or(values.len()) as i64
+    let index = values.iter().position(|known| known == text).unwrap_or(values.len());
+    i64::try_from(index).expect("an index fits 63 bits")
 }

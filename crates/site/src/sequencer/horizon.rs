@@ -33,7 +33,7 @@ impl Horizon {
     /// How long it is until the next tick may be sealed, unless a renewal comes first.
     pub fn next_seal_in_ms(self, now: Now) -> u64 {
         let behind_ms = now.offset_ms().saturating_sub(self.offset_ms).clamp(0, GAIN_MS);
-        TICK_MS - now.unix_ms.saturating_sub(behind_ms as u64) % TICK_MS
+        TICK_MS - now.unix_ms.saturating_sub(behind_ms.unsigned_abs()) % TICK_MS
     }
 
     /// The last tick that may be sealed at a reading of the steady clock.

@@ -132,7 +132,7 @@ fn copying_and_truncating_doubles_nothing() {
 fn a_copy_that_lacks_the_last_lines_sent_is_not_sent_again() {
     let mut bench = Bench::new();
     let mut follower = bench.start();
-    let many = "a\n".repeat(HEAD_BYTES as usize);
+    let many = "a\n".repeat(HEAD_BYTES.try_into().unwrap());
     bench.write("log.1", &many);
     bench.write("log", format!("{many}b\n"));
     let before = bench.drain(&mut follower);

@@ -88,7 +88,7 @@ impl Panes {
     }
 
     fn chunk(&self, at: Cursor) -> Option<&Chunk> {
-        self.chunks.get((at.chunk - self.released) as usize)
+        self.chunks.get(usize::try_from(at.chunk - self.released).ok()?)
     }
 
     fn read(&self, at: Cursor) -> Option<(Head, &[u8])> {

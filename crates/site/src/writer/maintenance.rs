@@ -16,6 +16,7 @@ use super::checkpoints::{Checkpoints, Saved};
 use super::inbox::Requests;
 use crate::log::{Log, Place, RECORD_TICKS, scrub};
 use crate::metrics::Metrics;
+use crate::metrics::gauge_value;
 use crate::recovery::{self, Recovered};
 use crate::sequencer::{CATCH_UP_TICKS, Horizon};
 use crate::shared::{Machine, Shared};
@@ -124,8 +125,8 @@ impl Writer {
         let crowded = self.keys.count() >= self.retention.max_keys / 2;
         self.keys
             .forget_before(self.oldest_key_needed() - if crowded { 0 } else { self.retention.audit_ticks });
-        self.shared.metrics.keys.set(self.keys.count() as i64);
-        self.shared.metrics.log_bytes.set(lock(&self.shared.catalog).bytes() as i64);
+        self.shared.metrics.keys.set(gauge_value(self.keys.count()));
+        self.shared.metrics.log_bytes.set(gauge_value(lock(&self.shared.catalog).bytes()));
         Ok(())
     }
 

@@ -30,6 +30,7 @@ pub(super) fn goal(condition: &Condition, reference: &[i128], value: f64, above:
         }
     };
     let is_high = |value: f64| condition.limit.is_across(value) == matches!(condition.limit, Limit::Above(_));
+    #[expect(clippy::cast_possible_truncation, reason = "it is only a guess, which the next lines check")]
     let nearest = at_limit.round() as i128;
     let (low, high) = (nearest - 1..=nearest)
         .filter_map(|total| value_at(total).zip(value_at(total + 1)))

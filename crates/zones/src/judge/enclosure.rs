@@ -34,7 +34,7 @@ impl Enclosure {
 
     fn outward(lo: Float, hi: Float, bits: usize) -> Self {
         let [lo, hi] = [lo, hi].map(|end| end.with_precision(bits).value());
-        let doubt = |end: &Float| end.clone().abs() >> (bits - DOUBTFUL_BITS) as isize;
+        let doubt = |end: &Float| end.clone().abs() >> (bits - DOUBTFUL_BITS).cast_signed();
         Self { lo: &lo - doubt(&lo), hi: &hi + doubt(&hi), bits }
     }
 

@@ -22,6 +22,7 @@ pub(super) enum Real {
 }
 
 /// `(digits, exponent)` of the shortest decimal that prints as `value`, which is what the operator wrote.
+#[expect(clippy::cast_possible_truncation, reason = "the value is whole, and below 2^53")]
 pub(super) fn shortest_decimal(value: f64) -> Option<(i128, i64)> {
     const EXACT_INTEGERS: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
     if value.fract() == 0.0 && value.abs() < EXACT_INTEGERS {
@@ -31,7 +32,7 @@ pub(super) fn shortest_decimal(value: f64) -> Option<(i128, i64)> {
     let (mantissa, exponent) = text.split_once('e')?;
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let digits = format!("{whole}{fraction}").parse().ok()?;
-    Some((digits, exponent.parse::<i64>().ok()? - fraction.len() as i64))
+    Some((digits, exponent.parse::<i64>().ok()? - i64::try_from(fraction.len()).ok()?))
 }
 
 impl Real {
@@ -41,6 +42,10 @@ impl Real {
     }
 
     pub fn power_of_ten(exponent: i64) -> Self {
+        #[expect(
+            clippy::cast_possible_truncation,
+            reason = "it comes from an f64's exponent, or a field's decimals"
+        )]
         let power = UBig::from(10u8).pow(exponent.unsigned_abs() as usize);
         Self::Exact(if exponent < 0 { RBig::from_parts(IBig::ONE, power) } else { power.into() })
     }
@@ -120,6 +125,11 @@ impl Real {
     }
 
     /// A whole power, unless that would be too large. It needs no logarithm, so the base may be near 0.
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "the exponent is whole, not negative, and bounded just before"
+    )]
     fn by_multiplying(&self, exponent: f64) -> Option<Self> {
         const MAX_FACTORS: f64 = 16.0;
         match self {

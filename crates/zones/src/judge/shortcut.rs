@@ -93,6 +93,11 @@ fn divergence_nats(counts: &[i128], n: i128, mix: &[f64]) -> Option<Interval> {
 fn whole_weights(mix: &[f64]) -> Option<Vec<IBig>> {
     let decimals: Vec<_> = mix.iter().map(|weight| shortest_decimal(*weight)).collect::<Option<_>>()?;
     let least = decimals.iter().map(|(_, exponent)| *exponent).min()?;
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "it is from 0 to the range of an f64's exponents"
+    )]
     let whole = |(digits, exponent): (i128, i64)| IBig::from(10).pow((exponent - least) as usize) * digits;
     Some(decimals.into_iter().map(whole).collect())
 }

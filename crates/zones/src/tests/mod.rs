@@ -1,5 +1,6 @@
 //! Tests of the mathematics. `docs/convexity.md` says what each kind proves.
 
+#![allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a test makes its own data")]
 #![allow(clippy::disallowed_methods, reason = "the platform's logarithm is independent of libm's")]
 
 mod built_ins;

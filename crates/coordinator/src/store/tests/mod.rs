@@ -94,7 +94,8 @@ fn commit(term: u64, changes: &[(&str, u64)]) -> Commit {
 /// One change for each of 64 rules, over this many distinct windows.
 fn restatement(term: u64, after: u64, sites: u32, windows: u64) -> Commit {
     let cuts: Vec<_> = (0..windows).map(|window| cut(sites, window)).collect();
-    let changes = (1..=64).map(|n| change("a", epoch(term, after + n), cuts[(n % windows) as usize].clone()));
+    let changes = (1..=64)
+        .map(|n| change("a", epoch(term, after + n), cuts[usize::try_from(n % windows).unwrap()].clone()));
     Commit { term: Term(term), changes: changes.collect(), ..Commit::default() }
 }
 

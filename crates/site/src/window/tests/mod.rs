@@ -227,7 +227,7 @@ fn two_hours_of_long_windows_and_offsets_are_exact_and_take_a_pane_for_each_step
     let settings = [("rate() / rate() offset 1h", 3000, ""), ("mean(x)[1h] - mean(x)", 3000, "by = ['key']")];
     let mut site = Site::new(rules(&settings));
     while site.tick < Tick(972_000) {
-        site.take(["a", "b", "c"][site.log.len() % 3], site.tick.0 as i64 % 1000);
+        site.take(["a", "b", "c"][site.log.len() % 3], site.tick.0.cast_signed() % 1000);
         assert_eq!(site.seal().caveats, []);
         site.tick = site.tick + [44, 4, 84][site.log.len() % 3];
     }

@@ -1,5 +1,7 @@
 //! The writer, the log and recovery together, on a real directory and a clock that the test sets.
 
+#![allow(clippy::cast_possible_truncation, reason = "a test makes its own data")]
+
 mod checkpoints;
 mod clocks;
 mod damage;
