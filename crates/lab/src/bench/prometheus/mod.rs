@@ -32,7 +32,7 @@ use crate::{clock, lock};
 const NODE: Node = Node::Coordinator(0);
 const METER_PAUSE: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(120);
-/// Go collects garbage when the heap has grown by this many percent. The default is 100.
+/// Go collects garbage when the heap has grown by this many percent. Its default is 100. The variable `GOGC` overrides it.
 const GOGC: &str = "400";
 
 /// Values are compared for the rules without groups, and for the ten largest customers.
@@ -85,7 +85,7 @@ impl Prometheus {
         let mut prometheus = Self {
             child: cluster.group().spawn(command(address, rules).current_dir(&dir).stderr(log))?,
             url: format!("http://{address}"),
-            scrapes_per_s: jobs(rules).values().map(|interval_ms| 1000.0 / *interval_ms as f64).sum(),
+            scrapes_per_s: jobs(rules).values().map(|job| 1000.0 / job.interval_ms as f64).sum(),
             http: cluster.http().clone(),
             told: Arc::default(),
             readings: Arc::default(),
@@ -152,17 +152,27 @@ impl Drop for Prometheus {
     }
 }
 
-/// Each keyed rule has a scrape of its own, and the others share one.
-fn jobs(rules: &RuleSet) -> BTreeMap<String, u64> {
+/// One scrape of every site.
+struct Job {
+    interval_ms: u64,
+    /// The labels that decide a series' shard, if it is of a keyed rule.
+    keys: Option<Vec<String>>,
+}
+
+/// The scrapes, by their paths. Each keyed rule has one of its own, and the others share one.
+fn jobs(rules: &RuleSet) -> BTreeMap<String, Job> {
     let job = |rule: &safezone_rules::Rule| {
         let path = if rule.is_keyed() { format!("/v1/sums/{}", rule.name) } else { "/v1/sums".into() };
-        (path, promql::interval_ms(rule, rules.lease_ms()))
+        let keys = rule.is_keyed().then(|| rule.by_names.clone());
+        (path, Job { interval_ms: promql::interval_ms(rule, rules.lease_ms()), keys })
     };
     rules.rules().iter().map(job).collect()
 }
 
 fn config(rules: &RuleSet, sites: &[SocketAddr], pager: SocketAddr) -> Value {
-    let job = |(path, interval_ms): (String, u64)| {
+    let job = |(path, Job { interval_ms, keys }): (String, Job)| {
+        // Prometheus relabels a series only when it first meets it.
+        let shard = |keys| json!({ "action": "hashmod", "source_labels": keys, "modulus": promql::SHARDS, "target_label": promql::SHARD });
         let interval = format!("{interval_ms}ms");
         json!({
             "job_name": path,
@@ -170,6 +180,7 @@ fn config(rules: &RuleSet, sites: &[SocketAddr], pager: SocketAddr) -> Value {
             "scrape_interval": interval,
             "scrape_timeout": interval,
             "static_configs": [{ "targets": sites }],
+            "metric_relabel_configs": keys.into_iter().map(shard).collect::<Vec<_>>(),
         })
     };
     json!({
@@ -182,14 +193,15 @@ fn config(rules: &RuleSet, sites: &[SocketAddr], pager: SocketAddr) -> Value {
 
 fn command(address: SocketAddr, rules: &RuleSet) -> Command {
     let mut command = Command::new("prometheus");
-    command.env("GOGC", GOGC).args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"]);
+    command.env("GOGC", std::env::var_os("GOGC").unwrap_or_else(|| GOGC.into()));
+    command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"]);
     command.arg(format!("--web.listen-address={address}")).arg("--no-storage.tsdb.wal-compression");
     // A silent site counts for as long as it does in the product, and no group waits for another.
     // A scrape that takes seconds is stamped with its start, so rare ones need longer.
     let rarest_ms =
         rules.rules().iter().map(|rule| promql::interval_ms(rule, rules.lease_ms())).max().unwrap_or(0);
     command.arg(format!("--query.lookback-delta={}ms", rules.lease_ms().max(2 * rarest_ms)));
-    command.arg(format!("--query.max-concurrency={}", rules.rules().len() + 1));
+    command.arg(format!("--query.max-concurrency={}", rules.rules().len() * promql::SHARDS + 1));
     command
 }
 

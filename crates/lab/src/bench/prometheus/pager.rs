@@ -28,9 +28,9 @@ struct Alert {
     ends_at: String,
 }
 
-/// Names the alert that a series or a page is about. All labels but those that name its rule are its group.
+/// Names the alert that a series or a page is about. All labels but those of its rule and shard are its group.
 pub fn alert_id(mut labels: BTreeMap<String, String>) -> Option<AlertId> {
-    labels.retain(|name, _| !["alertname", "__name__"].contains(&name.as_str()));
+    labels.retain(|name, _| !["alertname", "__name__", super::promql::SHARD].contains(&name.as_str()));
     Some(AlertId { rule: labels.remove("name")?, group: Group(labels.into_iter().collect()) })
 }
 

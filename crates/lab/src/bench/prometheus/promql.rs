@@ -15,11 +15,17 @@ use serde_json::{Value, json};
 /// The series that holds each rule's value, with the rule's name as its label `name`.
 pub const VALUE: &str = "fleet:value";
 const TOTAL: &str = "fleet:sum";
+/// The label that divides a keyed rule's groups into shards.
+pub const SHARD: &str = "shard";
+/// Prometheus evaluates a rule on one core, which millions of series outgrow. So each shard gets a copy of the rule.
+pub const SHARDS: usize = 8;
 
 /// A rule, and the labels under which sites serve each of its sums: those of the first rule that has it.
 struct Labelled<'a> {
     rule: &'a Rule,
     sums: Vec<(&'a str, &'a str)>,
+    /// The part of a keyed rule's groups that this copy of it covers.
+    shard: Option<usize>,
 }
 
 /// Rules that share sums. Groups are evaluated in parallel, and each in order.
@@ -31,8 +37,8 @@ struct Group<'a> {
 
 /// The content of a Prometheus rule file.
 pub fn rule_file(rules: &RuleSet) -> anyhow::Result<Value> {
-    let keyed =
-        rules.rules().iter().filter(|rule| rule.is_keyed()).map(|rule| keyed_group(rule, rules.lease_ms()));
+    let shards = |rule| (0..SHARDS).map(move |shard| keyed_group(rule, shard, rules.lease_ms()));
+    let keyed = rules.rules().iter().filter(|rule| rule.is_keyed()).flat_map(shards);
     let groups = groups(rules).iter().map(Group::to_json).chain(keyed).collect::<anyhow::Result<Vec<_>>>()?;
     Ok(json!({ "groups": groups }))
 }
@@ -44,12 +50,15 @@ pub fn interval_ms(rule: &Rule, lease_ms: u64) -> u64 {
     if is_slow { Schedule::for_lease(lease_ms).heartbeat_ticks * TICK_MS } else { 1000 }
 }
 
-fn keyed_group(rule: &Rule, lease_ms: u64) -> anyhow::Result<Value> {
+fn keyed_group(rule: &Rule, shard: usize, lease_ms: u64) -> anyhow::Result<Value> {
     let (name, by) = (rule.name.as_str(), rule.by_names.join(", "));
-    let add_up = format!("sum by (rule, sum, {by}) (safezone_group_value{{rule={name:?}}})");
-    let labelled = Labelled { rule, sums: rule.sum_names.iter().map(|sum| (name, sum.as_str())).collect() };
+    let sums = rule.sum_names.iter().map(|sum| (name, sum.as_str())).collect();
+    let labelled = Labelled { rule, sums, shard: Some(shard) };
+    let own = labelled.shard_matcher();
+    let add_up = format!("sum by (rule, sum, {SHARD}, {by}) (safezone_group_value{{rule={name:?}{own}}})");
     let steps = [vec![json!({ "record": TOTAL, "expr": add_up })], labelled.steps()?].concat();
-    Ok(json!({ "name": name, "interval": format!("{}ms", interval_ms(rule, lease_ms)), "rules": steps }))
+    let interval = format!("{}ms", interval_ms(rule, lease_ms));
+    Ok(json!({ "name": format!("{name}/{shard}"), "interval": interval, "rules": steps }))
 }
 
 fn groups(rules: &RuleSet) -> Vec<Group<'_>> {
@@ -66,7 +75,7 @@ fn groups(rules: &RuleSet) -> Vec<Group<'_>> {
             joined.rules.extend(group.rules);
         }
         joined.owners.extend(owners);
-        joined.rules.push(Labelled { rule, sums });
+        joined.rules.push(Labelled { rule, sums, shard: None });
         groups.push(joined);
     }
     groups
@@ -107,10 +116,14 @@ impl Labelled<'_> {
             Limit::Above(limit) => format!("> {limit:?}"),
             Limit::Below(limit) => format!("< {limit:?}"),
         };
-        let (expr, wait) = (format!("{VALUE}{{name={name:?}}} {beyond}"), format!("{}ms", rule.for_ms));
+        let expr = format!("{VALUE}{{name={name:?}{}}} {beyond}", self.shard_matcher());
+        let mut labels = json!({ "name": name });
+        if let Some(shard) = self.shard {
+            labels[SHARD] = shard.to_string().into();
+        }
         Ok(vec![
-            json!({ "record": VALUE, "expr": self.value()?, "labels": { "name": name } }),
-            json!({ "alert": name, "expr": expr, "for": wait }),
+            json!({ "record": VALUE, "expr": self.value()?, "labels": labels }),
+            json!({ "alert": name, "expr": expr, "for": format!("{}ms", rule.for_ms) }),
         ])
     }
 
@@ -171,7 +184,13 @@ impl Labelled<'_> {
     /// One of the fleet's sums, with no labels but its group's, so that any two can be combined.
     fn sum(&self, index: usize) -> String {
         let (owner, name) = self.sums[index];
-        format!("sum by ({}) ({TOTAL}{{rule={owner:?},sum={name:?}}})", self.rule.by_names.join(", "))
+        let (by, own) = (self.rule.by_names.join(", "), self.shard_matcher());
+        format!("sum by ({by}) ({TOTAL}{{rule={owner:?},sum={name:?}{own}}})")
+    }
+
+    /// What a selector needs, after its other matchers, to keep to this shard.
+    fn shard_matcher(&self) -> String {
+        self.shard.map_or_else(String::new, |shard| format!(r#",{SHARD}="{shard}""#))
     }
 }
 
