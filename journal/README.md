@@ -13,6 +13,7 @@ that each names. [docs/](../docs) says how things are now.
 | [wire](wire.md) | Reports as lean as a bare push, and versions that let a fleet be upgraded a node at a time |
 | [zones](zones.md), [expression zones](expression-zones.md) | Safe functions that are proved, for any statistic |
 | [totals and windows](totals-and-windows.md), [default zones](default-zones.md) | Zones for counts, for several windows, and for keys that nobody has mentioned |
+| [many keys](many-keys.md) | Ten thousand alerts for little more than a heartbeat |
 | [exact values](exact-values.md) | Judging quickly, and never guessing |
 
 | The site | |

@@ -44,7 +44,7 @@ fn a_key_that_crosses_with_no_warning_is_asked_for_and_then_pushed() {
 }
 
 #[test]
-fn with_a_long_for_the_answers_travel_with_the_heartbeats() {
+fn with_a_long_for_a_lone_incident_is_cut_at_once_and_then_follows_the_heartbeats() {
     let mut stage = settled(1, &format!("{ERRORS}for = '20s'"));
     stage.set(1, "acme", [2_000, 1_000]);
     assert_snapshot!(stage.run(40_000));
@@ -63,10 +63,12 @@ fn a_new_leader_finds_a_pushed_key_in_its_first_round() {
 fn a_wait_that_the_last_leader_had_not_cut_yet_starts_where_the_value_crossed() {
     let fired_after = |death_ms: Option<u64>| {
         let mut stage = settled(2, &format!("{ERRORS}for = '1m'"));
-        // An order for another key uses up what may be sent early.
-        stage.set(0, "tiny", [1, 1]);
-        stage.run(9_000);
-        stage.set(0, "tiny", [100, 1]);
+        // Other keys use up the messages that may be spent on showing a wait early.
+        for key in ["first", "second"] {
+            stage.set(0, key, [1, 1]);
+            stage.run(9_000);
+            stage.set(0, key, [100, 1]);
+        }
         stage.set(1, "acme", [2_000, 1_000]);
         (0..90).find(|second| {
             stage.dead = death_ms.filter(|ms| second * 1_000 >= *ms).map(|_| 0);

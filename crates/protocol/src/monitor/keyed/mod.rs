@@ -32,7 +32,7 @@ use self::cut::PendingQuery;
 use self::directory::Directory;
 use self::statements::Statements;
 use self::streams::Streams;
-pub(crate) use self::table::Slot;
+pub(crate) use self::table::{Slot, Totals};
 use self::table::{Table, WHOLE_SHARE};
 use crate::message::RuleIndex;
 use crate::message::keyed::KeyedReport;

@@ -30,9 +30,9 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
-    /// Whether any floor is positive.
-    pub fn has_credit(&self) -> bool {
-        self.floors > self.debts
+    /// The positive floors, added up.
+    pub fn credit(&self) -> f64 {
+        KeyFloor::total(self.floors - self.debts)
     }
 
     /// The size of the negative floors, added up.

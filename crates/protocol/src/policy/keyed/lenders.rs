@@ -88,7 +88,7 @@ impl Lenders {
             _ => USUAL_PART,
         };
         // A key that no lender has is found open at its first exception. Such surprises pay for more lenders.
-        if monitor.is_blocked() && monitor.open().any(|slot| !monitor.table().totals(slot).has_credit()) {
+        if monitor.is_blocked() && monitor.open().any(|slot| monitor.table().totals(slot).credit() == 0.0) {
             self.earned += SURPRISE_KEYS * sites.len() as f64 / monitor.table().len() as f64;
         }
         self.recruits.clear();

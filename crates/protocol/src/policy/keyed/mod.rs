@@ -14,18 +14,21 @@ use self::storm::Storm;
 use self::trends::Trends;
 use crate::message::keyed::{Mode, Stance};
 use crate::monitor::Scope;
-use crate::monitor::keyed::KeyedMonitor;
+use crate::monitor::keyed::{KeyedMonitor, Totals};
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId, Tick};
 
 /// An order for a cut between rounds is sent this many ticks before its tick ends.
 const LEAD_TICKS: u64 = 2;
 
-/// With a long `for`, this many orders may be sent early in the time that an open key can wait…
-const EARLY_ORDERS: f64 = 0.5;
+/// With a long `for`, each site may cost this many messages beyond the needed ones, in the time that an open key can wait…
+const SPARE_MESSAGES: f64 = 0.5;
 
 /// …and this many can be saved up, so that a lone incident is seen as pending at once.
-const SAVED_ORDERS: f64 = 2.0;
+const SAVED_MESSAGES: f64 = 6.0;
+
+/// A query that is answered at once costs each site an order and an answer.
+const QUERY_MESSAGES: f64 = 2.0;
 
 /// With the 3 s deadline, orders that are not needed at once are at least this many rounds apart.
 const MIN_SPACING: u64 = 2;
@@ -61,6 +64,7 @@ pub(crate) struct KeyedPolicy {
     recruited: Option<Tick>,
     /// Whether sites have yet to be told to start or stop pushing every key.
     owes_stances: bool,
+    /// The spare messages for each site that have been saved up.
     tokens: f64,
     /// Until when a query waits for new lenders, on the steady clock.
     waits_until_ms: u64,
@@ -77,7 +81,7 @@ impl KeyedPolicy {
             ordered: None,
             recruited: None,
             owes_stances: false,
-            tokens: 1.0,
+            tokens: SAVED_MESSAGES - QUERY_MESSAGES,
             waits_until_ms: 0,
         }
     }
@@ -103,7 +107,7 @@ impl KeyedPolicy {
         let is_urgent = rounds.backlog == 0 && self.trends.update(&judged, monitor);
         if is_new_round {
             self.owes_stances |= rounds.backlog == 0 && self.storm.update(monitor);
-            self.tokens = (self.tokens + EARLY_ORDERS / rounds.backlog.max(1) as f64).min(SAVED_ORDERS);
+            self.tokens = (self.tokens + SPARE_MESSAGES / rounds.backlog.max(1) as f64).min(SAVED_MESSAGES);
             self.pushed.update(monitor);
         }
         if (is_new_round || monitor.is_blocked()) && self.recruited != Some(tick) {
@@ -125,14 +129,18 @@ impl KeyedPolicy {
             return advice;
         }
         let idle_rounds = tick.since(*self.ordered.get_or_insert(tick)) / rounds.interval;
-        let is_affordable = if rounds.backlog == 0 { idle_rounds >= MIN_SPACING } else { self.tokens >= 1.0 };
-        let has_open = monitor.open().len() > 0;
-        advice.everyone = if monitor.is_blocked() || monitor.lacks_whole_cut(scope) {
+        let is_affordable =
+            if rounds.backlog == 0 { idle_rounds >= MIN_SPACING } else { self.tokens > SAVED_MESSAGES - 1.0 };
+        let shows_pending = !monitor.is_blocked()
+            && self.tokens >= QUERY_MESSAGES
+            && monitor.open().any(|slot| seems_across(monitor.table().totals(slot), scope.present.len()));
+        advice.everyone = if monitor.is_blocked() || shows_pending || monitor.lacks_whole_cut(scope) {
+            self.tokens -= if shows_pending { QUERY_MESSAGES } else { 0.0 };
             self.prepare_order(monitor);
             monitor.ask(now, 0, scope);
             self.storm.spend(1.0);
             Some(tick)
-        } else if has_open && (is_affordable || monitor.is_blocked_at(next)) {
+        } else if monitor.is_blocked_at(next) {
             self.prepare_order(monitor);
             monitor.ask(now, rounds.interval, scope);
             Some(next)
@@ -143,6 +151,7 @@ impl KeyedPolicy {
             && !self.storm.is_pushing()
             && (is_urgent || (is_new_round && self.is_order_worthwhile(idle_rounds, monitor)))
         {
+            self.tokens = (self.tokens - 1.0).max(0.0);
             self.prepare_order(monitor).then_some(next)
         } else if rounds.backlog == 0
             && let Some(end) = monitor.next_wait_end().filter(|end| *end > tick && *end < next)
@@ -174,9 +183,14 @@ impl KeyedPolicy {
         for (slot, margin) in self.pushed.direct(monitor) {
             self.trends.release(slot, margin);
         }
-        (self.ordered, self.tokens) = (Some(monitor.tick()), (self.tokens - 1.0).max(0.0));
+        self.ordered = Some(monitor.tick());
         self.owes_stances = false;
         self.storm.spend(1.0);
         monitor.directory().version() != version
     }
+}
+
+/// Whether an open key looks like an incident, and not like a small key or one that lenders have only just failed to cover.
+fn seems_across(totals: &Totals, sites: usize) -> bool {
+    totals.debts() > 2.0 * totals.credit() && totals.names as usize >= sites / 4
 }
