@@ -17,3 +17,10 @@ else
     # Tests of real processes hold them to a deadline, so they get the machine to themselves.
     cargo test --workspace --locked "$@" -- --test-threads "$((($(nproc) + 3) / 4))"
 fi
+
+# The black-box check holds real processes to a deadline too, so it runs by itself. A filter on the tests' names skips it.
+filters=()
+for argument in "$@"; do [[ $argument == -* ]] || filters+=("$argument"); done
+if [ "$(uname)" = Linux ] && [ "${#filters[@]}" = 0 ]; then
+    python3 checks/promises.py --short --binary "${CARGO_TARGET_DIR:-target}/debug/safezone"
+fi

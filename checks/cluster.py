@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -18,7 +19,7 @@ class Node:
         self.pid, self.data = entry["pid"], Path(entry["data"])
         self.old_disk = directory / f"{self.name}.old"
         self.log_path = directory / f"{self.name}.restarts.log"
-        self.child = None
+        self.child, self.environment = None, dict(os.environ)
 
     def signal(self, number):
         if self.pid is not None:
@@ -43,7 +44,7 @@ class Node:
 
     def start(self):
         with open(self.log_path, "ab") as log:
-            self.child = subprocess.Popen(self.argv, stdout=log, stderr=log)
+            self.child = subprocess.Popen(self.argv, stdout=log, stderr=log, env=self.environment)
         self.pid = self.child.pid
 
     def answers(self):
@@ -53,6 +54,15 @@ class Node:
         shutil.rmtree(self.old_disk, ignore_errors=True)
         if self.data.exists():
             shutil.copytree(self.data, self.old_disk)
+
+    def duplicate(self):
+        """A second process with the same name, on the disk that `copy_disk` made or else on an empty one."""
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            address = f"127.0.0.1:{free.getsockname()[1]}"
+        argv = list(self.argv)
+        argv[argv.index("--listen") + 1], argv[argv.index("--data") + 1] = address, str(self.old_disk)
+        entry = dict(role=self.role, name=f"{self.name}-duplicate", url=f"http://{address}", argv=argv, pid=None, data=self.old_disk)
+        return Node(entry, self.log_path.parent)
 
     def replace_disk(self, disk):
         shutil.rmtree(self.data, ignore_errors=True)

@@ -1,14 +1,17 @@
-"""Faults. Each is chosen ahead of a crossing, so that striking it takes no time."""
+"""Faults. Each is chosen ahead of a crossing, so that injecting it takes no time."""
 
 import contextlib
 import signal
 import time
 from dataclasses import dataclass, replace
 
+import clocks
 import web
 from record import now_ms
 
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "stop": signal.SIGTERM}
+YEAR_S = 365 * 86400
+CLOCK_STEPS_S = [5, 60, 3600, 10 * YEAR_S]
 
 
 @dataclass
@@ -18,12 +21,14 @@ class Fault:
     seconds: float
     disk: str = "kept"  # or "wiped", or "old"
     cut_from: tuple = ()  # where `how` is "cut"
-    head_start_s: float = 0  # If it has one, it strikes that long before the crossing. If not, just after it.
+    head_start_s: float = 0  # If it has one, it begins that long before the crossing. If not, just after it.
     waits_for_a_beat: bool = False
+    step_s: int = 0  # where `how` is "step"
+    maintenance_s: int = 0  # It is asked for just before the fault.
 
 
 class Chooser:
-    """One method for each kind of episode. Sites take turns, since three losses hold SAFE back."""
+    """One method for each kind of episode. Sites take turns."""
 
     def __init__(self, cluster, random, lease_s):
         self.cluster, self.random, self.lease_s, self.turn = cluster, random, lease_s, 0
@@ -129,6 +134,90 @@ class Chooser:
         """It goes on acknowledging records, which must count once it is back."""
         return [replace(fault, how="cut", cut_from=self.cluster.coordinators) for fault in self.site_first()]
 
+    def site_for_long(self):
+        """Long enough for its alert, and for a partial finding to wait out `for`."""
+        return [replace(fault, seconds=4 * self.lease_s + 8) for fault in self.site_first()]
+
+    def clock_of(self, nodes):
+        step_s = self.random.choice(CLOCK_STEPS_S) * self.random.choice([-1, 1])
+        return [Fault(nodes, "step", 7, step_s=step_s, head_start_s=self.random.choice([0, 0.1, 3]))]
+
+    def leader_clock(self):
+        return self.clock_of([self.cluster.leader()])
+
+    def coordinator_clock(self):
+        return self.clock_of([self.random.choice(self.cluster.coordinators)])
+
+    def site_clock(self):
+        return self.clock_of(self.next_site())
+
+    def clock_then_leader(self):
+        """The leader comes back to a wrong clock, or a standby with one may take over."""
+        return [replace(self.coordinator_clock()[0], head_start_s=0.1), *self.leader()]
+
+    def clock_then_site(self):
+        step = replace(self.site_clock()[0], head_start_s=0.1)
+        return [step, self.any_way(step.nodes, 0.5)]
+
+    def duplicate_site(self):
+        return [Fault(self.next_site(), "duplicate", 7, self.random.choice(["wiped", "old"]), head_start_s=self.random.choice([0, 2]))]
+
+    def duplicate_site_and_leader(self):
+        return [*self.duplicate_site(), *self.leader()]
+
+    def maintenance(self):
+        return [replace(fault, maintenance_s=int(fault.seconds) + 8) for fault in self.site_for_long()]
+
+    def maintenance_and_leader(self):
+        return [*self.maintenance(), *self.both_leaders()]
+
+    def maintenance_that_ends(self):
+        """The site stays away for longer than was asked."""
+        return [replace(fault, seconds=fault.seconds + 4, maintenance_s=int(fault.seconds)) for fault in self.site_first()]
+
+
+def ask_for_maintenance(record, cluster, fault):
+    """It surely holds from `granted` to `until`, and possibly from `asked` to `until_at_most`."""
+    for site in fault.nodes:
+        asked, span_ms = now_ms(), fault.maintenance_s * 1000
+        result = cluster.run("sites", "maintenance", site.name, "--for", f"{fault.maintenance_s}s")
+        if result.returncode:
+            record.add("trouble", what=f"maintenance was refused: {result.stderr}")
+        record.add("maintenance", site=site.name, asked=asked, granted=now_ms(), until=asked + span_ms, until_at_most=now_ms() + span_ms)
+
+
+def step_clock(record, _, fault):
+    """It is no outage, since it excuses nothing."""
+    (node,), began = fault.nodes, now_ms()
+    clocks.set_step(node, fault.step_s)
+    time.sleep(fault.seconds)
+    shown_s = clocks.step_shown_by(node)
+    clocks.set_step(node, 0)
+    record.add("clock_step", node=node.name, step_s=fault.step_s, shown_s=shown_s, began=began, ended=now_ms())
+    # The header is cached until the clock passes it, so only a step forward is sure to show.
+    if shown_s is not None and fault.step_s > 0 and shown_s < fault.step_s - 3:
+        record.add("trouble", what=f"the check failed to step the clock of {node.name}")
+
+
+def run_duplicate(record, _, fault):
+    """The real site goes on taking records. It counts as possibly away until the duplicate has been silent for a lease."""
+    (site,), began = fault.nodes, now_ms()
+    duplicate = site.duplicate()
+    duplicate.start()
+    try:
+        if not web.wait_for(duplicate.answers, 20):
+            record.add("trouble", what=f"{duplicate.name} did not start")
+        serving = now_ms()
+        time.sleep(fault.seconds)
+    finally:
+        killed = now_ms()
+        duplicate.signal(signal.SIGKILL)
+        duplicate.await_death()
+        duplicate.replace_disk("wiped")
+    time.sleep(record.setup["lease_s"])
+    record.add("duplicate", site=site.name, serving=serving, killed=killed)
+    record.add("outage", node=site.name, role="site", how="duplicate", disk="kept", began=began, down=began, up=began, back=now_ms())
+
 
 def cut(record, network, fault):
     began = now_ms()
@@ -149,7 +238,7 @@ def copy_disks(record, fault):
             node.copy_disk()
 
 
-def strike(record, load, fault):
+def inject(record, load, fault):
     with contextlib.ExitStack() as gates:
         sites = [node for node in fault.nodes if node.role == "site"]
         if fault.disk != "kept":

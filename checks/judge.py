@@ -7,15 +7,17 @@ import bisect
 import itertools
 from collections import defaultdict
 from datetime import datetime
-from decimal import Decimal
+from fractions import Fraction
 
+import options
 import workload
-from record import TICK_MS
-from truth import PROMISE_MS, SKEW_MS
+from alerts import group_of, partial_is_across
+from record import PROMISE_MS, TICK_MS
+from truth import SKEW_MS
 
 # A leader finds out within 10 s that its store has gone backward, and then claims a new term.
 FINDS_OUT_MS = 10_000 + PROMISE_MS
-TOLERANCE = Decimal("1e-9")
+TOLERANCE = Fraction("1e-9")
 
 
 def verdict(at, holds, complaint):
@@ -30,19 +32,10 @@ def sightings(record):
     return sorted(record["event"] + answered_polls(record), key=lambda sighting: sighting["at"])
 
 
-def first_events(record, rule):
-    """When each of a rule's changes first reached a stream, leaving out any that was already outdated."""
-    events = []
-    for event in sorted(record["event"], key=lambda event: event["at"]):
-        if event["status"]["rule"] == rule and (not events or event["status"]["epoch"] > events[-1]["status"]["epoch"]):
-            events.append(event)
-    return events
-
-
 def waits(record, truth):
     """For each tick that begins 3 s on one side: how long after its end a stream held that status."""
     for rule in workload.RULES:
-        events = first_events(record, rule)
+        events = truth.alert(rule, ()).events
         for tick in truth.ticks:
             start, due = (tick + 1) * TICK_MS, truth.steady_status(rule, tick)
             span = (start, start + PROMISE_MS)
@@ -60,9 +53,9 @@ def alerts_come_within_3_s(record, truth):
 
 def partial_findings_come_within_3_s(record, truth):
     for name, rule in workload.RULES.items():
-        events = first_events(record, name)
+        events = truth.alert(name, ()).events
         for site, ticks in truth.stragglers():
-            rest = set(record.setup["sites"]) - {site}
+            rest = truth.sites - {site}
             sides = [workload.status_of(rule, workload.value_of(rule, truth.sums(tick, rest))) for tick in range(ticks.start, ticks.stop + 31)]
             for nth, tick in enumerate(ticks):
                 start, end = (tick + 1) * TICK_MS, (tick + 1) * TICK_MS + PROMISE_MS
@@ -76,7 +69,7 @@ def a_new_rule_is_decided_within_3_s(record, truth):
     for applied in record["apply"]:
         span = (applied["sent"], applied["at"] + PROMISE_MS)
         if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span):
-            said = {event["status"]["status"] for event in first_events(record, applied["rule"]) if event["at"] <= span[1]}
+            said = {event["status"]["status"] for event in truth.alert(applied["rule"], ()).events if event["at"] <= span[1]}
             yield verdict(applied["at"], applied["code"] == 0 and said - {"UNCERTAIN"}, f"{applied} was followed by {said}")
             pages = [page for page in record["page"] if page["page"]["alert"]["labels"].get("rule") == applied["rule"] and page["at"] <= span[1]]
             yield verdict(applied["at"], all(page["page"]["alert"]["kind"] != "uncertain" for page in pages), f"{applied} paged on-call")
@@ -86,7 +79,7 @@ def no_old_status_is_served(record, truth):
     """Whatever has become of the coordinators: they may answer 503, but not with the wrong side."""
     for poll in answered_polls(record):
         said, start = poll["status"]["status"], poll["sent"] - PROMISE_MS
-        if said != "UNCERTAIN" and truth.fleet_is_whole(start - TICK_MS, poll["at"]):
+        if poll["rule"] in workload.RULES and said != "UNCERTAIN" and truth.fleet_is_whole(start - TICK_MS, poll["at"]):
             due = truth.steady_status(poll["rule"], int(start / TICK_MS) - 1)
             is_back = truth.statuses[poll["rule"]].get(int(poll["at"] / TICK_MS), said) == said
             yield verdict(poll["sent"], due in (None, said) or is_back, f"{poll['rule']}: {said} after 3 s of {due}")
@@ -104,14 +97,15 @@ def acknowledgements_hold(record, truth):
     for site, acks in truth.acks.items():
         for before, ack in zip([None, *acks], acks):
             answer, body = ack["answer"], record["body"][ack["body"]]
-            is_whole = (answer["accepted"], answer["rejected"]) == (body["records"], body["bad"])
-            is_timely = ack["sent"] // TICK_MS <= answer["tick"] <= (ack["at"] + SKEW_MS) // TICK_MS
+            is_whole = answer["accepted"] == body["records"] and all(answer.get(key, 0) == body[key] for key in ("rejected", "late", "unreadable"))
+            # The fleet's time is kept in whole milliseconds.
+            is_timely = (ack["sent"] - 1) // TICK_MS <= answer["tick"] <= (ack["at"] + SKEW_MS) // TICK_MS
             yield verdict(ack["at"], is_whole and is_timely, f"{site}: wrong count or tick in {answer}")
             if before is None:
                 continue
-            losses = {o["disk"] for o in truth.outages("site", before["at"] - 1000, ack["at"]) if o["node"] == site}
+            losses = [o for o in truth.outages("site", before["at"] - PROMISE_MS, ack["at"]) if o["node"] == site and o["disk"] != "kept"]
             is_same_log = before["answer"]["log"] == answer["log"]
-            if losses <= {"kept"}:
+            if all(truth.noticed(loss) < before["at"] for loss in losses):
                 follows = is_same_log and answer["position"] > before["answer"]["position"]
                 yield verdict(ack["at"], follows, f"{site}: {answer} follows {before['answer']}")
     for repeat in record["repeat"]:
@@ -144,7 +138,7 @@ def epochs_rise(record, _):
 def no_answer_is_older_than_one_already_given(record, _):
     highest = defaultdict(lambda: [(0, 0)])
     for sighting in sightings(record):
-        rule, epoch = sighting["status"]["rule"], sighting["status"]["epoch"]
+        rule, epoch = (sighting["status"]["rule"], group_of(sighting["status"])), sighting["status"]["epoch"]
         if "sent" in sighting:
             known = highest[rule][bisect.bisect(highest[rule], (sighting["sent"],)) - 1][1]
             yield verdict(sighting["sent"], epoch >= known, f"{sighting['node']} gave {epoch} after {known} was seen")
@@ -156,7 +150,8 @@ def an_epoch_has_one_meaning(record, _):
     meanings = {}
     for sighting in sightings(record):
         status = sighting["status"]
-        meaning = [status.get(key) for key in ("rule", "status", "value", "partial")]
+        meaning = [status.get(key) for key in ("rule", "group", "status", "value")]
+        meaning += [(status.get("partial") or {}).get(key) for key in ("across", "value")]
         first = meanings.setdefault(status["epoch"], meaning)
         yield verdict(sighting["at"], first == meaning, f"{status['epoch']} is both {first} and {meaning}")
 
@@ -184,11 +179,18 @@ def the_history_is_kept(record, truth):
             yield verdict(again["at"], again["cut"] == first["cut"], f"the cut of {first['epoch']} is now {again['cut']}")
 
 
+def polls_about(record, truth, outage):
+    """The answers that were given while a site was surely away, about the rules and groups that it counts for."""
+    for poll in answered_polls(record) + record["group_poll"]:
+        if outage["down"] < poll["sent"] and poll["at"] < outage["up"] and outage["node"] in truth.alert_of(poll["status"]).sites:
+            yield poll
+
+
 def a_status_shows_the_age_of_its_evidence(record, truth):
     """SAFE or FIRING never claims to be checked through a tick that some site cannot have reported."""
     for outage in truth.outages("site", 0, truth.ended):
-        for poll in answered_polls(record):
-            if outage["down"] < poll["sent"] and poll["at"] < outage["up"] and poll["status"]["status"] != "UNCERTAIN":
+        for poll in polls_about(record, truth, outage):
+            if poll["status"]["status"] != "UNCERTAIN" and outage["node"] not in poll["status"]["excluded_sites"]:
                 ahead = poll["status"]["checked_through_tick"] - outage["down"] // TICK_MS
                 yield verdict(poll["sent"], ahead <= 0, f"checked {ahead:.0f} ticks past the loss of {outage['node']}: {poll['status']}")
 
@@ -196,8 +198,8 @@ def a_status_shows_the_age_of_its_evidence(record, truth):
 def a_site_past_its_lease_means_uncertain(record, truth):
     for outage in truth.outages("site", 0, truth.ended):
         lease_end = outage["down"] + truth.lease_ms + SKEW_MS
-        for poll in answered_polls(record):
-            if lease_end < poll["sent"] and poll["at"] < outage["up"]:
+        for poll in polls_about(record, truth, outage):
+            if lease_end < poll["sent"] and not truth.may_be_in_maintenance(outage["node"], poll["sent"], poll["at"]):
                 status = poll["status"]
                 holds = status["status"] == "UNCERTAIN" and outage["node"] in status["missing_sites"]
                 yield verdict(poll["sent"], holds, f"{outage['node']} is past its lease, yet {status}")
@@ -209,6 +211,8 @@ def changes_are_true_at_their_cuts(record, truth):
         status, at = sighting["status"], sighting["at"]
         if at > truth.ended - 1000 or (status["status"] == "UNCERTAIN" and not status.get("partial")):
             continue
+        if status["rule"] in truth.option_rules and status["changed_at_unix_ms"] < truth.began:
+            continue  # The sites were still being labelled.
         cut = cuts.get(epoch, {"code": None, "at": truth.ended})
         if cut["code"] == 200:
             yield at, next((f"{epoch}: {flaw}" for flaw in flaws_of(status, at, cut["cut"], truth)), None)
@@ -221,52 +225,72 @@ def changes_are_true_at_their_cuts(record, truth):
 
 
 def flaws_of(status, seen_at, cut, truth):
-    rule, tick, partial = workload.rule_named(status["rule"]), cut["tick"], status.get("partial")
+    alert, tick, partial = truth.alert_of(status), cut["tick"], status.get("partial")
     sites = [part["site"] for part in cut["sites"]]
-    if (cut["rule"], cut["epoch"]) != (status["rule"], status["epoch"]):
+    if (cut["rule"], group_of(cut), cut["epoch"], tick) != (status["rule"], group_of(status), status["epoch"], status["cut_tick"]):
         yield "the cut is another change's"
-    if len(set(sites)) != len(sites) or not partial and set(sites) != set(truth.record.setup["sites"]):
+    if alert.is_summary:
+        return
+    excluded = set(cut["excluded_sites"])
+    if len(set(sites)) != len(sites) or set(sites) - alert.sites or not partial and set(sites) != alert.sites - excluded:
         yield f"the cut is over {sites}"
+    if not all(truth.may_be_excluded(site, tick * TICK_MS - PROMISE_MS, seen_at) for site in excluded):
+        yield f"the cut excludes {excluded} without cause"
     # A partial finding is over the data at hand. A new disk may answer for a tick from just before the loss.
     losses = truth.losses(tick * TICK_MS, seen_at) if partial else []
     for loss, part in itertools.product(losses, cut["sites"]):
         if loss["disk"] == "old" and loss["node"] == part["site"]:
             logs_before = {ack["answer"]["log"] for ack in truth.acks[part["site"]] if ack["at"] < loss["began"]}
-            if loss["began"] <= tick * TICK_MS or part["log"] not in logs_before:
+            if loss["began"] < (tick + 1) * TICK_MS or part["log"] not in logs_before:
                 return  # A client cannot tell which batches an old disk has left.
-    rows = []
+    bodies = []
     for part in cut["sites"]:
         acks = truth.acks[part["site"]][slice(*truth.span(part["site"], tick))]
         if any(loss["node"] == part["site"] for loss in losses):
             acks = [ack for ack in acks if ack["answer"]["log"] == part["log"]]
-        rows += [truth.record["body"][ack["body"]]["sums"] for ack in acks]
+        bodies += [truth.record["body"][ack["body"]] for ack in acks]
         answers = [ack["answer"] for ack in acks]
         due = (answers[0]["position"], answers[-1]["position"]) if answers else (None, None)
         if (part["first"], part["last"]) != due or any(answer["log"] != part["log"] for answer in answers):
             yield f"the cut names {part}, but {due} of {({answer['log'] for answer in answers})} were acknowledged"
-    exact = workload.value_of(rule, workload.total(rows))
-    said = status["status"] if not partial else "FIRING" if partial["across"] else "SAFE"
-    if workload.status_of(rule, exact) != said:
-        yield f"{said} at a true value of {exact}"
+    exact = alert.value_of_bodies(bodies)
+    fires = partial["across"] if partial else status["status"] == "FIRING"
+    if fires not in sides_allowed(alert, status, exact):
+        yield f"{alert} is {'across' if fires else 'not across'} at a true value of {exact and float(exact)}"
         return
     for value in (cut["value"], (partial or status)["value"]):
-        if abs(Decimal(value) - exact) > TOLERANCE * abs(exact):
-            yield f"the value is {value}, not {exact}"
+        if value != exact and (None in (value, exact) or abs(Fraction(value) - Fraction(exact)) > TOLERANCE * abs(Fraction(exact))):
+            yield f"the value of {alert} is {value}, not {exact and float(exact)}"
+
+
+def sides_allowed(alert, status, exact):
+    """Whether a change may be across at this value. Under `for` and `keep_firing_for` it may still be on the side it was."""
+    if exact is None and not alert.group:
+        return set()
+    before = {alert.was_firing_before(status["epoch"])}
+    if status.get("partial"):
+        # A partial finding goes on from the last one, or from the last status.
+        last = next((each for each in alert.statuses_before(status["epoch"]) if each["status"] != "UNCERTAIN" or each.get("partial")), None)
+        before = {bool(last) and (last["status"] == "FIRING" or partial_is_across(last))}
+    waiting = {fired for fired in before if (alert.rule.keep_s if fired else alert.rule.for_s)}
+    return waiting | {options.is_beyond(alert.rule, exact, fired) for fired in before}
 
 
 def a_healthy_fleet_is_never_uncertain(record, truth):
-    for sighting in sightings(record):
-        status = sighting["status"]
+    for sighting in sightings(record) + record["group_poll"]:
+        status, alert = sighting["status"], truth.alert_of(sighting["status"])
         # A stream may hand on a change late, so an event is judged at the time of its change.
         at = sighting.get("sent") or status["changed_at_unix_ms"]
         span = (at - PROMISE_MS, sighting["at"])
-        if status["rule"] in workload.RULES and at < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span):
-            yield verdict(at, status["status"] != "UNCERTAIN", f"UNCERTAIN: {status['reason']}")
+        # A rule with a long `for` is first judged at a heartbeat.
+        first_at = truth.began + (truth.lease_ms + PROMISE_MS if alert.rule.for_s * 1000 >= truth.lease_ms else 0)
+        if alert.rule is not workload.ADDED and first_at <= at < truth.ended and truth.fleet_is_whole(*span, alert.sites) and truth.coordinators_can_work(*span):
+            yield verdict(at, status["status"] != "UNCERTAIN", f"{alert} is UNCERTAIN: {status['reason']}")
 
 
-def lasting_sides(record, truth, rule):
+def lasting_sides(truth, rule):
     """Each SAFE or FIRING that clients held for 3 s: its side, its start, and the end of those 3 s."""
-    events = first_events(record, rule)
+    events = truth.alert(rule, ()).events
     for event, following in zip(events, events[1:]):
         side, deadline = event["status"]["status"], event["at"] + PROMISE_MS
         if side != "UNCERTAIN" and deadline <= following["at"] and truth.coordinators_can_work(event["at"], deadline):
@@ -280,8 +304,8 @@ def pages_of(record, rule):
 def each_change_of_side_is_paged(record, truth):
     """Except a recovery from a page that a lost store has forgotten."""
     for rule in workload.RULES:
-        for side, start, deadline in lasting_sides(record, truth, rule):
-            if not truth.was_refusing(start, deadline):
+        for side, start, deadline in lasting_sides(truth, rule):
+            if not truth.webhook_is_held_up(start, deadline):
                 last = next((page for page in reversed(pages_of(record, rule)) if page["at"] <= deadline), None)
                 state = last["page"]["state"] if last else "resolved"
                 holds = state == ("firing" if side == "FIRING" else "resolved") or side == "SAFE" and truth.lost_store(last["at"], deadline)
@@ -291,7 +315,7 @@ def each_change_of_side_is_paged(record, truth):
 def no_page_is_lost_or_made_up(record, truth):
     """However short the spell, and however long the receiver refused. Only a lost store excuses anything."""
     for rule in workload.RULES:
-        decided = [event for event in first_events(record, rule) if event["status"]["status"] != "UNCERTAIN"]
+        decided = [event for event in truth.alert(rule, ()).events if event["status"]["status"] != "UNCERTAIN"]
         sides = {each["status"]["epoch"]: each["status"]["status"] for each in sightings(record) if each["status"]["rule"] == rule}
         paged = {page["page"]["alert"]["evidence"]["epoch"] for page in pages_of(record, rule)}
         for before, event in zip(decided, decided[1:]):
@@ -312,7 +336,7 @@ def no_page_is_lost_or_made_up(record, truth):
 
 def alertmanager_is_told_within_3_s(record, truth):
     for rule in workload.RULES:
-        for side, start, deadline in lasting_sides(record, truth, rule):
+        for side, start, deadline in lasting_sides(truth, rule):
             last = next((post for post in reversed(record["alerts"]) if post["at"] <= deadline and rule in post["ends"]), None)
             fires = bool(last) and datetime.fromisoformat(last["ends"][rule]).timestamp() * 1000 > deadline
             yield verdict(start, fires == (side == "FIRING"), f"{rule} is {side}, but Alertmanager was last told {last}")

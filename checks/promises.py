@@ -3,6 +3,7 @@
 
 import argparse
 import multiprocessing
+import shutil
 import statistics
 import sys
 import tempfile
@@ -10,8 +11,9 @@ import time
 from collections import Counter
 from pathlib import Path
 
-import doctor
 import judge
+import judge_options
+import mutations
 import trial
 from record import Record
 from truth import Truth
@@ -23,6 +25,7 @@ def arguments():
     parser.add_argument("--seed", type=int, default=1, help="chooses the records and the faults, but not the scheduling")
     parser.add_argument("--duration", type=int, default=240, metavar="SECONDS", help="of each trial; all run at once")
     parser.add_argument("--trial", action="append", choices=trial.PLANS, help="only these; may be repeated")
+    parser.add_argument("--short", action="store_true", help="one small trial, with one fault of each main kind")
     parser.add_argument("--out", type=Path, help="a new folder for the records and the nodes' logs")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="run nothing, and judge an earlier run's records")
     return parser.parse_args()
@@ -32,8 +35,9 @@ def run_trials(args):
     out = args.out or Path(tempfile.mkdtemp(prefix="safezone-check-"))
     print(f"Recording to {out}", flush=True)
     processes = []
-    for name in args.trial or trial.PLANS:
-        job = (name, args.binary.resolve(), out.resolve() / name, args.seed, args.duration)
+    plans = {"short": trial.SHORT_PLAN} if args.short else {name: trial.PLANS[name] for name in args.trial or trial.PLANS}
+    for name, plan in plans.items():
+        job = (name, plan, args.binary.resolve(), out.resolve() / name, args.seed, None if args.short else args.duration)
         processes.append(multiprocessing.Process(target=trial.run, args=job))
         processes[-1].start()
         time.sleep(2)  # Clusters that start together could choose the same free ports.
@@ -46,7 +50,7 @@ def circumstances(record, truth):
     sent = sum(ack["answer"]["accepted"] for ack in record["ack"])
     modes = Counter(episode["mode"] for episode in record["episode"])
     loads = [sample["load"] for sample in record["load"]]
-    yield f"{sent:,} records in {len(record['ack']):,} batches, {len(record['outage'])} outages, modes {dict(modes)}"
+    yield f"{sent:,} records in {len(record['ack']):,} batches, {len(record['outage'])} outages, {len(record['clock_step'])} clock steps, modes {dict(modes)}"
     delays = [ms for rule, tick, due, ms in judge.waits(record, truth) if truth.statuses[rule].get(tick - 1) != due]
     if delays:
         yield f"{len(delays)} crossings, delay median {statistics.median(delays):.0f} ms, worst {max(delays):.0f} ms"
@@ -58,6 +62,7 @@ def diagnosis(record, truth, at):
     """What else was going on in the seconds around a complaint."""
     outages = [o for role in ("site", "coordinator", "etcd") for o in truth.outages(role, at - 4000, at + 3000)]
     words = [f"{o['node']} {o['how']}/{o['disk']} {o['began'] - at:+.0f}..{o['back'] - at:+.0f}" for o in outages[:7]]
+    words += [f"{s['node']} stepped {s['step_s']} s {s['began'] - at:+.0f}..{s['ended'] - at:+.0f}" for s in record["clock_step"] if s["began"] - 3000 < at < s["ended"] + 4000]
     stalls = [stall for stall in record["stall"] if abs(stall["at"] - at) < 4000]
     return ", ".join(words + [f"{s['what']} stalled {s['ms']} ms at {s['at'] - at:+.0f}" for s in stalls[:5]])
 
@@ -70,15 +75,15 @@ def report(folder):
     truth = Truth(record)
     lines, broken = [f"{folder.name}, seed {record.setup['seed']}"], 0
     lines += [f"  {line}" for line in circumstances(record, truth)]
-    for check, promise in judge.JUDGES.items():
+    for check, promise in (judge.JUDGES | judge_options.JUDGES).items():
         verdicts = list(check(record, truth))
         complaints = sorted((at, complaint) for at, complaint in verdicts if complaint)
         broken += len(complaints)
         outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
-        lines.append(f"  {promise:<5}{check.__name__.replace('_', ' '):<44}{len(verdicts):>7} checks  {outcome}")
+        lines.append(f"  {promise:<5}{check.__name__.replace('_', ' '):<52}{len(verdicts):>7} checks  {outcome}")
         for (before, _), (at, complaint) in zip([(0, None), *complaints], complaints):
             if at - before > 2000:
-                lines.append(f"       at {at:.0f}: {complaint[:300]}\n         near it: {diagnosis(record, truth, at)}")
+                lines.append(f"       at {at:.0f}: {complaint[:400]}\n         near it: {diagnosis(record, truth, at)}")
     return lines, broken
 
 
@@ -88,16 +93,20 @@ def main():
     with multiprocessing.Pool() as pool:
         reports = pool.map(report, sorted(path for path in out.iterdir() if path.is_dir()))
         records = sorted(out.glob("*/record.jsonl.gz"), reverse=True)
-        caught = pool.starmap(doctor.is_caught, [(lie, records) for lie in doctor.LIES])
+        caught = pool.starmap(mutations.is_caught, [(mutation, records) for mutation in mutations.MUTATIONS])
     for lines, _ in reports:
         print("\n".join(lines))
-    print("doctored records")
-    for lie, outcome in zip(doctor.LIES, caught):
-        print(f"  {lie.__name__.replace('_', ' '):<49}{({True: 'caught', False: 'MISSED', None: 'not tried'})[outcome]}")
+    print("mutated records")
+    for mutation, outcome in zip(mutations.MUTATIONS, caught):
+        print(f"  {mutation.__name__.replace('_', ' '):<57}{({True: 'caught', False: 'MISSED', None: 'not tried'})[outcome]}")
     broken = sum(count for _, count in reports) + caught.count(False)
     # A whole run must have tried everything: a check that met no occasion has shown nothing.
-    broken += 0 if args.trial else caught.count(None)
-    print(f"{broken} checks failed. The records are in {out}")
+    broken += 0 if args.trial or args.short else caught.count(None)
+    if broken or args.out or args.judge:
+        print(f"{broken} checks failed. The records are in {out}")
+    else:
+        print("No check failed.")
+        shutil.rmtree(out)
     return 1 if broken or not reports else 0
 
 

@@ -9,6 +9,10 @@ from datetime import datetime
 from record import now_ms
 
 
+def fires(alert):
+    return datetime.fromisoformat(alert["endsAt"]).timestamp() * 1000 > now_ms()
+
+
 class Receiver:
     def __init__(self, record):
         self.record, self.is_refusing, self.alerts = record, False, {}
@@ -41,7 +45,11 @@ class Receiver:
     def take(self, path, body):
         if path == "/api/v2/alerts":
             self.record.add("alerts", at=now_ms(), ends={alert["labels"]["alertname"]: alert["endsAt"] for alert in body})
-            self.alerts.update({frozenset(alert["labels"].items()): alert for alert in body})
+            for alert in body:
+                key = frozenset(alert["labels"].items())
+                before, self.alerts[key] = self.alerts.get(key), alert
+                if before is None or fires(before) != fires(alert):
+                    self.record.add("alertmanager_turn", at=now_ms(), labels=alert["labels"], fires=fires(alert))
         elif self.is_refusing:
             return 500
         else:
@@ -50,7 +58,7 @@ class Receiver:
 
     def firing(self):
         """As Alertmanager lists them: the last word on each set of labels, unless it has ended."""
-        return [alert for alert in list(self.alerts.values()) if datetime.fromisoformat(alert["endsAt"]).timestamp() * 1000 > now_ms()]
+        return [alert for alert in list(self.alerts.values()) if fires(alert)]
 
     @contextlib.contextmanager
     def refusing(self):

@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 
 TICK_MS = 100
+PROMISE_MS = 3000
 
 
 def now_ms():

@@ -13,21 +13,22 @@ from record import TICK_MS, now_ms
 
 PAUSE_S = 0.05
 STEADY_SIZES = [0, 30, 100, 100, 200, 400]
-SHOVE_SIZE = 5000
+BURST_SIZE = 5000
+REQUESTS_PAUSE_S = 0.15
 
 
 class Load:
-    """Steady senders at uneven rates, with one site nearly idle, and large batches to shove the value."""
+    """Steady senders at uneven rates, with one site nearly idle, and large batches to move the value."""
 
     def __init__(self, record, sites, window_s, seed):
         self.record, self.sites, self.window_ticks = record, sites, window_s * 1000 // TICK_MS
         self.random, self.keys = random.Random(seed), itertools.count()
         self.mix, self.running = "safe", True
-        self.bodies, self.pools = [], {}
+        self.bodies, self.pools, self.bodies_lock = [], {}, threading.Lock()
         for mix, size in itertools.product(["safe", "across"], {*STEADY_SIZES} - {0} | {1}):
             self.fill_pool(mix, size, 16)
         for mix in ["far-safe", "far-across"]:
-            self.fill_pool(mix, SHOVE_SIZE, 2)
+            self.fill_pool(mix, BURST_SIZE, 2)
         self.gates = {site.name: threading.Lock() for site in sites}
         self.recent, self.counts, self.counts_lock = deque(), [0] * 4, threading.Lock()
         sizes = itertools.cycle(STEADY_SIZES)
@@ -38,9 +39,26 @@ class Load:
     def fill_pool(self, mix, size, count):
         self.pools[mix, size] = range(len(self.bodies), len(self.bodies) + count)
         for _ in range(count):
-            body, sums, bad = workload.make_batch(self.random, mix, size)
+            self.add_body(*workload.make_batch(self.random, mix, size))
+
+    def add_body(self, body, facts):
+        with self.bodies_lock:
             self.bodies.append(body)
-            self.record.add("body", records=size, bad=bad, sums=sums)
+            self.record.add("body", **dict(rejected=0, late=0, sums=workload.total([]), requests={}) | facts)
+            return len(self.bodies) - 1
+
+    def send_requests(self, traffic, regions):
+        """Starts a second sender for each site, whose records have the fields of the rules with options."""
+
+        def feed(site):
+            client = web.Client(site.url, 2)
+            while self.running:
+                self.send(client, site, self.add_body(*traffic.make_batch(regions.get(site.name), site is self.sites[1])))
+                time.sleep(REQUESTS_PAUSE_S)
+
+        for site in self.sites:
+            self.threads.append(threading.Thread(target=feed, args=(site,), daemon=True))
+            self.threads[-1].start()
 
     def feed(self, site, size):
         client = web.Client(site.url, 2)
@@ -48,9 +66,9 @@ class Load:
             self.send(client, site, self.random.choice(self.pools[self.mix, size or 1]))
             time.sleep(PAUSE_S if size else 7)
 
-    def shove(self, mix):
+    def burst(self, mix):
         site = self.random.choice([site for site in self.sites if site.state() not in "ZT"])
-        self.send(web.Client(site.url, 2), site, self.random.choice(self.pools[mix, SHOVE_SIZE]))
+        self.send(web.Client(site.url, 2), site, self.random.choice(self.pools[mix, BURST_SIZE]))
 
     def send(self, client, site, body):
         with self.gates[site.name]:

@@ -3,12 +3,15 @@
 import bisect
 import itertools
 from collections import defaultdict
+from functools import cache, cached_property
 
+import options
 import workload
-from record import TICK_MS
+from alerts import Alert, group_of
+from record import PROMISE_MS, TICK_MS
 
-PROMISE_MS = 3000
 SKEW_MS = 100
+STORM_PAGES_PER_S = 10
 
 
 class Truth:
@@ -20,12 +23,64 @@ class Truth:
         self.acks = defaultdict(list)
         for ack in sorted(record["ack"], key=lambda ack: (ack["answer"]["tick"], ack["answer"]["position"])):
             self.acks[ack["site"]].append(ack)
-        self.prefixes = {site: self.prefix_sums(self.acks[site]) for site in setup["sites"]}
-        self.statuses = {rule: {} for rule in workload.RULES}
-        for tick in self.ticks:
-            sums = self.sums(tick, setup["sites"])
-            for name, rule in workload.RULES.items():
-                self.statuses[name][tick] = workload.status_of(rule, workload.value_of(rule, sums))
+        self.sites, self.regions = frozenset(setup["sites"]), setup["regions"]
+        self.option_rules = options.rules(setup["lease_s"], setup["option_rules"])
+        for name in ("alert", "alerts_of", "requests", "first_tick_of", "sums"):
+            setattr(self, name, cache(getattr(self, name)))
+        self.plain_alerts = [self.alert(name, ()) for name in workload.RULES]
+        self.option_alerts = [alert for name in self.option_rules for alert in self.alerts_of(name)]
+
+    def rule_named(self, name):
+        return self.option_rules.get(name) or workload.rule_named(name)
+
+    def alert(self, name, group):
+        return Alert(self, name, group)
+
+    def alert_of(self, status):
+        return self.alert(status["rule"], group_of(status))
+
+    def alerts_of(self, name):
+        return [self.alert(name, group) for group in self.rule_named(name).groups()]
+
+    @cached_property
+    def first_events(self):
+        """When each of an alert's changes first reached a stream, leaving out any that was already outdated."""
+        events = defaultdict(list)
+        for event in sorted(self.record["event"], key=lambda event: event["at"]):
+            earlier = events[event["status"]["rule"], group_of(event["status"])]
+            if not earlier or event["status"]["epoch"] > earlier[-1]["status"]["epoch"]:
+                earlier.append(event)
+        return events
+
+    def uncertain_events(self, name, start, end):
+        return [event for event in self.alert(name, ()).events if start <= event["at"] <= end and event["status"]["status"] == "UNCERTAIN"]
+
+    @cached_property
+    def statuses(self):
+        """Those of the rules without options, at each tick."""
+        return {alert.name: {tick: workload.status_of(alert.rule, alert.value(tick)) for tick in self.ticks} for alert in self.plain_alerts}
+
+    @cached_property
+    def prefixes(self):
+        return {site: self.prefix_sums(self.acks[site]) for site in self.sites}
+
+    def requests(self, sites, customer):
+        """For each tick, the requests and the errors in the window. With no customer, those of all."""
+        changes = defaultdict(lambda: [0, 0])
+        for ack in itertools.chain.from_iterable(self.acks[site] for site in sites):
+            for name, counts in self.record["body"][ack["body"]]["requests"].items():
+                if customer in (None, name):
+                    for nth, count in enumerate(counts):
+                        changes[ack["answer"]["tick"]][nth] += count
+                        changes[ack["answer"]["tick"] + self.window_ms // TICK_MS][nth] -= count
+        rows = itertools.accumulate((changes[tick] for tick in self.ticks), lambda a, b: (a[0] + b[0], a[1] + b[1]))
+        return dict(zip(self.ticks, rows))
+
+    def first_tick_of(self, customer):
+        """Nobody can know of a key before its first record."""
+        if customer is None:
+            return self.ticks.start
+        return next((tick for tick, counts in self.requests(self.sites, customer).items() if counts[0]), self.ticks.stop)
 
     def prefix_sums(self, acks):
         rows = (self.record["body"][ack["body"]]["sums"] for ack in acks)
@@ -53,8 +108,24 @@ class Truth:
         return [o for o in self.record["outage"] if o["role"] == role and o["began"] <= end and o["back"] >= start]
 
     def losses(self, start, end):
-        """Outages whose lost records may be in the window. A site learns of its loss within a second or so."""
-        return [outage for outage in self.outages("site", start - self.window_ms - 1000, end) if outage["disk"] != "kept"]
+        """Outages whose lost records may be in the window."""
+        outages = self.outages("site", start - self.window_ms - PROMISE_MS, end)
+        return [outage for outage in outages if outage["disk"] != "kept" and self.noticed(outage) + self.window_ms >= start]
+
+    def noticed(self, loss):
+        """A site learns of an empty disk within a second or so. It has learnt of an old one once its log has a new id."""
+        renamed = self.renamings.get((loss["node"], loss["back"]), 0)
+        return max(loss["back"] + 1000, min(renamed + TICK_MS, loss["back"] + PROMISE_MS))
+
+    @cached_property
+    def renamings(self):
+        """For each return on an old disk, when the site last answered with the id that the disk had."""
+        times = {}
+        for loss in self.record["outage"]:
+            if loss["role"] == "site" and loss["disk"] == "old":
+                before = {ack["answer"]["log"] for ack in self.acks[loss["node"]] if ack["at"] < loss["down"]}
+                times[loss["node"], loss["back"]] = max((ack["at"] for ack in self.acks[loss["node"]] if ack["answer"]["log"] in before), default=0)
+        return times
 
     def lost_input(self, start, end):
         return {loss["node"] for loss in self.losses(start, end)}
@@ -63,19 +134,40 @@ class Truth:
         outages = self.outages("etcd", start, end) + self.outages("coordinator", start, end)
         return any(outage["disk"] != "kept" for outage in outages)
 
-    def fleet_is_whole(self, start, end):
-        return start >= self.began and not self.outages("site", start, end) and not self.lost_input(start, end)
+    def fleet_is_whole(self, start, end, sites=None):
+        troubled = {outage["node"] for outage in self.outages("site", start, end)} | self.lost_input(start, end)
+        return start >= self.began and not (troubled if sites is None else troubled & sites)
+
+    def is_in_maintenance(self, site, start, end):
+        return any(each["site"] == site and each["granted"] <= start and end < each["until"] - SKEW_MS for each in self.record["maintenance"])
+
+    def may_be_in_maintenance(self, site, start, end):
+        return any(each["site"] == site and each["asked"] <= end and start <= each["until_at_most"] + SKEW_MS for each in self.record["maintenance"])
+
+    def may_be_excluded(self, site, start, end):
+        return self.may_be_in_maintenance(site, start, end) and not self.fleet_is_whole(start, end, {site})
 
     def stragglers(self):
         """Each spell in which one site is surely missing: the site, and the ticks that begin 3 s with all others up."""
         for outage in self.outages("site", self.began, self.ended):
             start, end = outage["down"] + self.lease_ms + SKEW_MS, outage["up"] - PROMISE_MS
+            if self.may_be_in_maintenance(outage["node"], start, end):
+                continue
             if self.outages("site", start, outage["up"]) == [outage] and not self.lost_input(start, outage["up"]):
                 yield outage["node"], range(int(start / TICK_MS), int(end / TICK_MS) - 1)
 
     def was_refusing(self, start, end):
         """The webhook's receiver, whose sender may then wait 2 s before it tries again."""
         return any(refusal["began"] <= end and start <= refusal["ended"] + 2000 for refusal in self.record["refusal"])
+
+    def webhook_is_held_up(self, start, end):
+        """Pages come one at a time, so in a storm one may still wait its turn. Three plain rules make no storm."""
+        in_last_second = bisect.bisect(self.page_times, end) - bisect.bisect(self.page_times, end - 1000)
+        return self.was_refusing(start, end) or bool(self.option_rules) and in_last_second >= STORM_PAGES_PER_S
+
+    @cached_property
+    def page_times(self):
+        return sorted(page["at"] for page in self.record["page"])
 
     def coordinators_can_work(self, start, end):
         """Within the timing model: a lone one is up, or at most one of three and one member of etcd is lost."""

@@ -4,8 +4,10 @@ import contextlib
 import itertools
 import json
 import os
+import random
 import threading
 import time
+from urllib.parse import urlencode
 
 import web
 import workload
@@ -21,13 +23,16 @@ def spawn(target, *args):
 class Watchers:
     """A stream and a poller for each coordinator, and one of each that roams over all of them."""
 
-    def __init__(self, record, cluster):
+    def __init__(self, record, cluster, option_rules):
         self.record, self.coordinators, self.epochs = record, cluster.coordinators, {}
         for node in self.coordinators:
             spawn(self.follow, node.name, [node])
             spawn(self.poll, [node])
         spawn(self.follow, "roaming", self.coordinators, 3)
         spawn(self.poll, self.coordinators)
+        if option_rules:
+            spawn(self.poll, self.coordinators, option_rules, 0.01)
+            spawn(self.poll_groups, {name: rule for name, rule in option_rules.items() if rule.by})
         spawn(self.meter, "scheduler", lambda: None)
         spawn(self.meter, "fsync", self.syncer(cluster.directory / "fsync-meter"))
         spawn(self.sample_load)
@@ -57,15 +62,32 @@ class Watchers:
         self.record.add("event", client=client, at=now_ms(), id=event_id, after=after, status=status)
         self.saw(status)
 
-    def poll(self, nodes):
+    def poll(self, nodes, rules=workload.RULES, pause_s=0.025):
         clients = [(node.name, web.Client(node.url)) for node in nodes]
-        for rule, (name, client) in itertools.cycle(itertools.product(workload.RULES, clients)):
+        for rule, (name, client) in itertools.cycle(itertools.product(rules, clients)):
             sent = now_ms()
             code, status = client.call(f"/v1/rules/{rule}")
             self.record.add("poll", node=name, rule=rule, sent=sent, at=now_ms(), code=code, status=status)
             if code == 200:
                 self.saw(status)
-            time.sleep(0.025)
+            time.sleep(pause_s)
+
+    def poll_groups(self, rules):
+        clients = itertools.cycle([(node.name, web.Client(node.url)) for node in self.coordinators])
+        turns = [(name, group) for name, rule in rules.items() for group in rule.groups()]
+        for (rule, group), (name, client) in zip(itertools.cycle(random.sample(turns, len(turns))), clients):
+            sent = now_ms()
+            code, status = client.call(f"/v1/rules/{rule}/group?{urlencode(group)}")
+            if code == 200:
+                self.record.add("group_poll", node=name, sent=sent, at=now_ms(), status=status)
+            elif code not in (0, 503):
+                self.record.add("trouble", what=f"{rule} answered {code} for {group}: {status}")
+            sent = now_ms()
+            code, listing = client.call(f"/v1/rules/{rule}/groups")
+            if code == 200:
+                groups = [{key: each[key] for key in ("group", "status")} for each in listing["groups"]]
+                self.record.add("listing", rule=rule, sent=sent, at=now_ms(), groups=groups)
+            time.sleep(0.015)
 
     def saw(self, status):
         is_new = self.epochs.setdefault(status["epoch"], status) is status
@@ -82,11 +104,15 @@ class Watchers:
 
     def look_back(self):
         """Asks each replica for the whole history, and for every cut once more."""
+        newest = max(list(self.epochs))
         for node in self.coordinators:
             connection, epochs, asked = web.connect(node.url, 1.5), [], now_ms()
             with contextlib.suppress(*web.NO_ANSWER):
                 connection.request("GET", "/v1/events", headers={"Last-Event-ID": "0"})
-                epochs.extend(status["epoch"] for _, status in events_of(connection.getresponse(), asked + 1500))
+                for _, status in events_of(connection.getresponse(), asked + 10_000):
+                    epochs.append(status["epoch"])
+                    if status["epoch"] >= newest:
+                        break
             self.record.add("history", node=node.name, at=asked, epochs=epochs)
         for first, node in zip(list(self.record["cut"]), itertools.cycle(self.coordinators)):
             code, cut = web.get(node.url, f"/v1/cuts/{first['epoch']}")

@@ -2,13 +2,14 @@
 
 import gzip
 import json
-from collections import namedtuple
 from decimal import ROUND_HALF_EVEN, Decimal, localcontext
+
+import options
+from options import Rule
 
 ORIGINS = ["east", "west", "images", "anywhere-else"]
 STEERED = "origin-concentration"
 
-Rule = namedtuple("Rule", "value side limit")
 RULES = {
     STEERED: Rule("entropy(origin)", "below", "1.2"),
     "latency-follows-size": Rule("correlation(latency_ms, size_kib)", "above", "0.6"),
@@ -26,20 +27,23 @@ def rule_named(name):
     return RULES.get(name, ADDED)
 
 
-def config(window_s, lease_s, added=None):
-    text = f'window = "{window_s}s"\nlease = "{lease_s}s"\n[fields]\n'
+def config(window_s, lease_s, option_rules, added=None):
+    text = f'window = "{window_s}s"\nlease = "{lease_s}s"\n'
+    if option_rules:
+        text += f'time_field = "time"\nmax_age = "{options.MAX_AGE_S}s"\n'
+    text += '[fields]\nstatus = { type = "number" }\ncustomer = { type = "string" }\n'
     text += 'latency_ms = { type = "number" }\nsize_kib = { type = "number" }\n'
     text += f'origin = {{ type = "category", values = {json.dumps(ORIGINS[:-1])} }}\n'
     for name in [*RULES, *([added] if added else [])]:
         rule = rule_named(name)
         text += f'[[rule]]\nname = "{name}"\nvalue = "{rule.value}"\n{rule.side} = {rule.limit}\n'
-    return text
+    return text + "".join(f'[[rule]]\nname = "{name}"\n{rule.toml()}' for name, rule in option_rules.items())
 
 
 def make_batch(random, mix, count):
-    """A body with its headers, its sums, and how many bad records it has besides.
+    """A body with its headers, and what the record needs to know of it.
 
-    Numbers come in halves, to be rounded, and some fields are absent.
+    Numbers come in halves, to be rounded, and some fields are absent or unreadable. What is not an object is rejected.
     """
     records = []
     for _ in range(count):
@@ -53,8 +57,10 @@ def make_batch(random, mix, count):
         if random.random() < 0.05:
             record[random.choice(list(record))] = random.choice([None, ""])
         records.append(record)
-    bad = [{"origin": "east", "latency_ms": "slow"}] * random.choice([0, 0, 0, 2])
-    return encode(random, bad + records), total(map(sums_of, records)), len(bad)
+    bad = random.choice([0, 0, 0, 2])
+    records = [{"origin": "east", "latency_ms": "slow", "size_kib": 100}] * bad + records
+    facts = dict(records=len(records), rejected=bad, unreadable=bad, sums=total(map(sums_of, records)))
+    return encode(random, ["not a record"] * bad + records), facts
 
 
 def encode(random, records):
@@ -76,7 +82,7 @@ def sums_of(record):
 
 
 def rounded(number):
-    return None if number in (None, "") else int(Decimal(str(number)).to_integral_value(ROUND_HALF_EVEN))
+    return None if number in (None, "", "slow") else int(Decimal(str(number)).to_integral_value(ROUND_HALF_EVEN))
 
 
 def total(rows):

@@ -1,0 +1,102 @@
+"""One alert of a record, that is a rule or one of its groups: what was true of it, and what clients were told."""
+
+import bisect
+import itertools
+from functools import cached_property
+
+import options
+import workload
+from record import TICK_MS
+
+
+def group_of(status):
+    return tuple(sorted((status.get("group") or {}).items()))
+
+
+def partial_is_across(status):
+    return bool((status.get("partial") or {}).get("across"))
+
+
+class Alert:
+    def __init__(self, truth, name, group):
+        self.truth, self.name, self.group, self.rule = truth, name, group, truth.rule_named(name)
+        self.customer, region = dict(group).get("customer"), dict(group).get("site.region", self.rule.region)
+        self.sites = frozenset(site for site in truth.sites if region in (None, truth.regions.get(site)))
+        # The status of a grouped rule itself sums up its groups, and has no value.
+        self.is_summary = bool(self.rule.by) and not group
+        self.spells = {}
+
+    def __str__(self):
+        return self.name + (str(dict(self.group)) if self.group else "")
+
+    def value(self, tick, sites=None):
+        sites = self.sites if sites is None else sites
+        if self.name not in self.truth.option_rules:
+            return workload.value_of(self.rule, self.truth.sums(tick, sites))
+        return self.rule.value_of(*self.truth.requests(sites, self.customer).get(tick, (0, 0)))
+
+    def value_of_bodies(self, bodies):
+        if self.name not in self.truth.option_rules:
+            return workload.value_of(self.rule, workload.total(body["sums"] for body in bodies))
+        counts = [count for body in bodies for name, count in body["requests"].items() if self.customer in (None, name)]
+        return self.rule.value_of(sum(count[0] for count in counts), sum(count[1] for count in counts))
+
+    def calls_for(self, fires, tick, sites=None):
+        """Whether the value at this tick is across the limit, or else back from `recover_at`."""
+        value = self.value(tick, sites)
+        is_known = tick >= self.truth.first_tick_of(self.customer) and (value is not None or bool(self.group))
+        return is_known and options.is_beyond(self.rule, value, is_firing=not fires) == fires
+
+    def spell_ends(self, fires, sites=None):
+        """For each tick that calls for that side, the last tick of its unbroken spell."""
+        if (fires, sites) not in self.spells:
+            ends = self.spells[fires, sites] = {}
+            for tick in reversed(self.truth.ticks):
+                if self.calls_for(fires, tick, sites):
+                    ends[tick] = ends.get(tick + 1, tick)
+        return self.spells[fires, sites]
+
+    def deadline_ms(self, fires):
+        return options.deadline_ms(self.rule, self.truth.lease_ms, fires)
+
+    def debts(self, fires, sites=None):
+        """Each span of time that begins as a tick ends, and for which the value stays on that side up to the deadline."""
+        deadline_ms = self.deadline_ms(fires)
+        for tick, last in self.spell_ends(fires, sites).items():
+            if last >= tick + deadline_ms // TICK_MS:
+                yield (tick + 1) * TICK_MS, (tick + 1) * TICK_MS + deadline_ms
+
+    def is_owed(self, fires, sent, at):
+        """Whether an answer that was asked for and given at these times had to show that side."""
+        start = sent - self.deadline_ms(fires) - TICK_MS
+        if self.spell_ends(fires).get(int(start / TICK_MS), 0) < int(at / TICK_MS):
+            return False
+        # Coordinators that cannot work may answer 503, but never with an old status. Only a wait may have started again.
+        waits = self.rule.for_s if fires else self.rule.keep_s
+        return self.truth.fleet_is_whole(start, at, self.sites) and (not waits or self.truth.coordinators_can_work(start, at))
+
+    @cached_property
+    def events(self):
+        return self.truth.first_events.get((self.name, self.group), [])
+
+    @cached_property
+    def event_times(self):
+        return [event["at"] for event in self.events]
+
+    def held_from(self, start):
+        """The status that clients held at that time, and each later one, with the time at which it came."""
+        held = bisect.bisect_right(self.event_times, start)
+        if not held:
+            yield start, {"status": "SAFE" if self.customer else "UNCERTAIN"}
+        for event in itertools.islice(self.events, max(held - 1, 0), None):
+            yield max(event["at"], start), event["status"]
+
+    def wait_ms(self, start, is_due):
+        return next((at - start for at, status in self.held_from(start) if is_due(status)), float("inf"))
+
+    def statuses_before(self, epoch):
+        """Newest first."""
+        return (event["status"] for event in reversed(self.events) if event["status"]["epoch"] < epoch)
+
+    def was_firing_before(self, epoch):
+        return next((each["status"] for each in self.statuses_before(epoch) if each["status"] != "UNCERTAIN"), None) == "FIRING"

@@ -1,0 +1,245 @@
+"""The judges of groups, `sites`, `for`, `keep_firing_for`, `recover_at`, maintenance and duplicate sites. See judge.py."""
+
+import bisect
+from collections import defaultdict
+
+import options
+from alerts import group_of, partial_is_across
+from judge import FINDS_OUT_MS, answered_polls, sightings, verdict
+from record import PROMISE_MS, TICK_MS
+from truth import SKEW_MS
+
+SIDES = {True: "FIRING", False: "SAFE"}
+SITE_MISSING_AFTER_MS = 5000
+
+
+def shows(alert, fires):
+    """A key is mentioned only while it is across, so its last word may be an UNCERTAIN that is not."""
+    if alert.customer and not fires:
+        return lambda status: status["status"] != "FIRING" and not partial_is_across(status) and not holds_a_page(alert, status)
+    return lambda status: status["status"] == SIDES[fires]
+
+
+def holds_a_page(alert, status):
+    return status["status"] == "UNCERTAIN" and alert.was_firing_before(status["epoch"])
+
+
+def each_alert_comes_by_its_deadline(record, truth):
+    for alert in truth.option_alerts:
+        for fires in SIDES:
+            for start, end in alert.debts(fires):
+                if truth.fleet_is_whole(start, end, alert.sites) and truth.coordinators_can_work(start, end):
+                    wait_ms = alert.wait_ms(start, shows(alert, fires))
+                    yield verdict(start, wait_ms <= end - start, f"{alert}: {SIDES[fires]} came after {wait_ms:.0f} ms, not {end - start}")
+
+
+def without_one_site(truth, alerts, is_in_maintenance):
+    """Each side that an alert owes on the rest of its sites, while one of them is surely away."""
+    for outage in truth.outages("site", truth.began, truth.ended):
+        since = outage["down"] + truth.lease_ms + SKEW_MS
+        if since + PROMISE_MS > outage["up"]:
+            continue
+        for alert in alerts:
+            rest = alert.sites - {outage["node"]}
+            for fires in SIDES if rest != alert.sites else []:
+                for start, end in alert.debts(fires, rest):
+                    if since <= start and end < outage["up"] and truth.fleet_is_whole(start, end, rest) and truth.coordinators_can_work(start, end):
+                        excused = truth.is_in_maintenance(outage["node"], outage["began"], end)
+                        if excused if is_in_maintenance else not truth.may_be_in_maintenance(outage["node"], start, end):
+                            yield alert, fires, start, end
+
+
+def each_partial_finding_comes_by_its_deadline(record, truth):
+    for alert, fires, start, end in without_one_site(truth, truth.option_alerts, is_in_maintenance=False):
+        wait_ms = alert.wait_ms(start, lambda status: partial_is_across(status) == fires and status["status"] != "FIRING")
+        yield verdict(start, wait_ms <= end - start, f"{alert}: a partial finding of {fires} came after {wait_ms:.0f} ms, not {end - start}")
+
+
+def the_rest_is_watched_during_maintenance(record, truth):
+    for alert, fires, start, end in without_one_site(truth, truth.plain_alerts + truth.option_alerts, is_in_maintenance=True):
+        wait_ms = alert.wait_ms(start, shows(alert, fires))
+        yield verdict(start, wait_ms <= end - start, f"{alert}: {SIDES[fires]} on the other sites came after {wait_ms:.0f} ms")
+
+
+def maintenance_excuses_a_site(record, truth):
+    """That it does so for no longer than was asked is part of `a_site_past_its_lease_means_uncertain`."""
+    for outage in truth.outages("site", truth.began, truth.ended):
+        site = outage["node"]
+        for poll in answered_polls(record) + record["group_poll"]:
+            status, span = poll["status"], (poll["sent"] - PROMISE_MS, poll["at"])
+            if not (outage["began"] < poll["sent"] < outage["back"] + PROMISE_MS and truth.is_in_maintenance(site, outage["began"], poll["at"])):
+                continue
+            sites = truth.alert_of(status).sites
+            if site in sites and truth.fleet_is_whole(*span, sites - {site}) and truth.coordinators_can_work(*span):
+                is_surely_away = outage["down"] + truth.lease_ms + SKEW_MS < poll["sent"] and poll["at"] < outage["up"]
+                holds = status["status"] != "UNCERTAIN" and (site in status["excluded_sites"] or not is_surely_away)
+                yield verdict(poll["sent"], holds, f"{site} is away for maintenance, yet {status}")
+
+
+def a_site_is_excluded_only_while_away_for_maintenance(record, truth):
+    for poll in answered_polls(record) + record["group_poll"]:
+        for site in poll["status"]["excluded_sites"]:
+            holds = truth.may_be_excluded(site, poll["sent"] - PROMISE_MS, poll["at"])
+            yield verdict(poll["sent"], holds, f"{site} is excluded without cause: {poll['status']}")
+
+
+def a_duplicate_site_means_uncertain(record, truth):
+    for duplicate in record["duplicate"]:
+        start, end = duplicate["serving"] + PROMISE_MS, duplicate["killed"]
+        for poll in answered_polls(record):
+            status = poll["status"]
+            if start < poll["sent"] and poll["at"] < end and duplicate["site"] in truth.alert_of(status).sites:
+                yield verdict(poll["sent"], status["status"] == "UNCERTAIN", f"{duplicate['site']} runs twice, yet {status}")
+
+
+def no_old_status_is_served_for_any_alert(record, truth):
+    """A grouped rule is FIRING while any of its groups is."""
+    for poll in answered_polls(record) + record["group_poll"]:
+        alert, said = truth.alert_of(poll["status"]), poll["status"]["status"]
+        if alert.name in truth.option_rules and said != "UNCERTAIN":
+            members = truth.alerts_of(alert.name) if alert.is_summary else [alert]
+            is_wrong = (any if said == "SAFE" else all)(each.is_owed(said == "SAFE", poll["sent"], poll["at"]) for each in members)
+            yield verdict(poll["sent"], not is_wrong, f"{poll['node']} says that {alert} is {said}, after its deadline for the other side")
+
+
+def the_list_of_groups_has_those_that_fire(record, truth):
+    for listing in record["listing"]:
+        listed = {group_of(status): status for status in listing["groups"]}
+        span = (listing["sent"], listing["at"])
+        for alert in truth.alerts_of(listing["rule"]):
+            status = listed.pop(alert.group, None)
+            if alert.is_owed(True, *span) and truth.coordinators_can_work(span[0] - PROMISE_MS, span[1]):
+                yield verdict(listing["sent"], status and status["status"] == "FIRING", f"{alert} fires, and is listed as {status}")
+            elif alert.is_owed(False, *span):
+                yield verdict(listing["sent"], not status or status["status"] != "FIRING", f"{alert} is back, and is listed as {status}")
+        yield verdict(listing["sent"], not listed, f"{listing['rule']} lists groups that were never across: {list(listed)}")
+
+
+def no_wait_is_cut_short(record, truth):
+    """The ticks that are judged are under a lease apart. So a chain of such ticks, all on the new side, must span the wait."""
+    for alert in truth.option_alerts:
+        for event in alert.events:
+            status, fires = event["status"], event["status"]["status"] == "FIRING"
+            wait_ticks = (alert.rule.for_s if fires else alert.rule.keep_s) * 1000 // TICK_MS
+            if not wait_ticks or status["status"] == "UNCERTAIN" or fires == alert.was_firing_before(status["epoch"]):
+                continue
+            last = earliest = status["cut_tick"]
+            span = ((last - wait_ticks) * TICK_MS - truth.lease_ms - PROMISE_MS, event["at"])
+            if last in truth.ticks and truth.fleet_is_whole(*span, alert.sites) and not truth.uncertain_events(alert.name, *span):
+                for tick in range(last, last - wait_ticks - truth.lease_ms // TICK_MS, -1):
+                    if (earliest - tick) * TICK_MS < truth.lease_ms and alert.calls_for(fires, tick):
+                        earliest = tick
+                holds = last - earliest >= wait_ticks and event["at"] >= last * TICK_MS
+                yield verdict(event["at"], holds, f"{alert}: {status['status']} after {last - earliest} ticks, not {wait_ticks}")
+
+
+def a_wait_shows_as_pending(record, truth):
+    for poll in answered_polls(record) + record["group_poll"]:
+        status, alert = poll["status"], truth.alert_of(poll["status"])
+        if alert.is_summary or status["status"] != "SAFE" or poll["at"] > truth.ended:
+            continue
+        since, start = status["pending_since_tick"], poll["sent"] - truth.lease_ms - PROMISE_MS
+        if since is not None and truth.fleet_is_whole(since * TICK_MS - PROMISE_MS, poll["at"], alert.sites):
+            yield verdict(poll["sent"], alert.rule.for_s and alert.calls_for(True, since), f"{alert} was not across at {since}")
+        elif since is None and alert.rule.for_s and alert.spell_ends(True).get(int(start / TICK_MS), 0) >= poll["at"] // TICK_MS:
+            if truth.fleet_is_whole(start, poll["at"], alert.sites) and truth.coordinators_can_work(start, poll["at"]):
+                yield poll["sent"], f"{alert} has been across for a lease and 3 s, and is not pending"
+
+
+def identity(labels):
+    group = {name: labels.get(name.replace(".", "_")) for name in ("customer", "site.region")}
+    return labels["alertname"], labels.get("rule"), tuple((name, value) for name, value in group.items() if value)
+
+
+def told(record):
+    """For each receiver and alert, the times at which it was told, and whether that it fires."""
+    words = defaultdict(list)
+    for page in record["page"]:
+        words["the webhook", *identity(page["page"]["alert"]["labels"])].append((page["at"], page["page"]["state"] == "firing"))
+    for turn in record["alertmanager_turn"]:
+        words["Alertmanager", *identity(turn["labels"])].append((turn["at"], turn["fires"]))
+    return words
+
+
+def each_group_and_partial_finding_is_paged(record, truth):
+    """Whatever clients held for 3 s. Only SAFE resolves an alert, and a partial finding is an alert of its own."""
+    words = told(record)
+    for alert in truth.plain_alerts + truth.option_alerts:
+        # A receiver may hear of the next change before a stream does.
+        for event, until in zip(alert.events, [*(event["status"]["changed_at_unix_ms"] for event in alert.events[1:]), truth.ended]):
+            status, start, deadline = event["status"], event["at"], event["at"] + PROMISE_MS
+            if deadline > min(until, truth.ended) or not truth.coordinators_can_work(start, deadline) or truth.lost_store(0, deadline):
+                continue
+            fires = alert.was_firing_before(status["epoch"] + 1)
+            for name, due in (alert.name, fires), ("SafezonePartialFinding", partial_is_across(status)):
+                for receiver in ["Alertmanager"] + ([] if truth.webhook_is_held_up(start, deadline) else ["the webhook"]):
+                    said = words[receiver, name, alert.name, alert.group]
+                    last = bisect.bisect(said, (deadline,))
+                    holds = (last > 0 and said[last - 1][1]) == due
+                    yield verdict(start, holds, f"{receiver} was not told that {name} {'fires' if due else 'is over'} for {alert}: {status}")
+
+
+def no_page_of_a_group_is_lost_or_made_up(record, truth):
+    pages = defaultdict(list)
+    for page in record["page"]:
+        said = page["page"]["alert"]
+        if said["kind"] == "crossing" and said["labels"]["rule"] in truth.option_rules:
+            pages[identity(said["labels"])[1:]].append(page)
+    for alert in truth.option_alerts:
+        own = pages.pop((alert.name, alert.group), [])
+        sides = {event["status"]["epoch"]: event["status"]["status"] for event in alert.events}
+        paged = {page["page"]["alert"]["evidence"]["epoch"] for page in own}
+        for event in alert.events:
+            epoch, side = event["status"]["epoch"], event["status"]["status"]
+            if side == SIDES[not alert.was_firing_before(epoch)] and event["at"] + FINDS_OUT_MS < truth.ended:
+                yield verdict(event["at"], epoch in paged, f"no page for {event['status']}")
+        for page in own:
+            side = sides.get(page["page"]["alert"]["evidence"]["epoch"])
+            if page["at"] < truth.ended:
+                yield verdict(page["at"], side == SIDES[page["page"]["state"] == "firing"], f"a page rests on a change to {side}: {page['page']}")
+    for (name, group), stray in pages.items():
+        yield stray[0]["at"], f"{name} paged for {group}, which is none of its groups that can cross"
+
+
+def a_missing_site_is_one_alert(record, truth):
+    """None for a site that is there or in maintenance, and none for each of its rules."""
+    firing = [page for page in record["page"] if page["page"]["state"] == "firing" and truth.began < page["at"] < truth.ended]
+    missing = [(page["at"], page["page"]["alert"]["labels"]["site"]) for page in firing if page["page"]["alert"]["kind"] == "site_missing"]
+    for outage in truth.outages("site", truth.began, truth.ended):
+        span = (outage["began"], outage["down"] + truth.lease_ms + SITE_MISSING_AFTER_MS + PROMISE_MS)
+        is_undisturbed = not truth.outages("coordinator", *span) and not truth.outages("etcd", *span) and not truth.webhook_is_held_up(*span)
+        if span[1] < outage["up"] and is_undisturbed and not truth.may_be_in_maintenance(outage["node"], *span):
+            yield verdict(span[0], any(site == outage["node"] and span[0] < at <= span[1] for at, site in missing), f"no alert for {outage}")
+    for at, site in missing:
+        span = (at - FINDS_OUT_MS, at)
+        if not truth.webhook_is_held_up(*span) and truth.coordinators_can_work(*span):
+            was_away = not truth.fleet_is_whole(*span, {site})
+            yield verdict(at, was_away and not truth.is_in_maintenance(site, at - PROMISE_MS, at), f"{site} was paged as missing")
+    for page in firing:
+        if page["page"]["alert"]["kind"] == "uncertain":
+            yield verdict(page["at"], not page["page"]["alert"]["evidence"]["missing_sites"], f"a rule paged for a missing site: {page['page']}")
+
+
+def a_calm_key_is_never_mentioned(record, truth):
+    calm = set(options.CALM_CUSTOMERS)
+    for sighting in sightings(record):
+        if customer := dict(group_of(sighting["status"])).get("customer"):
+            yield verdict(sighting["at"], customer not in calm, f"a key with no error has a change: {sighting['status']}")
+
+
+JUDGES = {
+    each_alert_comes_by_its_deadline: "1",
+    each_partial_finding_comes_by_its_deadline: "1",
+    no_old_status_is_served_for_any_alert: "1",
+    the_list_of_groups_has_those_that_fire: "1",
+    no_wait_is_cut_short: "for",
+    a_wait_shows_as_pending: "for",
+    a_calm_key_is_never_mentioned: "by",
+    the_rest_is_watched_during_maintenance: "1",
+    maintenance_excuses_a_site: "6",
+    a_site_is_excluded_only_while_away_for_maintenance: "4",
+    a_duplicate_site_means_uncertain: "4",
+    each_group_and_partial_finding_is_paged: "page",
+    no_page_of_a_group_is_lost_or_made_up: "page",
+    a_missing_site_is_one_alert: "page",
+}
