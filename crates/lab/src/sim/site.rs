@@ -339,7 +339,8 @@ impl SiteHost {
                 }
                 Output::RenewLog(id) if id == self.log.id => {
                     self.log.id = LogId(outside.agenda.rng.random());
-                    process.sequencer.window().renew_log(self.log.id);
+                    let tick = process.sequencer.renew_log(self.log.id);
+                    self.log.lost_through = self.log.lost_through.max(Some(tick));
                 }
                 Output::RenewLog(_) => {}
                 Output::NoteLoss(tick) => {

@@ -12,7 +12,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use safezone_protocol::{Now, SealedTick, Span, Tick};
+use safezone_protocol::{LogId, Now, SealedTick, Span, Tick};
 use safezone_rules::RuleSet;
 
 pub use durability::{Ack, Synced, Unsynced};
@@ -183,7 +183,15 @@ impl Sequencer {
         self.position
     }
 
-    /// The window, for fills, losses and the log's id. Panes and rules reach it through the sequencer alone.
+    /// Gives a log that was rolled back a new id. The batches so far were acknowledged under the old one, so a cut could not
+    /// name them. They count as lost through the tick that is returned.
+    pub fn renew_log(&mut self, log: LogId) -> Tick {
+        self.window.renew_log(log);
+        self.window.note_loss(self.open);
+        self.open
+    }
+
+    /// The window, for fills and losses. Panes and rules reach it through the sequencer alone.
     pub fn window(&mut self) -> &mut Window {
         &mut self.window
     }

@@ -1,5 +1,3 @@
-use safezone_protocol::LogId;
-
 use super::*;
 
 const RULES: &str = "[fields]\nx = { type = 'number' }\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 1\n";
@@ -34,6 +32,18 @@ fn a_stalled_disk_holds_back_the_acknowledgement_and_the_seal() {
     assert_eq!(sequencer.poll_ack(), None);
     assert_eq!(sync(&mut sequencer, group).tick, Tick(101));
     assert_eq!(seal(&mut sequencer, at(10_300)), [(101, 1), (102, 1)]);
+}
+
+#[test]
+fn a_batch_from_before_the_log_got_a_new_id_is_in_no_whole_window() {
+    let mut sequencer = sequencer();
+    let group = sequencer.stamp(at(11_500), 1, vec![1, 1].into());
+    sync(&mut sequencer, group);
+    sequencer.renew_log(LogId(2));
+    let sealed: Vec<_> = std::iter::from_fn(|| sequencer.poll_sealed(at(612_000))).collect();
+    let mut with_the_batch = sealed.iter().filter(|sealed| sealed.sums[0] == 1).peekable();
+    assert!(with_the_batch.peek().is_some() && with_the_batch.all(|sealed| !sealed.caveats.is_empty()));
+    assert!(sealed.last().unwrap().caveats.is_empty());
 }
 
 #[test]

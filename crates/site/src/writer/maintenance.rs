@@ -100,7 +100,9 @@ impl Writer {
             tracing::error!("the coordinator has seen this log reach further; it gets a new id");
             let saved = self.state.save(State::renew_log);
             self.log_failure("save the log's new id", saved);
-            lock(&self.shared.core).sequencer.window().renew_log(self.state.get().log);
+            let tick = lock(&self.shared.core).sequencer.renew_log(self.state.get().log);
+            let saved = self.state.save(|state| state.note_loss(Place { tick, position: 0 }));
+            self.log_failure("save how far the log had its old id", saved);
         }
         if let Some(rules) = &requests.rules {
             (self.rules, self.rules_are_saved) = (Arc::clone(rules), false);
