@@ -47,7 +47,8 @@ fn covered<'a>(last: &'a Published, view: &View) -> Option<&'a Change> {
 impl<'a> ServedRule<'a> {
     /// The rule's own status.
     pub fn status(&self) -> RuleStatus {
-        let mut status = self.render(self.last);
+        let mut status =
+            if self.rule.is_grouped() { self.render_without_own_cut(self.last) } else { self.render(self.last) };
         if self.rule.is_grouped() && status.status != State::Firing {
             let earliest = self.states().filter_map(|(_, state)| state.pending_since()).min();
             status.pending_since_tick = earliest.map(|tick| tick.0);
@@ -57,7 +58,7 @@ impl<'a> ServedRule<'a> {
 
     /// The status of any group, whether or not the leader has ever mentioned it.
     pub fn group_status(&self, group: &Group) -> RuleStatus {
-        self.last_of(group).map_or_else(|| self.render(&self.implied_change(group)), |last| self.render(last))
+        self.last_of(group).map_or_else(|| self.render_without_own_cut(&self.implied_change(group)), |last| self.render(last))
     }
 
     /// The groups that fire, or whose partial finding is across.
@@ -111,18 +112,30 @@ impl<'a> ServedRule<'a> {
             .map(|(id, state)| (&id.group, state))
     }
 
-    /// A group with no status of its own is UNCERTAIN while its rule is, and otherwise SAFE. It has no value, since
-    /// the sites never had to speak of it.
+    /// A group with no status of its own is UNCERTAIN while its own sites are in doubt, and otherwise SAFE. It has no value,
+    /// since the sites never had to speak of it.
     fn implied_change(&self, group: &Group) -> Change {
         let mut change = Change { group: group.clone(), ..self.last.clone() };
         let calm = |found: Decision| Decision { cut: found.cut, ..Decision::default() };
         change.status = match change.status {
             Status::Safe(found) | Status::Firing(found) => Status::Safe(calm(found)),
+            Status::Uncertain { partial: Some(found), .. } if self.is_doubt_elsewhere(group) => Status::Safe(calm(found)),
             Status::Uncertain { reason, missing, partial } => {
                 Status::Uncertain { reason, missing, partial: partial.map(calm) }
             }
         };
         change
+    }
+
+    /// Whether the rule is UNCERTAIN only for other regions than this group's.
+    fn is_doubt_elsewhere(&self, group: &Group) -> bool {
+        let is_own = |&site| render::is_in_group(site, group, &self.copy.stored.fleet);
+        self.view.epoch >= self.last.epoch && !self.live.doubted.is_empty() && !self.live.doubted.iter().any(is_own)
+    }
+
+    /// The cut that such a status names may be of one region alone, and says nothing of how far the others are checked.
+    fn render_without_own_cut(&self, last: &Change) -> RuleStatus {
+        RuleStatus { checked_through_tick: self.live.checked_through.0, ..self.render(last) }
     }
 
     fn render(&self, last: &Change) -> RuleStatus {

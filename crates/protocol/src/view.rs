@@ -53,6 +53,9 @@ pub struct RuleView {
     pub missing: Vec<SiteId>,
     /// Those of the rule's own sites that are away for maintenance now.
     pub excluded: Vec<SiteId>,
+    /// For a keyed rule, one site of each region whose groups are uncertain. A region is the sites that agree on the labels
+    /// in the rule's `by`.
+    pub doubted: Vec<SiteId>,
     /// The value at the latest cut.
     pub exact: Option<Point>,
     /// The value over each site's newest known sums, which may be a lease old.

@@ -125,6 +125,7 @@ impl Story {
             reason: self.reason.clone(),
             missing: Vec::new(),
             excluded: Vec::new(),
+            doubted: Vec::new(),
             exact: None,
             estimate: None,
             mode: Mode::Zone,

@@ -88,6 +88,10 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
         name: running.rule.name.clone(),
         missing: list(|scope| &scope.missing),
         excluded: list(|scope| &scope.excluded),
+        doubted: (running.keyed.iter())
+            .filter(|keys| keys.monitor.summary().is_none_or(|summary| summary.reason.is_some()))
+            .filter_map(|keys| scopes[keys.scope].members.first().copied())
+            .collect(),
         checked_through: checked_through.min().unwrap_or_default(),
         reason: (all().find_map(|watched| watched.monitor.reason()))
             .or_else(|| keyed().find_map(|monitor| monitor.summary()?.reason.as_ref()))

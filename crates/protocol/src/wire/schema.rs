@@ -88,7 +88,9 @@ structs! {
     Ping { term: Term, leader, leader_silent_ms, sent_ms: Steady, echo, round_trip_ms }
     Echo { sent_ms, held_ms }
     View { leader, term: Term, epoch: Epoch, until_unix_ms: Unix, missing: Site, rules }
-    RuleView { name, checked_through: Tick, reason, missing: Site, excluded: Site, exact, estimate, mode }
+    RuleView {
+        name, checked_through: Tick, reason, missing: Site, excluded: Site, doubted: Site, exact, estimate, mode
+    }
     Point { tick: Tick, value }
 }
 

@@ -98,6 +98,21 @@ async fn a_site_in_maintenance_is_named_and_opens_no_ticket_until_that_expires()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_calm_key_stays_safe_while_a_site_of_another_region_is_missing() -> Result<()> {
+    let config = "lease = '2s'\n[fields]\nx = { type = 'number' }\ncustomer = { type = 'string' }\n\
+        [[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 10\nby = ['customer', 'site.region']\n";
+    let mut fleet = SmallFleet::start(Spec::new(BINARY, config, 2), &[]).await?;
+    fleet.command(&["sites", "label", "site-0", "region=eu"]);
+    fleet.command(&["sites", "label", "site-1", "region=us"]);
+    fleet.cluster[Node::Site(1)].kill();
+    let path = |region| format!("/v1/rules/r/group?customer=acme&site.region={region}");
+    fleet.until(&path("us"), |status| status["missing_sites"] == json!(["site-1"])).await?;
+    fleet.until(&path("eu"), |status| status["status"] == "SAFE").await?;
+    assert_eq!(fleet.until(&path("us"), any).await?["status"], "UNCERTAIN");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_retired_site_that_still_runs_is_named() -> Result<()> {
     let fleet = SmallFleet::start(Spec::new(BINARY, CONFIG, 2), &[]).await?;
     fleet.command(&["sites", "retire", "site-1"]);
