@@ -1,5 +1,7 @@
 """Shows that the judges can fail: each is given a real record with one falsehood put into it."""
 
+import multiprocessing
+
 import judge
 import judge_options
 import options
@@ -341,8 +343,7 @@ def one_page_of_a_group_is_lost(record, _):
 
 
 def a_missing_site_is_not_paged(record, truth):
-    middle(outage for outage in record["outage"] if outage["role"] == "site" and outage["up"] - outage["down"] > truth.lease_ms + 15_000)
-    middle([] if record["maintenance"] else [True])
+    middle({at for at, _ in judge_options.a_missing_site_is_one_alert(record, truth)} & {outage["began"] for outage in record["outage"]})
     record["page"][:] = [page for page in record["page"] if page["page"]["alert"]["kind"] != "site_missing"]
 
 
@@ -406,18 +407,26 @@ MUTATIONS = {
 }
 
 
-def is_caught(mutation, paths):
-    """Tries the mutation on the first record that has something for it to change. None if there is no such record."""
+def complaints(check, record):
+    return sum(1 for _, complaint in check(record, Truth(record)) if complaint)
 
-    def complaints(record):
-        return sum(1 for _, complaint in MUTATIONS[mutation](record, Truth(record)) if complaint)
 
-    for path in paths:
-        record = Record.load(path)
-        try:
-            mutation(record, Truth(record))
-        except IndexError:
-            continue
-        after = complaints(record)
-        return after > 0 and after > complaints(Record.load(path))
-    return None
+def is_caught(mutation):
+    """None if the record has nothing for it to change. It runs in a fork of its own, so it may spoil the record."""
+    try:
+        mutation(shared_record, Truth(shared_record))
+    except IndexError:
+        return None
+    return complaints(MUTATIONS[mutation], shared_record) > shared_counts[MUTATIONS[mutation].__name__]
+
+
+def outcomes(records, processes):
+    """Tries each mutation on the first record that suits it. A record is given as its path, and its complaints by judge."""
+    global shared_record, shared_counts
+    caught = dict.fromkeys(MUTATIONS)
+    for path, shared_counts in records:
+        if left := [mutation for mutation, outcome in caught.items() if outcome is None]:
+            shared_record = Record.load(path)
+            with multiprocessing.get_context("fork").Pool(processes, maxtasksperchild=1) as pool:
+                caught |= zip(left, pool.map(is_caught, left, chunksize=1))
+    return caught

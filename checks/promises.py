@@ -3,6 +3,7 @@
 
 import argparse
 import multiprocessing
+import os
 import shutil
 import statistics
 import sys
@@ -18,6 +19,8 @@ import trial
 from record import Record
 from truth import Truth
 
+RECORD = "record.jsonl.gz"
+
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
@@ -25,7 +28,7 @@ def arguments():
     parser.add_argument("--seed", type=int, default=1, help="chooses the records and the faults, but not the scheduling")
     parser.add_argument("--duration", type=int, default=240, metavar="SECONDS", help="of each trial; all run at once")
     parser.add_argument("--trial", action="append", choices=trial.PLANS, help="only these; may be repeated")
-    parser.add_argument("--short", action="store_true", help="one small trial, with one fault of each main kind")
+    parser.add_argument("--short", action="store_true", help="one small trial, with one fault of each main kind, and no mutations")
     parser.add_argument("--out", type=Path, help="a new folder for the records and the nodes' logs")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="run nothing, and judge an earlier run's records")
     return parser.parse_args()
@@ -68,17 +71,17 @@ def diagnosis(record, truth, at):
 
 
 def report(folder):
-    """The lines to print, and how many checks failed."""
-    if not (folder / "record.jsonl.gz").exists():
-        return [f"{folder.name}: BROKEN, it left no record"], 1
-    record = Record.load(folder / "record.jsonl.gz")
+    """The lines to print, and how many checks of each judge failed."""
+    if not (folder / RECORD).exists():
+        return [f"{folder.name}: BROKEN, it left no record"], {"record": 1}
+    record = Record.load(folder / RECORD)
     truth = Truth(record)
-    lines, broken = [f"{folder.name}, seed {record.setup['seed']}"], 0
+    lines, broken = [f"{folder.name}, seed {record.setup['seed']}"], {}
     lines += [f"  {line}" for line in circumstances(record, truth)]
     for check, promise in (judge.JUDGES | judge_options.JUDGES).items():
         verdicts = list(check(record, truth))
         complaints = sorted((at, complaint) for at, complaint in verdicts if complaint)
-        broken += len(complaints)
+        broken[check.__name__] = len(complaints)
         outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
         lines.append(f"  {promise:<5}{check.__name__.replace('_', ' '):<52}{len(verdicts):>7} checks  {outcome}")
         for (before, _), (at, complaint) in zip([(0, None), *complaints], complaints):
@@ -89,19 +92,20 @@ def report(folder):
 
 def main():
     args = arguments()
-    out = args.judge or run_trials(args)
-    with multiprocessing.Pool() as pool:
-        reports = pool.map(report, sorted(path for path in out.iterdir() if path.is_dir()))
-        records = sorted(out.glob("*/record.jsonl.gz"), reverse=True)
-        caught = pool.starmap(mutations.is_caught, [(mutation, records) for mutation in mutations.MUTATIONS])
-    for lines, _ in reports:
-        print("\n".join(lines))
-    print("mutated records")
-    for mutation, outcome in zip(mutations.MUTATIONS, caught):
-        print(f"  {mutation.__name__.replace('_', ' '):<57}{({True: 'caught', False: 'MISSED', None: 'not tried'})[outcome]}")
-    broken = sum(count for _, count in reports) + caught.count(False)
-    # A whole run must have tried everything: a check that met no occasion has shown nothing.
-    broken += 0 if args.trial or args.short else caught.count(None)
+    out, cores = args.judge or run_trials(args), len(os.sched_getaffinity(0))
+    folders = sorted((path for path in out.iterdir() if path.is_dir()), reverse=True)
+    with multiprocessing.Pool(cores) as pool:
+        reports = pool.map(report, folders, chunksize=1)
+    for lines, _ in reversed(reports):
+        print("\n".join(lines), flush=True)
+    broken = sum(sum(counts.values()) for _, counts in reports)
+    if not args.short:
+        records = [(folder / RECORD, counts) for folder, (_, counts) in zip(folders, reports) if (folder / RECORD).exists()]
+        print("mutated records")
+        for mutation, outcome in mutations.outcomes(records, cores).items():
+            print(f"  {mutation.__name__.replace('_', ' '):<57}{({True: 'caught', False: 'MISSED', None: 'not tried'})[outcome]}")
+            # A whole run must have tried everything: a check that met no occasion has shown nothing.
+            broken += outcome is False or outcome is None and not args.trial
     if broken or args.out or args.judge:
         print(f"{broken} checks failed. The records are in {out}")
     else:

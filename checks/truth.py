@@ -11,7 +11,7 @@ from alerts import Alert, group_of
 from record import PROMISE_MS, TICK_MS
 
 SKEW_MS = 100
-STORM_PAGES_PER_S = 10
+STORM_PAGES = 20
 
 
 class Truth:
@@ -162,12 +162,15 @@ class Truth:
 
     def webhook_is_held_up(self, start, end):
         """Pages come one at a time, so in a storm one may still wait its turn. Three plain rules make no storm."""
-        in_last_second = bisect.bisect(self.page_times, end) - bisect.bisect(self.page_times, end - 1000)
-        return self.was_refusing(start, end) or bool(self.option_rules) and in_last_second >= STORM_PAGES_PER_S
+        later = self.pages[bisect.bisect(self.pages, (start,)) : bisect.bisect(self.pages, (end + PROMISE_MS,))]
+        ahead = sum(made <= start for _, made in later)
+        return self.was_refusing(start, end) or bool(self.option_rules) and ahead >= STORM_PAGES
 
     @cached_property
-    def page_times(self):
-        return sorted(page["at"] for page in self.record["page"])
+    def pages(self):
+        """When each came, and when it was called for."""
+        alerts = ((page["at"], page["page"]["alert"]) for page in self.record["page"])
+        return sorted((at, alert["ends_at_unix_ms"] or alert["starts_at_unix_ms"]) for at, alert in alerts)
 
     def coordinators_can_work(self, start, end):
         """Within the timing model: a lone one is up, or at most one of three and one member of etcd is lost."""
