@@ -47,8 +47,11 @@ fn covered<'a>(last: &'a Published, view: &View) -> Option<&'a Change> {
 impl<'a> ServedRule<'a> {
     /// The rule's own status.
     pub fn status(&self) -> RuleStatus {
-        let mut status =
-            if self.rule.is_grouped() { self.render_without_own_cut(self.last) } else { self.render(self.last) };
+        let mut status = if self.rule.is_grouped() {
+            self.render_without_own_cut(self.last)
+        } else {
+            self.render(self.last)
+        };
         if self.rule.is_grouped() && status.status != State::Firing {
             let earliest = self.states().filter_map(|(_, state)| state.pending_since()).min();
             status.pending_since_tick = earliest.map(|tick| tick.0);
@@ -58,7 +61,10 @@ impl<'a> ServedRule<'a> {
 
     /// The status of any group, whether or not the leader has ever mentioned it.
     pub fn group_status(&self, group: &Group) -> RuleStatus {
-        self.last_of(group).map_or_else(|| self.render_without_own_cut(&self.implied_change(group)), |last| self.render(last))
+        self.last_of(group).map_or_else(
+            || self.render_without_own_cut(&self.implied_change(group)),
+            |last| self.render(last),
+        )
     }
 
     /// The groups that fire, or whose partial finding is across.
@@ -119,7 +125,9 @@ impl<'a> ServedRule<'a> {
         let calm = |found: Decision| Decision { cut: found.cut, ..Decision::default() };
         change.status = match change.status {
             Status::Safe(found) | Status::Firing(found) => Status::Safe(calm(found)),
-            Status::Uncertain { partial: Some(found), .. } if self.is_doubt_elsewhere(group) => Status::Safe(calm(found)),
+            Status::Uncertain { partial: Some(found), .. } if self.is_doubt_elsewhere(group) => {
+                Status::Safe(calm(found))
+            }
             Status::Uncertain { reason, missing, partial } => {
                 Status::Uncertain { reason, missing, partial: partial.map(calm) }
             }
@@ -130,7 +138,9 @@ impl<'a> ServedRule<'a> {
     /// Whether the rule is UNCERTAIN only for other regions than this group's.
     fn is_doubt_elsewhere(&self, group: &Group) -> bool {
         let is_own = |&site| render::is_in_group(site, group, &self.copy.stored.fleet);
-        self.view.epoch >= self.last.epoch && !self.live.doubted.is_empty() && !self.live.doubted.iter().any(is_own)
+        self.view.epoch >= self.last.epoch
+            && !self.live.doubted.is_empty()
+            && !self.live.doubted.iter().any(is_own)
     }
 
     /// The cut that such a status names may be of one region alone, and says nothing of how far the others are checked.
