@@ -3,6 +3,19 @@
 One file for each decision: the problem, what was tried and what it measured, and where we guessed wrong. Figures are those of the commit
 that each names. [docs/](../docs) says how things are now.
 
+Older entries use the names that the code had then:
+
+| Then | Now |
+|---|---|
+| purse, pocket | message budget, token bucket |
+| word, vouch | read lease, serve a status |
+| pulse, knock | the leader's heartbeat, link probe |
+| seat, roll | site progress, site tracker |
+| gathering, outlook, habits, strain | pending cut, forecast, cost statistics, resync rate |
+| paced, twin, mark | pushing, duplicate site, high-water mark |
+| ledger (of pages), ledger (of a site) | paging state, sequencer |
+| era, harm, doctor | generation, fault, mutate |
+
 | The method | |
 |---|---|
 | [baseline](baseline.md) | The classic protocol, which everything is measured against |

@@ -1,7 +1,7 @@
 //! Starts a coordinator's parts, on threads that keep them out of each other's way.
 //!
 //! The driver has a thread, and there are four runtimes. A runtime serves its tasks in turn, so whatever shares
-//! one with thousands of sites or viewers waits behind them all. A pulse or a commit that waited so long
+//! one with thousands of sites or viewers waits behind them all. A leader's heartbeat or commit that waited so long
 //! would make a standby take over.
 
 use std::sync::Arc;

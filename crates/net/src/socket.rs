@@ -29,14 +29,14 @@ impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for S {}
 pub(crate) struct Port {
     listener: TcpListener,
     pub address: SocketAddr,
-    seats: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
 }
 
-/// A connection, which counts toward its port's bound until `seat` is dropped.
+/// A connection, which counts toward its port's bound until `permit` is dropped.
 pub(crate) struct Accepted {
     pub tcp: TcpStream,
     pub remote: SocketAddr,
-    pub seat: OwnedSemaphorePermit,
+    pub permit: OwnedSemaphorePermit,
 }
 
 impl Port {
@@ -47,16 +47,16 @@ impl Port {
         Ok(Self {
             address: listener.local_addr()?,
             listener,
-            seats: Arc::new(Semaphore::new(max_connections)),
+            permits: Arc::new(Semaphore::new(max_connections)),
         })
     }
 
     /// The next connection. Beyond the bound, callers wait in the kernel's backlog.
     pub async fn accept(&self) -> Accepted {
-        let seat = self.seats.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit = self.permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         loop {
             match self.listener.accept().await {
-                Ok((tcp, remote)) => return Accepted { tcp, remote, seat },
+                Ok((tcp, remote)) => return Accepted { tcp, remote, permit },
                 Err(error) => tracing::warn!(address = %self.address, %error, "cannot accept a connection"),
             }
             tokio::time::sleep(ACCEPT_PAUSE).await;

@@ -14,9 +14,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::destination::Destination;
 use crate::evidence::short;
-use crate::ledger::ALERT_LIFETIME_MS;
 use crate::notifier::Session;
-use crate::{Alert, CategoryShare, Ledger, OwnValue, Source};
+use crate::paging::ALERT_LIFETIME_MS;
+use crate::{Alert, CategoryShare, OwnValue, PagingState, Source};
 
 /// Up to one request's worth of alerts, what a stale leader said or a restart made Alertmanager forget is wrong for
 /// no longer than this. More alerts than that take turns.
@@ -55,8 +55,8 @@ async fn resolve_forgotten(to: &Destination, session: &Session<'_, impl Source>)
     held.retain(|alert| alert.labels.contains_key("rule") || alert.labels.contains_key("site"));
     while !held.is_empty() {
         let stored = session.source.news(Epoch(u64::MAX)).stored;
-        held.retain(|held| !session.ledger.borrow().knows(&held.labels));
-        let is_over = |held: &mut Held| session.ledger.borrow().is_at_rest(&held.labels, &stored);
+        held.retain(|held| !session.paging.borrow().knows(&held.labels));
+        let is_over = |held: &mut Held| session.paging.borrow().is_at_rest(&held.labels, &stored);
         let over: Vec<_> = held.extract_if(.., is_over).take(ALERTS_PER_REQUEST).collect();
         let ends_at = timestamp(now().unix_ms);
         let resolved =
@@ -69,9 +69,9 @@ async fn resolve_forgotten(to: &Destination, session: &Session<'_, impl Source>)
 }
 
 async fn keep_sending(to: &Destination, session: &Session<'_, impl Source>) {
-    let (mut ledger, mut sent) = (session.ledger.subscribe(), Sent::default());
+    let (mut paging, mut sent) = (session.paging.subscribe(), Sent::default());
     loop {
-        let (alerts, has_more_news) = sent.most_urgent(&ledger.borrow_and_update());
+        let (alerts, has_more_news) = sent.most_urgent(&paging.borrow_and_update());
         let mut resend = Instant::now() + RESEND;
         if post(to, body(now().unix_ms, &alerts, session.url), session).await {
             sent.note(alerts);
@@ -81,7 +81,7 @@ async fn keep_sending(to: &Destination, session: &Session<'_, impl Source>) {
         } else {
             resend = Instant::now() + RETRY;
         }
-        let _ = timeout_at(resend, ledger.changed()).await;
+        let _ = timeout_at(resend, paging.changed()).await;
     }
 }
 
@@ -97,10 +97,10 @@ struct Sent(HashMap<usize, (Instant, Arc<Alert>)>);
 impl Sent {
     /// What to send next: the news, latest first, and then whatever has gone longest without being repeated.
     /// It also says whether there is more news than that.
-    fn most_urgent(&mut self, ledger: &Ledger) -> (Vec<Arc<Alert>>, bool) {
+    fn most_urgent(&mut self, paging: &PagingState) -> (Vec<Arc<Alert>>, bool) {
         let mut known = std::mem::take(&mut self.0);
         let mut queue = Vec::new();
-        for alert in ledger.alerts() {
+        for alert in paging.alerts() {
             let entry = known.remove_entry(&Arc::as_ptr(alert).addr());
             queue.push((entry.as_ref().map(|(_, (at, _))| *at), alert));
             self.0.extend(entry);

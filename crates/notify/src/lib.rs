@@ -1,7 +1,7 @@
 //! Pages for Alertmanager and webhooks.
 //!
 //! An [`Alert`] is what on-call is told. The leader folds the stored changes of status, and the troubles of sites and
-//! rules, into alerts ([`Ledger`]). It keeps Alertmanager's picture of them fresh, and sends webhooks a [`Page`] when
+//! rules, into alerts ([`PagingState`]). It keeps Alertmanager's picture of them fresh, and sends webhooks a [`Page`] when
 //! one fires or resolves. Nothing here can delay or alter a status.
 
 mod alert;
@@ -11,9 +11,9 @@ mod destination;
 mod evidence;
 mod fence;
 mod labels;
-mod ledger;
 mod notifier;
 mod options;
+mod paging;
 mod troubles;
 mod webhook;
 
@@ -22,9 +22,9 @@ use std::sync::Arc;
 pub use alert::{Alert, Kind};
 pub use categories::{CategoryShare, category_shares};
 pub use evidence::{Evidence, OwnValue};
-pub use ledger::{Ledger, Page};
 pub use notifier::Notifier;
 pub use options::NotifyArgs;
+pub use paging::{Page, PagingState};
 use safezone_protocol::store::Stored;
 use safezone_protocol::{Change, Epoch, Reason, SiteId, SiteView, Term, View};
 

@@ -13,10 +13,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::destination::{Destination, Metrics};
 use crate::fence::Fence;
-use crate::ledger::Saved;
+use crate::paging::Saved;
 use crate::troubles::Inspector;
 use crate::webhook::{Webhook, fingerprint};
-use crate::{Ledger, NotifyArgs, Source, alertmanager};
+use crate::{NotifyArgs, PagingState, Source, alertmanager};
 
 /// How often it looks for new changes, and for a new leader.
 pub(crate) const STEP: Duration = Duration::from_millis(10);
@@ -29,8 +29,8 @@ const STORE_RETRY: Duration = Duration::from_millis(50);
 /// A spell without a leader that is longer than any failover, and in which the store may have been put back.
 const OUTAGE: Duration = Duration::from_secs(2);
 
-/// The ledger's name in the store.
-const LEDGER: &str = "pages";
+/// The paging state's name in the store.
+const SAVED_STATE: &str = "pages";
 
 /// Sends pages. Each destination has a loop of its own, so a dead one holds up no other.
 pub struct Notifier {
@@ -47,8 +47,8 @@ pub(crate) struct Session<'a, S> {
     pub fence: Fence,
     /// What links in pages begin with.
     pub url: &'a str,
-    pub ledger: watch::Sender<Ledger>,
-    /// The number of the last page that is in the saved ledger.
+    pub paging: watch::Sender<PagingState>,
+    /// The number of the last page that is in the saved paging state.
     pub saved_page: watch::Sender<u64>,
 }
 
@@ -99,18 +99,18 @@ impl Notifier {
     }
 
     async fn lead(&self, source: &Arc<impl Source>, term: Term, after_outage: bool) {
-        let mut ledger = self.load(&**source).await;
+        let mut paging = self.load(&**source).await;
         if after_outage {
-            ledger.doubt_before(Epoch::start_of(term));
+            paging.doubt_before(Epoch::start_of(term));
         }
-        catch_up(&mut ledger, &**source);
-        ledger.set_receivers(self.webhooks.iter().map(|webhook| webhook.receiver.as_str()));
+        catch_up(&mut paging, &**source);
+        paging.set_receivers(self.webhooks.iter().map(|webhook| webhook.receiver.as_str()));
         let session = &Session {
             source: &**source,
             term,
             fence: Fence::new(source.clone(), term),
             url: &self.url,
-            ledger: watch::Sender::new(ledger),
+            paging: watch::Sender::new(paging),
             saved_page: watch::Sender::new(0),
         };
         tokio::join!(
@@ -122,18 +122,18 @@ impl Notifier {
         );
     }
 
-    async fn load(&self, source: &impl Source) -> Ledger {
+    async fn load(&self, source: &impl Source) -> PagingState {
         let deliveries = join_all(self.webhooks.iter().map(|webhook| webhook.load_delivered(source)));
-        let (bytes, deliveries) = tokio::join!(source.load(LEDGER), deliveries);
+        let (bytes, deliveries) = tokio::join!(source.load(SAVED_STATE), deliveries);
         let saved = off_the_runtime(move || serde_json::from_slice(bytes.as_deref().unwrap_or(b"{}"))).await;
-        let mut ledger = Ledger::restore(saved.unwrap_or_else(|error| {
+        let mut paging = PagingState::restore(saved.unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the saved alerts; rebuilding them from the history");
             Saved::default()
         }));
         for (webhook, number) in self.webhooks.iter().zip(deliveries) {
-            ledger.delivered(&webhook.receiver, number);
+            paging.delivered(&webhook.receiver, number);
         }
-        ledger
+        paging
     }
 }
 
@@ -154,8 +154,8 @@ async fn end_of_term(source: &impl Source, term: Term) -> Instant {
     last_led
 }
 
-fn catch_up(ledger: &mut Ledger, source: &impl Source) -> bool {
-    ledger.catch_up(now().unix_ms, &source.news(ledger.epoch()), |reason, missing| {
+fn catch_up(paging: &mut PagingState, source: &impl Source) -> bool {
+    paging.catch_up(now().unix_ms, &source.news(paging.epoch()), |reason, missing| {
         source.explain(reason, missing)
     })
 }
@@ -181,7 +181,7 @@ impl<S: Source> Session<'_, S> {
     async fn keep_following(&self) {
         loop {
             sleep(STEP).await;
-            self.ledger.send_if_modified(|ledger| catch_up(ledger, self.source));
+            self.paging.send_if_modified(|paging| catch_up(paging, self.source));
         }
     }
 
@@ -192,8 +192,8 @@ impl<S: Source> Session<'_, S> {
                 let explain = |reason: &_, missing: &_| self.source.explain(reason, missing);
                 let troubles = inspector.inspect(now_ms, &stored, &health, explain);
                 // Catching up first gives these pages an epoch of this term.
-                self.ledger.send_if_modified(|ledger| {
-                    catch_up(ledger, self.source) | ledger.see_troubles(now_ms, troubles)
+                self.paging.send_if_modified(|paging| {
+                    catch_up(paging, self.source) | paging.see_troubles(now_ms, troubles)
                 });
             }
             sleep(INSPECT_EVERY).await;
@@ -201,14 +201,15 @@ impl<S: Source> Session<'_, S> {
     }
 
     async fn keep_saving(&self) {
-        let mut ledger = self.ledger.subscribe();
-        ledger.mark_changed();
-        while ledger.changed().await.is_ok() {
-            let saved = ledger.borrow_and_update().save(now().unix_ms);
+        let mut paging = self.paging.subscribe();
+        paging.mark_changed();
+        while paging.changed().await.is_ok() {
+            let saved = paging.borrow_and_update().save(now().unix_ms);
             let last_page = saved.last_page;
             let bytes =
-                off_the_runtime(move || serde_json::to_vec(&saved).expect("a ledger is plain data")).await;
-            self.save(LEDGER, &bytes).await;
+                off_the_runtime(move || serde_json::to_vec(&saved).expect("the paging state is plain data"))
+                    .await;
+            self.save(SAVED_STATE, &bytes).await;
             self.saved_page.send_replace(last_page);
         }
     }

@@ -1,6 +1,6 @@
 //! Webhooks, signed as the Standard Webhooks specification says.
 //!
-//! A page leaves only once it is in the saved ledger, and the next only once its delivery is. So a new leader loses
+//! A page leaves only once it is in the saved paging state, and the next only once its delivery is. So a new leader loses
 //! none, and repeats at most the last one: a receiver never sees the epoch go backward.
 
 use std::time::Duration;
@@ -47,7 +47,7 @@ impl Secret {
 }
 
 pub(crate) struct Webhook {
-    /// Names its outbox in the ledger.
+    /// Names its outbox in the paging state.
     pub receiver: String,
     pub destination: Destination,
     pub secret: Option<Secret>,
@@ -71,9 +71,9 @@ impl Webhook {
                 continue;
             }
             pause = FIRST_RETRY;
-            // Only this number is saved. Saving the whole ledger after each of a thousand pages would be quadratic.
-            session.ledger.send_if_modified(|ledger| {
-                ledger.delivered(&self.receiver, page.number);
+            // Only this number is saved. Saving the whole paging state after each of a thousand pages would be quadratic.
+            session.paging.send_if_modified(|paging| {
+                paging.delivered(&self.receiver, page.number);
                 false
             });
             session.save(&self.delivered_name(), page.number.to_string().as_bytes()).await;
@@ -88,7 +88,7 @@ impl Webhook {
         let mut saved_page = session.saved_page.subscribe();
         loop {
             let saved = *saved_page.borrow_and_update();
-            if let Some(pages) = session.ledger.borrow().undelivered(&self.receiver) {
+            if let Some(pages) = session.paging.borrow().undelivered(&self.receiver) {
                 self.destination.undelivered.set(i64::try_from(pages.len()).unwrap_or(i64::MAX));
                 if let Some(page) = pages.front().filter(|page| page.number <= saved) {
                     return page.clone();

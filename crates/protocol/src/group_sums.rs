@@ -78,11 +78,6 @@ impl GroupSums {
         self.present.len()
     }
 
-    /// Whether every slot that both tables fill has the same key in both. A `false` may be too cautious.
-    pub fn shares_slots_with(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.slots, &other.slots)
-    }
-
     #[inline]
     fn row(&self, slot: usize) -> &[i128] {
         &self.sums[slot * self.dims..][..self.dims]

@@ -76,7 +76,7 @@ pub struct Rules {
 
 /// How far a site's log was known to reach, so that an old or empty disk is noticed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct HighWaterMark {
     /// The log.
     pub log: LogId,
     /// A position that it held…
@@ -145,8 +145,8 @@ pub struct Stored {
     pub rules: Rules,
     /// The fleet.
     pub fleet: Arc<Fleet>,
-    /// The sites' marks.
-    pub marks: Arc<BTreeMap<SiteId, Mark>>,
+    /// The sites' high-water marks.
+    pub marks: Arc<BTreeMap<SiteId, HighWaterMark>>,
     /// The alerts that have a state. A claim carries them over.
     pub alerts: Arc<BTreeMap<AlertId, AlertState>>,
 }
@@ -181,8 +181,8 @@ pub struct Commit {
     pub rules: Option<Rules>,
     /// Replaces the fleet.
     pub fleet: Option<Arc<Fleet>>,
-    /// Replaces all marks.
-    pub marks: Option<Arc<BTreeMap<SiteId, Mark>>>,
+    /// Replaces all high-water marks.
+    pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
     /// Sets the states of alerts, in order. None removes a state.
     pub alerts: Vec<(AlertId, Option<AlertState>)>,
 }

@@ -4,16 +4,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Caveat, CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
-/// The leader's word that the stored statuses are still right.
+/// The read lease: the leader's promise that the stored statuses are still right.
 #[derive(Clone, Debug, PartialEq)]
 pub struct View {
     /// Who says so.
     pub leader: CoordinatorId,
     /// In which term.
     pub term: Term,
-    /// The last committed change. A replica whose copy of the store is older cannot vouch.
+    /// The last committed change. A replica whose copy of the store is older cannot serve statuses.
     pub epoch: Epoch,
-    /// The word holds until this instant, which is never after a lease that it rests on.
+    /// The read lease holds until this instant, which is never after a site's lease that it rests on.
     pub until_unix_ms: u64,
     /// The sites that are missing now.
     pub missing: Vec<SiteId>,

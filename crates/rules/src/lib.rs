@@ -34,7 +34,7 @@ pub use crate::file::Freshness;
 pub use crate::group::{GroupBy, GroupKey, KeyLimits, KeyRef};
 pub use crate::rule::Rule;
 pub use crate::selector::SiteSelector;
-use crate::sums::{Node, Plan, Tally};
+use crate::sums::{MergedRecipe, Node, Tally};
 pub use crate::window::Window;
 
 /// A configuration file, checked and compiled.
@@ -47,7 +47,7 @@ pub struct RuleSet {
     fields: Vec<Field>,
     max_magnitudes: Vec<i64>,
     rules: Vec<Rule>,
-    plan: Plan,
+    merged: MergedRecipe,
 }
 
 impl RuleSet {
@@ -70,10 +70,11 @@ impl RuleSet {
 
     /// Gives each rule its place in the pane.
     fn new(source: Arc<str>, lease_ms: u64, fields: Vec<Field>, mut rules: Vec<Rule>) -> Self {
-        let (mut plan, mut max_magnitudes, mut end) = (Plan::default(), vec![i64::MAX; fields.len()], 0);
+        let (mut merged, mut max_magnitudes, mut end) =
+            (MergedRecipe::default(), vec![i64::MAX; fields.len()], 0);
         for rule in &mut rules {
             if !rule.is_keyed() {
-                rule.pane_indexes = plan.place(&rule.recipe);
+                rule.pane_indexes = merged.place(&rule.recipe);
             }
             rule.range = end..end + rule.pane_indexes.len();
             end = rule.range.end;
@@ -81,7 +82,7 @@ impl RuleSet {
                 max_magnitudes[field] = max_magnitudes[field].min(max);
             }
         }
-        plan.finish();
+        merged.finish();
         Self {
             digest: xxh3_64(source.as_bytes()),
             source,
@@ -90,7 +91,7 @@ impl RuleSet {
             fields,
             max_magnitudes,
             rules,
-            plan,
+            merged,
         }
     }
 
@@ -138,28 +139,17 @@ impl RuleSet {
     /// One key for each sum of a pane, which holds every distinct sum over one tick.
     /// A sum has the same key in every rule set that needs it.
     pub fn pane_keys(&self) -> &[u64] {
-        self.plan.keys()
-    }
-
-    /// For each sum of a pane, the first rule that needs it and what it adds up: `slow: sum(latency_ms)`.
-    pub fn pane_names(&self) -> Vec<String> {
-        let mut names = vec![String::new(); self.pane_keys().len()];
-        for rule in self.rules.iter().rev() {
-            for (&index, sum) in rule.pane_indexes.iter().zip(&rule.sum_names) {
-                names[index] = format!("{}: {sum}", rule.name);
-            }
-        }
-        names
+        self.merged.keys()
     }
 
     /// What a pane's sums are, for a checker that adds records up by its own code: the nodes, each after its
     /// inputs, and every tally over them with the place of its first sum.
     pub fn definitions(&self) -> (&[Node], &BTreeMap<Tally, usize>) {
-        (&self.plan.graph.nodes, &self.plan.tallies)
+        (&self.merged.graph.nodes, &self.merged.tallies)
     }
 
     /// Adds a batch's records to a pane. Keyed rules are not in it: see [`Rule::accumulate_groups`].
     pub fn accumulate(&self, batch: &Batch, pane: &mut [i128]) {
-        self.plan.accumulate(batch, pane);
+        self.merged.accumulate(batch, pane);
     }
 }

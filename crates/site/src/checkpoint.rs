@@ -1,7 +1,7 @@
 //! A checkpoint: the window and the idempotency keys as of one batch, saved beside the log.
 //!
 //! With one, a start reads only the log's newest segments, and a window may reach back further than the log does.
-//! It never holds a batch that the log has not made durable, and nothing is acknowledged on its word. So losing it
+//! It never holds a batch that the log has not made durable, and nothing is acknowledged because of it. So losing it
 //! costs a slow start, and the part of a long window that the log no longer has.
 
 use std::fs::{self, File};

@@ -11,7 +11,7 @@ impl DefaultZone {
     ///
     /// If shares that are not negative add up to 1, and their margins add up to 0 or more, then the total of
     /// the sums is not across the limit: it is safe, or has no value. With no records the margin is never
-    /// negative, so a site need not know of a group to vouch for it.
+    /// negative, so a site keeps its floor for a group that it has never seen.
     ///
     /// A margin is in the value's units, times the records or the denominator if the value has one. For an
     /// error ratio it is `limit × requests − errors`, and for a count it is `share × limit − count`.

@@ -14,7 +14,7 @@ use crate::driver::Input;
 /// Room for a standby to relay for a whole fleet at once.
 const RELAYS_MAX: usize = 32_768;
 
-/// Several seconds' worth of pulses.
+/// Several seconds' worth of the leader's heartbeats.
 const OWN_MAX: usize = 64;
 
 /// One coordinator, as `NAME=LINK_HOST:PORT,URL`.
@@ -42,7 +42,7 @@ impl FromStr for Peer {
 /// The queues to the other coordinators.
 pub struct Peers(HashMap<CoordinatorId, Lanes<mpsc::Sender<PeerMessage>>>);
 
-/// A coordinator's own messages overtake what it relays, so that no pulse waits behind a fleet's reports.
+/// A coordinator's own messages overtake what it relays, so that no heartbeat waits behind a fleet's reports.
 struct Lanes<T> {
     own: T,
     relays: T,

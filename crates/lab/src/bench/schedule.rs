@@ -12,7 +12,7 @@ use crate::cluster::Spec;
 /// A fault begins this long before or after its crossing, at most.
 const SPREAD_MS: i64 = 1500;
 /// Longer than the 3 s, so that the alert must come while the fault is in force.
-const LEADER_HARM_MS: u64 = 4700;
+const LEADER_FAULT_MS: u64 = 4700;
 /// For the node to be back, before the next fault.
 const REST_MS: u64 = 2000;
 /// How long a fault waits for a crossing.
@@ -57,7 +57,7 @@ pub fn schedule(plan: &Plan) -> Vec<Step> {
         let until_ms = match fault {
             // Some end within the lease, and some outlast it.
             Fault::Site(..) | Fault::RegionCutOff(_) => from_ms + rng.random_range(0..lease_ms * 3 / 2),
-            _ => from_ms + LEADER_HARM_MS,
+            _ => from_ms + LEADER_FAULT_MS,
         };
         if until_ms > traffic.ticks() * TICK_MS {
             break;

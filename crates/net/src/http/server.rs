@@ -81,7 +81,7 @@ async fn converse(
     router: Router,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
-    let Accepted { tcp, seat: _seat, .. } = accepted;
+    let Accepted { tcp, permit: _permit, .. } = accepted;
     socket::tune(&tcp, IDLE_TIMEOUT)?;
     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, security.accept_http(tcp));
     let Some(stream) = shutdown.run_until_cancelled(handshake).await else { return Ok(()) };

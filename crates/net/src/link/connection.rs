@@ -21,7 +21,7 @@ impl<Out: Message, In: Message> Link<Out, In> {
         version: Version,
         traffic: &Traffic,
         remote: Option<Certified>,
-        seat: Option<OwnedSemaphorePermit>,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> Self {
         Self {
             sender: Sender { frames: frames.writer, codec: Codec::new(version) },
@@ -29,7 +29,7 @@ impl<Out: Message, In: Message> Link<Out, In> {
                 frames: frames.reader,
                 codec: Codec::new(version),
                 remote,
-                _seat: seat,
+                _permit: permit,
                 _open: traffic.open(version),
             },
         }
@@ -86,7 +86,7 @@ pub struct Receiver<M> {
     frames: FrameReader,
     codec: Codec<M>,
     remote: Option<Certified>,
-    _seat: Option<OwnedSemaphorePermit>,
+    _permit: Option<OwnedSemaphorePermit>,
     _open: OpenLink,
 }
 

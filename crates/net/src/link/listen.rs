@@ -98,7 +98,7 @@ async fn greet(
     traffic: Traffic,
     newest: Version,
 ) -> Result<Incoming, LinkError> {
-    let Accepted { tcp, remote, seat } = accepted;
+    let Accepted { tcp, remote, permit } = accepted;
     socket::tune(&tcp, WRITE_PATIENCE)?;
     let hangup = Hangup::watch(&tcp)?;
     let (stream, certified) = security.accept_link(tcp).await?;
@@ -125,7 +125,7 @@ async fn greet(
         frames.reader.flow = traffic.received.clone();
         frames.writer.flow = traffic.sent.clone();
     }
-    Ok(Incoming { hello, remote, version, traffic, frames, certified, seat })
+    Ok(Incoming { hello, remote, version, traffic, frames, certified, permit })
 }
 
 /// A node that waits to be admitted or refused.
@@ -138,14 +138,14 @@ pub struct Incoming {
     traffic: Traffic,
     frames: Frames,
     certified: Option<Certified>,
-    seat: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
 }
 
 impl Incoming {
     /// Opens the link.
     pub async fn admit<Out: Message, In: Message>(mut self) -> Result<Link<Out, In>, LinkError> {
         self.frames.writer.write(&admission(self.version)).await?;
-        Ok(Link::new(self.frames, self.version, &self.traffic, self.certified, Some(self.seat)))
+        Ok(Link::new(self.frames, self.version, &self.traffic, self.certified, Some(self.permit)))
     }
 
     /// Closes the connection, with a reason for the dialer's log.

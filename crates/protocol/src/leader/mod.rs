@@ -45,7 +45,7 @@ const PAUSE_MS: u64 = 1_000;
 pub(crate) struct Leader {
     me: CoordinatorId,
     term: Term,
-    /// False while the claim is with the store. A candidate only gathers its first cut.
+    /// False while the claim is with the store. A candidate only takes its first cut.
     claimed: bool,
     /// What the candidacy assumed of the store, and when it began.
     assumed: (Stored, u64),

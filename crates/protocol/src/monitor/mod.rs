@@ -1,4 +1,4 @@
-//! The kernel, which alone decides a status and vouches for it. docs/safety.md gives the argument.
+//! The kernel, which alone decides a status and how long it holds. docs/safety.md gives the argument.
 //!
 //! A [`Monitor`] watches one rule over one set of sites. Its invariants, which it asserts:
 //!
@@ -73,7 +73,7 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    /// A monitor that vouches for nothing until it has completed a cut.
+    /// A monitor that has no status to serve until it has completed a cut.
     pub fn new(rule: Arc<Rule>, index: RuleIndex, cadence: Cadence, alert: Alert) -> Self {
         Self {
             rule,

@@ -16,6 +16,11 @@ pub(super) struct Weight {
 }
 
 /// Each site's share.
+#[expect(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    reason = "a share is meant to round down, so that the shares add up to no more than the whole"
+)]
 pub(super) fn share_out(weights: &[Weight]) -> BTreeMap<SiteId, Share> {
     let equal = 1.0 / weights.len() as f64;
     let records: f64 = weights.iter().map(|weight| weight.records).sum();

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::store::{AlertState, Commit, Fleet, Mark, Rules, Stored};
+use crate::store::{AlertState, Commit, Fleet, HighWaterMark, Rules, Stored};
 use crate::timing::Distance;
 use crate::{AlertId, Change, Epoch, Now, SiteId, Status, Term};
 
 /// A change shares its cut with one of the last few, if they are equal. Looking further back would be quadratic.
 const SHARED_CUTS: usize = 64;
 
-/// How often marks are stored. Input that a site took within this time of a failover can be lost unnoticed.
+/// How often the sites' high-water marks are stored. Input that a site took within this time of a failover can be
+/// lost unnoticed.
 const MARKS_MS: u64 = 10_000;
 
 /// The least time from a commit to one that is made only for news in the marks.
@@ -99,7 +100,11 @@ impl Commits {
     }
 
     /// The next commit, if there is one to make and the last is done. `marks` is called when they are due.
-    pub fn take(&mut self, now: Now, marks: impl FnOnce() -> BTreeMap<SiteId, Mark>) -> Option<Commit> {
+    pub fn take(
+        &mut self,
+        now: Now,
+        marks: impl FnOnce() -> BTreeMap<SiteId, HighWaterMark>,
+    ) -> Option<Commit> {
         // A cut is stored together with marks that are at least as high, so no later leader can accept a log that is
         // shorter than a stored cut. See `a_log_that_is_shorter_than_a_stored_cut_is_noticed`.
         let has_cut = || self.next.changes.iter().any(|change| change.status.decision().is_some());

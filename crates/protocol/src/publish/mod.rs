@@ -16,7 +16,7 @@ use self::commits::Commits;
 pub(crate) use self::held::HeldLease;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
-use crate::store::{AlertState, Commit, Fleet, Mark, Request, Stored};
+use crate::store::{AlertState, Commit, Fleet, HighWaterMark, Request, Stored};
 use crate::timing::{Distance, LEADER_HEARTBEAT_MS, READ_LEASE_MS};
 use crate::{AlertId, CoordinatorId, Epoch, Now, RuleView, SiteId, Status, Term, View};
 
@@ -96,7 +96,7 @@ impl Publisher {
         &mut self,
         now: Now,
         outbox: &mut Outbox,
-        marks: impl FnOnce() -> BTreeMap<SiteId, Mark>,
+        marks: impl FnOnce() -> BTreeMap<SiteId, HighWaterMark>,
         snapshot: impl Fn() -> Option<Snapshot>,
     ) {
         if let Some(commit) = self.commits.take(now, marks) {

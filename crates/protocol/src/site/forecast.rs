@@ -1,6 +1,6 @@
 //! A site's forecast of its own margin, from how its sums moved between recent beats.
 
-use super::constraint::{Context, Local};
+use super::context::{Context, Local};
 use crate::SealedTick;
 use crate::message::Goal;
 use crate::monitor::difference;

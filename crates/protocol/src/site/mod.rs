@@ -4,6 +4,7 @@
 //! is due, and is otherwise silent. Between beats it answers, and raises an alarm at a sudden fall.
 
 mod constraint;
+mod context;
 mod forecast;
 mod history;
 mod keyed;

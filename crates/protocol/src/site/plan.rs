@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
-use super::constraint::{Constraint, Context, Local};
+use super::constraint::Constraint;
+use super::context::{Context, Local};
 use super::history::History;
 use crate::cadence::Cadence;
 use crate::message::{Ask, Directive, Order, RuleIndex, Sample};

@@ -6,7 +6,7 @@
 use safezone_rules::Rule;
 use safezone_zones::Side;
 
-use super::constraint::{Context, Local};
+use super::context::{Context, Local};
 use super::forecast::Forecast;
 use crate::SealedTick;
 use crate::message::{Aim, Floor, Goal, Promise};
@@ -25,9 +25,9 @@ pub(super) enum Cause {
     FollowUp,
 }
 
-/// One goal, as the site sees it.
+/// What the site knows of the slack for one goal.
 #[derive(Clone, Debug)]
-struct Outlook {
+struct KnownSlack {
     goal: Goal,
     /// The site's part of the fleet's slack when it was last told.
     told: f64,
@@ -35,7 +35,7 @@ struct Outlook {
     moved: f64,
 }
 
-impl Outlook {
+impl KnownSlack {
     fn new(local: &Local, aim: Aim) -> Self {
         Self { goal: aim.goal, told: f64::from(aim.slack) * local.share.fraction(), moved: 0.0 }
     }
@@ -50,7 +50,7 @@ impl Outlook {
 /// Shapes one site's floors under one reference.
 #[derive(Clone, Debug)]
 pub(super) struct Shaper {
-    outlooks: Vec<Outlook>,
+    known_slack: Vec<KnownSlack>,
     is_flat: bool,
     is_sudden: bool,
     alarm: Option<(Goal, f64)>,
@@ -58,23 +58,23 @@ pub(super) struct Shaper {
 
 impl Shaper {
     pub fn new(local: &Local) -> Self {
-        let outlooks = local.reference.aims.iter().map(|aim| Outlook::new(local, *aim)).collect();
-        Self { outlooks, is_flat: false, is_sudden: false, alarm: None }
+        let known_slack = local.reference.aims.iter().map(|aim| KnownSlack::new(local, *aim)).collect();
+        Self { known_slack, is_flat: false, is_sudden: false, alarm: None }
     }
 
     /// The leader has said which goal matters now, and how much slack there is.
     pub fn aim_at(&mut self, local: &Local, aim: Option<Aim>) {
         if let Some(aim) = aim {
-            self.outlooks = vec![Outlook::new(local, aim)];
+            self.known_slack = vec![KnownSlack::new(local, aim)];
         }
     }
 
     /// The site is about to take a new base, `drift` away from the last.
     pub fn note_movement(&mut self, local: &Local, rule: &Rule, drift: &[i128]) {
-        for outlook in &mut self.outlooks {
-            let moved = local.margin(rule, outlook.goal, drift)
-                - local.margin(rule, outlook.goal, &vec![0; drift.len()]);
-            outlook.moved += if moved.is_finite() { moved } else { 0.0 };
+        for known in &mut self.known_slack {
+            let moved =
+                local.margin(rule, known.goal, drift) - local.margin(rule, known.goal, &vec![0; drift.len()]);
+            known.moved += if moved.is_finite() { moved } else { 0.0 };
         }
     }
 
@@ -95,11 +95,11 @@ impl Shaper {
         };
         (self.is_flat, self.alarm) = (true, None);
         self.is_sudden = matches!(cause, Cause::Alarm | Cause::FollowUp);
-        for outlook in &self.outlooks {
-            let Some(forecast) = Forecast::of(local, outlook.goal, context, sealed, self.is_sudden) else {
+        for known in &self.known_slack {
+            let Some(forecast) = Forecast::of(local, known.goal, context, sealed, self.is_sudden) else {
                 continue;
             };
-            let slack = outlook.slack();
+            let slack = known.slack();
             let reach = (forecast.slope.abs() + forecast.error) * horizon;
             let (depth, slope) = if reach <= tuning::FLAT_REACH * slack {
                 (tuning::FLAT_DEPTH * slack, 0.0)
@@ -108,17 +108,18 @@ impl Shaper {
                     (tuning::SLOPING_ERRORS * forecast.error).max(tuning::SLOPING_FALL * slack / horizon);
                 (tuning::SLOPING_DEPTH * slack, forecast.slope - fall)
             };
+            #[expect(clippy::cast_possible_truncation, reason = "it is rounded down")]
             let level = ((forecast.margin - depth) as f32).next_down();
-            promise.floors.push(Floor { goal: outlook.goal, level, slope: crate::wire::shorten(slope) });
+            promise.floors.push(Floor { goal: known.goal, level, slope: crate::wire::shorten(slope) });
             if slope != 0.0 {
                 self.is_flat = false;
                 let toward_firing =
-                    if outlook.goal.side == Side::Across { forecast.trend } else { -forecast.trend };
+                    if known.goal.side == Side::Across { forecast.trend } else { -forecast.trend };
                 promise.trend = crate::wire::shorten(toward_firing);
             }
-            if outlook.goal.side == Side::Safe && !context.cadence.is_slow {
+            if known.goal.side == Side::Safe && !context.cadence.is_slow {
                 let noise = tuning::ALARM_ERRORS * forecast.error * horizon;
-                self.alarm = Some((outlook.goal, noise.max(tuning::ALARM_DEPTH * slack)));
+                self.alarm = Some((known.goal, noise.max(tuning::ALARM_DEPTH * slack)));
             }
         }
         promise
@@ -141,8 +142,8 @@ impl Shaper {
             return outlives;
         }
         rooms.any(|(goal, room)| {
-            let outlook = self.outlooks.iter().find(|outlook| outlook.goal == goal);
-            let room = outlook.map_or(0.0, |outlook| room / outlook.slack());
+            let known = self.known_slack.iter().find(|known| known.goal == goal);
+            let room = known.map_or(0.0, |known| room / known.slack());
             !room.is_nan() && !tuning::FLAT_ROOM.contains(&room)
         })
     }

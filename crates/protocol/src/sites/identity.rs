@@ -4,10 +4,10 @@
 //! challenger: either a restart or a duplicate. Its link displaces the incumbent's, so an incumbent that is alive
 //! dials again and is soon heard. A challenger is therefore believed only when that has had time to happen and has
 //! not, or when the incumbent is known to be gone. Until then its sums reach no cut, and its log is held against
-//! no mark. See `a_clone_that_answers_a_new_leader_first_is_not_believed`.
+//! no high-water mark. See `a_clone_that_answers_a_new_leader_first_is_not_believed`.
 
 use crate::message::{Process, Report};
-use crate::store::Mark;
+use crate::store::HighWaterMark;
 use crate::timing::MAX_ROUND_TRIP_MS;
 use crate::{Now, Tick};
 
@@ -83,7 +83,7 @@ impl Identity {
         now: Now,
         report: &Report,
         is_direct: bool,
-        mark: Option<&Mark>,
+        mark: Option<&HighWaterMark>,
         started_ms: u64,
     ) -> bool {
         let (id, mut speaker) =
@@ -108,8 +108,9 @@ impl Identity {
             Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,
             Some(_) => {
                 // A link also closes when it is cut. So that is enough only for what looks just like a restart.
-                let has_same_log =
-                    |mark: &Mark| mark.log == report.log && mark.position <= report.process.boot_position;
+                let has_same_log = |mark: &HighWaterMark| {
+                    mark.log == report.log && mark.position <= report.process.boot_position
+                };
                 let has_restarted = self.has_hung_up && mark.is_none_or(has_same_log);
                 has_restarted || is_gone || is_marked == Some(true) || self.outlasts_probation(now)
             }

@@ -1,23 +1,23 @@
 //! Noticing that a site's log has lost acknowledged input, by holding its reports against a high-water mark.
 
 use crate::message::{LogRepair, Report};
-use crate::store::Mark;
+use crate::store::HighWaterMark;
 use crate::{LogId, Tick};
 
 /// What is known of one site's log.
 #[derive(Clone, Debug, Default)]
 pub(super) struct LogIntegrity {
-    mark: Option<Mark>,
+    mark: Option<HighWaterMark>,
     /// A log that is shorter than its mark, and must be given a new id.
     rolled_back: Option<LogId>,
 }
 
 impl LogIntegrity {
-    pub fn new(mark: Option<Mark>) -> Self {
+    pub fn new(mark: Option<HighWaterMark>) -> Self {
         Self { mark, rolled_back: None }
     }
 
-    pub fn mark(&self) -> Option<Mark> {
+    pub fn mark(&self) -> Option<HighWaterMark> {
         self.mark
     }
 
@@ -30,7 +30,7 @@ impl LogIntegrity {
     pub fn check(&mut self, report: &Report) -> bool {
         let Report { log, position, through, process, .. } = *report;
         let incarnation = process.incarnation;
-        let fresh = Mark { log, position, tick: through, lost_through: None, incarnation };
+        let fresh = HighWaterMark { log, position, tick: through, lost_through: None, incarnation };
         let known = *self.mark.get_or_insert(fresh);
         // A standby that wakes relays old reports, which may name the log as it was before it was renamed.
         if incarnation == known.incarnation && through <= known.tick {
@@ -49,7 +49,7 @@ impl LogIntegrity {
         self.rolled_back = rolled_back.then_some(log);
         // A rolled-back log keeps its old mark until it is renamed, so that the next leader sees the same.
         let advances = !rolled_back && (log != known.log || through > known.tick);
-        let mark = Mark { lost_through, ..if advances { fresh } else { known } };
+        let mark = HighWaterMark { lost_through, ..if advances { fresh } else { known } };
         self.mark = Some(mark);
         (mark.incarnation, mark.log, mark.lost_through) != (known.incarnation, known.log, known.lost_through)
     }

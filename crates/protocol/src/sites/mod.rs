@@ -1,6 +1,6 @@
 //! What coordinators know of each site: its lease, its route, its process, and the integrity of its log.
 //!
-//! A report passes two stages. Every coordinator keeps a [`Screen`], which decides whose word counts and how much
+//! A report passes two stages. Every coordinator keeps a [`Screen`], which decides whose reports count and how much
 //! of it to believe. The leader also keeps a [`SiteTracker`], which turns the reports that pass into leases and
 //! doubts. Nothing here knows what a rule computes.
 

@@ -3,7 +3,7 @@
 use super::integrity::LogIntegrity;
 use crate::message::{Report, RuleIndex, Standing};
 use crate::route::Route;
-use crate::store::Mark;
+use crate::store::HighWaterMark;
 use crate::timing::{MAX_ROUND_TRIP_MS, PATIENCE_MS};
 use crate::{Caveat, InputHealth, Now, Tick};
 
@@ -74,7 +74,7 @@ pub(super) struct SiteProgress {
 }
 
 impl SiteProgress {
-    pub fn new(presence: Presence, mark: Option<Mark>) -> Self {
+    pub fn new(presence: Presence, mark: Option<HighWaterMark>) -> Self {
         Self { presence, log: LogIntegrity::new(mark), ..Self::default() }
     }
 

@@ -17,7 +17,7 @@ const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
 /// A term is the second in which it began, or one more than the last. Quick elections put it at most this far ahead.
 const MAX_TERM_LEAD_S: u64 = 60;
 
-/// One site's word alone ends a term at most once in this long.
+/// One site's report alone ends a term at most once in this long.
 const DEPOSE_GAP_MS: u64 = 600_000;
 
 /// A caveat's text goes into the store and into pages.
@@ -37,7 +37,7 @@ struct Witness {
     identity: Identity,
     /// The last term that it named.
     term: Term,
-    /// When its word alone last ended a term.
+    /// When its report alone last ended a term.
     deposed_ms: Option<u64>,
 }
 
@@ -88,7 +88,7 @@ impl Screen {
             && report.caveats.iter().map(|(_, caveat)| caveat).chain(samples).all(is_short)
     }
 
-    /// Whether a report is the word of the process that speaks for its site. One that is not timely proves nothing
+    /// Whether a report comes from the process that speaks for its site. One that is not timely proves nothing
     /// either way and passes, since the site tracker takes no new process from it.
     pub fn admit(
         &mut self,

@@ -69,6 +69,7 @@ pub fn max_report_bytes(rules: &RuleSet) -> usize {
 
 /// Rounds an estimate to within 0.4%, which saves two bytes on the wire.
 pub(crate) fn shorten(estimate: f64) -> f32 {
+    #[expect(clippy::cast_possible_truncation, reason = "it is meant to round")]
     let long = estimate as f32;
     let short = f32::from_bits(long.to_bits().wrapping_add(0x8000) & !0xffff);
     if long.is_finite() && short.is_finite() { short } else { long }

@@ -79,14 +79,14 @@ fn a_standby_takes_over_from_a_dead_leader() {
 }
 
 #[test]
-fn a_leader_that_wakes_vouches_for_nothing_until_it_has_cut_again() {
+fn a_leader_that_wakes_serves_nothing_until_it_has_cut_again() {
     let mut stage = Stage::settled(1);
     stage.dead = Some(0);
     stage.windows[1] = [900_000, 50_000];
     stage.run(3_500);
     stage.dead = None;
-    let transcript: String = (0..100).map_while(|_| (!stage.vouches()).then(|| stage.run(10))).collect();
-    assert!(stage.vouches() && transcript.contains("FIRING"), "{transcript}");
+    let transcript: String = (0..100).map_while(|_| (!stage.is_serving()).then(|| stage.run(10))).collect();
+    assert!(stage.is_serving() && transcript.contains("FIRING"), "{transcript}");
 }
 
 #[test]

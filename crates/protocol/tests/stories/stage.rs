@@ -161,7 +161,7 @@ impl Stage {
     }
 
     /// Whether the first coordinator would serve a status now.
-    pub fn vouches(&self) -> bool {
+    pub fn is_serving(&self) -> bool {
         self.coordinators[0].view(Now { unix_ms: self.now_ms, steady_ms: self.now_ms }).is_some()
     }
 

@@ -1,6 +1,6 @@
 //! What rules add up, and how that is computed from a batch.
 //!
-//! Each rule has a `Recipe` of its own. Those of the rules that are not keyed are merged into one `Plan`,
+//! Each rule has a `Recipe` of its own. Those of the rules that are not keyed become one `MergedRecipe`,
 //! which computes every distinct sum once.
 
 mod columns;
@@ -8,14 +8,14 @@ mod graph;
 mod headroom;
 mod keyed;
 mod mask;
-mod plan;
+mod merged;
 mod recipe;
 
 pub(crate) use self::graph::Graph;
 use self::graph::key_of;
 pub use self::graph::{Arithmetic, Node, NodeId, Term, Test};
 pub(crate) use self::headroom::Headroom;
-pub(crate) use self::plan::Plan;
+pub(crate) use self::merged::MergedRecipe;
 pub(crate) use self::recipe::Recipe;
 pub use crate::pattern::{Pattern, WholeRegex};
 

@@ -152,7 +152,7 @@ async fn a_replica_left_alone_answers_503_and_ends_its_streams() {
     }
     cluster.network().heal();
     let serving = async || cluster.get(Node::Coordinator(0), "/v1/rules/high").await;
-    wait_until("it vouches again", PATIENCE, serving).await.unwrap();
+    wait_until("it serves statuses again", PATIENCE, serving).await.unwrap();
 }
 
 #[tokio::test]

@@ -75,7 +75,7 @@ async fn epochs_rise_though_all_of_etcd_returns_on_old_disks_and_then_empty_ones
     let mut epoch = one_alert(&trial, 0).await;
     for disks in [old, empty] {
         swap_disks(&mut trial, &disks).await;
-        // This replica knows only what the store still holds, while the leader's word is of later changes.
+        // This replica knows only what the store still holds, while the leader's read lease is for later changes.
         let standby = (trial.cluster.leader().await.unwrap() + 2) % 3;
         let from_ms = clock::unix_ms();
         trial.restart(Node::Coordinator(standby)).await.unwrap();

@@ -8,7 +8,7 @@ pub(crate) const AHEAD_TICKS: u64 = 100;
 /// How far the fleet's time may gain on the steady clock before the horizon is renewed. Seals wait that long.
 const GAIN_MS: i64 = 3;
 
-/// A site's durable word that it will seal no tick beyond these two bounds.
+/// A site's durable promise that it will seal no tick beyond these two bounds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Horizon {
     /// No later tick is sealed. This is all that is known after a reboot.

@@ -158,7 +158,7 @@ impl Sequencer {
     /// The next tick that is over and durable.
     pub fn poll_sealed(&mut self, now: Now) -> Option<SealedTick> {
         self.rules(now);
-        // While stamps run ahead of the clock, a seal would vouch for a present that new input is missing from.
+        // While stamps run ahead of the clock, a seal would speak for a present that new input is missing from.
         if self.open > now.tick() + 1 {
             return None;
         }

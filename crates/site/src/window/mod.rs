@@ -43,9 +43,9 @@ pub struct Window {
     /// Oldest first. Each ends where a generation begins.
     fills: Vec<Fill>,
     /// One for each running rule.
-    plans: Vec<Plan>,
+    sources: Vec<Sources>,
     /// When a generation or a fill may next have left every window.
-    replan_at: Tick,
+    sources_expire: Tick,
     tables: Tables,
     schedule: Schedule,
     /// The latest tick that has been pushed or sealed.
@@ -57,7 +57,7 @@ pub struct Window {
 
 /// How one rule's window is put together.
 #[derive(Clone, Debug)]
-struct Plan {
+struct Sources {
     /// Its sums in each of the newest generations, newest first.
     generations: Vec<Lookup>,
     /// The fill that comes before those generations, by index.
@@ -74,13 +74,13 @@ impl Window {
             schedule: Schedule::for_lease(rules.lease_ms()),
             generations: vec![Generation::new(rules, Tick(0))],
             fills: Vec::new(),
-            plans: Vec::new(),
-            replan_at: Tick(0),
+            sources: Vec::new(),
+            sources_expire: Tick(0),
             tick: Tick(0),
             position: 0,
             gaps: Gaps::default(),
         };
-        window.replan();
+        window.find_sources();
         window
     }
 
@@ -139,10 +139,10 @@ impl Window {
         self.slide_to(tick);
         let rules = Arc::clone(self.rules());
         let mut sums = vec![0; rules.rules().last().map_or(0, |rule| rule.range.end)];
-        let mut spans = Vec::with_capacity(self.plans.len());
+        let mut spans = Vec::with_capacity(self.sources.len());
         let mut caveats = Vec::new();
-        for (index, (rule, plan)) in rules.rules().iter().zip(&self.plans).enumerate() {
-            spans.push(self.add_up(plan, &mut sums[rule.range.clone()]));
+        for (index, (rule, sources)) in rules.rules().iter().zip(&self.sources).enumerate() {
+            spans.push(self.add_up(sources, &mut sums[rule.range.clone()]));
             caveats.extend(self.caveat(index).map(|caveat| (index, caveat)));
         }
         let groups = self.tables.seal(tick, |rule| self.schedule.seals_groups_at(&rules.rules()[rule], tick));
@@ -172,7 +172,7 @@ impl Window {
         } else {
             self.generations.push(Generation::new(rules, from));
         }
-        self.replan();
+        self.find_sources();
     }
 
     /// Records that acknowledged input of this tick, or of earlier ones, is gone.
@@ -203,13 +203,13 @@ impl Window {
         self.tables.take_older(older, until, |rule| fill.gaps.of(&rules, &rules.rules()[rule]), self.tick);
         fill.generation.slide_to(self.tick);
         self.fills.push(fill);
-        self.replan();
+        self.find_sources();
     }
 
     /// Why the sums of the running rule at this index are incomplete, if they are.
     fn caveat(&self, index: usize) -> Option<Caveat> {
         let (rule, tick) = (&self.rules().rules()[index], self.tick);
-        let own = self.plans[index].gaps.within(rule, tick);
+        let own = self.sources[index].gaps.within(rule, tick);
         let of_table = self.tables.gaps(index).and_then(|gaps| gaps.within(rule, tick));
         // Sums that are still filling are no use even for a partial finding, so nothing may hide that.
         let filling = own.into_iter().chain(of_table).find(|caveat| **caveat == Caveat::Filling);
@@ -227,42 +227,42 @@ impl Window {
         self.tick = tick;
         let fills = self.fills.iter_mut().map(|fill| &mut fill.generation);
         self.generations.iter_mut().chain(fills).for_each(|generation| generation.slide_to(tick));
-        if self.replan_at <= tick {
-            self.replan();
+        if self.sources_expire <= tick {
+            self.find_sources();
         }
     }
 
-    fn add_up(&self, plan: &Plan, sums: &mut [i128]) -> Option<Span> {
-        let fill = plan.fill.iter().map(|(index, lookup)| (&self.fills[*index].generation, lookup));
-        let newest_first = self.generations.iter().rev().zip(&plan.generations).chain(fill);
+    fn add_up(&self, sources: &Sources, sums: &mut [i128]) -> Option<Span> {
+        let fill = sources.fill.iter().map(|(index, lookup)| (&self.fills[*index].generation, lookup));
+        let newest_first = self.generations.iter().rev().zip(&sources.generations).chain(fill);
         let spans = newest_first.filter_map(|(generation, lookup)| generation.add_to(lookup, sums));
         spans.reduce(|newer, older| Span { first: older.first, last: newer.last })
     }
 
     /// Plans every rule afresh, and frees the generations and fills that none of them needs.
-    fn replan(&mut self) {
+    fn find_sources(&mut self) {
         let rules = Arc::clone(self.rules());
-        let mut plans: Vec<Plan> = rules.rules().iter().map(|rule| self.plan(rule)).collect();
+        let mut sources: Vec<Sources> = rules.rules().iter().map(|rule| self.sources_of(rule)).collect();
 
-        let generations_needed = plans.iter().map(|plan| plan.generations.len()).max().unwrap_or(1);
+        let generations_needed = sources.iter().map(|sources| sources.generations.len()).max().unwrap_or(1);
         self.generations.drain(..self.generations.len() - generations_needed);
         for index in (0..self.fills.len()).rev() {
-            if !plans.iter().any(|plan| plan.fill.as_ref().is_some_and(|(used, _)| *used == index)) {
+            if !sources.iter().any(|sources| sources.fill.as_ref().is_some_and(|(used, _)| *used == index)) {
                 self.fills.remove(index);
-                let later = plans.iter_mut().filter_map(|plan| plan.fill.as_mut());
+                let later = sources.iter_mut().filter_map(|sources| sources.fill.as_mut());
                 later.filter(|(used, _)| *used > index).for_each(|(used, _)| *used -= 1);
             }
         }
-        self.plans = plans;
+        self.sources = sources;
         let ends = self.generations[1..]
             .iter()
             .map(|generation| generation.from)
             .chain(self.fills.iter().map(|fill| fill.ticks().end));
-        self.replan_at = ends.min().map_or(Tick(u64::MAX), |end| end + rules.longest_window_ticks());
+        self.sources_expire = ends.min().map_or(Tick(u64::MAX), |end| end + rules.longest_window_ticks());
     }
 
     /// Prefers generations to fills and old fills to new, so that an unchanged rule stays as it was.
-    fn plan(&self, rule: &Rule) -> Plan {
+    fn sources_of(&self, rule: &Rule) -> Sources {
         let rules = self.rules();
         let mut generations = Vec::new();
         let mut starts = Vec::new();
@@ -271,7 +271,7 @@ impl Window {
             generations.push(lookup);
             starts.push(generation.from);
             if generation.from == Tick(0) || generation.from.0 <= rule.span_at(self.tick.0).start {
-                return Plan { generations, fill: None, gaps: Gaps::default() };
+                return Sources { generations, fill: None, gaps: Gaps::default() };
             }
         }
         for (index, fill) in self.fills.iter().enumerate() {
@@ -279,12 +279,12 @@ impl Window {
             if let Some((joint, lookup)) = joint.zip(fill.generation.lookup(rules, rule)) {
                 // Several generations may begin at one tick. All but the newest of them are empty.
                 generations.truncate(joint + 1);
-                return Plan { generations, fill: Some((index, lookup)), gaps: fill.gaps.of(rules, rule) };
+                return Sources { generations, fill: Some((index, lookup)), gaps: fill.gaps.of(rules, rule) };
             }
         }
         let known_from = *starts.last().expect("the running generation keeps every running rule's sums");
         let mut gaps = Gaps::default();
         gaps.note(Caveat::Filling, known_from - 1);
-        Plan { generations, fill: None, gaps }
+        Sources { generations, fill: None, gaps }
     }
 }

@@ -1,6 +1,6 @@
 //! A window as a checkpoint holds it.
 //!
-//! Only panes are saved. Totals and plans are worked out again by the code that keeps them while the site runs.
+//! Only panes are saved. Totals and sources are worked out again by the code that keeps them while the site runs.
 
 use std::sync::Arc;
 
@@ -67,7 +67,7 @@ impl Window {
         let rules = Arc::clone(&generations.last()?.rules);
         let tables = Tables::restore(tables, &rules, tick)?;
         let mut window = Self { generations, fills, tables, position, gaps, ..Self::new(rules, log) };
-        window.replan();
+        window.find_sources();
         window.slide_to(tick);
         Some(window)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Context;
-use safezone_protocol::store::{AlertState, Fleet, Maintenance, Mark, Member, Track, Wait};
+use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Track, Wait};
 use safezone_protocol::{
     AlertId, Caveat, Change, Cut, Decision, Epoch, Group, LogId, Mover, Reason, RegionMover, SiteId, Status,
     Tick,
@@ -218,10 +218,13 @@ impl From<schema::Fleet> for Fleet {
     }
 }
 
-impl From<&BTreeMap<SiteId, Mark>> for schema::Marks {
-    fn from(marks: &BTreeMap<SiteId, Mark>) -> Self {
-        let mark = |(site, &Mark { log, position, tick, lost_through, incarnation }): (&SiteId, &Mark)| {
-            schema::Mark {
+impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
+    fn from(marks: &BTreeMap<SiteId, HighWaterMark>) -> Self {
+        let mark = |(site, &HighWaterMark { log, position, tick, lost_through, incarnation }): (
+            &SiteId,
+            &HighWaterMark,
+        )| {
+            schema::HighWaterMark {
                 site: site.0,
                 log: log.0,
                 position,
@@ -234,11 +237,14 @@ impl From<&BTreeMap<SiteId, Mark>> for schema::Marks {
     }
 }
 
-impl From<schema::Marks> for BTreeMap<SiteId, Mark> {
-    fn from(stored: schema::Marks) -> Self {
-        let mark = |schema::Mark { site, log, position, tick, lost_through, incarnation }| {
+impl From<schema::HighWaterMarks> for BTreeMap<SiteId, HighWaterMark> {
+    fn from(stored: schema::HighWaterMarks) -> Self {
+        let mark = |schema::HighWaterMark { site, log, position, tick, lost_through, incarnation }| {
             let lost_through = lost_through.map(Tick);
-            (SiteId(site), Mark { log: LogId(log), position, tick: Tick(tick), lost_through, incarnation })
+            (
+                SiteId(site),
+                HighWaterMark { log: LogId(log), position, tick: Tick(tick), lost_through, incarnation },
+            )
         };
         stored.marks.into_iter().map(mark).collect()
     }

@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use prost::Message;
-use safezone_protocol::store::{AlertState, Fleet, Mark, Rules};
+use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Rules};
 use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, SiteId, Status};
 
 use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
@@ -49,7 +49,7 @@ impl Draft {
         self.record.fleet = Some(self.count(fleet.into()));
     }
 
-    pub fn set_marks(&mut self, marks: &BTreeMap<SiteId, Mark>) {
+    pub fn set_marks(&mut self, marks: &BTreeMap<SiteId, HighWaterMark>) {
         self.record.marks = Some(self.count(marks.into()));
     }
 

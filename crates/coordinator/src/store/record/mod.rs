@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use prost::Message;
-use safezone_protocol::store::{AlertState, Fleet, Mark};
+use safezone_protocol::store::{AlertState, Fleet, HighWaterMark};
 use safezone_protocol::{AlertId, Change, Epoch, SiteId};
 
 pub use self::draft::Draft;
@@ -42,7 +42,7 @@ pub struct Record {
     /// The rules that `config` removes or gives another meaning.
     pub ended_rules: BTreeSet<String>,
     pub fleet: Option<Arc<Fleet>>,
-    pub marks: Option<Arc<BTreeMap<SiteId, Mark>>>,
+    pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
     pub alerts: Vec<(AlertId, Option<AlertState>)>,
     pub checkpoint: Option<CheckpointPart>,
     /// Who changed the rules or the fleet.

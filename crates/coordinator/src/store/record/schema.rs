@@ -24,7 +24,7 @@ pub struct Record {
     #[prost(message, optional, tag = "7")]
     pub fleet: Option<Fleet>,
     #[prost(message, optional, tag = "8")]
-    pub marks: Option<Marks>,
+    pub marks: Option<HighWaterMarks>,
     #[prost(message, repeated, tag = "9")]
     pub alerts: Vec<Alert>,
     #[prost(message, optional, tag = "10")]
@@ -160,13 +160,13 @@ pub struct Member {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub struct Marks {
+pub struct HighWaterMarks {
     #[prost(message, repeated, tag = "1")]
-    pub marks: Vec<Mark>,
+    pub marks: Vec<HighWaterMark>,
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub struct Mark {
+pub struct HighWaterMark {
     #[prost(uint32, tag = "1")]
     pub site: u32,
     #[prost(fixed64, tag = "2")]

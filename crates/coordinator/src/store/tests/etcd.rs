@@ -78,8 +78,8 @@ async fn a_claim_to_an_idle_store_gives_way_to_a_sign_of_life() {
 #[tokio::test]
 async fn of_two_processes_with_one_name_one_wins() {
     let (cluster, mut first, _) = two_replicas().await;
-    let mut twin = replica(&cluster, 0, seed(4)).await;
-    let won = tokio::join!(first.claims(0, 5), twin.claims(0, 5));
+    let mut duplicate = replica(&cluster, 0, seed(4)).await;
+    let won = tokio::join!(first.claims(0, 5), duplicate.claims(0, 5));
     assert!(won.0 != won.1, "{won:?}");
 }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use safezone_protocol::store::{Commit, Fleet, Mark, Reply, Request, Rules, Stored};
+use safezone_protocol::store::{Commit, Fleet, HighWaterMark, Reply, Request, Rules, Stored};
 use safezone_protocol::{
     Change, CoordinatorId, Cut, Decision, Epoch, Inputs, LogId, SiteId, Span, Status, Term, Tick,
 };
@@ -63,8 +63,8 @@ fn cut(sites: u32, window: u64) -> Arc<Cut> {
     })
 }
 
-fn marks(sites: u32) -> Arc<BTreeMap<SiteId, Mark>> {
-    let mark = |inputs: &Inputs| Mark {
+fn marks(sites: u32) -> Arc<BTreeMap<SiteId, HighWaterMark>> {
+    let mark = |inputs: &Inputs| HighWaterMark {
         log: inputs.log,
         position: inputs.span.map_or(0, |span| span.last),
         tick: Tick(17_990_000_000 + inputs.log.0 % 90),

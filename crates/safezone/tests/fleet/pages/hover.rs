@@ -1,8 +1,8 @@
-//! Twenty minutes at the limit, in simulated time: the protocol's own changes, fed to the pages' own ledger.
+//! Twenty minutes at the limit, in simulated time: the protocol's own changes, fed to the pages' own paging state.
 
 use std::sync::Arc;
 
-use safezone_notify::{Ledger, News};
+use safezone_notify::{News, PagingState};
 use safezone_protocol::store::{Rules, Stored};
 use safezone_protocol::{Change, Cut, Decision, Epoch, Status, Tick};
 use safezone_rules::RuleSet;
@@ -46,9 +46,9 @@ fn change(reported: &Value) -> Arc<Change> {
 
 fn pages(config: &str, changes: &[Arc<Change>]) -> usize {
     let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(config).unwrap()) };
-    let mut ledger = Ledger::default();
-    ledger.set_receivers(["on-call"]);
+    let mut paging = PagingState::default();
+    paging.set_receivers(["on-call"]);
     let news = News { stored: Stored::new(rules, Arc::default()), changes: changes.to_vec() };
-    ledger.catch_up(0, &news, |_, _| String::new());
-    ledger.undelivered("on-call").unwrap().len()
+    paging.catch_up(0, &news, |_, _| String::new());
+    paging.undelivered("on-call").unwrap().len()
 }

@@ -60,15 +60,15 @@ async fn alertmanager_is_right_within_3_s_of_a_stale_leader_waking() -> Result<(
         let told = async || (chain.alert(RULE).await.ok()?.is_some() == firing).then_some(());
         wait_until("the new leader tells Alertmanager", PROMISE, told).await?;
         chain.cluster[Node::Coordinator(leader)].resume();
-        // Being right again within 3 s would keep the promise, but the stale word would have paged someone.
+        // Being right again within 3 s would keep the promise, but the stale alert would have paged someone.
         assert_eq!(last_wrong(&chain, firing).await?, None);
     }
 
-    // A pause seldom falls in the instant between the last check and the write, so that word is sent from here.
-    let word = json!([{"labels": stale["labels"], "startsAt": stale["startsAt"], "endsAt": stale["endsAt"]}]);
-    chain.cluster.http().post(&chain.alerts_url).json(&word).send().await?.error_for_status()?;
+    // A pause seldom falls in the instant between the last check and the write, so that alert is sent from here.
+    let late = json!([{"labels": stale["labels"], "startsAt": stale["startsAt"], "endsAt": stale["endsAt"]}]);
+    chain.cluster.http().post(&chain.alerts_url).json(&late).send().await?.error_for_status()?;
     let wrong = last_wrong(&chain, false).await?;
-    eprintln!("after a stale word, Alertmanager was last wrong at {wrong:?}");
+    eprintln!("after a stale alert, Alertmanager was last wrong at {wrong:?}");
     ensure!(wrong < Some(PROMISE));
 
     assert!(webhook_states(&chain).ends_with(&["firing", "resolved", "firing", "resolved"].map(Value::from)));

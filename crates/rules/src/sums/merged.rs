@@ -9,7 +9,7 @@ use crate::Batch;
 
 /// Every distinct sum that a rule set's pane holds.
 #[derive(Debug, Default)]
-pub(crate) struct Plan {
+pub(crate) struct MergedRecipe {
     pub graph: Graph,
     /// Each tally, and where its sums start in a pane.
     pub tallies: BTreeMap<Tally, usize>,
@@ -18,7 +18,7 @@ pub(crate) struct Plan {
     steps: Vec<NodeId>,
 }
 
-impl Plan {
+impl MergedRecipe {
     /// Where each of a rule's sums lies in a pane. Rules that ask for the same tally get the same place.
     pub fn place(&mut self, recipe: &Recipe) -> Vec<usize> {
         let places = self.graph.import(&recipe.graph, &recipe.steps);

@@ -26,16 +26,16 @@ fn decision(across: bool) -> Decision {
     Decision { value: Some(if across { 0.25 } else { 1.0 }), across, cut, ..Decision::default() }
 }
 
-fn status(word: &str) -> Status {
+fn status(status_name: &str) -> Status {
     let uncertain =
         |partial| Status::Uncertain { reason: Reason::MissingSites, missing: vec![SiteId(0)], partial };
-    match word {
+    match status_name {
         "safe" => Status::Safe(decision(false)),
         "firing" => Status::Firing(decision(true)),
         "uncertain" => uncertain(None),
         "partly-safe" => uncertain(Some(decision(false))),
         "partly-across" => uncertain(Some(decision(true))),
-        _ => panic!("no such status: {word}"),
+        _ => panic!("no such status: {status_name}"),
     }
 }
 
@@ -45,7 +45,7 @@ fn key(value: &str) -> Group {
 
 /// A leader and its store, in seconds.
 struct Story {
-    ledger: Ledger,
+    paging: PagingState,
     news: News,
     inspector: Inspector,
     /// How the leader sees the one site, and why it finds the rules UNCERTAIN.
@@ -55,8 +55,8 @@ struct Story {
 
 impl Story {
     fn new(rule_tail: &str) -> Self {
-        let mut ledger = Ledger::default();
-        ledger.set_receivers([RECEIVER]);
+        let mut paging = PagingState::default();
+        paging.set_receivers([RECEIVER]);
         let fleet = Arc::new(Fleet::of(["oslo".to_owned()]));
         let stored = Stored::new(Rules { version: 1, set: rules(rule_tail) }, fleet);
         let args =
@@ -75,7 +75,7 @@ impl Story {
             input: Some(InputHealth::default()),
         };
         Self {
-            ledger,
+            paging,
             news: News { stored, changes: Vec::new() },
             inspector: Inspector::new(&args),
             oslo,
@@ -85,10 +85,10 @@ impl Story {
 
     /// A new leader, which starts from what this one would save.
     fn successor(&self, now_s: u64) -> Self {
-        let saved = serde_json::to_string(&self.ledger.save(now_s * 1000)).unwrap();
-        let ledger = Ledger::restore(serde_json::from_str(&saved).unwrap());
+        let saved = serde_json::to_string(&self.paging.save(now_s * 1000)).unwrap();
+        let paging = PagingState::restore(serde_json::from_str(&saved).unwrap());
         Self {
-            ledger,
+            paging,
             news: self.news.clone(),
             oslo: self.oslo.clone(),
             reason: self.reason.clone(),
@@ -96,8 +96,8 @@ impl Story {
         }
     }
 
-    fn store(&mut self, at_s: u64, word: &str) {
-        self.store_change(at_s, Group::default(), status(word));
+    fn store(&mut self, at_s: u64, status_name: &str) {
+        self.store_change(at_s, Group::default(), status(status_name));
     }
 
     fn store_change(&mut self, at_s: u64, group: Group, status: Status) {
@@ -108,17 +108,18 @@ impl Story {
     }
 
     /// A group's change, with the state that the leader stores beside it.
-    fn store_group(&mut self, at_s: u64, value: &str, word: &str) {
-        self.store_change(at_s, key(value), status(word));
+    fn store_group(&mut self, at_s: u64, value: &str, status_name: &str) {
+        self.store_change(at_s, key(value), status(status_name));
         let fingerprint = self.news.stored.rules.set.rules()[0].fingerprint;
         let firing = Track { firing: true, wait: None };
-        let state = (word == "firing").then_some(AlertState { fingerprint, whole: firing, partial: firing });
+        let state =
+            (status_name == "firing").then_some(AlertState { fingerprint, whole: firing, partial: firing });
         self.news.stored.update_alerts([(AlertId { rule: "narrow".into(), group: key(value) }, state)]);
     }
 
     fn catch_up(&mut self, now_s: u64) {
         let explain = |reason: &Reason, _: &[SiteId]| format!("{reason:?}");
-        self.ledger.catch_up(now_s * 1000, &self.news, explain);
+        self.paging.catch_up(now_s * 1000, &self.news, explain);
         let live = |rule: &safezone_rules::Rule| RuleView {
             name: rule.name.clone(),
             checked_through: Tick(0),
@@ -140,31 +141,31 @@ impl Story {
         };
         let health = Health { view: Arc::new(view), sites: [self.oslo.clone()].into() };
         let troubles = self.inspector.inspect(now_s * 1000, &self.news.stored, &health, explain);
-        self.ledger.see_troubles(now_s * 1000, troubles);
+        self.paging.see_troubles(now_s * 1000, troubles);
     }
 
     fn waiting(&self, receiver: &str) -> Vec<Page> {
-        self.ledger.undelivered(receiver).unwrap().iter().cloned().collect()
+        self.paging.undelivered(receiver).unwrap().iter().cloned().collect()
     }
 
     /// The pages that leave at this second, after the change if there is one.
-    fn at(&mut self, now_s: u64, word: Option<&str>) -> Vec<String> {
-        if let Some(word) = word {
-            self.store(now_s, word);
+    fn at(&mut self, now_s: u64, status_name: Option<&str>) -> Vec<String> {
+        if let Some(status_name) = status_name {
+            self.store(now_s, status_name);
         }
         self.catch_up(now_s);
         let pages = self.waiting(RECEIVER);
-        pages.iter().for_each(|page| self.ledger.delivered(RECEIVER, page.number));
+        pages.iter().for_each(|page| self.paging.delivered(RECEIVER, page.number));
         pages.iter().map(describe).collect()
     }
 
     #[track_caller]
-    fn expect(&mut self, now_s: u64, word: &str, pages: &[&str]) {
-        assert_eq!(self.at(now_s, Some(word).filter(|word| !word.is_empty())), pages);
+    fn expect(&mut self, now_s: u64, status_name: &str, pages: &[&str]) {
+        assert_eq!(self.at(now_s, Some(status_name).filter(|status_name| !status_name.is_empty())), pages);
     }
 
     fn first_alert(&self) -> &Alert {
-        self.ledger.alerts().next().unwrap()
+        self.paging.alerts().next().unwrap()
     }
 }
 
@@ -341,7 +342,7 @@ fn input_that_stops_or_is_turned_away_is_an_alert_but_a_stray_bad_record_is_not(
 fn after_an_outage_an_alert_is_paged_once_more_when_it_is_found_to_hold() {
     let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);
-    story.ledger.doubt_before(Epoch(2));
+    story.paging.doubt_before(Epoch(2));
     story.expect(10, "uncertain", &[]);
     story.expect(11, "firing", &["+narrow"]);
     story.expect(12, "firing", &[]);
@@ -361,10 +362,10 @@ fn a_removed_rule_resolves_and_new_labels_make_a_new_alert() {
 #[test]
 fn a_new_receiver_is_told_what_fires_and_not_the_history() {
     let mut story = Story::new("");
-    for (at_s, word) in (0..).zip(["firing", "safe", "firing"]) {
-        story.at(at_s, Some(word));
+    for (at_s, status_name) in (0..).zip(["firing", "safe", "firing"]) {
+        story.at(at_s, Some(status_name));
     }
-    story.ledger.set_receivers([RECEIVER, "new"]);
+    story.paging.set_receivers([RECEIVER, "new"]);
     assert_eq!(story.waiting("new").iter().map(describe).collect::<Vec<_>>(), ["+narrow"]);
     story.expect(3, "", &[]);
 }
@@ -388,8 +389,8 @@ fn a_page_from_an_old_disk_does_not_take_the_epoch_back() {
 #[test]
 fn ten_thousand_groups_that_fire_and_resolve_before_any_page_leaves_lose_none() {
     let mut story = Story::new("by = ['key']");
-    for word in ["firing", "safe"] {
-        (0..10_000).for_each(|key| story.store_group(0, &key.to_string(), word));
+    for status_name in ["firing", "safe"] {
+        (0..10_000).for_each(|key| story.store_group(0, &key.to_string(), status_name));
     }
     story.catch_up(0);
     assert_eq!(story.successor(0).at(0, None).len(), 20_000);
@@ -405,23 +406,23 @@ fn a_dead_receivers_pages_are_bounded_and_still_end_right() {
 
 proptest! {
     #[test]
-    fn a_new_leader_that_replays_from_any_saved_ledger_pages_as_the_old_one_would_have(
-        words in prop::collection::vec(
+    fn a_new_leader_that_replays_from_any_saved_state_pages_as_the_old_one_would_have(
+        status_names in prop::collection::vec(
             prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across"][..]),
             1..40,
         ),
         saved_after in any::<prop::sample::Index>(),
     ) {
         let (mut old, mut new) = (Story::new(""), Story::new(""));
-        for (now_s, word) in (0..).zip(&words) {
-            old.store(now_s, word);
+        for (now_s, status_name) in (0..).zip(&status_names) {
+            old.store(now_s, status_name);
             old.catch_up(now_s);
-            if now_s == saved_after.index(words.len()) as u64 {
+            if now_s == saved_after.index(status_names.len()) as u64 {
                 new = old.successor(now_s);
             }
         }
         new.news = old.news.clone();
         new.catch_up(40);
-        prop_assert_eq!(new.ledger.save(40_000), old.ledger.save(40_000));
+        prop_assert_eq!(new.paging.save(40_000), old.paging.save(40_000));
     }
 }

@@ -31,7 +31,7 @@ const SAVE_RESOLVED_MS: u64 = 60_000;
 
 /// The alerts as of an epoch.
 #[derive(Clone, Debug, Default)]
-pub struct Ledger {
+pub struct PagingState {
     book: Book,
     findings: Findings,
     /// The troubles that are there now, or whose alerts still fire. `None` until this leader has looked.
@@ -46,7 +46,7 @@ struct Sightings {
     last_ms: u64,
 }
 
-/// A ledger as it is stored. A field that a later release adds is skipped, and one that is absent is empty.
+/// A paging state as it is stored. A field that a later release adds is skipped, and one that is absent is empty.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Saved {
@@ -58,7 +58,7 @@ pub(crate) struct Saved {
     waits: Vec<(Labels, u64)>,
 }
 
-impl Ledger {
+impl PagingState {
     pub(crate) fn restore(saved: Saved) -> Self {
         let Saved { epoch, alerts, last_page, outboxes, waits } = saved;
         let alerts = alerts.into_iter().map(|alert| (alert.labels.clone(), alert)).collect();
@@ -165,7 +165,7 @@ impl Ledger {
 
     /// A receiver has taken every page up to this number.
     pub fn delivered(&mut self, receiver: &str, number: u64) {
-        // The saved ledger can be older than the saved deliveries, and a new page must not pass for delivered.
+        // The saved paging state can be older than the saved deliveries, and a new page must not pass for delivered.
         self.book.last_page = self.book.last_page.max(number);
         if let Some(outbox) = self.book.outboxes.get_mut(receiver) {
             outbox.remove_through(number);
