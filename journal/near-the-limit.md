@@ -53,8 +53,8 @@ operator's options do far better than 0.53: a `for` or a `recover_at` brings a h
 
 ## Slow rules
 
-A rule with a `for` of a lease or more could keep floors like any other. But its sums ride on the heartbeats for no message, while each order costs a
-ninth of a message a second for that heartbeat. So a slow rule is never polled: at the first doubt it is pushed. A file with at most 64 sums is pushed
+A rule with a `for` of a lease or more could keep floors like any other. But its sums ride on the heartbeats for no message, while an order costs as
+much as a whole heartbeat. So a slow rule is never polled: at the first doubt it is pushed. A file with at most 64 sums is pushed
 throughout, and floors are kept only to save bytes.
 
 ## Wrong guesses
