@@ -22,6 +22,12 @@ impl Client {
         *(if can_be_heard { &mut self.site_up_ms } else { &mut self.site_down_ms }) = now_ms;
     }
 
+    /// A coordinator has read a report that the site sent at `sent_ms`. A lease runs from a site's last message, even
+    /// one that waited for a coordinator that was paused.
+    pub fn note_report(&mut self, sent_ms: u64) {
+        self.site_up_ms = self.site_up_ms.max(sent_ms);
+    }
+
     pub fn note_answer(&mut self, now_ms: u64, change: &Change) {
         self.saw_epoch_fall |= change.epoch < self.epoch;
         self.epoch = self.epoch.max(change.epoch);

@@ -34,7 +34,8 @@ const RESTORE_MS: u64 = 4 * crate::SLOT_MS + STEP_MS;
 
 #[derive(Clone, Debug)]
 enum Message {
-    Up(usize, FromSite),
+    /// From which machine, and when it was sent.
+    Up(usize, u64, FromSite),
     Down(u8, ToSite),
     Peer(u8, PeerMessage),
     /// The link between this site's machine and this coordinator has come up or gone down.
@@ -228,8 +229,11 @@ impl World {
         outgoing.retain(|(to, _)| {
             self.links.get(&(host % SITES, *to)) == Some(&host) && !self.has(Fault::CutFromSites(*to))
         });
+        let sent_ms = self.now_ms;
         sent.extend(
-            outgoing.into_iter().map(|(to, message)| (Node::Coordinator(to), Message::Up(host, message))),
+            outgoing
+                .into_iter()
+                .map(|(to, message)| (Node::Coordinator(to), Message::Up(host, sent_ms, message))),
         );
     }
 
@@ -266,7 +270,12 @@ impl World {
         let site = |host: usize| SiteId((host % SITES).try_into().unwrap());
         for message in self.inboxes.remove(&node).unwrap_or_default() {
             match message {
-                Message::Up(host, message) => replica.machine.handle_message(machine, site(host), message),
+                Message::Up(host, sent_ms, message) => {
+                    if host == 0 {
+                        self.client.note_report(sent_ms);
+                    }
+                    replica.machine.handle_message(machine, site(host), message);
+                }
                 Message::Peer(from, message) => {
                     replica.machine.handle_peer(machine, CoordinatorId(from), message)
                 }
