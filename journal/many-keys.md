@@ -13,7 +13,7 @@ judged every group, and found no broken promise. The command is `safezone-lab ba
 |---|---|--:|--:|--:|--:|---|
 | `customers` | 1m | 0.127 | 0.17 | 54 | 1,359 | 1/20 of push |
 | `customers-calm` | 1m | 0.124 | 0.13 | 39 | | 50 |
-| `customers` | none | 0.718 | 0.80 | 188 | | 1/20 |
+| `customers` | none | 0.718 | 0.80 | 188 | 5,093 | 1/20 |
 | `customers-sparse` | 1m | 0.128 | 0.17 | 28 | 209 | 1/4 |
 | `customers-sparse` | none | 0.708 | 0.80 | 136 | 917 | 1/4 |
 | `customers-bad-day` | 1m | 0.127 | 0.25 | 154 | | 1/2 |
@@ -23,6 +23,13 @@ judged every group, and found no broken promise. The command is `safezone-lab ba
 
 This is one seed, not five: a dense run takes over ten minutes of a core, and 8 GiB. Push was not run on the bad days, which have the same traffic
 as the ordinary ones and more errors. On seed 102 the sparse rows were 0.128 and 25 bytes, and 0.707 and 118.
+
+Since 68661d5 a key that looks like an incident is cut at once, which changes only the rows with `for`. On seed 103:
+
+| Scenario, `for = "1m"` | `customers` | calm | sparse | sparse bad day |
+|---|--:|--:|--:|--:|
+| Messages | 0.133 | 0.122 | 0.132 | 0.132 |
+| Bytes | 49 | 33 | 26 | 50 |
 
 With the 3 s deadline, most of the bytes are now the headers of the messages. The rest, in a steady 90 s of `customers`, were 3,404 bytes of pushed
 sums, 1,210 of floors, 861 of update headers, 457 of names and 452 of orders.
