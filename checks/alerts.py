@@ -22,6 +22,8 @@ class Alert:
         self.truth, self.name, self.group, self.rule = truth, name, group, truth.rule_named(name)
         self.customer, region = dict(group).get("customer"), dict(group).get("site.region", self.rule.region)
         self.sites = frozenset(site for site in truth.sites if region in (None, truth.regions.get(site)))
+        if "site.region" in self.rule.by:
+            self.sites &= frozenset(truth.regions)
         # The status of a grouped rule itself sums up its groups, and has no value.
         self.is_summary = bool(self.rule.by) and not group
         self.spells = {}

@@ -53,13 +53,11 @@ pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> jso
         return status;
     }
     status.checked_through_tick = live.checked_through.0.max(status.cut_tick.unwrap_or(0));
-    let own = |sites: &[SiteId]| -> Vec<_> {
-        sites.iter().copied().filter(|&site| is_in_group(site, &last.group, fleet)).collect()
-    };
-    status.excluded_sites = names(&own(&live.excluded), fleet);
+    status.excluded_sites = names_in_group(&live.excluded, &last.group, fleet);
     // The view can see a site come or go just before the change that follows from it is stored.
     if let (State::Uncertain, Some(why)) = (status.status, &live.reason) {
-        let missing = own(&live.missing);
+        let missing: Vec<_> =
+            live.missing.iter().copied().filter(|&site| is_in_group(site, &last.group, fleet)).collect();
         // The rule's reason may be about another region than this group's.
         if last.group.is_empty() || (*why == Reason::MissingSites && !missing.is_empty()) {
             status.reason = Some(explain(why, &missing, fleet));
@@ -137,6 +135,10 @@ pub(crate) fn is_in_group(site: SiteId, group: &Group, fleet: &Fleet) -> bool {
     let label = |name| fleet.sites.get(site.index())?.labels.get(name);
     let mut wanted = group.0.iter().filter_map(|(name, value)| Some((name.strip_prefix("site.")?, value)));
     wanted.all(|(name, value)| label(name).map_or("", String::as_str) == value)
+}
+
+pub(crate) fn names_in_group(sites: &[SiteId], group: &Group, fleet: &Fleet) -> Vec<String> {
+    sites.iter().filter(|&&site| is_in_group(site, group, fleet)).map(|&site| name(site, fleet)).collect()
 }
 
 fn names(sites: &[SiteId], fleet: &Fleet) -> Vec<String> {

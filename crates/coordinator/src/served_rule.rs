@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use safezone_protocol::store::AlertState;
-use safezone_protocol::{AlertId, Change, Decision, Group, RuleView, Status, View};
+use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, Status, View};
 use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
@@ -138,14 +138,33 @@ impl<'a> ServedRule<'a> {
     /// Whether the rule is UNCERTAIN only for other regions than this group's.
     fn is_doubt_elsewhere(&self, group: &Group) -> bool {
         let is_own = |&site| render::is_in_group(site, group, &self.copy.stored.fleet);
-        self.view.epoch >= self.last.epoch
-            && !self.live.doubted.is_empty()
-            && !self.live.doubted.iter().any(is_own)
+        // The view may be a moment older than the change, so the sites that the change names count too.
+        let (named, missing) = match &self.last.status {
+            Status::Uncertain {
+                reason: Reason::DuplicateSite(site) | Reason::Incomplete(site, _),
+                missing,
+                ..
+            } => (Some(site), &missing[..]),
+            Status::Uncertain { missing, .. } => (None, &missing[..]),
+            Status::Safe(_) | Status::Firing(_) => (None, &[][..]),
+        };
+        let is_news = self.view.epoch < self.last.epoch;
+        let of_change = named.into_iter().chain(missing).filter(|_| is_news);
+        let mut doubted = self.live.doubted.iter().chain(of_change).peekable();
+        doubted.peek().is_some() && !doubted.any(is_own)
     }
 
-    /// The cut that such a status names may be of one region alone, and says nothing of how far the others are checked.
+    /// The cut that such a status names may be of one region alone, and says nothing of how far the others are checked,
+    /// or of which of their sites are excluded.
     fn render_without_own_cut(&self, last: &Change) -> RuleStatus {
-        RuleStatus { checked_through_tick: self.live.checked_through.0, ..self.render(last) }
+        let mut status =
+            RuleStatus { checked_through_tick: self.live.checked_through.0, ..self.render(last) };
+        for name in render::names_in_group(&self.live.excluded, &last.group, &self.copy.stored.fleet) {
+            if !status.excluded_sites.contains(&name) {
+                status.excluded_sites.push(name);
+            }
+        }
+        status
     }
 
     fn render(&self, last: &Change) -> RuleStatus {
