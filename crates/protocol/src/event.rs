@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::advice::Why;
 use crate::timing::{Distance, PROMISE_MS};
-use crate::{AlertId, CoordinatorId, TICK_MS, Term};
+use crate::{AlertId, CoordinatorId, TICK_MS, Term, Tick};
 
 /// Something that an operator may want explained. It displays as one sentence.
 #[derive(Clone, Debug, PartialEq)]
@@ -34,11 +34,25 @@ pub enum Event {
     Resync(AlertId, Why),
     /// All of an alert's sites were told to send their sums at every judged tick.
     Pushing(AlertId, Why),
+    /// A cut has changed an alert's status.
+    Decided(AlertId, CutTimes),
     /// This coordinator's claim is durable.
     Leading {
         /// The term that it leads.
         term: Term,
     },
+}
+
+/// How long a cut took, counted from the end of its tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CutTimes {
+    pub(crate) tick: Tick,
+    /// Until the sites were asked. It is negative if they were asked in advance, or push their sums.
+    pub(crate) asked_ms: i64,
+    /// Until so many of them had answered.
+    pub(crate) half_ms: u64,
+    pub(crate) nine_tenths_ms: u64,
+    pub(crate) all_ms: u64,
 }
 
 impl Event {
@@ -117,6 +131,12 @@ impl fmt::Display for Event {
             }
             Self::Resync(alert, why) => write!(f, "resyncing the sites of {alert}, because {why}"),
             Self::Pushing(alert, why) => write!(f, "the sites of {alert} now push their sums, because {why}"),
+            Self::Decided(alert, CutTimes { tick, asked_ms, half_ms, nine_tenths_ms, all_ms }) => write!(
+                f,
+                "the cut at tick {} changes {alert}: it was asked for at {asked_ms:+} ms, half of the sites had \
+                 answered at +{half_ms} ms, nine tenths at +{nine_tenths_ms} ms, and all at +{all_ms} ms",
+                tick.0
+            ),
             Self::Leading { term } => write!(f, "this coordinator now leads term {term}"),
         }
     }

@@ -32,7 +32,7 @@ mod tuning;
 mod view;
 pub mod wire;
 
-pub use event::{Cause, Departure, Event};
+pub use event::{Cause, CutTimes, Departure, Event};
 pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use sealed::{Caveat, InputHealth, SealedTick, Span};

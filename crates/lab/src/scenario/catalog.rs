@@ -17,7 +17,7 @@ pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
     "kestrel", "calm", "drain", "slow", "surge", "step", "waves", "hover", "sites-down", "sites-down-crossing",
     "flapping", "blinking", "square-wave", "opposing", "pinned",
     "median", "shallow", "hover-recover", "jump", "jump-one",
-    "many-rules", "many-calm", "failover", "failover-hover", "testbed", "testbed-customers",
+    "many-rules", "many-calm", "failover", "failover-hover", "testbed", "testbed-customers", "testbed-failovers",
     "customers", "customers-calm", "customers-sparse", "customers-bad-day", "customers-sparse-bad-day"
 );
 const STATISTICS: &[(&str, &str)] =

@@ -14,6 +14,25 @@ use crate::promises::{FaultKind, FaultSpan, Maintenance};
 pub struct File {
     pub fault: Vec<HostFault>,
     pub maintenance: Vec<SiteLeave>,
+    pub duplicate: Vec<Duplicate>,
+}
+
+/// A second process that ran under a site's name. Times are Unix seconds.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Duplicate {
+    /// The number in its name.
+    site: usize,
+    from: f64,
+    until: f64,
+}
+
+impl Duplicate {
+    /// Only a lease of silence shows that it is gone.
+    pub fn fault(&self, lease_ms: u64) -> FaultSpan {
+        let kind = FaultKind::Duplicate(self.site);
+        FaultSpan { from_ms: ms(self.from), until_ms: ms(self.until) + lease_ms, kind }
+    }
 }
 
 /// A site that was given leave with `safezone sites maintenance`. Times are Unix seconds.
@@ -35,13 +54,17 @@ impl SiteLeave {
     }
 }
 
-/// Hosts that were dead, paused or cut off. Times are Unix seconds.
+/// Hosts or sites that were dead, paused or cut off. Times are Unix seconds.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostFault {
     /// For the report.
     pub what: String,
+    #[serde(default)]
     hosts: Vec<String>,
+    /// Single sites, by the numbers in their names.
+    #[serde(default)]
+    sites: Vec<usize>,
     from: f64,
     /// Never, unless given.
     until: Option<f64>,
@@ -68,25 +91,21 @@ impl HostFault {
     pub fn faults(&self, plan: &Plan) -> anyhow::Result<Vec<FaultSpan>> {
         let (from, until, slack) = (self.from, self.until.unwrap_or(f64::INFINITY), self.give_or_take);
         let fault = |kind, from, until| FaultSpan { from_ms: ms(from), until_ms: ms(until), kind };
-        let mut faults = Vec::new();
+        let (mut faults, mut sites) = (Vec::new(), self.sites.clone());
         for host in &self.hosts {
-            let before = faults.len();
-            faults.extend(
-                on(&plan.coordinators, host)
-                    .map(|index| fault(FaultKind::CoordinatorLost(index), from, until)),
-            );
-            for site in on(&plan.sites, host) {
-                faults.push(fault(FaultKind::Impaired(site), from - slack, from + slack));
-                faults.push(fault(FaultKind::Impaired(site), until - slack, until + slack));
-                if from + slack < until - slack {
-                    faults.push(fault(FaultKind::Unreachable(site), from + slack, until - slack));
-                }
+            let before = faults.len() + sites.len();
+            let coordinators = on(&plan.coordinators, host);
+            faults.extend(coordinators.map(|index| fault(FaultKind::CoordinatorLost(index), from, until)));
+            sites.extend(on(&plan.sites, host));
+            let what = &self.what;
+            ensure!(faults.len() + sites.len() > before, "{what:?} names {host}, which has no site and no coordinator");
+        }
+        for site in sites {
+            faults.push(fault(FaultKind::Impaired(site), from - slack, from + slack));
+            faults.push(fault(FaultKind::Impaired(site), until - slack, until + slack));
+            if from + slack < until - slack {
+                faults.push(fault(FaultKind::Unreachable(site), from + slack, until - slack));
             }
-            ensure!(
-                faults.len() > before,
-                "{:?} names {host}, which has no site and no coordinator",
-                self.what
-            );
         }
         Ok(faults)
     }

@@ -63,6 +63,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         faults.extend(fault.faults(&plan)?);
         injected.push((fault.began_ms(), fault.what));
     }
+    faults.extend(file.duplicate.iter().map(|duplicate| duplicate.fault(traffic.rules().lease_ms())));
     let mut ledger = Ledger::new(&[traffic.rules().source()])?;
     if !traffic.keys().is_empty() {
         traffic.keys().iter().for_each(|key| _ = ledger.number(&key.values().map(String::from).collect()));

@@ -55,6 +55,8 @@ struct Host {
 
 /// Plays a host's part to the end of the run. Called again with the same duty, it goes on where it was.
 pub async fn host(duty: Duty) -> anyhow::Result<()> {
+    // A test may step this host's wall clock, and the load must not follow it.
+    safezone_net::share_fleet_time(safezone_net::machine_now());
     for dir in [&duty.data, &duty.out] {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     }

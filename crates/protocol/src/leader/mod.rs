@@ -9,6 +9,7 @@ mod orders;
 mod reports;
 mod round;
 mod rules;
+mod stopwatch;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -238,7 +239,7 @@ impl Leader {
         // Nothing is decided for a fleet that the store may have replaced. Every rule is cut anew once that is known.
         if self.claimed && !self.publisher.is_changing_fleet() {
             self.check_sites(now, liveness_check);
-            self.judge(now);
+            self.judge(now, outbox);
             self.take_advice(now, outbox);
         }
         self.send_orders(now, outbox);

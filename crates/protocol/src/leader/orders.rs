@@ -69,6 +69,7 @@ impl Leader {
     /// Sends the orders that have been drawn up, if there are any.
     pub(super) fn send_orders(&mut self, now: Now, outbox: &mut Outbox) {
         for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
+            watched.stopwatch.observe(now, &watched.monitor, self.scopes[watched.scope].present.len());
             let (rule, aim) = (watched.rule, watched.aim.take());
             for (site, tick) in watched.monitor.take_asks() {
                 self.orders.draft(site).push(Ask { tick, rule, aim });

@@ -37,12 +37,16 @@ impl Leader {
     }
 
     /// Steps every monitor, and queues what has changed for the store.
-    pub(super) fn judge(&mut self, now: Now) {
+    pub(super) fn judge(&mut self, now: Now, outbox: &mut Outbox) {
         let (mut changes, mut states) = (Vec::new(), Vec::new());
         for running in &mut self.running {
             let mut news = Vec::new();
             for (place, watched) in running.watched.iter_mut().enumerate() {
                 let status = watched.monitor.step(now, &self.scopes[watched.scope]);
+                let decision = status.as_ref().and_then(Status::decision);
+                if let Some(times) = decision.and_then(|decision| watched.stopwatch.stop(now, decision.cut.tick)) {
+                    outbox.event(Event::Decided(watched.id.clone(), times));
+                }
                 news.extend(status.is_some().then_some(place));
                 // A grouped rule that has no sites has no group to speak of.
                 if running.own.is_none() || !watched.id.group.is_empty() {

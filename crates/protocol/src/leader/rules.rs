@@ -7,6 +7,7 @@ use safezone_rules::{GroupBy, Rule, RuleSet};
 
 use super::grouped::GroupedRule;
 use super::keyed::{Setting, WatchedKeys};
+use super::stopwatch::Stopwatch;
 use crate::cadence::Cadence;
 use crate::message::{Aim, RuleIndex};
 use crate::monitor::alert::{Alert, Gist};
@@ -27,6 +28,7 @@ pub(super) struct Watched {
     pub version: u64,
     /// What the sites that are about to be polled should keep floors for.
     pub aim: Option<Aim>,
+    pub stopwatch: Stopwatch,
 }
 
 /// One rule, and its monitors.
@@ -108,7 +110,7 @@ pub(super) fn lay_out(
             let alert = Alert::new(&rule, rules.lease_ms(), saved.get(&id).copied());
             let (monitor, tuner) =
                 (Monitor::new(rule.clone(), index, cadence, alert), Tuner::new(cadence, all_sums));
-            watched.push(Watched { id, rule: index, scope, monitor, tuner, version: 0, aim: None });
+            watched.push(Watched { id, rule: index, scope, monitor, tuner, version: 0, aim: None, stopwatch: Stopwatch::default() });
         }
         RunningRule { own: rule.is_grouped().then(GroupedRule::default), rule, watched, keyed, places }
     };

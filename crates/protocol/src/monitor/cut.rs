@@ -71,6 +71,11 @@ impl PendingCut {
         self.awaited.iter().map(|(site, since_ms)| (*site, *since_ms))
     }
 
+    /// How many sites' sums have come.
+    pub fn answers(&self) -> usize {
+        self.parts.len()
+    }
+
     pub fn is_waiting(&self) -> bool {
         !self.awaited.is_empty()
     }
