@@ -98,7 +98,10 @@ impl HostFault {
             faults.extend(coordinators.map(|index| fault(FaultKind::CoordinatorLost(index), from, until)));
             sites.extend(on(&plan.sites, host));
             let what = &self.what;
-            ensure!(faults.len() + sites.len() > before, "{what:?} names {host}, which has no site and no coordinator");
+            ensure!(
+                faults.len() + sites.len() > before,
+                "{what:?} names {host}, which has no site and no coordinator"
+            );
         }
         for site in sites {
             faults.push(fault(FaultKind::Impaired(site), from - slack, from + slack));

@@ -107,7 +107,11 @@ impl Leader {
 
     /// Probes, on every route, the sites that owe a heartbeat, a confirmation or their sums.
     pub(super) fn chase(&mut self, now: Now, outbox: &mut Outbox) {
-        for site in self.sites.due_probes(now, self.late_sites(now, PATIENCE_MS)) {
+        // Only a cut that may fire an alert at once is worth the haste.
+        let urgent = self.watched().filter(|it| it.monitor.rule().for_ms == 0 && !it.monitor.is_firing());
+        let mut late = self.late_sites(now, PATIENCE_MS);
+        late.extend(urgent.flat_map(|watched| watched.stopwatch.stragglers(now, &watched.monitor)));
+        for site in self.sites.due_probes(now, late) {
             outbox.send_everywhere(site, self.probe(now, site));
         }
     }

@@ -44,7 +44,9 @@ impl Leader {
             for (place, watched) in running.watched.iter_mut().enumerate() {
                 let status = watched.monitor.step(now, &self.scopes[watched.scope]);
                 let decision = status.as_ref().and_then(Status::decision);
-                if let Some(times) = decision.and_then(|decision| watched.stopwatch.stop(now, decision.cut.tick)) {
+                if let Some(times) =
+                    decision.and_then(|decision| watched.stopwatch.stop(now, decision.cut.tick))
+                {
                     outbox.event(Event::Decided(watched.id.clone(), times));
                 }
                 news.extend(status.is_some().then_some(place));

@@ -110,7 +110,16 @@ pub(super) fn lay_out(
             let alert = Alert::new(&rule, rules.lease_ms(), saved.get(&id).copied());
             let (monitor, tuner) =
                 (Monitor::new(rule.clone(), index, cadence, alert), Tuner::new(cadence, all_sums));
-            watched.push(Watched { id, rule: index, scope, monitor, tuner, version: 0, aim: None, stopwatch: Stopwatch::default() });
+            watched.push(Watched {
+                id,
+                rule: index,
+                scope,
+                monitor,
+                tuner,
+                version: 0,
+                aim: None,
+                stopwatch: Stopwatch::default(),
+            });
         }
         RunningRule { own: rule.is_grouped().then(GroupedRule::default), rule, watched, keyed, places }
     };
