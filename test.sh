@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs what the tests need, then checks the format, the dependencies, the lints and the tests.
+# Installs what the tests need, then checks the format, the links, the dependencies, the lints and the tests.
 # Arguments go to the test runner: `./test.sh paused` runs the tests with that word in their name.
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -8,6 +8,7 @@ scripts/install-test-tools.sh
 export PATH="$PWD/target/venv/bin:$PATH:/usr/sbin"
 
 cargo fmt --all --check
+scripts/check-links.py
 cargo deny --locked check --hide-inclusion-graph licenses bans sources
 cargo clippy --workspace --all-targets --locked -- -D warnings
 if command -v cargo-nextest >/dev/null; then

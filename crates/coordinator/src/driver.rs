@@ -41,7 +41,7 @@ pub enum Input {
 
 /// What the state machine said at its last step.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Standing {
+pub struct LastStep {
     pub leader: Option<CoordinatorId>,
     pub view: Option<Arc<View>>,
     /// The longest round trip between two coordinators, and its class.
@@ -53,21 +53,21 @@ pub struct Standing {
 #[derive(Clone)]
 pub struct Handle {
     pub inputs: mpsc::Sender<Input>,
-    pub standing: watch::Receiver<Standing>,
+    pub last_step: watch::Receiver<LastStep>,
 }
 
 /// The driver's end of a [`Handle`].
 pub struct Mailbox {
     handle: Handle,
     inputs: mpsc::Receiver<Input>,
-    standing: watch::Sender<Standing>,
+    last_step: watch::Sender<LastStep>,
 }
 
 pub fn channel() -> (Handle, Mailbox) {
     let (sender, inputs) = mpsc::channel(INPUTS_MAX);
-    let standing = watch::Sender::default();
-    let handle = Handle { inputs: sender, standing: standing.subscribe() };
-    (handle.clone(), Mailbox { handle, inputs, standing })
+    let last_step = watch::Sender::default();
+    let handle = Handle { inputs: sender, last_step: last_step.subscribe() };
+    (handle.clone(), Mailbox { handle, inputs, last_step })
 }
 
 impl Handle {
@@ -141,15 +141,15 @@ impl Driver {
         self.carry_out();
         self.metrics.links.set(i64::try_from(self.links.len()).unwrap_or(i64::MAX));
         let (round_trip_ms, distance) = self.machine.distance();
-        let standing = Standing {
+        let last_step = LastStep {
             leader: self.machine.leader(),
             view: self.machine.view(machine_now()),
             round_trip_ms,
             distance,
         };
-        self.mailbox.standing.send_if_modified(|last| {
-            let changed = *last != standing;
-            *last = standing;
+        self.mailbox.last_step.send_if_modified(|last| {
+            let changed = *last != last_step;
+            *last = last_step;
             changed
         });
     }

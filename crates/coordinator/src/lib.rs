@@ -15,7 +15,7 @@ mod links;
 mod membership;
 mod metrics;
 mod options;
-mod pages;
+mod page_source;
 mod refused_sites;
 pub mod render;
 mod replica;

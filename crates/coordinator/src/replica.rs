@@ -71,7 +71,7 @@ impl Replica {
     }
 
     pub fn leader(&self) -> Option<CoordinatorId> {
-        self.driver.standing.borrow().leader
+        self.driver.last_step.borrow().leader
     }
 
     pub fn name_of(&self, id: CoordinatorId) -> String {
@@ -80,7 +80,7 @@ impl Replica {
 
     /// Reads what the read lease covers at this instant. Another replica may know of later changes.
     pub fn read_local<T>(&self, read: impl FnOnce(&Leased) -> T) -> Option<T> {
-        let view = self.driver.standing.borrow().view.clone()?;
+        let view = self.driver.last_step.borrow().view.clone()?;
         let copy = self.store.copy();
         let covered = copy.stored.term == view.term && copy.stored.epoch >= view.epoch;
         (covered && now().unix_ms < view.until_unix_ms).then(|| read(&Leased { view: &view, copy: &copy }))
@@ -91,7 +91,7 @@ impl Replica {
     pub async fn read_linearizable<T>(&self, read: impl Fn(&Leased) -> Option<T>) -> Result<T, ApiError> {
         let deadline = Instant::now() + self.patience();
         self.confirm().await?;
-        let (mut standing, mut copy) = (self.driver.standing.clone(), self.store.watch_copy());
+        let (mut last_step, mut copy) = (self.driver.last_step.clone(), self.store.watch_copy());
         loop {
             let why_not = match self.read_local(&read) {
                 Some(Some(answer)) => return Ok(answer),
@@ -100,7 +100,7 @@ impl Replica {
             };
             let news = async {
                 tokio::select! {
-                    Ok(()) = standing.changed() => {}
+                    Ok(()) = last_step.changed() => {}
                     _ = copy.changed() => {}
                 }
             };
@@ -119,7 +119,7 @@ impl Replica {
     }
 
     fn patience(&self) -> Duration {
-        let extra_ms = self.driver.standing.borrow().distance.extra_ms();
+        let extra_ms = self.driver.last_step.borrow().distance.extra_ms();
         PATIENCE + Duration::from_millis(PATIENCE_ROUND_TRIPS * extra_ms)
     }
 

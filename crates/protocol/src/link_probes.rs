@@ -3,7 +3,7 @@
 //! After a coordinator has lost power, or given up on a link, the site takes that link for up until it next uses it.
 //! The coordinator therefore asks the site, through the others, to send something. That fails, and the site dials
 //! again. This mends links within seconds; where nobody can reach the site to ask, its own heartbeats do
-//! (see `site/uplink.rs`).
+//! (see `site/links.rs`).
 
 use crate::message::{PeerMessage, ToSite};
 use crate::outbox::Outbox;

@@ -95,7 +95,7 @@ pub enum Directive {
     /// Send the sums at every judged tick.
     Push,
     /// Keep floors under the margins, from the reference's anchor on.
-    Watch(Arc<Reference>, Share),
+    Floors(Arc<Reference>, Share),
 }
 
 /// A side of a limit that floors can keep a value on.

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Shared, rules};
 use crate::charts::FRESH_TICKS;
-use crate::driver::Standing;
+use crate::driver::LastStep;
 use crate::{json, render};
 
 /// All viewers of all rules together get at most one cut in this time.
@@ -39,11 +39,11 @@ pub async fn ask(State(api): Shared, Path(name): Path<String>) -> Answer<json::E
     rules::find(&api.replica.store.stored(), &name)?;
     let oldest_fresh = now().tick() - FRESH_TICKS;
     let is_fresh =
-        |standing: &Standing| latest(standing, &name).is_some_and(|point| point.tick >= oldest_fresh);
-    let mut standing = api.replica.driver.standing.clone();
+        |last_step: &LastStep| latest(last_step, &name).is_some_and(|point| point.tick >= oldest_fresh);
+    let mut last_step = api.replica.driver.last_step.clone();
 
     let mut last_ask = api.last_ask.lock().await;
-    if !is_fresh(&standing.borrow()) && last_ask.as_ref().is_none_or(|ask| ask.at.elapsed() >= ASK_EVERY) {
+    if !is_fresh(&last_step.borrow()) && last_ask.as_ref().is_none_or(|ask| ask.at.elapsed() >= ASK_EVERY) {
         let rule = name.clone();
         if api.lead(move |machine, now| machine.request_cut(now, &rule)).await? {
             *last_ask = Some(Ask { rule: name.clone(), at: Instant::now() });
@@ -53,12 +53,12 @@ pub async fn ask(State(api): Shared, Path(name): Path<String>) -> Answer<json::E
     drop(last_ask);
 
     if let Some(ask) = coming {
-        let _ = timeout_at(ask.at + CUT_PATIENCE, standing.wait_for(is_fresh)).await;
+        let _ = timeout_at(ask.at + CUT_PATIENCE, last_step.wait_for(is_fresh)).await;
     }
-    let standing = standing.borrow();
-    Ok(Json(json::Exact { exact: latest(&standing, &name).map(render::point), fresh: is_fresh(&standing) }))
+    let last_step = last_step.borrow();
+    Ok(Json(json::Exact { exact: latest(&last_step, &name).map(render::point), fresh: is_fresh(&last_step) }))
 }
 
-fn latest(standing: &Standing, rule: &str) -> Option<Point> {
-    standing.view.as_ref()?.rules.iter().find(|live| live.name == rule)?.exact
+fn latest(last_step: &LastStep, rule: &str) -> Option<Point> {
+    last_step.view.as_ref()?.rules.iter().find(|live| live.name == rule)?.exact
 }

@@ -113,8 +113,13 @@ impl Api {
     }
 
     async fn no_longer_leads(&self, leader: CoordinatorId) {
-        let _ =
-            self.replica.driver.standing.clone().wait_for(|standing| standing.leader != Some(leader)).await;
+        let _ = self
+            .replica
+            .driver
+            .last_step
+            .clone()
+            .wait_for(|last_step| last_step.leader != Some(leader))
+            .await;
     }
 
     async fn relay(&self, leader: CoordinatorId, request: Request) -> Result<Response, ApiError> {

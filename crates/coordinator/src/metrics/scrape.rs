@@ -41,19 +41,19 @@ impl Collector for Scrape {
         add("safezone_epoch", "The last epoch in its copy of the store", stored.epoch.0 as f64);
         add("safezone_rules_version", "The version of the running rules", stored.rules.version as f64);
         add("safezone_fleet_sites", "Sites in the fleet", stored.fleet.members().count() as f64);
-        let standing = replica.driver.standing.borrow().clone();
-        let beat_ticks = standing.distance.beat_ticks();
+        let last_step = replica.driver.last_step.borrow().clone();
+        let beat_ticks = last_step.distance.beat_ticks();
         let mut add_ms = |name, help, ms| add(name, help, Duration::from_millis(ms).as_secs_f64());
         add_ms(
             "safezone_coordinator_round_trip_seconds",
             "The longest round trip between two coordinators",
-            standing.round_trip_ms,
+            last_step.round_trip_ms,
         );
         add_ms("safezone_beat_seconds", "The longest beat that this distance allows", beat_ticks * TICK_MS);
         add_ms(
             "safezone_worst_case_alert_seconds",
             "How long an alert can take at this distance if the leader is lost",
-            standing.distance.worst_case_ms(beat_ticks),
+            last_step.distance.worst_case_ms(beat_ticks),
         );
         families.encode(&mut encoder)
     }

@@ -344,7 +344,7 @@ impl Process {
 
 /// Counts an output toward a cue. True if it is the one.
 fn counts_down(cue: &mut Cue, output: &Output) -> bool {
-    let has_reference = |message: &ToSite| matches!(message, ToSite::Order(order) if order.directives.iter().any(|(_, how)| matches!(how, Directive::Watch(..))));
+    let has_reference = |message: &ToSite| matches!(message, ToSite::Order(order) if order.directives.iter().any(|(_, how)| matches!(how, Directive::Floors(..))));
     let left = match (cue, output) {
         (Cue::Commit, Output::Store(Request::Commit(commit))) => return !commit.changes.is_empty(),
         (Cue::Messages(left), Output::Site(..)) => left,

@@ -1,14 +1,14 @@
 //! One term of leadership.
 //!
-//! Each step runs the same round: lose the sites that are past a lease or a deadline, let the kernel judge, take the
+//! Each step does the same: lose the sites that are past a lease or a deadline, let the kernel judge, take the
 //! policy's advice, send the orders, probe the late, and publish. Nothing here decides a status.
 
 mod grouped;
 mod keyed;
 mod orders;
 mod reports;
-mod round;
 mod rules;
+mod step;
 mod stopwatch;
 mod view;
 

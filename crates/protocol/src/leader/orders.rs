@@ -140,7 +140,7 @@ impl Leader {
             Method::Unset => None,
             Method::Push => Some((watched.rule, Directive::Push)),
             Method::Floors(proof) => {
-                Some((watched.rule, Directive::Watch(proof.reference().clone(), proof.share_of(site))))
+                Some((watched.rule, Directive::Floors(proof.reference().clone(), proof.share_of(site))))
             }
         };
         let keyed = self.running.iter().enumerate().filter(|(_, running)| !running.keyed.is_empty());

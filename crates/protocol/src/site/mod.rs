@@ -8,9 +8,9 @@ mod context;
 mod forecast;
 mod history;
 mod keyed;
+mod links;
 mod plan;
 mod shape;
-mod uplink;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -19,8 +19,8 @@ use safezone_rules::RuleSet;
 
 use self::history::History;
 use self::keyed::{KeyedRules, Urgency};
+use self::links::Links;
 use self::plan::SitePlan;
-use self::uplink::Uplink;
 use crate::cadence::Cadence;
 use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
 use crate::timing::{Distance, Schedule};
@@ -71,7 +71,7 @@ pub struct Site {
     plan: SitePlan,
     history: History,
     keyed: KeyedRules,
-    uplink: Uplink,
+    links: Links,
     /// Sums to send once their tick is sealed, and to whom if not to the leader.
     asks: BTreeMap<(Tick, RuleIndex, Option<CoordinatorId>), Option<Aim>>,
     /// The last beat at which the floors were checked.
@@ -115,7 +115,7 @@ impl Site {
             plan: SitePlan::none(boot.rules, Distance::default()),
             history: History::default(),
             keyed: KeyedRules::default(),
-            uplink: Uplink::default(),
+            links: Links::default(),
             asks: BTreeMap::new(),
             checked: Tick(0),
             next_due: Tick(0),
@@ -141,22 +141,22 @@ impl Site {
 
     /// The link to a coordinator has come up, or gone down.
     pub fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool) {
-        self.uplink.set_link(now, coordinator, up);
+        self.links.set_link(now, coordinator, up);
         if up {
             // Links come up together. One report is enough, and is repeated on them all if it is not acknowledged.
-            if self.uplink.has_just_reported() && self.uplink.leader != Some(coordinator) {
+            if self.links.has_just_reported() && self.links.leader != Some(coordinator) {
                 return;
             }
-            let usual = self.uplink.usual_links();
+            let usual = self.links.usual_links();
             // A standby takes a report that wants an acknowledgement for a sign that the leader is not answering.
             if !usual.contains(&coordinator) {
                 self.aside(coordinator);
             }
-            let links = if self.uplink.leader.is_some() { usual } else { vec![coordinator] };
+            let links = if self.links.leader.is_some() { usual } else { vec![coordinator] };
             self.report(now, Occasion::Doubt, &links);
         } else {
             // Whatever broke this link may have broken the others, and only using them will tell.
-            self.uplink.all_links().into_iter().for_each(|link| self.aside(link));
+            self.links.all_links().into_iter().for_each(|link| self.aside(link));
         }
     }
 
@@ -164,8 +164,8 @@ impl Site {
     pub fn handle_message(&mut self, now: Now, from: CoordinatorId, message: ToSite) {
         match message {
             ToSite::Ack { incarnation, number } if incarnation == self.process.incarnation => {
-                self.uplink.heard(now, from);
-                self.uplink.acked(number);
+                self.links.heard(now, from);
+                self.links.acked(number);
             }
             ToSite::Ack { .. } | ToSite::Clock(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
@@ -186,14 +186,14 @@ impl Site {
 
     /// The instant from [`Self::poll_timeout`] has come. An early call is harmless.
     pub fn handle_timeout(&mut self, now: Now) {
-        if self.uplink.take_retry(now) {
-            self.send(Occasion::Doubt, &self.uplink.all_links());
+        if self.links.take_retry(now) {
+            self.send(Occasion::Doubt, &self.links.all_links());
         }
     }
 
     /// When to call [`Self::handle_timeout`], on the steady clock.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.uplink.retry_ms()
+        self.links.retry_ms()
     }
 
     /// The next thing to do.
@@ -255,8 +255,8 @@ impl Site {
             self.start_over(self.plan.rules.clone(), order.distance);
             self.keyed.follow(order.leader);
         }
-        self.uplink.leader = Some(order.leader);
-        self.uplink.heard(now, from);
+        self.links.leader = Some(order.leader);
+        self.links.heard(now, from);
         if order.rules_digest != self.plan.rules.digest() && order.version > self.plan.version {
             self.install(order);
         }
@@ -272,7 +272,7 @@ impl Site {
             self.note_asks(now, order, None);
         }
         if order.probe || self.plan.version < order.version {
-            self.uplink.probed(now);
+            self.links.probed(now);
             self.report(now, Occasion::Probed, &[from]);
         }
         self.answer(now, (self.keyed.urgency() > Urgency::Silent).then_some(Occasion::Due));
@@ -318,9 +318,9 @@ impl Site {
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
             let links = if occasion == Occasion::Routine {
-                self.uplink.routine_links(now, self.checked, self.plan.schedule, self.plan.rules.lease_ms())
+                self.links.routine_links(now, self.checked, self.plan.schedule, self.plan.rules.lease_ms())
             } else {
-                self.uplink.usual_links()
+                self.links.usual_links()
             };
             self.report(now, occasion, &links);
         }
@@ -328,7 +328,7 @@ impl Site {
 
     fn report(&mut self, now: Now, occasion: Occasion, links: &[CoordinatorId]) {
         if matches!(occasion, Occasion::News | Occasion::Doubt) {
-            self.uplink.await_ack(now, self.number + 1);
+            self.links.await_ack(now, self.number + 1);
         }
         self.send(occasion, links);
     }

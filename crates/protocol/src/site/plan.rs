@@ -57,8 +57,8 @@ impl SitePlan {
                     self.coming.remove(index);
                     self.pushed.entry(*index).or_insert(through);
                 }
-                Directive::Watch(reference, _) if kept == Some(reference.version) => {}
-                Directive::Watch(reference, share) => {
+                Directive::Floors(reference, _) if kept == Some(reference.version) => {}
+                Directive::Floors(reference, share) => {
                     self.coming.insert(*index, Local { reference: reference.clone(), share: *share });
                 }
             }

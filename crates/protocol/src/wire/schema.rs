@@ -55,7 +55,7 @@ enums! {
         2 => ProbeLink(coordinator),
         3 => Clock(reading),
     }
-    Directive { 0 => Push, 1 => Watch(reference, share: Share) }
+    Directive { 0 => Push, 1 => Floors(reference, share: Share) }
     Distance { 0 => Local, 1 => Nearby, 2 => Regional, 3 => Continental, 4 => Overseas, 5 => Global }
 }
 structs! {

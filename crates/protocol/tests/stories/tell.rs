@@ -43,7 +43,7 @@ pub fn to_site(message: &ToSite) -> String {
     };
     let directives = order.directives.iter().map(|(_, directive)| match directive {
         Directive::Push => "push".to_owned(),
-        Directive::Watch(..) => "new reference".to_owned(),
+        Directive::Floors(..) => "new reference".to_owned(),
     });
     let asks = order.asks.iter().map(|ask| format!("send sums at {}", time(ask.tick)));
     let asks = asks.chain(order.keyed.iter().flat_map(|(_, keyed)| keyed_order(keyed)));

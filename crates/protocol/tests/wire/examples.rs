@@ -123,7 +123,7 @@ pub fn to_site() -> Vec<ToSite> {
     let aims = goals().map(|goal| Aim { goal, slack: 0.037 });
     let watch = |version: u64| {
         let sums = vec![7_000_000_000 + 9_000 * i128::from(version), -5];
-        Directive::Watch(
+        Directive::Floors(
             Arc::new(Reference::new(version, START + version, sums, aims.into())),
             Share(5_368_709),
         )

@@ -26,7 +26,7 @@ impl Source for Replica {
     }
 
     fn health(&self) -> Option<Health> {
-        let view = self.driver.standing.borrow().view.clone()?;
+        let view = self.driver.last_step.borrow().view.clone()?;
         Some(Health { sites: self.site_views.of_term(view.term)?, view })
     }
 

@@ -22,7 +22,7 @@ const PROBE_WITHIN_MS: u64 = 1_000;
 const TURNS_LEFT_OUT: u32 = 20;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Uplink {
+pub(super) struct Links {
     links: BTreeSet<CoordinatorId>,
     pub leader: Option<CoordinatorId>,
     route: Route,
@@ -47,7 +47,7 @@ struct Unacked {
     wait_ms: u64,
 }
 
-impl Uplink {
+impl Links {
     pub fn set_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool) {
         if !up {
             self.links.remove(&coordinator);
