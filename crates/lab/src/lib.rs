@@ -9,6 +9,7 @@
 
 pub mod bench;
 pub mod clock;
+pub mod group_scrape;
 pub mod load;
 pub mod scenario;
 pub mod sim;

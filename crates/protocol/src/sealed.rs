@@ -35,6 +35,20 @@ pub enum Caveat {
     TooManyGroups,
 }
 
+impl Caveat {
+    /// Its name for programs, which is also the API's reason for an UNCERTAIN that it causes.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Filling => "filling",
+            Self::LacksField(_) => "lacks_field",
+            Self::ShortLog => "short_log",
+            Self::LostInput => "lost_input",
+            Self::InputBlocked => "input_blocked",
+            Self::TooManyGroups => "too_many_groups",
+        }
+    }
+}
+
 /// How a site's input is faring. It changes no status: it is for the fleet view, and for alerts on the pipeline.
 ///
 /// The counts start from zero with each process, like Prometheus counters.

@@ -38,7 +38,6 @@ use std::sync::{Mutex, MutexGuard};
 #[cfg(fuzzing)]
 pub use checkpoint::Checkpoint;
 pub use daemon::{SiteArgs, run};
-pub use http::groups::{GroupRow, GroupsPage};
 pub use http::ingest::Answer;
 #[cfg(fuzzing)]
 pub use log::{columns, format, frame};

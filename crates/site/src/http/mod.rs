@@ -3,7 +3,6 @@
 mod audit;
 mod body;
 mod decoders;
-pub mod groups;
 pub mod ingest;
 pub mod retries;
 mod sums;
@@ -27,7 +26,7 @@ use crate::shared::Shared;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "safezone site", description = "Takes records, and answers for the ones it has taken."),
-    paths(ingest::records, ingest::logs, sums::sums, sums::group_sums, groups::groups, audit::audit)
+    paths(ingest::records, ingest::logs, sums::sums, sums::group_sums, audit::audit)
 )]
 struct Document;
 
@@ -62,7 +61,6 @@ pub fn router(
     let read = Router::new()
         .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new()))
         .route("/v1/sums/{rule}", get(sums::group_sums).layer(CompressionLayer::new()))
-        .route("/v1/groups/{rule}", get(groups::groups))
         .route("/v1/audit", post(audit::audit));
     let ready = move || {
         let fault = lock(&shared.fault).clone();

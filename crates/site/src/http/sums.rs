@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use safezone_net::http::ApiError;
-use safezone_protocol::SealedTick;
+use safezone_protocol::{Caveat, SealedTick};
 
 use super::Api;
 use crate::lock;
@@ -65,7 +65,8 @@ fn write_sums(text: &mut String, sealed: &SealedTick) -> fmt::Result {
 
 /// One keyed rule's sums for each watched group, in Prometheus's text format.
 ///
-/// They are as of the last tick for which groups were sealed. A group has a label for each record field in `by`.
+/// They are as of the last tick for which groups were sealed, `safezone_group_tick`. A group has a label for each record
+/// field in `by`. If the sums are incomplete, or some groups are not watched, `safezone_group_incomplete` says why.
 #[utoipa::path(
     get,
     path = "/v1/sums/{rule}",
@@ -89,6 +90,10 @@ pub(super) async fn group_sums(
     let labels: Vec<String> =
         fields.map(|(_, name)| name.replace(|c: char| !c.is_ascii_alphanumeric(), "_")).collect();
     let sum_names: Vec<String> = sealed.sum_names.iter().map(|name| escape(name)).collect();
+    let mut head = format!("safezone_group_tick{{rule=\"{name}\"}} {}\n", sealed.tick.0);
+    if let Some(reason) = sealed.caveat.as_ref().map(Caveat::code) {
+        head += &format!("safezone_group_incomplete{{rule=\"{name}\",reason=\"{reason}\"}} 1\n");
+    }
     // The text is many times the size of the table, so it is made a little at a time, as the reader takes it.
     let parts = (0..sealed.table.slots()).step_by(GROUPS_PER_PART).map(move |first| {
         let mut text = String::new();
@@ -106,7 +111,10 @@ pub(super) async fn group_sums(
         }
         Ok::<_, fmt::Error>(text)
     });
-    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], Body::from_stream(futures::stream::iter(parts))))
+    Ok((
+        [(CONTENT_TYPE, TEXT_FORMAT)],
+        Body::from_stream(futures::stream::iter([Ok(head)].into_iter().chain(parts))),
+    ))
 }
 
 fn escape(text: &str) -> String {

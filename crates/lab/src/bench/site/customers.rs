@@ -9,11 +9,11 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use safezone_rules::{Batch, GroupKey, Rule, RuleSet};
-use safezone_site::GroupsPage;
 
 use super::load::{Body, Pool, Sent};
 use super::{SITE, SitePlan};
 use crate::cluster::{Cluster, wait_until};
+use crate::group_scrape::GroupScrape;
 use crate::load::Encoder;
 
 const RULES: &str = r#"
@@ -92,31 +92,24 @@ pub async fn check_groups(cluster: &Cluster, pool: &Pool, sent: &[Sent]) -> anyh
     let last_tick = sent.iter().map(|sent| sent.tick).max().unwrap_or(0);
     let mut most = 0;
     for rule in pool.rules.rules().iter().filter(|rule| rule.is_keyed()) {
-        let mut pages = Vec::new();
-        while let Some(from) = pages.last().map_or(Some(0), |page: &GroupsPage| page.next) {
-            let url = format!("{}/v1/groups/{}?from={from}", cluster.url(SITE), rule.name);
-            let page =
-                wait_until("the last batch's groups are sealed", Duration::from_secs(20), async || {
-                    let page: GroupsPage = cluster.http().get(&url).send().await.ok()?.json().await.ok()?;
-                    (page.tick >= last_tick).then_some(page)
-                });
-            pages.push(page.await?);
+        let sealed = wait_until("the last batch's groups are sealed", Duration::from_secs(20), async || {
+            GroupScrape::fetch(cluster, cluster.url(SITE), &rule.name).await.filter(|it| it.tick >= last_tick)
+        });
+        let GroupScrape { tick, incomplete, groups } = sealed.await?;
+        ensure!(incomplete.is_none(), "`{}` is incomplete: {incomplete:?}", rule.name);
+        let expected = sums_by_key(rule, tick, pool, sent);
+        for (key, sums) in &groups {
+            let right = expected.get(key);
+            ensure!(Some(sums) == right, "at tick {tick}, {key:?} has {sums:?}, and should have {right:?}");
         }
-        let (mut groups, mut fewest) = (0, usize::MAX);
-        for pages in pages.chunk_by(|a, b| a.tick == b.tick) {
-            let (tick, caveat) = (pages[0].tick, &pages[0].caveat);
-            ensure!(caveat.is_none(), "`{}` is incomplete: {caveat:?}", rule.name);
-            let expected = sums_by_key(rule, tick, pool, sent);
-            for group in pages.iter().flat_map(|page| &page.groups) {
-                let sums = expected.get(&GroupKey::new(&group.key));
-                let sums = sums.map(|sums| sums.iter().map(i128::to_string).collect());
-                ensure!(Some(&group.sums) == sums.as_ref(), "at tick {tick}, {group:?} should be {sums:?}");
-                groups += 1;
-            }
-            fewest = fewest.min(expected.len());
-        }
-        ensure!(groups >= fewest, "`{}` has {groups} of {fewest} groups", rule.name);
-        most = most.max(groups);
+        ensure!(
+            groups.len() == expected.len(),
+            "`{}` has {} of {} groups",
+            rule.name,
+            groups.len(),
+            expected.len()
+        );
+        most = most.max(groups.len());
     }
     Ok(most)
 }

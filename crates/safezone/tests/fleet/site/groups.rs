@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use safezone_protocol::Caveat;
-use safezone_site::GroupsPage;
+use safezone_lab::group_scrape::GroupScrape;
+use safezone_rules::GroupKey;
 use safezone_site::audit::{self, Claim, Question, Verdict, Witness};
 
 use super::*;
@@ -29,26 +29,26 @@ async fn send<Name: serde::Serialize>(
 }
 
 /// Each customer's count and sum, of all that has been acknowledged so far.
-async fn groups(cluster: &Cluster) -> (BTreeMap<String, String>, Option<Caveat>) {
-    let (now, url) = (Tick::at(clock::unix_ms()).0, format!("{}/v1/groups/each", cluster.url(SITE)));
-    let page = wait_until("the running tick's groups are sealed", PATIENCE, async || {
-        let page: GroupsPage = cluster.http().get(&url).send().await.ok()?.json().await.ok()?;
-        (page.tick >= now).then_some(page)
+async fn groups(cluster: &Cluster) -> (BTreeMap<GroupKey, Vec<i128>>, Option<String>) {
+    let now = Tick::at(clock::unix_ms()).0;
+    let scrape = wait_until("the running tick's groups are sealed", PATIENCE, async || {
+        GroupScrape::fetch(cluster, cluster.url(SITE), "each").await.filter(|scrape| scrape.tick >= now)
     });
-    let page = page.await.unwrap();
-    (page.groups.iter().map(|group| (group.key.concat(), group.sums.join(" "))).collect(), page.caveat)
+    let scrape = scrape.await.unwrap();
+    (scrape.groups, scrape.incomplete)
 }
 
 #[tokio::test]
 async fn watched_groups_stay_exact_through_a_flood_of_keys_and_a_crash() {
     let (mut cluster, _) = site_with_two_customers().await;
-    let sums = |acme: &str| BTreeMap::from([("acme".into(), acme.into()), (AWKWARD.into(), "1 30".into())]);
-    assert_eq!(groups(&cluster).await, (sums("2 4"), None));
+    let sums =
+        |acme| BTreeMap::from([(GroupKey::new(["acme"]), acme), (GroupKey::new([AWKWARD]), vec![1, 30])]);
+    assert_eq!(groups(&cluster).await, (sums(vec![2, 4]), None));
 
     let flood = (0..100_000).map(|number| (number.to_string(), 0));
     send(&cluster, flood.chain([("x".repeat(1 << 20), 0), ("acme".into(), 5)])).await;
     for _ in 0..2 {
-        assert_eq!(groups(&cluster).await, (sums("3 9"), Some(Caveat::TooManyGroups)));
+        assert_eq!(groups(&cluster).await, (sums(vec![3, 9]), Some("too_many_groups".into())));
         let text = cluster.http().get(format!("{}/v1/sums", cluster.url(SITE))).send().await.unwrap();
         let text = text.text().await.unwrap();
         assert!(text.contains("} 100005\n") && text.contains("} 39\n"), "{text}");
