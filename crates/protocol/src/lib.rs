@@ -3,8 +3,6 @@
 //! There is no socket, clock, disk or runtime here. Inputs are `handle_*(now, …)`; outputs come from
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
-#![allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "not yet gone through")]
-
 pub mod advice;
 mod cadence;
 pub mod clock;

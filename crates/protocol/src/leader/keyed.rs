@@ -6,13 +6,12 @@ use std::sync::Arc;
 use safezone_rules::{GroupBy, GroupKey, Rule};
 
 use super::grouped::Summary;
-use super::orders::Orders;
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::message::keyed::KeyedOrder;
 use crate::monitor::Scope;
 use crate::monitor::keyed::KeyedMonitor;
-use crate::policy::keyed::KeyedPolicy;
+use crate::policy::keyed::{Advice, KeyedPolicy};
 use crate::store::AlertState;
 use crate::timing::Schedule;
 use crate::{AlertId, Cut, Group, Now, SiteId, Status};
@@ -28,7 +27,7 @@ pub(super) struct Setting<'a> {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct WatchedKeys {
+pub(super) struct MonitoredKeys {
     /// The labels that its sites have in common, of those in the rule's `by`.
     pub labels: Group,
     pub scope: usize,
@@ -41,7 +40,7 @@ pub(super) struct WatchedKeys {
     is_news: bool,
 }
 
-impl WatchedKeys {
+impl MonitoredKeys {
     pub fn new(
         (rule, index, lease_ms): (Arc<Rule>, RuleIndex, u64),
         (labels, scope, members): (Group, usize, Vec<SiteId>),
@@ -94,20 +93,16 @@ impl WatchedKeys {
         states.extend(changed.states.into_iter().map(|(key, state)| (self.id_of(&key), state)));
     }
 
-    /// Lets the policy advise the monitor, and draws up the orders that this takes.
-    pub fn take_advice(&mut self, now: Now, scope: &Scope, orders: &mut Orders) {
-        let advice = self.policy.step(now, &mut self.monitor, scope);
-        advice.sites.into_iter().for_each(|site| orders.draft_keyed(site, None));
-        if let Some(tick) = advice.everyone {
-            scope.present.iter().for_each(|site| orders.draft_keyed(*site, Some(tick)));
-        }
+    /// Lets the policy advise the monitor, and says which orders that takes.
+    pub fn take_advice(&mut self, now: Now, scope: &Scope) -> Advice {
+        self.policy.step(now, &mut self.monitor, scope)
     }
 
     pub fn order_for(&self, site: SiteId) -> KeyedOrder {
         self.monitor.order_for(site, self.policy.stance_for(site))
     }
 
-    /// The records in a site's window at its last update, rounded down by up to a sixth.
+    /// Roughly how many records a site's window had at its last update.
     pub fn records_at(&self, site: SiteId) -> Option<u64> {
         let size = self.monitor.streams().get(site)?.last()?.size;
         #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is from 1 to 2^64")]

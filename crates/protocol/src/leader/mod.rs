@@ -17,9 +17,9 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
-use self::keyed::{Setting, WatchedKeys};
+use self::keyed::{MonitoredKeys, Setting};
 use self::orders::Orders;
-use self::rules::{RunningRule, Watched};
+use self::rules::{Monitored, RunningRule};
 use crate::advice::Adviser;
 use crate::monitor::Scope;
 use crate::outbox::Outbox;
@@ -206,13 +206,14 @@ impl Leader {
         let Some(running) = self.running.iter_mut().find(|running| running.rule.name == rule) else {
             return false;
         };
-        let sites = running.watched.iter().map(|watched| self.scopes[watched.scope].present.len()).sum();
+        let sites =
+            running.monitored.iter().map(|monitored| self.scopes[monitored.scope].present.len()).sum();
         let is_affordable = self.policy.affords_cut(sites);
         let mut wanted =
-            running.watched.iter_mut().filter(|watched| !watched.monitor.is_being_cut(now)).peekable();
+            running.monitored.iter_mut().filter(|monitored| !monitored.monitor.is_being_cut(now)).peekable();
         let is_on_its_way = wanted.peek().is_none();
-        for watched in wanted.filter(|_| is_affordable) {
-            watched.monitor.ask(now, now.tick() - 1, &self.scopes[watched.scope].present);
+        for monitored in wanted.filter(|_| is_affordable) {
+            monitored.monitor.ask(now, now.tick() - 1, &self.scopes[monitored.scope].present);
         }
         is_on_its_way || is_affordable
     }
@@ -225,8 +226,8 @@ impl Leader {
         if now.steady_ms > std::mem::replace(&mut self.stepped_ms, now.steady_ms) + PAUSE_MS {
             // The cuts that were under way are stale, and it is not the sites that let their deadlines pass.
             self.sites.pardon(now);
-            for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
-                watched.monitor.distrust(now, &self.scopes[watched.scope]);
+            for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
+                monitored.monitor.distrust(now, &self.scopes[monitored.scope]);
             }
             for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
                 keys.monitor.distrust(now, &self.scopes[keys.scope]);
@@ -286,19 +287,19 @@ impl Leader {
         for scope in &mut self.scopes {
             scope.refresh(now, &self.sites);
         }
-        for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
-            watched.monitor.begin(now, &self.scopes[watched.scope]);
+        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
+            monitored.monitor.begin(now, &self.scopes[monitored.scope]);
         }
         for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
             keys.monitor.begin(now, &self.scopes[keys.scope]);
         }
     }
 
-    fn watched_keys(&self) -> impl Iterator<Item = &WatchedKeys> {
+    fn monitored_keys(&self) -> impl Iterator<Item = &MonitoredKeys> {
         self.running.iter().flat_map(|running| &running.keyed)
     }
 
-    fn watched(&self) -> impl Iterator<Item = &Watched> {
-        self.running.iter().flat_map(|running| &running.watched)
+    fn monitored(&self) -> impl Iterator<Item = &Monitored> {
+        self.running.iter().flat_map(|running| &running.monitored)
     }
 }

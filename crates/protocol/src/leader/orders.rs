@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Leader;
-use super::rules::Watched;
+use super::rules::Monitored;
 use crate::message::{Ask, Directive, Order, ToSite};
 use crate::monitor::Method;
 use crate::outbox::Outbox;
@@ -68,10 +68,10 @@ impl Orders {
 impl Leader {
     /// Sends the orders that have been drawn up, if there are any.
     pub(super) fn send_orders(&mut self, now: Now, outbox: &mut Outbox) {
-        for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
-            watched.stopwatch.observe(now, &watched.monitor, self.scopes[watched.scope].present.len());
-            let (rule, aim) = (watched.rule, watched.aim.take());
-            for (site, tick) in watched.monitor.take_asks() {
+        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
+            monitored.stopwatch.observe(now, &monitored.monitor, self.scopes[monitored.scope].present.len());
+            let (rule, aim) = (monitored.rule, monitored.aim.take());
+            for (site, tick) in monitored.monitor.take_asks() {
                 self.orders.draft(site).push(Ask { tick, rule, aim });
             }
         }
@@ -99,8 +99,8 @@ impl Leader {
 
     /// The sites that have owed the leader their sums for this long.
     pub(super) fn late_sites(&self, now: Now, late_ms: u64) -> Vec<SiteId> {
-        let cuts = self.watched().flat_map(|watched| watched.monitor.pending().values());
-        let keyed = self.watched_keys().flat_map(|keys| keys.monitor.awaited());
+        let cuts = self.monitored().flat_map(|monitored| monitored.monitor.pending().values());
+        let keyed = self.monitored_keys().flat_map(|keys| keys.monitor.awaited());
         let awaited = cuts.flat_map(|cut| cut.awaited()).chain(keyed);
         awaited.filter(|(_, since_ms)| now.steady_ms >= since_ms + late_ms).map(|(site, _)| site).collect()
     }
@@ -108,9 +108,9 @@ impl Leader {
     /// Probes, on every route, the sites that owe a heartbeat, a confirmation or their sums.
     pub(super) fn chase(&mut self, now: Now, outbox: &mut Outbox) {
         // Only a cut that may fire an alert at once is worth the haste.
-        let urgent = self.watched().filter(|it| it.monitor.rule().for_ms == 0 && !it.monitor.is_firing());
+        let urgent = self.monitored().filter(|it| it.monitor.rule().for_ms == 0 && !it.monitor.is_firing());
         let mut late = self.late_sites(now, PATIENCE_MS);
-        late.extend(urgent.flat_map(|watched| watched.stopwatch.stragglers(now, &watched.monitor)));
+        late.extend(urgent.flat_map(|monitored| monitored.stopwatch.stragglers(now, &monitored.monitor)));
         for site in self.sites.due_probes(now, late) {
             outbox.send_everywhere(site, self.probe(now, site));
         }
@@ -119,28 +119,28 @@ impl Leader {
     /// An order that brings one site up to date, whatever it has missed, and has it say where it stands.
     pub(super) fn probe(&mut self, now: Now, site: SiteId) -> ToSite {
         self.sites.probe_sent(now, site);
-        let owed = self.watched_at(site).flat_map(|watched| {
-            let awaiting = watched.monitor.pending().iter().filter(move |(_, cut)| cut.awaits(site));
-            awaiting.map(|(tick, _)| Ask { tick: *tick, rule: watched.rule, aim: None })
+        let owed = self.monitored_at(site).flat_map(|monitored| {
+            let awaiting = monitored.monitor.pending().iter().filter(move |(_, cut)| cut.awaits(site));
+            awaiting.map(|(tick, _)| Ask { tick: *tick, rule: monitored.rule, aim: None })
         });
         ToSite::Order(Order { probe: true, ..self.order_for(site, owed.collect()) })
     }
 
     /// The monitors that a site counts for: at most one for each rule.
-    pub(super) fn watched_at(&self, site: SiteId) -> impl Iterator<Item = &Watched> {
+    pub(super) fn monitored_at(&self, site: SiteId) -> impl Iterator<Item = &Monitored> {
         self.running
             .iter()
-            .filter_map(move |running| running.watched.get(running.place_of(site, &self.scopes)?))
+            .filter_map(move |running| running.monitored.get(running.place_of(site, &self.scopes)?))
     }
 
     fn order_for(&self, site: SiteId, asks: Vec<Ask>) -> Order {
         let addressee = self.sites.addressee(site);
         let since = if addressee.version < self.orders.first_version { 0 } else { addressee.version };
-        let directive = |watched: &Watched| match watched.monitor.method() {
+        let directive = |monitored: &Monitored| match monitored.monitor.method() {
             Method::Unset => None,
-            Method::Push => Some((watched.rule, Directive::Push)),
+            Method::Push => Some((monitored.rule, Directive::Push)),
             Method::Floors(proof) => {
-                Some((watched.rule, Directive::Floors(proof.reference().clone(), proof.share_of(site))))
+                Some((monitored.rule, Directive::Floors(proof.reference().clone(), proof.share_of(site))))
             }
         };
         let keyed = self.running.iter().enumerate().filter(|(_, running)| !running.keyed.is_empty());
@@ -157,8 +157,8 @@ impl Leader {
             version: self.orders.version,
             since,
             directives: self
-                .watched_at(site)
-                .filter(|watched| watched.version > since)
+                .monitored_at(site)
+                .filter(|monitored| monitored.version > since)
                 .filter_map(directive)
                 .collect(),
             asks,

@@ -52,21 +52,21 @@ impl Leader {
         let was_news = floors == Floors::Add && report.standing.is_some_and(|standing| standing.wants_ack);
         self.policy.spend(usize::from(floors == Floors::Add) + usize::from(was_news));
         for running in self.running.iter_mut().filter(|_| floors == Floors::Replace) {
-            if let Some(watched) =
-                running.place_of(site, &self.scopes).and_then(|place| running.watched.get_mut(place))
+            if let Some(monitored) =
+                running.place_of(site, &self.scopes).and_then(|place| running.monitored.get_mut(place))
             {
-                watched.monitor.forget(site);
+                monitored.monitor.forget(site);
             }
         }
         for sample in report.samples {
             let Some(running) = self.running.get_mut(sample.rule) else { continue };
             let Some(place) = running.place_of(site, &self.scopes) else { continue };
-            let Some(watched) = running.watched.get_mut(place) else { continue };
-            watched.tuner.note_sample(
+            let Some(monitored) = running.monitored.get_mut(place) else { continue };
+            monitored.tuner.note_sample(
                 was_news && sample.promise.as_ref().is_some_and(|it| it.broke),
-                &self.scopes[watched.scope],
+                &self.scopes[monitored.scope],
             );
-            watched.monitor.take(
+            monitored.monitor.take(
                 site,
                 Part { log: report.log, sample: Arc::new(sample) },
                 floors != Floors::Ignore,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use safezone_rules::{GroupBy, Rule, RuleSet};
 
 use super::grouped::GroupedRule;
-use super::keyed::{Setting, WatchedKeys};
+use super::keyed::{MonitoredKeys, Setting};
 use super::stopwatch::Stopwatch;
 use crate::cadence::Cadence;
 use crate::message::{Aim, RuleIndex};
@@ -18,7 +18,7 @@ use crate::{AlertId, Group, SiteId};
 
 /// One rule over one scope: the kernel's monitor, and the policy's notes on it.
 #[derive(Clone, Debug)]
-pub(super) struct Watched {
+pub(super) struct Monitored {
     pub id: AlertId,
     pub rule: RuleIndex,
     pub scope: usize,
@@ -36,10 +36,10 @@ pub(super) struct Watched {
 pub(super) struct RunningRule {
     pub rule: Arc<Rule>,
     /// One, or one for each group of site labels.
-    pub watched: Vec<Watched>,
+    pub monitored: Vec<Monitored>,
     /// A keyed rule has these instead.
-    pub keyed: Vec<WatchedKeys>,
-    /// For each of the rule's sites, its place in `watched` or `keyed`. Empty if there is just one.
+    pub keyed: Vec<MonitoredKeys>,
+    /// For each of the rule's sites, its place in `monitored` or `keyed`. Empty if there is just one.
     places: BTreeMap<SiteId, usize>,
     /// The status of the rule itself, if it has groups.
     pub own: Option<GroupedRule>,
@@ -56,7 +56,7 @@ impl RunningRule {
 
     /// The scope of each of its monitors.
     pub fn scopes(&self) -> impl Iterator<Item = usize> {
-        self.watched.iter().map(|watched| watched.scope).chain(self.keyed.iter().map(|keys| keys.scope))
+        self.monitored.iter().map(|monitored| monitored.scope).chain(self.keyed.iter().map(|keys| keys.scope))
     }
 
     /// Takes over the statuses of the same rule from before a change of rules or fleet. Returns the groups that
@@ -69,9 +69,9 @@ impl RunningRule {
             }
         }
         let mut ended = Vec::new();
-        for old in old.watched {
-            match self.watched.iter_mut().find(|watched| watched.id == old.id) {
-                Some(watched) => watched.monitor.succeed(old.monitor),
+        for old in old.monitored {
+            match self.monitored.iter_mut().find(|monitored| monitored.id == old.id) {
+                Some(monitored) => monitored.monitor.succeed(old.monitor),
                 None if old.id.group.is_empty() || old.monitor.shown() == Some(Gist::Safe) => {}
                 None => ended.push(old.id),
             }
@@ -92,14 +92,14 @@ pub(super) fn lay_out(
     let lay_out_rule = |(index, rule): (RuleIndex, &Rule)| {
         let (rule, groups) = (Arc::new(rule.clone()), partition(rule, fleet));
         let cadence = Cadence::of(&rule, rules.lease_ms(), schedule);
-        let (mut places, mut watched, is_split) = (BTreeMap::new(), Vec::new(), groups.len() > 1);
+        let (mut places, mut monitored, is_split) = (BTreeMap::new(), Vec::new(), groups.len() > 1);
         let mut keyed = Vec::new();
         for (place, (group, members)) in groups.into_iter().enumerate() {
             places.extend(members.iter().filter(|_| is_split).map(|site| (*site, place)));
             let (next, sites) = (scopes.len(), members.clone());
             let scope = *scopes.entry(members).or_insert(next);
             if rule.is_keyed() {
-                keyed.push(WatchedKeys::new(
+                keyed.push(MonitoredKeys::new(
                     (rule.clone(), index, rules.lease_ms()),
                     (group, scope, sites),
                     setting,
@@ -110,7 +110,7 @@ pub(super) fn lay_out(
             let alert = Alert::new(&rule, rules.lease_ms(), saved.get(&id).copied());
             let (monitor, tuner) =
                 (Monitor::new(rule.clone(), index, cadence, alert), Tuner::new(cadence, all_sums));
-            watched.push(Watched {
+            monitored.push(Monitored {
                 id,
                 rule: index,
                 scope,
@@ -121,7 +121,7 @@ pub(super) fn lay_out(
                 stopwatch: Stopwatch::default(),
             });
         }
-        RunningRule { own: rule.is_grouped().then(GroupedRule::default), rule, watched, keyed, places }
+        RunningRule { own: rule.is_grouped().then(GroupedRule::default), rule, monitored, keyed, places }
     };
     let running = rules.rules().iter().enumerate().map(lay_out_rule).collect();
     let mut scopes: Vec<Scope> =

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Leader;
 use super::grouped::Summary;
 use super::orders::Orders;
-use super::rules::Watched;
+use super::rules::Monitored;
 use crate::advice::{Advice, Situation};
 use crate::message::Reference;
 use crate::monitor::{Method, Proof, Scope};
@@ -28,10 +28,10 @@ impl Leader {
         }
         let changed: Vec<bool> =
             self.scopes.iter_mut().map(|scope| scope.refresh(now, &self.sites)).collect();
-        for watched in self.running.iter_mut().flat_map(|running| &mut running.watched) {
-            if changed[watched.scope] {
-                watched.monitor.sites_changed(&self.scopes[watched.scope]);
-                watched.tuner.note_sites_changed();
+        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
+            if changed[monitored.scope] {
+                monitored.monitor.sites_changed(&self.scopes[monitored.scope]);
+                monitored.tuner.note_sites_changed();
             }
         }
     }
@@ -41,31 +41,31 @@ impl Leader {
         let (mut changes, mut states) = (Vec::new(), Vec::new());
         for running in &mut self.running {
             let mut news = Vec::new();
-            for (place, watched) in running.watched.iter_mut().enumerate() {
-                let status = watched.monitor.step(now, &self.scopes[watched.scope]);
+            for (place, monitored) in running.monitored.iter_mut().enumerate() {
+                let status = monitored.monitor.step(now, &self.scopes[monitored.scope]);
                 let decision = status.as_ref().and_then(Status::decision);
                 if let Some(times) =
-                    decision.and_then(|decision| watched.stopwatch.stop(now, decision.cut.tick))
+                    decision.and_then(|decision| monitored.stopwatch.stop(now, decision.cut.tick))
                 {
-                    outbox.event(Event::Decided(watched.id.clone(), times));
+                    outbox.event(Event::Decided(monitored.id.clone(), times));
                 }
                 news.extend(status.is_some().then_some(place));
                 // A grouped rule that has no sites has no group to speak of.
-                if running.own.is_none() || !watched.id.group.is_empty() {
-                    changes.extend(status.map(|status| (watched.id.clone(), status)));
-                    states.extend(watched.monitor.take_state().map(|state| (watched.id.clone(), state)));
+                if running.own.is_none() || !monitored.id.group.is_empty() {
+                    changes.extend(status.map(|status| (monitored.id.clone(), status)));
+                    states.extend(monitored.monitor.take_state().map(|state| (monitored.id.clone(), state)));
                 }
             }
             for keys in &mut running.keyed {
                 keys.judge(now, &self.scopes[keys.scope], &mut changes, &mut states);
             }
-            let is_ready = running.watched.iter().all(|watched| watched.monitor.shown().is_some())
+            let is_ready = running.monitored.iter().all(|monitored| monitored.monitor.shown().is_some())
                 && running.keyed.iter().all(|keys| keys.monitor.summary().is_some());
             if let Some(own) = running.own.as_mut().filter(|_| is_ready) {
-                let summary = |(place, watched)| summary(watched, &self.scopes, news.contains(&place));
+                let summary = |(place, monitored)| summary(monitored, &self.scopes, news.contains(&place));
                 let keyed = running.keyed.iter().filter_map(|keys| keys.summary(&self.scopes[keys.scope]));
                 let summaries: Vec<Summary<'_>> =
-                    running.watched.iter().enumerate().map(summary).chain(keyed).collect();
+                    running.monitored.iter().enumerate().map(summary).chain(keyed).collect();
                 changes.extend(
                     own.publish(&summaries).map(|status| (AlertId::of_rule(&running.rule.name), status)),
                 );
@@ -77,17 +77,22 @@ impl Leader {
 
     pub(super) fn take_advice(&mut self, now: Now, outbox: &mut Outbox) {
         for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
-            keys.take_advice(now, &self.scopes[keys.scope], &mut self.orders);
+            let scope = &self.scopes[keys.scope];
+            let advice = keys.take_advice(now, scope);
+            advice.sites.into_iter().for_each(|site| self.orders.draft_keyed(site, None));
+            if let Some(tick) = advice.everyone {
+                scope.present.iter().for_each(|site| self.orders.draft_keyed(*site, Some(tick)));
+            }
         }
         let advice = if let Some(adviser) = &self.adviser {
-            let advise = |watched: &Watched| {
-                let (rule, sites) = (watched.monitor.rule(), &self.scopes[watched.scope].present);
-                (adviser.0)(Situation { now, rule, sites, sums: &watched.monitor.cut()?.total })
+            let advise = |monitored: &Monitored| {
+                let (rule, sites) = (monitored.monitor.rule(), &self.scopes[monitored.scope].present);
+                (adviser.0)(Situation { now, rule, sites, sums: &monitored.monitor.cut()?.total })
             };
-            self.watched().map(advise).collect()
+            self.monitored().map(advise).collect()
         } else {
-            let watched = self.running.iter_mut().flat_map(|running| &mut running.watched);
-            let mut subjects: Vec<Subject<'_>> = watched
+            let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
+            let mut subjects: Vec<Subject<'_>> = monitored
                 .map(|it| Subject {
                     monitor: &it.monitor,
                     scope: &self.scopes[it.scope],
@@ -96,10 +101,11 @@ impl Leader {
                 .collect();
             self.policy.advise(now, self.schedule, &mut subjects)
         };
-        for (watched, advice) in self.running.iter_mut().flat_map(|running| &mut running.watched).zip(advice)
+        for (monitored, advice) in
+            self.running.iter_mut().flat_map(|running| &mut running.monitored).zip(advice)
         {
             if let Some(advice) = advice {
-                follow(now, advice, watched, &self.scopes[watched.scope], &mut self.orders, outbox);
+                follow(now, advice, monitored, &self.scopes[monitored.scope], &mut self.orders, outbox);
             }
         }
     }
@@ -109,21 +115,21 @@ impl Leader {
         let running = &mut self.running[index];
         let reason = Reason::Incomplete(self.sites.members().next().unwrap_or_default(), Caveat::Filling);
         running.keyed.iter_mut().for_each(|keys| keys.monitor.introduce(now, reason.clone()));
-        for watched in &mut running.watched {
-            let status = watched.monitor.introduce(now, reason.clone());
+        for monitored in &mut running.monitored {
+            let status = monitored.monitor.introduce(now, reason.clone());
             if let Some(status) = status.filter(|_| running.own.is_none()) {
-                self.publisher.push(now, watched.id.clone(), self.rules.version, status);
+                self.publisher.push(now, monitored.id.clone(), self.rules.version, status);
             }
         }
     }
 
     /// Removes the stored states of alerts that are no more. A group that fired and has lost its sites is resolved.
     pub(super) fn drop_unclaimed_states(&mut self, now: Now) {
-        let claimed: BTreeSet<&AlertId> = self.watched().map(|watched| &watched.id).collect();
+        let claimed: BTreeSet<&AlertId> = self.monitored().map(|monitored| &monitored.id).collect();
         let unclaimed = self
             .saved
             .iter()
-            .filter(|(id, _)| !claimed.contains(id) && !self.watched_keys().any(|keys| keys.claims(id)));
+            .filter(|(id, _)| !claimed.contains(id) && !self.monitored_keys().any(|keys| keys.claims(id)));
         for (id, state) in unclaimed.map(|(id, state)| (id.clone(), *state)).collect::<Vec<_>>() {
             let is_running = self.running.iter().any(|running| running.rule.fingerprint == state.fingerprint);
             if is_running && (state.whole.firing || state.partial.firing) {
@@ -160,43 +166,43 @@ impl Leader {
 fn follow(
     now: Now,
     advice: Advice,
-    watched: &mut Watched,
+    monitored: &mut Monitored,
     scope: &Scope,
     orders: &mut Orders,
     outbox: &mut Outbox,
 ) {
     let tick = advice.tick();
-    if !watched.monitor.cadence().can_ask_for(now, tick) {
+    if !monitored.monitor.cadence().can_ask_for(now, tick) {
         return;
     }
     let method = match advice {
         Advice::Poll { mut sites, aim, .. } => {
             sites.retain(|site: &SiteId| scope.present.binary_search(site).is_ok());
-            watched.aim = aim;
-            return watched.monitor.ask(now, tick, &sites);
+            monitored.aim = aim;
+            return monitored.monitor.ask(now, tick, &sites);
         }
         Advice::Resync { sums, aims, shares, why, .. } => {
-            outbox.event(Event::Resync(watched.id.clone(), why));
+            outbox.event(Event::Resync(monitored.id.clone(), why));
             Method::Floors(Proof::new(Reference::new(orders.next_version(), tick, sums, aims), shares))
         }
         Advice::Push { why, .. } => {
-            outbox.event(Event::Pushing(watched.id.clone(), why));
+            outbox.event(Event::Pushing(monitored.id.clone(), why));
             Method::Push
         }
     };
-    watched.monitor.set_method(now, tick, method, scope);
-    watched.version = orders.next_version();
+    monitored.monitor.set_method(now, tick, method, scope);
+    monitored.version = orders.next_version();
     // Sites that are away must confirm this version too, before they count again.
     scope.members.iter().for_each(|site| _ = orders.draft(*site));
 }
 
-fn summary<'a>(watched: &'a Watched, scopes: &'a [Scope], is_news: bool) -> Summary<'a> {
-    let (monitor, scope) = (&watched.monitor, &scopes[watched.scope]);
+fn summary<'a>(monitored: &'a Monitored, scopes: &'a [Scope], is_news: bool) -> Summary<'a> {
+    let (monitor, scope) = (&monitored.monitor, &scopes[monitored.scope]);
     let cut = monitor.cut().filter(|cut| !cut.void);
     Summary {
         reason: monitor.reason(),
         missing: &scope.missing,
-        firing: monitor.is_firing() && !watched.id.group.is_empty(),
+        firing: monitor.is_firing() && !monitored.id.group.is_empty(),
         is_news,
         cut: cut.map(|cut| Box::new(|| cut.inputs(scope)) as Box<dyn Fn() -> Arc<Cut>>),
     }

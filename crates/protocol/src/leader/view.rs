@@ -30,9 +30,9 @@ impl Leader {
 
     pub(crate) fn sites(&self, now: Now) -> Vec<SiteView> {
         let records = |site| {
-            let counts = self.watched_at(site).map(|watched| Tuner::records_of(&watched.monitor, site));
+            let counts = self.monitored_at(site).map(|monitored| Tuner::records_of(&monitored.monitor, site));
             let exact = counts.max().and_then(|count| u64::try_from(count).ok());
-            let rough = self.watched_keys().filter_map(|keys| keys.records_at(site));
+            let rough = self.monitored_keys().filter_map(|keys| keys.records_at(site));
             rough.chain(exact).max().unwrap_or(0)
         };
         self.sites.views(now, records)
@@ -52,7 +52,7 @@ impl Leader {
 fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTracker) -> Option<Snapshot> {
     let mut valid_until_ms = sites.lease_end_ms(sites.members()).unwrap_or(u64::MAX);
     let plain =
-        running.iter().flat_map(|running| &running.watched).map(|it| it.monitor.valid_until_unix_ms());
+        running.iter().flat_map(|running| &running.monitored).map(|it| it.monitor.valid_until_unix_ms());
     let keyed = running.iter().flat_map(|running| &running.keyed).map(|keys| keys.valid_until_unix_ms());
     for until_unix_ms in plain.chain(keyed) {
         let left_ms = until_unix_ms?.saturating_sub(now.unix_ms);
@@ -70,7 +70,7 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
     if running.own.as_ref().is_some_and(|own| !own.has_status()) {
         return None;
     }
-    let all = || running.watched.iter();
+    let all = || running.monitored.iter();
     let list = |of: fn(&Scope) -> &[SiteId]| {
         let mut sites: Vec<SiteId> = running.scopes().flat_map(|scope| of(&scopes[scope])).copied().collect();
         sites.sort_unstable();
@@ -80,9 +80,9 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
         all().map(|it| it.monitor.cut().map_or(Tick(0), |cut| cut.tick).max(checked[it.scope]));
     let keyed = || running.keyed.iter().map(|keys| &keys.monitor);
     let checked_through = checked_through.chain(keyed().filter_map(|monitor| monitor.covered_through()));
-    let only = running.watched.first().filter(|_| running.own.is_none());
+    let only = running.monitored.first().filter(|_| running.own.is_none());
     let cut = only.and_then(|only| only.monitor.cut()).filter(|cut| !cut.void);
-    let has_floors = all().all(|watched| matches!(watched.monitor.method(), Method::Floors(_)))
+    let has_floors = all().all(|monitored| matches!(monitored.monitor.method(), Method::Floors(_)))
         && keyed().all(|monitor| monitor.has_zone());
     Some(RuleView {
         name: running.rule.name.clone(),
@@ -93,7 +93,7 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
             .filter_map(|keys| scopes[keys.scope].members.first().copied())
             .collect(),
         checked_through: checked_through.min().unwrap_or_default(),
-        reason: (all().find_map(|watched| watched.monitor.reason()))
+        reason: (all().find_map(|monitored| monitored.monitor.reason()))
             .or_else(|| keyed().find_map(|monitor| monitor.summary()?.reason.as_ref()))
             .cloned(),
         exact: cut.and_then(|cut| Some(Point { tick: cut.tick, value: cut.value.ok()? })),

@@ -54,10 +54,10 @@ impl Constraint {
 
     /// Between judged ticks: if a margin has fallen far through its floor, states new floors and gives true.
     pub fn check_for_alarm(&mut self, context: Context<'_>, sealed: &SealedTick) -> bool {
-        let Some((watched, depth)) = self.shaper.alarm().filter(|_| sealed.tick > self.checked) else {
+        let Some((alarmed, depth)) = self.shaper.alarm().filter(|_| sealed.tick > self.checked) else {
             return false;
         };
-        let fell = self.rooms(context, sealed).any(|(goal, room)| goal == watched && room < -depth);
+        let fell = self.rooms(context, sealed).any(|(goal, room)| goal == alarmed && room < -depth);
         if fell {
             self.restate(context, sealed, Cause::Alarm);
         }

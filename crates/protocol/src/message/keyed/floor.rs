@@ -22,6 +22,7 @@ impl KeyFloor {
             return None;
         }
         // The cast rounds, and cutting off the lower half moves toward zero. Either may leave it one step too high.
+        #[expect(clippy::cast_possible_truncation, reason = "the next lines undo any rounding upward")]
         let [high, low, ..] = (value.min(LARGEST) as f32).to_be_bytes();
         let bits = u16::from_be_bytes([high, low]);
         let bits = match Self([high, low]).value() {
@@ -44,6 +45,7 @@ impl KeyFloor {
     }
 
     /// A valid floor in whole units, rounded down.
+    #[expect(clippy::cast_possible_truncation, reason = "a valid floor fits")]
     pub(crate) fn units(self) -> i128 {
         (self.value() * UNITS).floor() as i128
     }

@@ -24,13 +24,14 @@ pub(super) struct Writer {
 }
 
 impl Writer {
+    #[expect(clippy::cast_possible_truncation, reason = "only the low bits are wanted")]
     pub fn bits(&mut self, mut bits: u128, mut count: u32) {
         while count > 0 {
             let taken = count.min(32);
             self.pending |= (bits as u64 & ((1 << taken) - 1)) << self.count;
             (self.count, bits, count) = (self.count + taken, bits >> taken, count - taken);
             while self.count >= 8 {
-                self.bytes.push(self.pending as u8);
+                self.bytes.push(self.pending.to_le_bytes()[0]);
                 (self.pending, self.count) = (self.pending >> 8, self.count - 8);
             }
         }

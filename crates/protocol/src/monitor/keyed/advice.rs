@@ -28,6 +28,7 @@ impl KeyedMonitor {
     }
 
     /// Advice: asks all sites for the open keys, and has them push those from now on. They answer `delay` ticks late.
+    #[expect(clippy::cast_possible_truncation, reason = "a backlog is a few rounds")]
     pub fn ask(&mut self, now: Now, delay: u64, scope: &Scope) {
         if !self.is_idle() {
             return;
@@ -89,7 +90,8 @@ impl KeyedMonitor {
         let last = stream.and_then(|stream| stream.last());
 
         // A process that has just replaced another need not speak of a tick that the other has been judged for.
-        let is_judged = self.gathering.is_none() && stream.is_some_and(|stream| stream.has_statements());
+        let is_judged =
+            self.waiting_since_ms.is_none() && stream.is_some_and(|stream| stream.has_statements());
         let query = self.query.as_ref().filter(|query| query.awaited.binary_search(&site).is_ok());
         KeyedOrder {
             session: self.session,
@@ -109,7 +111,7 @@ impl KeyedMonitor {
     /// The sites that owe an update or an answer, and since when on the steady clock.
     pub fn awaited(&self) -> impl Iterator<Item = (SiteId, u64)> {
         let updates = self
-            .gathering
+            .waiting_since_ms
             .into_iter()
             .flat_map(|ms| self.streams.awaited(self.tick).map(move |site| (site, ms)));
         updates.chain(

@@ -81,7 +81,7 @@ pub(crate) struct KeyedMonitor {
     /// The tick of the round.
     tick: Tick,
     /// While the round waits for updates: since when, on the steady clock.
-    gathering: Option<u64>,
+    waiting_since_ms: Option<u64>,
     /// The tick of the last round that did not follow another. Keys may have been unproved before it.
     first: Tick,
     /// Whether such keys are asked for at earlier ticks.
@@ -130,7 +130,7 @@ impl KeyedMonitor {
             zone: rule.condition.default_zone(),
             schedule,
             rounds,
-            share: (WHOLE_SHARE / 2 / sites as u64) as u32,
+            share: u32::try_from(WHOLE_SHARE / 2 / sites as u64).expect("half of the whole fits 32 bits"),
             room,
             table,
             directory: Directory::default(),
@@ -138,7 +138,7 @@ impl KeyedMonitor {
             streams: Streams::new(2 * room),
             alerts,
             tick: Tick(0),
-            gathering: None,
+            waiting_since_ms: None,
             first: Tick(0),
             looks_back: true,
             skipped: 0,
@@ -208,7 +208,7 @@ impl KeyedMonitor {
         self.streams.keep_only(&scope.present, &mut self.table);
         if self.streams.admit(&scope.present) {
             // A site that returns is asked for the round's tick, so that the statuses need not wait for the next.
-            self.gathering = self.gathering.max(Some(now.steady_ms));
+            self.waiting_since_ms = self.waiting_since_ms.max(Some(now.steady_ms));
         }
         if let Some(query) = &mut self.query {
             query.awaited.retain(|site| scope.present.binary_search(site).is_ok());
@@ -230,7 +230,8 @@ impl KeyedMonitor {
     }
 
     fn open_round(&mut self, now: Now, tick: Tick) {
-        (self.tick, self.gathering) = (tick, Some(now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms)));
+        (self.tick, self.waiting_since_ms) =
+            (tick, Some(now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms)));
         for slot in self.directory.expire(tick) {
             self.table.change(slot);
         }
@@ -243,7 +244,7 @@ impl KeyedMonitor {
             self.has_slept = false;
         }
         self.streams.apply_all(self.tick, &mut self.table, &self.directory);
-        let closes = self.gathering.is_some();
+        let closes = self.waiting_since_ms.is_some();
         if closes {
             let is_early =
                 now.unix_ms < self.tick.end_ms() + if self.all_have_spoken() { 0 } else { NEWS_MS };
@@ -255,7 +256,7 @@ impl KeyedMonitor {
                 self.open_round(now, self.first);
                 return false;
             }
-            (self.gathering, self.gave_up) = (None, false);
+            (self.waiting_since_ms, self.gave_up) = (None, false);
             self.streams.close(self.tick, &mut self.table);
             self.streams.retry_overflowed(self.tick);
         }

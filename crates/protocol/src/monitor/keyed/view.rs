@@ -33,7 +33,7 @@ impl KeyedMonitor {
 
     /// Whether the round has closed, and no query is under way.
     pub fn is_idle(&self) -> bool {
-        self.round.is_some() && self.gathering.is_none() && self.query.is_none()
+        self.round.is_some() && self.waiting_since_ms.is_none() && self.query.is_none()
     }
 
     pub fn open(&self) -> impl ExactSizeIterator<Item = Slot> {

@@ -35,7 +35,7 @@ pub(super) struct Lenders {
     stances: BTreeMap<SiteId, Stance>,
     recruits: Vec<SiteId>,
     /// The last round in which many keys needed cover.
-    strained: Option<Tick>,
+    last_demand: Option<Tick>,
     /// How many more lenders would have cost as much as the surprises that they could have prevented.
     earned: f64,
 }
@@ -70,13 +70,13 @@ impl Lenders {
         };
         let (mut records, mut count) = (lenders().map(|site| site.0).sum::<f64>(), lenders().count());
 
-        let is_strained = in_need >= MANY_KEYS.max(monitor.table().len() / MANY_KEYS);
-        let strained = if is_strained || monitor.is_blocked() {
-            self.strained.insert(tick)
+        let is_in_demand = in_need >= MANY_KEYS.max(monitor.table().len() / MANY_KEYS);
+        let last_demand = if is_in_demand || monitor.is_blocked() {
+            self.last_demand.insert(tick)
         } else {
-            self.strained.get_or_insert(tick)
+            self.last_demand.get_or_insert(tick)
         };
-        if tick.since(*strained) > SETTLING_TICKS
+        if tick.since(*last_demand) > SETTLING_TICKS
             && let Some(&(smallest, site, _)) = lenders().next_back()
             && reach(records - smallest, count - 1) > USUAL_PART
         {
@@ -84,7 +84,7 @@ impl Lenders {
         }
         let wanted = match in_need {
             0 => 0.0,
-            _ if is_strained => (2.0 * reach(records, count)).clamp(USUAL_PART, LARGEST_PART),
+            _ if is_in_demand => (2.0 * reach(records, count)).clamp(USUAL_PART, LARGEST_PART),
             _ => USUAL_PART,
         };
         // A key that no lender has is found open at its first exception. Such surprises pay for more lenders.

@@ -78,6 +78,7 @@ fn both_sides(monitor: &Monitor) -> Vec<Goal> {
 }
 
 #[allow(clippy::cast_possible_truncation, reason = "the slack only guides the sites")]
+#[expect(clippy::cast_possible_truncation, reason = "a slack is only advice")]
 pub(super) fn aim(goal: Goal, slack: f64) -> Aim {
     Aim { goal, slack: (slack / tuning::SITES_PART) as f32 }
 }

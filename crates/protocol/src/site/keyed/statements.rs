@@ -130,7 +130,8 @@ impl Statements {
         let (mut rank, mut last_serial, mut idle) = (0, 0, Vec::new());
         for (index, slot) in slots.into_iter().enumerate() {
             let Some(key) = self.keys.key(index) else { continue };
-            let number = index as KeyNumber; // `max_entries` and `room` keep it small
+            #[expect(clippy::cast_possible_truncation, reason = "`max_entries` and `room` keep it small")]
+            let number = index as KeyNumber;
             let sums = slot.and_then(|slot| table.at(slot)).map_or(&zeros[..], |(_, sums)| sums);
             let margin = self.margin(sums);
             let earlier = || before.map(|before| self.margin(before.table.get(key).unwrap_or(&zeros)));
@@ -200,7 +201,13 @@ impl Statements {
                 new.push((key, slot));
             }
         }
-        update.size = (4.0 * libm::log2(records)) as u8; // saturates, to 0 for no records
+        #[expect(
+            clippy::cast_possible_truncation,
+            clippy::cast_sign_loss,
+            reason = "it saturates, to 0 for no records"
+        )]
+        let size = (4.0 * libm::log2(records)) as u8;
+        update.size = size;
 
         let limit = if self.zone.is_none() { self.room.min(self.max_entries) } else { self.max_entries };
         let room = limit.saturating_sub(self.keys.occupied());
