@@ -12,7 +12,7 @@ const LEAD_TICKS: u64 = 2;
 const MAX_AHEAD_TICKS: u64 = 50;
 
 /// A new leader asks for at most this many judged ticks that a wait has missed. Sites keep no more.
-const MISSED_TICKS: u64 = 3;
+pub(crate) const MISSED_TICKS: u64 = 3;
 
 /// When one rule is judged. Sites and the leader derive the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,9 +71,12 @@ impl Cadence {
         if self.is_slow { self.judged_at(tick + (self.interval - 1)) } else { tick }
     }
 
-    /// The last few judged ticks of a slow rule that lie after `seen` and before `ended`.
+    /// The last few judged ticks of a slow rule from `seen` on that lie before `ended`.
+    ///
+    /// `seen` is among them because it may only have been proved, with the report that says otherwise still on its way.
+    /// See `a_dip_that_the_last_leader_had_no_time_to_cut_ends_the_wait`.
     pub fn missed(self, seen: Tick, ended: Tick) -> impl Iterator<Item = Tick> {
         let ticks = (0..MISSED_TICKS).rev().map(move |back| self.judged_at(ended) - back * self.interval);
-        ticks.filter(move |tick| self.is_slow && seen < *tick && *tick < ended)
+        ticks.filter(move |tick| self.is_slow && seen <= *tick && *tick < ended)
     }
 }

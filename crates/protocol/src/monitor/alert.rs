@@ -5,6 +5,7 @@
 use safezone_rules::Rule;
 
 use crate::store::{AlertState, Track, Wait};
+use crate::timing::PROMISE_MS;
 use crate::{Decision, Reason, SiteId, Status, TICK_MS, Tick};
 
 /// On which side of its limit an alert's value was at one tick.
@@ -25,15 +26,18 @@ pub(crate) struct Waits {
     fire: u64,
     recover: u64,
     /// A wait starts again if the alert has not been judged for this long.
-    lease: u64,
+    gap: u64,
 }
 
 impl Waits {
     pub fn of(rule: &Rule, lease_ms: u64) -> Self {
+        // A new leader makes up for the judged ticks that a slow rule has missed. Any other rule's wait has to outlast
+        // a failover, however short the lease is.
+        let gap_ms = if rule.for_ms >= lease_ms { lease_ms } else { lease_ms.max(PROMISE_MS) };
         Self {
             fire: rule.for_ms.div_ceil(TICK_MS),
             recover: rule.keep_firing_for_ms.div_ceil(TICK_MS),
-            lease: lease_ms / TICK_MS,
+            gap: gap_ms / TICK_MS,
         }
     }
 
@@ -44,7 +48,7 @@ impl Waits {
 
     /// Starts a track's wait, or keeps it going.
     fn extend(self, track: &mut Track, tick: Tick) {
-        let unbroken = track.wait.filter(|wait| tick.since(wait.seen) < self.lease);
+        let unbroken = track.wait.filter(|wait| tick.since(wait.seen) < self.gap);
         let (since, seen) = unbroken.map_or((tick, tick), |wait| (wait.since.min(tick), wait.seen.max(tick)));
         track.wait = Some(Wait { since, seen });
     }
@@ -158,6 +162,15 @@ impl Alert {
             whole.wait = None;
         } else if whole.wait.is_some() || (seen.across && !whole.firing) {
             self.waits.extend(whole, seen.tick);
+        }
+    }
+
+    /// Keeps the waits that are under way going through a tick that gave no finding. It starts none.
+    pub fn carry_waits(&mut self, tick: Tick) {
+        for wait in [&mut self.state.whole.wait, &mut self.state.partial.wait].into_iter().flatten() {
+            if tick.since(wait.seen) < self.waits.gap {
+                wait.seen = wait.seen.max(tick);
+            }
         }
     }
 

@@ -17,6 +17,13 @@ pub(crate) struct Part {
     pub sample: Arc<Sample>,
 }
 
+impl Part {
+    /// False if the site did not have the sums that it was asked for, and sent zeros in their place.
+    pub(super) fn has_sums(&self) -> bool {
+        self.sample.caveat != Some(Caveat::Filling)
+    }
+}
+
 /// The sums that have come for one tick. It is a cut once every site that is present has sent them.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PendingCut {

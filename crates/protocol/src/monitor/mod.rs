@@ -115,7 +115,7 @@ impl Monitor {
         self.begin(now, scope);
     }
 
-    /// Takes a first cut, and those that an alert's wait has missed since its last leader judged it.
+    /// Takes a first cut, and those of the ticks that an alert's wait may have missed under its last leader.
     pub fn begin(&mut self, now: Now, scope: &Scope) {
         let seen = [true, false].into_iter().filter_map(|whole| self.alert.track(whole).wait);
         let missed = seen.map(|wait| wait.seen).min().map(|seen| self.cadence.missed(seen, now.tick() - 1));
@@ -230,6 +230,10 @@ impl Monitor {
                 let finding = Goal::limit_for(&self.rule, self.alert.is_firing(whole)).judge(&cut.total);
                 let across = matches!(finding, Finding::Across(_));
                 self.alert.observe(Observation { tick, across, whole, is_cut: true });
+            } else if tick >= self.cadence.judged_at(ended) && !scope.is_filling(self.index) {
+                // A site that has just restarted lacks this tick. Were it missing, the wait would go on, so it does
+                // here too. See `a_wait_survives_a_site_that_lacks_a_judged_tick_and_answers_just_in_time`.
+                self.alert.carry_waits(tick);
             }
             self.whole_cut = whole.then(|| cut.clone()).or(self.whole_cut.take());
             self.cut = Some(cut);

@@ -72,7 +72,7 @@ impl Proof {
         let zone = self.reference.zone_of(rule, goal)?;
         let (mut floors, mut shared, mut points) = (0.0, 0_u64, Vec::with_capacity(sites.len()));
         for site in sites {
-            if let Some(part) = known.and_then(|cut| cut.part_of(*site)) {
+            if let Some(part) = known.and_then(|cut| cut.part_of(*site)).filter(|part| part.has_sums()) {
                 points.push(&part.sample.sums[..]);
                 continue;
             }

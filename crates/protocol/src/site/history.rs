@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use safezone_rules::{Rule, RuleSet};
 
+use crate::cadence::MISSED_TICKS;
 use crate::message::{Ask, RuleIndex, Sample};
 use crate::timing::Schedule;
 use crate::{Caveat, SealedTick, Tick};
@@ -18,6 +19,8 @@ const OLDER_BEATS: usize = 24;
 pub(super) struct History {
     recent: VecDeque<SealedTick>,
     older: VecDeque<SealedTick>,
+    /// Still older ticks at which slow rules were judged. Under a long lease even the last of those may be here.
+    heartbeats: VecDeque<SealedTick>,
 }
 
 impl History {
@@ -28,7 +31,11 @@ impl History {
             self.older.extend(oldest);
         }
         if self.older.len() > OLDER_BEATS {
-            self.older.pop_front();
+            let oldest = self.older.pop_front();
+            self.heartbeats.extend(oldest.filter(|old| old.tick.0.is_multiple_of(schedule.heartbeat_ticks)));
+        }
+        if self.heartbeats.len() as u64 > MISSED_TICKS {
+            self.heartbeats.pop_front();
         }
     }
 
@@ -37,14 +44,14 @@ impl History {
     }
 
     pub fn at(&self, tick: Tick) -> Option<&SealedTick> {
-        [&self.recent, &self.older].into_iter().find_map(|ticks| {
+        [&self.recent, &self.older, &self.heartbeats].into_iter().find_map(|ticks| {
             ticks.binary_search_by_key(&tick, |sealed| sealed.tick).ok().map(|index| &ticks[index])
         })
     }
 
     /// The first tick at hand that is not before `tick`.
     pub fn first_from(&self, tick: Tick) -> Option<&SealedTick> {
-        [&self.older, &self.recent]
+        [&self.heartbeats, &self.older, &self.recent]
             .into_iter()
             .find_map(|ticks| ticks.get(ticks.partition_point(|sealed| sealed.tick < tick)))
     }

@@ -343,7 +343,10 @@ impl Site {
         }
         self.plan.anchor(&self.history);
         let asks = self.take_asks(through, None);
-        let samples = self.plan.take_samples(&self.history, &asks, self.next_due, complete);
+        // A probe may be a stray copy, whose answer nobody waits for. Were that lost with new floors in it, the leader
+        // would go on trusting the old ones. See `a_stray_probe_does_not_make_a_site_change_its_floors`.
+        let renew_until = (occasion != Occasion::Probed).then_some(self.next_due);
+        let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
         let Some(mut report) = self.facts(samples) else { return };
         report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt);
         self.number += 1;

@@ -117,11 +117,13 @@ impl SitePlan {
     }
 
     /// The samples for a report to the leader: the answers to `asks`, and the floors that are new, or all of them.
+    ///
+    /// Worn floors are renewed only if `next_heartbeat` is given.
     pub fn take_samples(
         &mut self,
         history: &History,
         asks: &[Ask],
-        next_heartbeat: Tick,
+        next_heartbeat: Option<Tick>,
         complete: bool,
     ) -> Vec<Sample> {
         for ask in asks {
@@ -130,7 +132,9 @@ impl SitePlan {
                 constraint.answer(context(&self.rules, self.schedule, history, ask.rule), sealed, ask.aim);
             }
         }
-        self.renew(history, next_heartbeat);
+        if let Some(next_heartbeat) = next_heartbeat {
+            self.renew(history, next_heartbeat);
+        }
         let bases = self.constraints.values_mut().filter_map(|constraint| constraint.take_base(complete));
         let mut samples: BTreeMap<_, _> = bases.map(|base| ((base.tick, base.rule), base)).collect();
         for ask in asks {

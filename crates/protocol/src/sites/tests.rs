@@ -194,3 +194,14 @@ fn one_site_ends_a_term_once_and_only_most_sites_can_take_it_past_the_clock() {
     assert!(!coordinator.believes(1000, 1, future));
     assert!(coordinator.believes(1000, 2, future));
 }
+
+#[test]
+fn a_deposed_leader_does_not_confirm_a_report_that_is_meant_for_its_successor() {
+    for (term, is_confirmed) in [(Term(TERM.0 - 1), true), (TERM, true), (Term(TERM.0 + 1), false)] {
+        let mut coordinator = Coordinator::new();
+        let mut report = Report { term, ..coordinator.report(1000, process(1, 0, 0), 5) };
+        report.standing.iter_mut().for_each(|standing| standing.wants_ack = true);
+        let taken = coordinator.tracker.handle_report(at(1000), SITE, None, &report).unwrap();
+        assert_eq!(taken.ack.is_some(), is_confirmed, "{term:?}");
+    }
+}

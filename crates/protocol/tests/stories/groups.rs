@@ -3,6 +3,7 @@
 use insta::assert_snapshot;
 
 use crate::stage::Stage;
+use crate::tell::changes;
 
 const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.1\n";
 
@@ -10,12 +11,6 @@ fn settled(coordinators: u8, rule: &str) -> Stage {
     let mut stage = Stage::keyed(coordinators, rule);
     stage.run(15_000);
     stage
-}
-
-/// The changes of status in a transcript, without their times and epochs.
-fn changes(transcript: &str) -> Vec<String> {
-    let changes = transcript.lines().filter_map(|line| line.split_once("*** epoch ")?.1.split_once(' '));
-    changes.map(|(_, change)| change.split(':').next().unwrap().to_owned()).collect()
 }
 
 #[test]

@@ -3,9 +3,12 @@
 
 #![allow(clippy::cast_possible_truncation, clippy::unwrap_used, reason = "a test makes its own data")]
 
+mod floors;
 mod groups;
+mod regions;
 mod stage;
 mod tell;
+mod waits;
 
 use insta::assert_snapshot;
 use safezone_protocol::store::{Fleet, Maintenance};

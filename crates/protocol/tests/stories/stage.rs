@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use safezone_protocol::advice::{Advice, Adviser};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
@@ -35,6 +36,23 @@ name = "by-customer"
 by = ["customer"]
 "#;
 
+/// The plain rule with `options`, under `lease`.
+pub fn config(lease: &str, options: &str) -> String {
+    format!("lease = '{lease}'\n{CONFIG}{options}")
+}
+
+/// The same with so many origins that even a rule with a long `for` keeps floors, and does not push its sums.
+pub fn wide_config(lease: &str, options: &str) -> String {
+    let unused: String = (0..70).map(|origin| format!(", 'unused-{origin}'")).collect();
+    config(lease, options).replace(r#""west""#, &format!("'west'{unused}"))
+}
+
+/// A window with an entropy of 1.
+pub const CALM: [i128; 2] = [50_000; 2];
+
+/// A window that takes the fleet's entropy to 0.56.
+pub const SKEWED: [i128; 2] = [900_000, 50_000];
+
 pub const START_MS: u64 = 1_500_000;
 const ONE_WAY_MS: u64 = 50;
 
@@ -53,6 +71,8 @@ pub struct Stage {
     in_flight: VecDeque<(u64, Packet)>,
     /// Each site's window: requests to east and to west.
     pub windows: [[i128; 2]; 3],
+    /// The same for a second rule, if there is one.
+    pub second_windows: [[i128; 2]; 3],
     /// What is added to each window with each tick.
     pub growth: [[i128; 2]; 3],
     /// Pairs of a site and a coordinator between which everything is lost.
@@ -66,6 +86,14 @@ pub struct Stage {
     pub crowded: Option<usize>,
     /// The last change that was stored.
     pub last_change: Option<Change>,
+    /// How many of each site's next reports are lost, with no sign to either end.
+    pub lost_reports: [usize; 3],
+    /// A site that seals no ticks. Those that it has missed are skipped.
+    pub stalled: Option<usize>,
+    /// Alters each report of the last site.
+    pub forgery: Option<fn(&mut Report)>,
+    last_probe: Option<(u8, usize, ToSite)>,
+    advice: Arc<Mutex<Option<Advice>>>,
     transcript: String,
 }
 
@@ -85,7 +113,7 @@ impl Stage {
         self.customers[site].insert(customer.into(), sums);
     }
 
-    fn with_config(coordinators: u8, config: &str) -> Self {
+    pub fn with_config(coordinators: u8, config: &str) -> Self {
         let set = Arc::new(RuleSet::parse(config).unwrap());
         let now = Now { unix_ms: START_MS, steady_ms: START_MS };
         let store = Stored {
@@ -113,7 +141,8 @@ impl Stage {
             coordinators: (0..coordinators).map(coordinator).collect(),
             store,
             in_flight: VecDeque::new(),
-            windows: [[50_000; 2]; 3],
+            windows: [CALM; 3],
+            second_windows: [CALM; 3],
             growth: [[0; 2]; 3],
             cut_off: BTreeSet::new(),
             dead: None,
@@ -121,6 +150,11 @@ impl Stage {
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             crowded: None,
             last_change: None,
+            lost_reports: [0; 3],
+            stalled: None,
+            forgery: None,
+            last_probe: None,
+            advice: Arc::default(),
             transcript: String::new(),
         };
         (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
@@ -160,6 +194,53 @@ impl Stage {
         std::mem::take(&mut self.transcript)
     }
 
+    /// Lets time pass until `seconds` after the start, and returns what was said meanwhile.
+    pub fn run_to(&mut self, seconds: f64) -> String {
+        self.run(START_MS + (seconds * 1e3).round() as u64 - self.now_ms)
+    }
+
+    /// The tick that ends `seconds` after the start.
+    pub fn tick_ending(seconds: f64) -> Tick {
+        Tick::at(START_MS + (seconds * 1e3).round() as u64) - 1
+    }
+
+    /// Replaces the policy by what the story passes to [`Self::advise`]. Call it before the first step.
+    pub fn without_policy(mut self) -> Self {
+        let advice = self.advice.clone();
+        let adviser = Adviser(Arc::new(move |_| advice.lock().unwrap().take()));
+        self.coordinators.iter_mut().for_each(|coordinator| coordinator.set_adviser(adviser.clone()));
+        self
+    }
+
+    pub fn advise(&mut self, advice: Advice) {
+        *self.advice.lock().unwrap() = Some(advice);
+    }
+
+    /// An operator applies other rules.
+    pub fn apply_rules(&mut self, config: &str) {
+        let (leader, now) = self.first();
+        leader.apply_rules(now, Arc::new(RuleSet::parse(config).unwrap())).unwrap();
+    }
+
+    /// A site's link to the first coordinator breaks, and is dialed again at once.
+    pub fn redial(&mut self, site: usize) {
+        let now = self.now();
+        for up in [false, true] {
+            self.sites[site].handle_link(now, CoordinatorId(0), up);
+            self.coordinators[0].handle_link(now, SiteId(site as u32), up);
+        }
+    }
+
+    /// A copy of the last probe arrives, as it would from a standby that was paused while it relayed it.
+    pub fn repeat_last_probe(&mut self) {
+        let (from, site, probe) = self.last_probe.clone().unwrap();
+        self.in_flight.push_back((self.now_ms, Packet::Down(from, site, probe)));
+    }
+
+    fn now(&self) -> Now {
+        Now { unix_ms: self.now_ms, steady_ms: self.now_ms }
+    }
+
     /// Whether the first coordinator would serve a status now.
     pub fn is_serving(&self) -> bool {
         self.coordinators[0].view(Now { unix_ms: self.now_ms, steady_ms: self.now_ms }).is_some()
@@ -182,10 +263,19 @@ impl Stage {
         for (index, site) in self.sites.iter_mut().enumerate() {
             let (window, growth) = (&mut self.windows[index], self.growth[index]);
             *window = [window[0] + growth[0], window[1] + growth[1]];
-            let (rules, sums) = (self.store.rules.set.clone(), vec![window[0], window[1], 0]);
+            if self.stalled == Some(index) {
+                continue;
+            }
+            let rules = self.store.rules.set.clone();
+            let mut sums = Vec::new();
+            for (rule, window) in rules.rules().iter().zip([*window, self.second_windows[index]]) {
+                sums.extend(window);
+                sums.resize(rule.range.end, 0);
+            }
             let caveat = (self.crowded == Some(index)).then_some(Caveat::TooManyGroups);
             let caveat = self.filling.then_some(Caveat::Filling).or(caveat);
-            let (spans, caveats) = (vec![None], Vec::from_iter(caveat.map(|caveat| (0, caveat))));
+            let spans = vec![None; rules.rules().len()];
+            let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
             let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));
             let has_groups =
                 rules.rules()[0].is_keyed() && site.schedule().seals_groups_at(&rules.rules()[0], tick);
@@ -210,7 +300,12 @@ impl Stage {
     fn deliver(&mut self, now: Now, packet: Packet) {
         match packet {
             Packet::Up(site, to, _) | Packet::Down(to, site, _) if self.cut_off.contains(&(site, to)) => {}
-            Packet::Up(site, to, report) => {
+            Packet::Up(site, ..) if self.lost_reports[site] > 0 => {
+                self.lost_reports[site] -= 1;
+                self.note(&format!("the report of site-{site} is lost"));
+            }
+            Packet::Up(site, to, mut report) => {
+                self.forgery.filter(|_| site == 2).into_iter().for_each(|forge| forge(&mut report));
                 self.coordinators[usize::from(to)].handle_message(
                     now,
                     SiteId(site as u32),
@@ -218,6 +313,9 @@ impl Stage {
                 );
             }
             Packet::Down(from, site, message) => {
+                if matches!(&message, ToSite::Order(order) if order.probe) {
+                    self.last_probe = Some((from, site, message.clone()));
+                }
                 self.sites[site].handle_message(now, CoordinatorId(from), over_the_wire(&message));
             }
             Packet::Peer(from, to, message) => {
@@ -277,6 +375,7 @@ impl Stage {
             }
             Request::Commit(commit) if commit.term == self.store.term => {
                 self.store.update_alerts(commit.alerts);
+                self.store.rules = commit.rules.unwrap_or_else(|| self.store.rules.clone());
                 self.store.fleet = commit.fleet.unwrap_or_else(|| self.store.fleet.clone());
                 for change in commit.changes {
                     self.note(&format!("*** {}", tell::change(&change)));

@@ -1,5 +1,7 @@
 //! Messages in a few words each. A tick is given as the time at which it ends.
 
+use std::ops::RangeInclusive;
+
 use safezone_protocol::message::keyed::{KeyedOrder, KeyedReport, Mode, Stance};
 use safezone_protocol::message::{Directive, Report, ToSite};
 use safezone_protocol::{Change, Status, Tick};
@@ -102,4 +104,19 @@ pub fn change(change: &Change) -> String {
     });
     let group = if change.group.is_empty() { String::new() } else { format!("{} ", change.group) };
     format!("epoch {} {group}{name}{}", change.epoch, evidence.unwrap_or_default())
+}
+
+/// The changes of status in a transcript, without their times, epochs and evidence.
+pub fn changes(transcript: &str) -> Vec<String> {
+    let changes = transcript.lines().filter_map(|line| line.split_once("*** epoch ")?.1.split_once(' '));
+    changes.map(|(_, change)| change.split(':').next().unwrap().to_owned()).collect()
+}
+
+/// Asserts that the first change to `status` in a transcript comes within these seconds from the start.
+#[track_caller]
+pub fn assert_first(transcript: &str, status: &str, seconds: RangeInclusive<f64>) {
+    let changes = Vec::from_iter(transcript.lines().filter(|line| line.contains("***")));
+    let first = changes.iter().find(|line| line.contains(status));
+    let at = first.map(|line| line.split_whitespace().next().unwrap().parse::<f64>().unwrap());
+    assert!(at.is_some_and(|at| seconds.contains(&at)), "{status} is not within {seconds:?}: {changes:#?}");
 }

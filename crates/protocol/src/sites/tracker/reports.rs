@@ -80,8 +80,9 @@ impl SiteTracker {
                 (Floors::Ignore, progress.heard_ms.is_none())
             }
         };
-        // A site that does not follow this plan has no floors that could have been missed.
-        let ack = report.standing.as_ref().filter(|sent| sent.wants_ack && self.term.is_some());
+        // A site that does not follow this plan has no floors that could have been missed, unless it follows a later
+        // leader's. It must then go on repeating the report until that leader has it.
+        let ack = report.standing.as_ref().filter(|sent| sent.wants_ack && self.term >= Some(report.term));
         let ack = ack.filter(|sent| standing.is_none() || sent.number <= progress.number);
         let ack = ack.map(|sent| ToSite::Ack { incarnation, number: sent.number });
         if timely {

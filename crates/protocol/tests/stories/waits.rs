@@ -1,0 +1,181 @@
+//! `for`, `keep_firing_for` and `recover_at`, through failovers, spells of UNCERTAIN and changes by an operator.
+//!
+//! Under a lease of 10 s, a rule with a long `for` is judged at 3.1 s and every 9 s after that.
+
+use crate::stage::{CALM, SKEWED, Stage, config, wide_config};
+use crate::tell::{assert_first, changes};
+
+/// A rule with `for = "1m"` whose value crosses at 5 s, once with its sums pushed and once with floors.
+fn pending(coordinators: u8) -> [Stage; 2] {
+    [config, wide_config].map(|config| {
+        let mut stage = Stage::with_config(coordinators, &config("10s", "for = '1m'"));
+        stage.run_to(5.0);
+        stage.windows[1] = SKEWED;
+        stage
+    })
+}
+
+/// When that rule fires if nothing goes wrong: at the first judged tick that is a minute after the one at 12.1 s.
+const ON_TIME: std::ops::RangeInclusive<f64> = 72.1..=75.5;
+
+#[test]
+fn a_wait_survives_a_failover() {
+    for death in [12.0, 12.2, 29.8, 30.1, 35.0, 74.0] {
+        for mut stage in pending(2) {
+            let before = stage.run_to(death);
+            stage.dead = Some(0);
+            assert_first(&(before + &stage.run_to(80.0)), "FIRING", 72.1..=76.0);
+        }
+    }
+}
+
+#[test]
+fn a_wait_survives_a_leader_that_sleeps_through_two_judged_ticks() {
+    for mut stage in pending(1) {
+        stage.run_to(25.0);
+        stage.dead = Some(0);
+        stage.run_to(42.0);
+        stage.dead = None;
+        assert_first(&stage.run_to(80.0), "FIRING", ON_TIME);
+    }
+}
+
+#[test]
+fn a_wait_goes_on_through_a_spell_of_uncertain() {
+    // Without site 1 the rest are not across, and without site 2 they are.
+    for missing in [1, 2] {
+        for mut stage in pending(1) {
+            stage.run_to(25.0);
+            stage.cut_off.insert((missing, 0));
+            assert_eq!(changes(&stage.run_to(50.0)), ["UNCERTAIN (MissingSites)"]);
+            stage.cut_off.clear();
+            assert_first(&stage.run_to(80.0), "FIRING", ON_TIME);
+        }
+    }
+}
+
+#[test]
+fn a_wait_starts_again_if_the_sites_at_hand_turn_back() {
+    for mut stage in pending(1) {
+        stage.run_to(25.0);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(45.0);
+        stage.windows[1] = CALM;
+        stage.run_to(50.0);
+        stage.windows[1] = SKEWED;
+        stage.cut_off.clear();
+        assert_first(&stage.run_to(130.0), "FIRING", 110.0..=130.0);
+    }
+}
+
+#[test]
+fn a_wait_survives_a_site_that_lacks_a_judged_tick_and_answers_just_in_time() {
+    for back in [30.5, 30.9, 31.0, 31.2] {
+        for mut stage in pending(1) {
+            stage.run_to(30.0);
+            stage.stalled = Some(2);
+            stage.run_to(back);
+            stage.stalled = None;
+            assert_first(&stage.run_to(80.0), "FIRING", ON_TIME);
+        }
+    }
+}
+
+#[test]
+fn a_wait_survives_new_labels_and_another_rule() {
+    for mut stage in pending(1) {
+        stage.run_to(30.0);
+        stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("rack".into(), "7".into()));
+        assert_first(&stage.run_to(80.0), "FIRING", ON_TIME);
+    }
+    let [mut stage, _] = pending(1);
+    stage.run_to(30.0);
+    stage.apply_rules(&config(
+        "10s",
+        "for = '1m'\n[[rule]]\nname = 'more'\nvalue = 'entropy(origin)'\nbelow = 0.1",
+    ));
+    assert_first(&stage.run_to(80.0), "FIRING", ON_TIME);
+}
+
+#[test]
+fn a_rule_that_is_redefined_waits_afresh() {
+    let [mut stage, _] = pending(1);
+    stage.run_to(50.0);
+    stage.apply_rules(&config("10s", "for = '1m'\nrecover_at = 0.9"));
+    assert_first(&stage.run_to(130.0), "FIRING", 110.0..=130.0);
+}
+
+/// The leader proves a tick from the floors as soon as it has ended, and stores that the wait goes on. The report
+/// that says otherwise is still on its way.
+#[test]
+fn a_dip_that_the_last_leader_had_no_time_to_cut_ends_the_wait() {
+    for death in [102.12, 102.2] {
+        let mut stage = Stage::with_config(2, &wide_config("10s", "for = '2m'"));
+        stage.windows[1] = SKEWED;
+        stage.run_to(95.0);
+        stage.windows[1] = CALM;
+        stage.run_to(death);
+        (stage.dead, stage.windows[1]) = (Some(0), SKEWED);
+        assert_first(&stage.run_to(245.0), "FIRING", death + 120.0..=245.0);
+    }
+}
+
+#[test]
+fn keep_firing_for_survives_a_pause_that_is_longer_than_the_shortest_lease() {
+    for tenths in 0..5 {
+        let mut stage = Stage::with_config(1, &config("1s", "keep_firing_for = '20s'"));
+        stage.windows[1] = SKEWED;
+        stage.run_to(5.0);
+        stage.windows[1] = CALM;
+        stage.run_to(15.0 + f64::from(tenths) / 10.0);
+        stage.dead = Some(0);
+        stage.run(900); // as long as a failover during which etcd elects
+        stage.dead = None;
+        assert_first(&stage.run_to(30.0), "SAFE", 25.0..=28.0);
+    }
+}
+
+#[test]
+fn a_new_leader_goes_on_firing_between_the_limit_and_recover_at() {
+    let in_between = [75_000, 25_000]; // an entropy of 0.81
+    for has_fired in [false, true] {
+        let mut stage = Stage::with_config(2, &config("10s", "recover_at = 0.9"));
+        stage.windows[1] = if has_fired { SKEWED } else { CALM };
+        stage.run_to(5.0);
+        stage.windows = [in_between; 3];
+        assert!(changes(&stage.run_to(10.0)).is_empty());
+        stage.dead = Some(0);
+        assert_eq!(changes(&stage.run_to(20.0)), [if has_fired { "FIRING" } else { "SAFE" }]);
+        stage.windows = [CALM; 3];
+        assert_eq!(changes(&stage.run_to(23.0)), Vec::from_iter(has_fired.then_some("SAFE")));
+    }
+}
+
+#[test]
+fn waits_end_on_time_under_any_lease() {
+    for lease in [1.0, 1.1, 2.4, 3.4, 60.0] {
+        for wait in [0.9, lease] {
+            let [lease_ms, wait_ms] = [lease, wait].map(|seconds| format!("{:.0}ms", seconds * 1e3));
+            let options = format!("for = '{wait_ms}'\nkeep_firing_for = '{wait_ms}'");
+            let mut stage = Stage::with_config(1, &wide_config(&lease_ms, &options));
+            let allowed = wait + if wait < lease { 3.0 } else { f64::max(2.0 * lease, 3.0) };
+            let (crossing, recovery) = (5.0, 5.0 + allowed);
+            stage.run_to(crossing);
+            stage.windows[1] = SKEWED;
+            assert_first(&stage.run_to(recovery), "FIRING", crossing + wait..=recovery);
+            stage.windows[1] = CALM;
+            assert_first(&stage.run_to(recovery + allowed), "SAFE", recovery + wait..=recovery + allowed);
+        }
+    }
+}
+
+#[test]
+fn a_site_still_has_the_last_judged_tick_late_in_a_long_lease() {
+    // The rule is judged at 196.6 s and at 255.1 s.
+    let mut stage = Stage::with_config(1, &wide_config("1m", "for = '2m'"));
+    stage.run_to(200.0);
+    stage.windows[0] = [140_000, 10_000];
+    let moved = stage.run_to(250.0);
+    stage.redial(0);
+    assert_eq!(changes(&(moved + &stage.run_to(260.0))), [""; 0]);
+}
