@@ -1,23 +1,44 @@
 //! A client that asks every replica at every step, and holds the answers against the truth.
 
-use safezone_protocol::timing::PROMISE_MS;
-use safezone_protocol::{Change, Epoch, Status, Tick};
+use std::collections::BTreeMap;
 
+use safezone_protocol::{Change, Epoch, Group, Status, TICK_MS, Term, Tick};
+
+use crate::fault::{Fault, Node};
+use crate::rule::Rule;
 use crate::world::LEASE_MS;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Client {
+    rule: Rule,
     /// The first tick at which the value is across. It stays so.
     pub crossing: Tick,
     /// When the site that sees the crossing could last be heard by some coordinator, and last could not.
     site_up_ms: u64,
     site_down_ms: u64,
+    /// Whether any fault so far gives cause for UNCERTAIN: to the alert that crosses, and to the calm one.
+    has_cause: (bool, bool),
     epoch: Epoch,
     pub saw_wrong_status: bool,
+    pub saw_needless_doubt: bool,
     pub saw_epoch_fall: bool,
 }
 
 impl Client {
+    pub fn new(rule: Rule, crossing: Tick) -> Self {
+        Self {
+            rule,
+            crossing,
+            site_up_ms: 0,
+            site_down_ms: 0,
+            has_cause: (false, false),
+            epoch: Epoch::default(),
+            saw_wrong_status: false,
+            saw_needless_doubt: false,
+            saw_epoch_fall: false,
+        }
+    }
+
     pub fn note_site(&mut self, now_ms: u64, can_be_heard: bool) {
         *(if can_be_heard { &mut self.site_up_ms } else { &mut self.site_down_ms }) = now_ms;
     }
@@ -28,16 +49,64 @@ impl Client {
         self.site_up_ms = self.site_up_ms.max(sent_ms);
     }
 
-    pub fn note_answer(&mut self, now_ms: u64, change: &Change) {
-        self.saw_epoch_fall |= change.epoch < self.epoch;
-        self.epoch = self.epoch.max(change.epoch);
-        // A site that cannot be heard may hide a crossing, but only until its lease ends.
-        let is_overdue = now_ms > self.crossing.end_ms().max(self.site_down_ms) + PROMISE_MS;
-        let is_past_lease = now_ms > self.site_up_ms + LEASE_MS;
-        self.saw_wrong_status |= match &change.status {
-            Status::Safe(decision) => decision.cut.tick >= self.crossing || is_overdue || is_past_lease,
-            Status::Firing(decision) => decision.cut.tick < self.crossing || is_past_lease,
-            Status::Uncertain { .. } => false,
+    /// A fault has begun. A clock's is no cause for UNCERTAIN, and a site's is none for another region.
+    pub fn note_fault(&mut self, fault: Fault) {
+        let (crossing, calm) = match fault {
+            Fault::ClockAhead(_) | Fault::ClockBehind(_) => (false, false),
+            Fault::Pause(Node::Site(site)) if self.rule == Rule::Regional => (site == 0, site != 0),
+            Fault::DuplicateSite if self.rule == Rule::Regional => (true, false),
+            _ => (true, true),
         };
+        self.has_cause = (self.has_cause.0 || crossing, self.has_cause.1 || calm);
+    }
+
+    /// Judges what a replica serves in `term`, given each alert's last change. True if the crossing is FIRING.
+    pub fn note_answer(&mut self, now_ms: u64, term: Term, changes: &BTreeMap<Group, Change>) -> bool {
+        let change_of = |group: &Group| changes.get(group).filter(|change| change.epoch.term() == term);
+        let Some(own) = change_of(&Group::default()) else { return false };
+        self.saw_epoch_fall |= own.epoch < self.epoch;
+        self.epoch = self.epoch.max(own.epoch);
+
+        let (crossing, calm) = self.rule.alerts();
+        let status = change_of(&crossing).map(|change| &change.status);
+        let is_uncertain = |status: &Status| matches!(status, Status::Uncertain { .. });
+        self.saw_wrong_status |= match status {
+            Some(status) => !self.is_right(now_ms, status),
+            // A key that has not been mentioned is SAFE, unless the rule is UNCERTAIN.
+            None => !is_uncertain(&own.status) && !self.may_be_safe(now_ms),
+        };
+        let fires = matches!(status, Some(Status::Firing(_)));
+        self.saw_wrong_status |=
+            !is_uncertain(&own.status) && fires != matches!(own.status, Status::Firing(_));
+        self.saw_needless_doubt |= !self.has_cause.0 && is_uncertain(status.unwrap_or(&own.status));
+        if let Some(calm) = calm.as_ref().and_then(change_of) {
+            self.saw_wrong_status |= calm.status.decision().is_some_and(|decision| decision.across);
+            self.saw_needless_doubt |= !self.has_cause.1 && is_uncertain(&calm.status);
+        }
+        fires && !is_uncertain(&own.status)
+    }
+
+    fn is_right(&self, now_ms: u64, status: &Status) -> bool {
+        let wait_end = self.crossing + self.rule.for_ms() / TICK_MS;
+        match status {
+            // With a `for`, a cut that is across is SAFE until the wait is over.
+            Status::Safe(decision) => {
+                (decision.cut.tick < self.crossing || self.rule.for_ms() > 0) && self.may_be_safe(now_ms)
+            }
+            Status::Firing(decision) => decision.cut.tick >= wait_end && !self.is_past_lease(now_ms),
+            Status::Uncertain { partial, .. } => {
+                partial.as_ref().is_none_or(|partial| !partial.across || partial.cut.tick >= wait_end)
+            }
+        }
+    }
+
+    /// A site that cannot be heard may hide a crossing, but only until its lease ends. No failover excuses anything.
+    fn may_be_safe(&self, now_ms: u64) -> bool {
+        let wait_end_ms = self.crossing.end_ms() + self.rule.for_ms();
+        now_ms <= wait_end_ms.max(self.site_down_ms) + self.rule.deadline_ms() && !self.is_past_lease(now_ms)
+    }
+
+    fn is_past_lease(&self, now_ms: u64) -> bool {
+        now_ms > self.site_up_ms + LEASE_MS
     }
 }

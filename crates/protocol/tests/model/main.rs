@@ -9,6 +9,7 @@
 
 mod client;
 mod fault;
+mod rule;
 mod store;
 mod world;
 
@@ -19,6 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::fault::{Fault, Node};
+use self::rule::Rule;
 use self::world::{LEASE_MS, World};
 
 /// A little over the wait for a takeover, so that the next choice falls into the failover.
@@ -30,6 +32,7 @@ const RECOVERY_MS: u64 = 2 * LEASE_MS + 5_000;
 
 /// The bounds of one check.
 struct Scope {
+    rule: Rule,
     coordinators: u8,
     faults: Vec<Fault>,
     /// How many faults one run may have, and in how many slots.
@@ -90,7 +93,7 @@ impl Model for Scope {
     type Action = Choice;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::new(World::settled(self.coordinators, SLOT_MS + SLOT_MS / 2), 0, 0)]
+        vec![State::new(World::settled(self.coordinators, self.rule, SLOT_MS + SLOT_MS / 2), 0, 0)]
     }
 
     fn actions(&self, state: &State, choices: &mut Vec<Choice>) {
@@ -128,6 +131,9 @@ impl Model for Scope {
             Property::always("no SAFE without cover", |_, state: &State| {
                 !state.world().client.saw_wrong_status
             }),
+            Property::always("no UNCERTAIN without cause", |_, state: &State| {
+                !state.world().client.saw_needless_doubt
+            }),
             Property::always("epochs rise", |_, state: &State| !state.world().client.saw_epoch_fall),
             Property::always("a healed cluster gets a leader", |scope: &Self, state: &State| {
                 state.slot <= scope.slots || state.world().has_recovered
@@ -139,8 +145,12 @@ impl Model for Scope {
 fn check(scope: Scope) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let name = format!(
-        "{} coordinators, {} faults and {} slots",
-        scope.coordinators, scope.most_faults, scope.slots
+        "{:?}, {} coordinators, {} faults out of {} and {} slots",
+        scope.rule,
+        scope.coordinators,
+        scope.most_faults,
+        scope.faults.len(),
+        scope.slots
     );
     let checker = scope.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_dfs().join();
     println!("{} states of {name}", checker.unique_state_count());
@@ -163,20 +173,20 @@ fn three_coordinators_survive_any_two_faults() {
     }
     faults.extend([leader, standby, site].map(Fault::Pause));
     faults.extend([Fault::ClockAhead(leader), Fault::ClockBehind(leader), Fault::ClockAhead(site)]);
-    check(Scope { coordinators: 3, faults, most_faults: 2, slots: 5 });
+    check(Scope { rule: Rule::Plain, coordinators: 3, faults, most_faults: 2, slots: 5 });
 }
 
 #[test]
 fn epochs_rise_when_the_store_forgets_a_failover() {
     let lost = [Fault::Crash(0), Fault::Crash(1), Fault::CutFromPeers(0), Fault::CutFromStore(0)];
     let faults = lost.into_iter().chain([Fault::Pause(Node::Coordinator(0)), Fault::StoreRollback]).collect();
-    check(Scope { coordinators: 3, faults, most_faults: 3, slots: 5 });
+    check(Scope { rule: Rule::Plain, coordinators: 3, faults, most_faults: 3, slots: 5 });
 }
 
 #[test]
 fn epochs_rise_when_a_leader_returns_to_a_store_that_has_forgotten_its_successor() {
     let faults = vec![Fault::Isolated(0), Fault::Pause(Node::Coordinator(0)), Fault::StoreRollback];
-    check(Scope { coordinators: 3, faults, most_faults: 2, slots: 8 });
+    check(Scope { rule: Rule::Plain, coordinators: 3, faults, most_faults: 2, slots: 8 });
 }
 
 #[test]
@@ -188,5 +198,44 @@ fn a_lone_coordinator_survives_any_two_faults() {
             .into_iter()
             .flat_map(|node| [Fault::Pause(node), Fault::ClockAhead(node), Fault::ClockBehind(node)]),
     );
-    check(Scope { coordinators: 1, faults, most_faults: 2, slots: 6 });
+    check(Scope { rule: Rule::Plain, coordinators: 1, faults, most_faults: 2, slots: 6 });
+}
+
+/// The faults that bear on a rule's own state: a failover, a missing site, and a store that loses what was saved.
+fn faults_of_a_rule() -> Vec<Fault> {
+    let paused = [Node::Coordinator(0), Node::Site(0), Node::Site(1)].map(Fault::Pause);
+    let lost = [Fault::Crash(0), Fault::CutFromSites(0), Fault::CutFromStore(0), Fault::StoreRollback];
+    paused.into_iter().chain(lost).collect()
+}
+
+#[test]
+fn a_wait_that_is_judged_at_beats_survives_any_two_faults() {
+    let rule = Rule::Waiting(LEASE_MS - 500);
+    check(Scope { rule, coordinators: 3, faults: faults_of_a_rule(), most_faults: 2, slots: 5 });
+}
+
+#[test]
+fn a_wait_that_is_judged_at_heartbeats_survives_any_two_faults() {
+    let rule = Rule::Waiting(3 * LEASE_MS);
+    check(Scope { rule, coordinators: 3, faults: faults_of_a_rule(), most_faults: 2, slots: 5 });
+}
+
+#[test]
+fn a_keyed_rule_survives_any_two_faults() {
+    let faults = [faults_of_a_rule(), vec![Fault::DuplicateSite]].concat();
+    check(Scope { rule: Rule::Keyed, coordinators: 3, faults, most_faults: 2, slots: 5 });
+}
+
+#[test]
+fn a_regional_rule_survives_any_two_faults() {
+    let faults = [faults_of_a_rule(), vec![Fault::DuplicateSite]].concat();
+    check(Scope { rule: Rule::Regional, coordinators: 3, faults, most_faults: 2, slots: 5 });
+}
+
+#[test]
+fn any_two_clocks_may_step_around_a_failover() {
+    let nodes = [Node::Coordinator(0), Node::Coordinator(1), Node::Site(0), Node::Site(1)];
+    let steps = nodes.into_iter().flat_map(|node| [Fault::ClockAhead(node), Fault::ClockBehind(node)]);
+    let faults = steps.chain([Fault::Crash(0)]).collect();
+    check(Scope { rule: Rule::Plain, coordinators: 3, faults, most_faults: 2, slots: 4 });
 }

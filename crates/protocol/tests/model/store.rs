@@ -1,7 +1,9 @@
 //! The store: one compare-and-swap, as the daemon's writer uses it.
 
+use std::collections::BTreeMap;
+
 use safezone_protocol::store::{Commit, Reply, Request, Stored};
-use safezone_protocol::{Change, CoordinatorId, Term};
+use safezone_protocol::{Change, CoordinatorId, Group, Term};
 
 /// The store's content, or a coordinator's copy of it.
 #[derive(Clone, Debug)]
@@ -9,7 +11,8 @@ pub struct Content {
     /// The term and the time of the last write. A copy never moves back in this order.
     pub stamp: (Term, u64),
     pub stored: Stored,
-    pub last_change: Option<Change>,
+    /// Each alert's last change.
+    pub changes: BTreeMap<Group, Change>,
 }
 
 impl Content {
@@ -45,8 +48,9 @@ impl Content {
         (copy.stamp, copy.stored.term, copy.stored.leader) = ((commit.term, now_ms), commit.term, Some(id));
         copy.stored.marks = commit.marks.unwrap_or_else(|| copy.stored.marks.clone());
         copy.stored.update_alerts(commit.alerts);
-        if let Some(change) = commit.changes.last() {
-            (copy.stored.epoch, copy.last_change) = (change.epoch, Some(change.clone()));
+        for change in commit.changes {
+            copy.stored.epoch = change.epoch;
+            copy.changes.insert(change.group.clone(), change);
         }
         self.clone_from(copy);
         Some(if is_claim { Reply::Claimed(copy.stored.clone()) } else { Reply::Committed })

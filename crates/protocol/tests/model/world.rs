@@ -7,26 +7,21 @@ use safezone_protocol::clock::{Clock, SiteClock};
 use safezone_protocol::coordinator::{self, Coordinator};
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
-use safezone_protocol::store::{Fleet, Request, Rules, Stored};
-use safezone_protocol::{CoordinatorId, LogId, Now, SealedTick, SiteId, Status, Term, Tick};
-use safezone_rules::RuleSet;
+use safezone_protocol::store::{Request, Rules, Stored};
+use safezone_protocol::{CoordinatorId, Group, LogId, Now, SealedTick, SiteId, Status, Term, Tick, View};
 
 use crate::client::Client;
 use crate::fault::{Fault, Node};
+use crate::rule::Rule;
 use crate::store::Content;
 
 pub const LEASE_MS: u64 = 5_000;
-const CONFIG: &str = r#"
-    lease = "5s"
-    fields.origin = { type = "category", values = ["east", "west"] }
-    rule = [{ name = "concentration", value = "entropy(origin)", below = 0.8 }]
-"#;
 
 const START_MS: u64 = 1_500_000_000;
 const STEP_MS: u64 = 20;
 const CLOCK_STEP_MS: u64 = 60_000;
 const REDIAL_MS: u64 = 300;
-const SITES: usize = 2;
+pub const SITES: usize = 2;
 
 /// A store that goes backward is down for a little over the 1.5 s that docs/replicas.md assumes. It returns in the
 /// first step of a slot, so that a coordinator can return together with it.
@@ -75,14 +70,13 @@ pub struct World {
 }
 
 impl World {
-    /// A fleet that is SAFE and silent under coordinator 0, and whose first site crosses in `crossing_in_ms`.
-    pub fn settled(coordinators: u8, crossing_in_ms: u64) -> Self {
-        const SETTLE_MS: u64 = 9_500;
-        let set = Arc::new(RuleSet::parse(CONFIG).unwrap());
-        let fleet = Arc::new(Fleet::of((0..SITES).map(|site| format!("site-{site}"))));
-        let stored = Stored::new(Rules { version: 1, set }, fleet);
-        let store = Content { stamp: Default::default(), stored, last_change: None };
-        let (replicas, hosts, links, redial_ms, inboxes, faults, client) = Default::default();
+    /// A fleet that is SAFE and silent under coordinator 0, and whose rule is due to fire in `due_in_ms`.
+    pub fn settled(coordinators: u8, rule: Rule, due_in_ms: u64) -> Self {
+        const CALM_MS: u64 = 9_500;
+        let client = Client::new(rule, Tick::at(START_MS + CALM_MS + due_in_ms));
+        let stored = Stored::new(Rules { version: 1, set: rule.parse() }, Rule::fleet());
+        let store = Content { stamp: Default::default(), stored, changes: BTreeMap::new() };
+        let (replicas, hosts, links, redial_ms, inboxes, faults) = Default::default();
         let mut world = Self {
             now_ms: START_MS,
             coordinators,
@@ -98,10 +92,9 @@ impl World {
             client,
             has_recovered: false,
         };
-        world.client.crossing = Tick::at(START_MS + SETTLE_MS + crossing_in_ms);
         (0..SITES).for_each(|host| world.start_site(host));
-        world.run(SETTLE_MS);
-        let last = world.store.last_change.as_ref().map(|change| &change.status);
+        world.run(CALM_MS + rule.for_ms());
+        let last = world.store.changes.get(&Group::default()).map(|change| &change.status);
         assert!(matches!(last, Some(Status::Safe(_))) && world.store.stored.leader == Some(CoordinatorId(0)));
         Self { backup: world.store.clone(), ..world }
     }
@@ -117,7 +110,7 @@ impl World {
             Fault::StoreRollback => self.store = self.backup.clone(),
             Fault::StoreWiped => {
                 let stored = Stored::new(self.store.stored.rules.clone(), self.store.stored.fleet.clone());
-                self.store = Content { stamp: Default::default(), stored, last_change: None };
+                self.store = Content { stamp: Default::default(), stored, changes: BTreeMap::new() };
                 (0..self.coordinators).for_each(|id| self.stop_coordinator(id));
             }
             _ => {}
@@ -125,6 +118,7 @@ impl World {
         if matches!(fault, Fault::StoreRollback | Fault::StoreWiped) {
             self.store_down_until_ms = self.now_ms + RESTORE_MS;
         }
+        self.client.note_fault(fault);
         self.faults.insert(fault);
     }
 
@@ -173,15 +167,9 @@ impl World {
         let can_answer = self.runs(Node::Coordinator(id)) && self.reaches_store(id);
         let Some(replica) = self.replicas.get(&id).filter(|_| can_answer) else { return false };
         let copy = if replica.copy.stamp < self.store.stamp { &self.store } else { &replica.copy };
-        let (Some(view), Some(change)) = (replica.machine.view(machine), &copy.last_change) else {
-            return false;
-        };
-        let is_covered = view.term == copy.stored.term && view.epoch <= change.epoch;
-        if !is_covered || change.epoch.term() != view.term {
-            return false;
-        }
-        self.client.note_answer(self.now_ms, change);
-        matches!(change.status, Status::Firing(_))
+        let is_covered = |view: &Arc<View>| view.term == copy.stored.term && view.epoch <= copy.stored.epoch;
+        let view = replica.machine.view(machine).filter(is_covered);
+        view.is_some_and(|view| self.client.note_answer(self.now_ms, view.term, &copy.changes))
     }
 
     fn step_site(&mut self, host: usize, sent: &mut Vec<(Node, Message)>) {
@@ -192,12 +180,15 @@ impl World {
         let now = site.clock.clock().read(machine);
         while site.sealed < now.tick() - 1 {
             site.sealed = (site.sealed + 1).max(now.tick() - 60);
-            let east = if host == 0 && site.sealed >= self.client.crossing { 900_000 } else { 50_000 };
+            let is_across = host == 0 && site.sealed >= self.client.crossing;
+            let rules = self.store.stored.rules.set.clone();
+            let rule = &rules.rules()[0];
+            let has_groups = rule.is_keyed() && site.machine.schedule().seals_groups_at(rule, site.sealed);
             let sealed = SealedTick {
                 tick: site.sealed,
-                rules: self.store.stored.rules.set.clone(),
-                sums: vec![east, 50_000, 0],
-                groups: Vec::new(),
+                sums: if rule.is_keyed() { Vec::new() } else { Rule::sums(is_across) },
+                groups: Vec::from_iter(has_groups.then(|| (0, Rule::groups(is_across)))),
+                rules,
                 spans: vec![None],
                 caveats: Vec::new(),
                 log: LogId(7),

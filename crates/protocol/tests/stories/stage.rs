@@ -196,12 +196,12 @@ impl Stage {
 
     /// Lets time pass until `seconds` after the start, and returns what was said meanwhile.
     pub fn run_to(&mut self, seconds: f64) -> String {
-        self.run(START_MS + (seconds * 1e3).round() as u64 - self.now_ms)
+        self.run(instant(seconds) - self.now_ms)
     }
 
     /// The tick that ends `seconds` after the start.
     pub fn tick_ending(seconds: f64) -> Tick {
-        Tick::at(START_MS + (seconds * 1e3).round() as u64) - 1
+        Tick::at(instant(seconds)) - 1
     }
 
     /// Replaces the policy by what the story passes to [`Self::advise`]. Call it before the first step.
@@ -391,6 +391,11 @@ impl Stage {
     fn note(&mut self, line: &str) {
         writeln!(self.transcript, "{:6.2}  {line}", (self.now_ms - START_MS) as f64 / 1e3).unwrap();
     }
+}
+
+#[expect(clippy::cast_sign_loss, reason = "stories begin at 0")]
+fn instant(seconds: f64) -> u64 {
+    START_MS + (seconds * 1e3).round() as u64
 }
 
 fn over_the_wire<M: Message>(message: &M) -> M {

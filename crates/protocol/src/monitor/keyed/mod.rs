@@ -318,10 +318,13 @@ impl KeyedMonitor {
             doubt.clone().or(round.coverage.flaw.clone()).or(cut_flaw).or(unwatched.filter(|_| !fires));
         // While keys are open, the news that is certain goes out at once, and the rest waits for them.
         let was_certain = self.summary.as_ref().is_some_and(|summary| summary.reason.is_none());
+        // When a missing site returns, a group keeps its partial finding until its key is cut. That is no ground for
+        // FIRING. See `a_keyed_rule_survives_any_two_faults`.
+        let is_firing_news = if reason.is_some() { firing } else { fires };
         let has_evidence = self.cut.is_some() || reason == round.coverage.flaw;
         if (self.covered_through == Some(self.tick) && has_evidence && !self.is_blocked())
             || (reason.is_some() && was_certain)
-            || (firing && self.summary.is_some())
+            || (is_firing_news && self.summary.is_some())
         {
             self.summary =
                 Some(Summary { reason, firing, cut: self.cut.as_ref().map(|(cut, _)| cut.clone()) });
