@@ -62,7 +62,7 @@ fn the_checker_catches_each_kind_of_wrong_answer() {
     );
     caught(|changes| changes[0].status = State::Firing, "other side of the limit");
     caught(|changes| changes[0].status = State::Uncertain, "UncertainOnlyWithCause");
-    caught(|changes| changes[0].left_out = vec![39], "leaves out site 39");
+    caught(|changes| changes[0].left_out = vec![39], "leaves out site-39");
     caught(|changes| changes[2].at_ms += 3_000, "PartialInTime");
     caught(|changes| changes[1].epoch = changes[0].epoch, "EpochsRise");
     caught(|changes| changes.truncate(1), "UncertainPastLease");
