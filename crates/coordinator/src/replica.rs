@@ -90,10 +90,14 @@ impl Replica {
     /// and for `read` to find what it wants.
     pub async fn read_linearizable<T>(&self, read: impl Fn(&Leased) -> Option<T>) -> Result<T, ApiError> {
         let deadline = Instant::now() + self.patience();
-        self.confirm().await?;
+        let stable_since_ms = self.confirm_stable().await?;
+        let stable_since_unix_ms = stable_since_ms.map(|ms| ms.saturating_add_signed(now().offset_ms()));
+        // A store that has just elected may have lost a change that another replica has served.
+        let is_recent =
+            |leased: &Leased| stable_since_unix_ms.is_none_or(|ms| leased.view.was_granted_after(ms));
         let (mut last_step, mut copy) = (self.driver.last_step.clone(), self.store.watch_copy());
         loop {
-            let why_not = match self.read_local(&read) {
+            let why_not = match self.read_local(|leased| is_recent(leased).then(|| read(leased))).flatten() {
                 Some(Some(answer)) => return Ok(answer),
                 Some(None) => "the leader has no status for this rule yet; ask again",
                 None => "this replica has no read lease from a leader; ask again, or ask another",
@@ -112,6 +116,10 @@ impl Replica {
 
     /// Waits briefly until the copy holds everything that was committed before this call.
     pub async fn confirm(&self) -> Result<(), ApiError> {
+        self.confirm_stable().await.map(drop)
+    }
+
+    async fn confirm_stable(&self) -> Result<Option<u64>, ApiError> {
         let confirmed = tokio::time::timeout(self.patience(), self.store.confirm()).await;
         confirmed.map_err(|_| {
             ApiError::unavailable("this replica cannot read the store; ask again, or ask another")

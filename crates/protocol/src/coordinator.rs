@@ -179,7 +179,7 @@ impl Coordinator {
             self.elect(now, Input::OutOfEpochs);
         }
         let reach = match self.leader.as_ref().map(|leader| leader.sites_reached(now)) {
-            None | Some((0, _)) => Reach::Few,
+            None | Some((0, _)) => Reach::None,
             Some((reached, expected)) if 2 * reached < expected => Reach::Few,
             Some((reached, expected)) if reached < expected => Reach::Most,
             Some(_) => Reach::All,
@@ -303,9 +303,13 @@ impl Coordinator {
             match (action, self.leader.as_deref_mut().filter(|leader| leader.is_claimed())) {
                 (Action::Stand(term, distance), _) => {
                     let earlier = self.leader.take().inspect(|_| self.outbox.store(Request::Abandon));
-                    let own_view = earlier.and_then(|leader| leader.view(now));
+                    let own_view = earlier.as_ref().and_then(|leader| leader.view(now));
                     let last_view = own_view.as_deref().or_else(|| self.lease.as_ref()?.recent(now));
-                    let leader = Leader::new(now, self.outbox.me, term, distance, &self.stored, last_view);
+                    let mut leader =
+                        Leader::new(now, self.outbox.me, term, distance, &self.stored, last_view);
+                    if let Some(mut earlier) = earlier.filter(|earlier| earlier.is_claimed()) {
+                        leader.sites_mut().keep_waiting(earlier.sites_mut());
+                    }
                     self.leader = Some(Box::new(leader));
                 }
                 (Action::Claim { expected, term, only_if_idle }, _) => {

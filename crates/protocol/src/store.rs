@@ -87,6 +87,8 @@ pub struct HighWaterMark {
     pub lost_through: Option<Tick>,
     /// The process that said so. A coordinator that has just started believes no other at once.
     pub incarnation: u64,
+    /// Whether the leader was going without the site. The next one then does not wait as long for it.
+    pub is_silent: bool,
 }
 
 /// What a new leader must know about an alert to carry on where the last one stopped.

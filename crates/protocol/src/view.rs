@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::timing::{MAX_SKEW_MS, READ_LEASE_MS};
 use crate::{Caveat, CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
 /// The read lease: the leader's promise that the stored statuses are still right.
@@ -19,6 +20,17 @@ pub struct View {
     pub missing: Vec<SiteId>,
     /// The rules that have a status.
     pub rules: Vec<RuleView>,
+}
+
+impl View {
+    /// Whether the leader certainly gave this lease after an instant of the fleet's time.
+    ///
+    /// Its epoch is then at least that of every change that the leader had sent to the store by that instant. A store
+    /// can lose changes only when it elects, so a replica that holds a lease from after the last election knows of any
+    /// that another replica may have served. See `a_standby_that_missed_a_commit_which_the_store_forgot_serves_nothing_older`.
+    pub fn was_granted_after(&self, unix_ms: u64) -> bool {
+        self.until_unix_ms >= unix_ms + READ_LEASE_MS + MAX_SKEW_MS
+    }
 }
 
 /// How a rule is being watched.

@@ -9,6 +9,15 @@ use super::record::{Packed, Stamp};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rejected;
 
+/// The last record, by a linearizable read.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub stamp: Stamp,
+    /// On the steady clock, since when the database has had no election or restart, in which it may lose records.
+    /// None if it has only one reader.
+    pub stable_since_ms: Option<u64>,
+}
+
 /// A durable log of records, with a **head** that names the last one. It feeds the copy by itself.
 ///
 /// Each method tries until it has an answer, or until its future is dropped. So each must be
@@ -16,7 +25,7 @@ pub struct Rejected;
 #[async_trait]
 pub trait Backend: Send + Sync {
     /// The head, at some instant during the call.
-    async fn head(&self) -> Stamp;
+    async fn head(&self) -> Head;
 
     /// Appends a record if the head is still `expected`. Gives the head afterward, which is `stamp` if this
     /// call or an earlier try succeeded.

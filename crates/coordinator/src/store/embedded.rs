@@ -11,7 +11,7 @@ use bytes::Bytes;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use safezone_protocol::Term;
 
-use super::backend::{Backend, Rejected};
+use super::backend::{Backend, Head, Rejected};
 use super::copy::SharedCopy;
 use super::record::{Packed, Stamp};
 
@@ -112,9 +112,9 @@ fn head_of(records: &impl ReadableTable<&'static str, &'static [u8]>) -> anyhow:
 
 #[async_trait]
 impl Backend for Embedded {
-    async fn head(&self) -> Stamp {
+    async fn head(&self) -> Head {
         // Nobody learns of a record but through this one copy.
-        self.copy.stamp()
+        Head { stamp: self.copy.stamp(), stable_since_ms: None }
     }
 
     async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected> {

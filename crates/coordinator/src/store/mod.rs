@@ -24,7 +24,7 @@ use safezone_protocol::store::Stored;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use self::backend::Backend;
+use self::backend::{Backend, Head};
 pub use self::copy::LocalCopy;
 use self::copy::SharedCopy;
 use self::embedded::Embedded;
@@ -45,7 +45,7 @@ const CATCH_UP: Duration = Duration::from_millis(200);
 pub struct Store {
     backend: Arc<dyn Backend>,
     copy: SharedCopy,
-    confirmations: mpsc::Sender<oneshot::Sender<Stamp>>,
+    confirmations: mpsc::Sender<oneshot::Sender<Head>>,
     coming_edit: watch::Sender<Option<Edit>>,
 }
 
@@ -89,15 +89,17 @@ impl Store {
         self.copy.stored.subscribe()
     }
 
-    /// Waits until the copy holds everything that was committed before this call.
-    pub async fn confirm(&self) {
+    /// Waits until the copy holds everything that was committed before this call, unless the store has lost it.
+    ///
+    /// Gives the instant, on the steady clock, since which it can have lost nothing that another replica has read.
+    pub async fn confirm(&self) -> Option<u64> {
         loop {
             let (reply, head) = oneshot::channel();
             let _ = self.confirmations.send(reply).await;
             // No reply comes only when the runtime is stopping.
             let Ok(head) = head.await else { return std::future::pending().await };
-            if self.catch_up(head).await {
-                return;
+            if self.catch_up(head.stamp).await {
+                return head.stable_since_ms;
             }
         }
     }
@@ -129,7 +131,7 @@ impl Store {
 }
 
 /// One read of the head answers everyone who asked before it began.
-async fn read_heads(backend: Arc<dyn Backend>, mut waiting: mpsc::Receiver<oneshot::Sender<Stamp>>) {
+async fn read_heads(backend: Arc<dyn Backend>, mut waiting: mpsc::Receiver<oneshot::Sender<Head>>) {
     let mut batch = Vec::new();
     while waiting.recv_many(&mut batch, CONFIRMATIONS_MAX).await > 0 {
         let head = backend.head().await;

@@ -37,12 +37,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let draw = |seed| Plan { policy: args.policy, ..draw(seed) };
     let verdicts = match args.seed {
         Some(seed) => {
-            vec![replay(draw(seed), seed, if args.messages { Detail::Messages } else { Detail::Story })]
+            vec![(
+                seed,
+                replay(draw(seed), seed, if args.messages { Detail::Messages } else { Detail::Story }),
+            )]
         }
         None => sweep(args.seeds, draw)?,
     };
     summarize(&verdicts);
-    let failed = verdicts.iter().filter(|verdict| !verdict.broken.is_empty()).count();
+    let failed = verdicts.iter().filter(|(_, verdict)| !verdict.broken.is_empty()).count();
     anyhow::ensure!(
         failed == 0,
         "{failed} of {} seeds broke a promise. Replay one with --seed",
@@ -75,7 +78,7 @@ fn replay(plan: Plan, seed: u64, detail: Detail) -> Verdict {
     outcome.verdict
 }
 
-fn sweep(seeds: Range<u64>, draw: impl Fn(u64) -> Plan + Sync) -> anyhow::Result<Vec<Verdict>> {
+fn sweep(seeds: Range<u64>, draw: impl Fn(u64) -> Plan + Sync) -> anyhow::Result<Vec<(u64, Verdict)>> {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         RUNNING_SEED.get().inspect(|seed| eprintln!("seed {seed} panicked"));
@@ -91,7 +94,7 @@ fn sweep(seeds: Range<u64>, draw: impl Fn(u64) -> Plan + Sync) -> anyhow::Result
             progress.suspend(|| println!("seed {seed}: {}", describe(broken, outcome.start_ms)));
         }
         progress.inc(1);
-        outcome.verdict
+        (seed, outcome.verdict)
     };
     let verdicts = seeds.par_bridge().map(judge).collect();
     progress.finish_and_clear();
@@ -103,8 +106,8 @@ fn describe(broken: &Broken, start_ms: u64) -> String {
     format!("broke {:?} at {seconds:.3}: {}", broken.promise, broken.evidence)
 }
 
-fn summarize(verdicts: &[Verdict]) {
-    let total = |count: fn(&Verdict) -> u64| verdicts.iter().map(count).sum::<u64>();
+fn summarize(verdicts: &[(u64, Verdict)]) {
+    let total = |count: fn(&Verdict) -> u64| verdicts.iter().map(|(_, verdict)| count(verdict)).sum::<u64>();
     println!(
         "{} seeds, {} broken promises, {} cuts recomputed, {} ticks at which only one status was right",
         verdicts.len(),
@@ -113,12 +116,13 @@ fn summarize(verdicts: &[Verdict]) {
         total(|verdict| verdict.ticks_checked)
     );
     let print_delays = |what: &str, of: fn(&Verdict) -> &Vec<u64>| {
-        let mut delays_ms: Vec<u64> = verdicts.iter().flat_map(of).copied().collect();
+        let mut delays_ms: Vec<(u64, u64)> =
+            verdicts.iter().flat_map(|(seed, verdict)| of(verdict).iter().map(|ms| (*ms, *seed))).collect();
         delays_ms.sort_unstable();
-        if let Some(worst) = delays_ms.last() {
+        if let Some((worst, seed)) = delays_ms.last() {
             let (count, [median, p99]) =
-                (delays_ms.len(), [50, 99].map(|part| delays_ms[delays_ms.len() * part / 100]));
-            println!("{count} {what}: median {median} ms, p99 {p99} ms, worst {worst} ms");
+                (delays_ms.len(), [50, 99].map(|part| delays_ms[delays_ms.len() * part / 100].0));
+            println!("{count} {what}: median {median} ms, p99 {p99} ms, worst {worst} ms (seed {seed})");
         }
     };
     print_delays("alerts", |verdict| &verdict.alert_delays_ms);

@@ -69,9 +69,11 @@ impl World<'_> {
         else {
             return;
         };
+        let now = replica.clock.read(&self.outside.agenda);
         process.catch_up(head);
+        process.note_election(now, self.outside.store.elections);
         let copy = process.copy.clone();
-        let Some(view) = process.read_lease(replica.clock.read(&self.outside.agenda)).cloned() else {
+        let Some(view) = process.linearizable_lease(now).cloned() else {
             return;
         };
         for live in &view.rules {

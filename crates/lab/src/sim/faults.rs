@@ -78,6 +78,7 @@ impl World<'_> {
             (Fault::Drought(sites), _) => sites.iter().for_each(|site| self.droughts[*site] -= 1),
             (Fault::StoreStall, _) => {
                 self.outside.store.stalls -= 1;
+                self.outside.store.elections += 1;
                 self.outside.store.resumes_ms =
                     self.outside.agenda.now_ms + self.outside.plan.regions.election_ms();
             }

@@ -48,6 +48,8 @@ pub struct Process {
     pub view: Option<Arc<View>>,
     /// When it last held a read lease.
     pub leased_ms: u64,
+    /// The last of the store's elections that it has noticed, and when it did on the steady clock.
+    election: (u64, u64),
     /// The copy as the state machine last heard of it.
     told: Stamp,
     request: Option<(u64, Request)>,
@@ -93,6 +95,7 @@ impl Replica {
             copy,
             view,
             leased_ms,
+            election: (outside.store.elections, now.steady_ms),
             told,
             request,
             asked_at: Stamp::default(),
@@ -124,7 +127,10 @@ impl Replica {
                 process.dialed.insert(peer, (Link::new(socket), false));
             }
             (ReplicaTimer::Follow, Some(process)) => match outside.read_store(self.index) {
-                Some(head) => process.catch_up(head),
+                Some(head) => {
+                    process.catch_up(head);
+                    process.note_election(now, outside.store.elections);
+                }
                 None => outside.wake(node, RETRY_MS, Input::Replica(ReplicaTimer::Follow)),
             },
             (ReplicaTimer::Appended(serial, head), Some(process)) => {
@@ -242,12 +248,25 @@ impl Process {
     }
 
     /// The leader's read lease, if it covers the copy and still holds.
-    pub fn read_lease(&self, machine: Now) -> Option<&View> {
+    fn read_lease(&self, machine: Now) -> Option<&View> {
         let now = self.machine.now(machine);
         let Stored { term, epoch, .. } = self.copy.stored;
         self.view
             .as_deref()
             .filter(|view| view.term == term && view.epoch <= epoch && now.unix_ms < view.until_unix_ms)
+    }
+
+    /// An answer from the store has said how many elections it has had.
+    pub fn note_election(&mut self, machine: Now, elections: u64) {
+        if elections != self.election.0 {
+            self.election = (elections, machine.steady_ms);
+        }
+    }
+
+    /// The read lease, if it is also from after the store's last election.
+    pub fn linearizable_lease(&self, machine: Now) -> Option<&View> {
+        let since_unix_ms = self.election.1.saturating_add_signed(self.machine.now(machine).offset_ms());
+        self.read_lease(machine).filter(|view| view.was_granted_after(since_unix_ms))
     }
 
     fn step(&mut self, outside: &mut Outside, now: Now, id: CoordinatorId) {

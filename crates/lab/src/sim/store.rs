@@ -75,11 +75,13 @@ pub struct Store {
     pub stalls: usize,
     /// When it answers again after the last of them.
     pub resumes_ms: u64,
+    /// Counts its elections, as etcd's Raft term does. It has one after each stall, and when it goes backward.
+    pub elections: u64,
 }
 
 impl Store {
     pub fn new(empty: State) -> Self {
-        Self { chain: vec![Arc::new(empty)], stalls: 0, resumes_ms: 0 }
+        Self { chain: vec![Arc::new(empty)], stalls: 0, resumes_ms: 0, elections: 0 }
     }
 
     pub fn head(&self) -> &Arc<State> {
@@ -91,6 +93,7 @@ impl Store {
         let versions = |state: &State| (state.stored.rules.version, state.stored.fleet.version);
         let oldest = self.chain.partition_point(|state| versions(state) != versions(self.head()));
         self.chain.truncate(self.chain.len().saturating_sub(transactions).max(oldest + 1));
+        self.elections += 1;
     }
 }
 

@@ -47,7 +47,7 @@ enum Role {
 /// What the election is told.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Input {
-    /// Time has passed. A standby has asked no site, and so reaches few.
+    /// Time has passed. A standby has asked no site, and so reaches none.
     Step(Reach),
     /// The leader's heartbeat has come.
     Heartbeat(Term, CoordinatorId),
@@ -207,7 +207,7 @@ impl Election {
             }
             // It would have cause if the sites answered, so it asks them.
             (Follower, Input::Step(_)) if self.cause(now, Reach::All).is_some() => {
-                self.become_candidate(now, self.cause(now, Reach::Few));
+                self.become_candidate(now, self.cause(now, Reach::None));
             }
 
             (Candidate { has_claimed: false, .. }, Input::Step(_))
@@ -253,6 +253,10 @@ impl Election {
             Some(Cause::Vacant)
         } else if self.is_majority(self.count_peers(now, false)) {
             Some(Cause::MajorityAgrees)
+        } else if reach == Reach::None && !self.peers.hears_any(now) {
+            // It could only call every site missing, perhaps in place of a leader that hears them all.
+            // See `a_standby_that_hears_nobody_leaves_an_idle_store_alone`.
+            None
         } else if !is_running(Timer::StoreIdle(reach)) {
             Some(Cause::StoreIdle)
         } else {

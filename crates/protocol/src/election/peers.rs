@@ -58,8 +58,17 @@ impl Peers {
     /// Whether a peer has just said that it hears the leader of `term`. None if it has not just spoken of that term.
     pub fn hears_leader(&self, now: Now, peer: CoordinatorId, term: Term) -> Option<bool> {
         let Peer { ping, heard_ms, .. } = self.peers.get(&peer)?;
-        let is_fresh = now.steady_ms < heard_ms + SILENCE_MS + self.distance.extra_ms();
-        (is_fresh && ping.term == term).then(|| ping.leader_silent_ms.is_some_and(|ms| ms < SILENCE_MS))
+        let hears = ping.leader_silent_ms.is_some_and(|ms| ms < SILENCE_MS);
+        (self.is_fresh(now, *heard_ms) && ping.term == term).then_some(hears)
+    }
+
+    /// Whether any peer has just spoken.
+    pub fn hears_any(&self, now: Now) -> bool {
+        self.peers.values().any(|peer| self.is_fresh(now, peer.heard_ms))
+    }
+
+    fn is_fresh(&self, now: Now, heard_ms: u64) -> bool {
+        now.steady_ms < heard_ms + SILENCE_MS + self.distance.extra_ms()
     }
 
     /// A peer that has been silent for `silence_ms`. Each silence is reported once.

@@ -8,6 +8,7 @@ use crate::timing::{CUT_DEADLINE_MS, Distance, LEADER_HEARTBEAT_MS, TAKEOVER_MS}
 /// How many of the sites that a candidate or a leader is waiting for have answered it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reach {
+    None,
     Few,
     /// At least half.
     Most,
@@ -15,7 +16,7 @@ pub(crate) enum Reach {
 }
 
 impl Reach {
-    pub(super) const EVERY: [Self; 3] = [Self::Few, Self::Most, Self::All];
+    pub(super) const EVERY: [Self; 4] = [Self::None, Self::Few, Self::Most, Self::All];
 }
 
 /// Every timer. Each is either running or expired, and starts out expired.
@@ -52,8 +53,8 @@ impl Timer {
             Self::StoreIdle(Reach::All) => (TAKEOVER_MS, 4),
             Self::SignOfLife(Reach::Most) => (700, 4),
             Self::StoreIdle(Reach::Most) => (1_000, 7),
-            Self::SignOfLife(Reach::Few) => (1_250, 7),
-            Self::StoreIdle(Reach::Few) => (1_500, 10),
+            Self::SignOfLife(Reach::Few | Reach::None) => (1_250, 7),
+            Self::StoreIdle(Reach::Few | Reach::None) => (1_500, 10),
         };
         fixed_ms + round_trips * distance.extra_ms()
     }

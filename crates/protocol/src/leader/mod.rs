@@ -152,7 +152,7 @@ impl Leader {
             *self = Self { adviser: self.adviser.take(), ..fresh };
         }
         self.claimed = true;
-        self.sites.set_claimed(self.term);
+        self.sites.set_claimed(now, self.term);
         self.orders.announce();
         self.drop_unclaimed_states(now);
     }

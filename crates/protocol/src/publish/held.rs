@@ -12,13 +12,14 @@ pub(crate) struct HeldLease {
     /// When it came, and when it ends, on the steady clock.
     received_ms: u64,
     until_ms: u64,
+    sent_unix_ms: u64,
 }
 
 impl HeldLease {
     /// A lease that came in a heartbeat which the leader sent at `sent_unix_ms`.
     pub fn new(now: Now, sent_unix_ms: u64, view: Arc<View>) -> Self {
         let until_ms = now.steady_ms + view.until_unix_ms.saturating_sub(sent_unix_ms);
-        Self { view, received_ms: now.steady_ms, until_ms }
+        Self { view, received_ms: now.steady_ms, until_ms, sent_unix_ms }
     }
 
     /// The view, if it is of `term` and holds by both clocks: the wall clock may be behind the leader's, and the
@@ -29,7 +30,11 @@ impl HeldLease {
     }
 
     /// The view, if it is recent enough to tell a new leader which sites not to wait for.
+    ///
+    /// Heartbeats that queued up during a pause have only just come, so the wall clock must agree.
+    /// See `a_standby_that_wakes_and_takes_over_trusts_no_old_list_of_missing_sites`.
     pub fn recent(&self, now: Now) -> Option<&View> {
-        (now.steady_ms < self.received_ms + PROMISE_MS / 2).then_some(&self.view)
+        let age_ms = (now.steady_ms - self.received_ms).max(now.unix_ms.saturating_sub(self.sent_unix_ms));
+        (age_ms < PROMISE_MS / 2).then_some(&self.view)
     }
 }

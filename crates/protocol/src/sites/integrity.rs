@@ -30,7 +30,8 @@ impl LogIntegrity {
     pub fn check(&mut self, report: &Report) -> bool {
         let Report { log, position, through, process, .. } = *report;
         let incarnation = process.incarnation;
-        let fresh = HighWaterMark { log, position, tick: through, lost_through: None, incarnation };
+        let fresh =
+            HighWaterMark { log, position, tick: through, lost_through: None, incarnation, is_silent: false };
         let known = *self.mark.get_or_insert(fresh);
         // A standby that wakes relays old reports, which may name the log as it was before it was renamed.
         if incarnation == known.incarnation && through <= known.tick {

@@ -74,8 +74,8 @@ pub(super) struct SiteProgress {
 }
 
 impl SiteProgress {
-    pub fn new(presence: Presence, mark: Option<HighWaterMark>) -> Self {
-        Self { presence, log: LogIntegrity::new(mark), ..Self::default() }
+    pub fn new(presence: Presence, mark: Option<HighWaterMark>, expected_until_ms: u64) -> Self {
+        Self { presence, expected_until_ms, log: LogIntegrity::new(mark), ..Self::default() }
     }
 
     /// A process that has just started counts its reports from 1, and follows no plan.

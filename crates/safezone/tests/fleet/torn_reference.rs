@@ -14,7 +14,7 @@ use safezone_lab::promises::{DEADLINE_MS, FaultKind};
 use safezone_protocol::timing::BEAT_TICKS;
 use safezone_protocol::{Epoch, Tick};
 
-use crate::harness::{RULE, audit, crossing_ms, judge, replicated, sight, state, traffic};
+use crate::harness::{audit, crossing_ms, judge, replicated, sight, state, traffic};
 
 /// No other order to a site is this long: a reference holds 31 sums.
 const REFERENCE_BYTES: u64 = 62;

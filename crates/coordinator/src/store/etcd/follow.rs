@@ -30,7 +30,7 @@ pub async fn follow(member: Member, keys: Keys, copy: SharedCopy) {
     let mut failing = false;
     loop {
         if let Err(error) = watch(&member, &keys, &copy, &mut failing).await {
-            member.note_round_trip(None);
+            member.note_lost();
             if !std::mem::replace(&mut failing, true) {
                 tracing::warn!(member = member.url, "cannot follow an etcd member: {error:#}");
             }

@@ -1,7 +1,7 @@
 //! One etcd member, through gRPC. All calls to it share one HTTP/2 connection.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use prost::Message;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, TE};
+use safezone_net::now;
 use tokio::time::timeout;
 
 use super::messages::{
@@ -45,6 +46,8 @@ pub struct Member {
     http: reqwest::Client,
     /// Its last round trip, in microseconds. The largest value stands for a member that did not answer.
     round_trip_us: Arc<AtomicU64>,
+    /// The Raft term of its last answer, and since when on the steady clock it has answered in that term.
+    raft_term: Arc<Mutex<Option<(u64, u64)>>>,
 }
 
 /// Makes the client that members are called with.
@@ -61,7 +64,12 @@ pub fn client(builder: reqwest::ClientBuilder) -> reqwest::Result<reqwest::Clien
 
 impl Member {
     pub fn new(url: &str, http: reqwest::Client) -> Self {
-        Self { url: url.trim_end_matches('/').to_owned(), http, round_trip_us: Arc::new(u64::MAX.into()) }
+        Self {
+            url: url.trim_end_matches('/').to_owned(),
+            http,
+            round_trip_us: Arc::new(u64::MAX.into()),
+            raft_term: Arc::default(),
+        }
     }
 
     pub fn round_trip_us(&self) -> u64 {
@@ -75,7 +83,26 @@ impl Member {
     }
 
     pub async fn range(&self, request: &RangeRequest) -> Result<RangeResponse, Failure> {
-        self.call("KV/Range", request).await
+        let found: RangeResponse = self.call("KV/Range", request).await?;
+        let (term, mut known) =
+            (found.header.as_ref().map_or(0, |header| header.raft_term), self.raft_term());
+        *known = known.filter(|(known, _)| *known == term).or(Some((term, now().steady_ms)));
+        Ok(found)
+    }
+
+    /// Since when, on the steady clock, it has been seen to run in one Raft term.
+    pub fn stable_since_ms(&self) -> u64 {
+        self.raft_term().map_or(now().steady_ms, |(_, since_ms)| since_ms)
+    }
+
+    /// It may be restarting, and on an old disk it could come to the same Raft term again.
+    pub fn note_lost(&self) {
+        self.note_round_trip(None);
+        *self.raft_term() = None;
+    }
+
+    fn raft_term(&self) -> MutexGuard<'_, Option<(u64, u64)>> {
+        self.raft_term.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub async fn txn(&self, request: &TxnRequest) -> Result<TxnResponse, Failure> {

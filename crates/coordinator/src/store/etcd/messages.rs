@@ -41,6 +41,8 @@ pub struct RangeResponse {
 pub struct Header {
     #[prost(int64, tag = "3")]
     pub revision: i64,
+    #[prost(uint64, tag = "4")]
+    pub raft_term: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

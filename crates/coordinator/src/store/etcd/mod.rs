@@ -14,7 +14,7 @@ use safezone_protocol::Term;
 use self::grpc::{Failure, Member};
 use self::hedge::{GAP, Members, SLOW_GAP};
 use self::messages::{Compare, Is, RangeRequest, RangeResponse, RequestOp, TxnRequest};
-use super::backend::{Backend, Rejected};
+use super::backend::{Backend, Head, Rejected};
 use super::copy::SharedCopy;
 use super::record::{Packed, Stamp};
 
@@ -76,11 +76,13 @@ impl Etcd {
         &self,
         gap: Duration,
         request: &RangeRequest,
-        parse: fn(RangeResponse) -> Result<T, Failure>,
+        parse: fn(&Member, RangeResponse) -> Result<T, Failure>,
     ) -> T {
         loop {
-            if let Ok(found) =
-                self.members.hedge(gap, |member| async move { parse(member.range(request).await?) }).await
+            if let Ok(found) = self
+                .members
+                .hedge(gap, |member| async move { parse(member, member.range(request).await?) })
+                .await
             {
                 return found;
             }
@@ -102,8 +104,11 @@ impl Etcd {
 
 #[async_trait]
 impl Backend for Etcd {
-    async fn head(&self) -> Stamp {
-        self.read(GAP, &RangeRequest::of(self.keys.head()), head_in).await
+    async fn head(&self) -> Head {
+        let head = |member: &Member, found| {
+            Ok(Head { stamp: head_in(found)?, stable_since_ms: Some(member.stable_since_ms()) })
+        };
+        self.read(GAP, &RangeRequest::of(self.keys.head()), head).await
     }
 
     async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected> {
@@ -134,7 +139,7 @@ impl Backend for Etcd {
     async fn stamps(&self) -> Vec<Stamp> {
         let (prefix, range_end) = (self.keys.records(), self.keys.records_end().into());
         let request = RangeRequest { range_end, keys_only: true, ..RangeRequest::of(prefix.clone()) };
-        let listed = self.read(SLOW_GAP, &request, Ok).await;
+        let listed = self.read(SLOW_GAP, &request, |_, found| Ok(found)).await;
         let stamp = |key: &[u8]| str::from_utf8(key).ok()?.strip_prefix(&prefix)?.parse().ok();
         listed.pairs.iter().filter_map(|pair| stamp(&pair.key)).collect()
     }
@@ -151,7 +156,7 @@ impl Backend for Etcd {
     }
 
     async fn note(&self, name: &str) -> Option<Vec<u8>> {
-        let mut found = self.read(GAP, &RangeRequest::of(self.keys.note(name)), Ok).await;
+        let mut found = self.read(GAP, &RangeRequest::of(self.keys.note(name)), |_, found| Ok(found)).await;
         found.pairs.pop().map(|pair| pair.value.into())
     }
 

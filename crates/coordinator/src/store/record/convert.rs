@@ -220,10 +220,8 @@ impl From<schema::Fleet> for Fleet {
 
 impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
     fn from(marks: &BTreeMap<SiteId, HighWaterMark>) -> Self {
-        let mark = |(site, &HighWaterMark { log, position, tick, lost_through, incarnation }): (
-            &SiteId,
-            &HighWaterMark,
-        )| {
+        let mark = |(site, mark): (&SiteId, &HighWaterMark)| {
+            let HighWaterMark { log, position, tick, lost_through, incarnation, is_silent } = *mark;
             schema::HighWaterMark {
                 site: site.0,
                 log: log.0,
@@ -231,6 +229,7 @@ impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
                 tick: tick.0,
                 lost_through: lost_through.map(|tick| tick.0),
                 incarnation,
+                is_silent,
             }
         };
         Self { marks: marks.iter().map(mark).collect() }
@@ -239,13 +238,11 @@ impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
 
 impl From<schema::HighWaterMarks> for BTreeMap<SiteId, HighWaterMark> {
     fn from(stored: schema::HighWaterMarks) -> Self {
-        let mark = |schema::HighWaterMark { site, log, position, tick, lost_through, incarnation }| {
-            let lost_through = lost_through.map(Tick);
-            (
-                SiteId(site),
-                HighWaterMark { log: LogId(log), position, tick: Tick(tick), lost_through, incarnation },
-            )
-        };
+        let mark =
+            |schema::HighWaterMark { site, log, position, tick, lost_through, incarnation, is_silent }| {
+                let (log, tick, lost_through) = (LogId(log), Tick(tick), lost_through.map(Tick));
+                (SiteId(site), HighWaterMark { log, position, tick, lost_through, incarnation, is_silent })
+            };
         stored.marks.into_iter().map(mark).collect()
     }
 }

@@ -179,6 +179,8 @@ pub struct HighWaterMark {
     pub lost_through: Option<u64>,
     #[prost(fixed64, tag = "6")]
     pub incarnation: u64,
+    #[prost(bool, tag = "7")]
+    pub is_silent: bool,
 }
 
 /// With no `state`, it removes the alert's state.

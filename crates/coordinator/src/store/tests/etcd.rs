@@ -139,6 +139,16 @@ async fn commits_and_copies_wait_for_no_paused_member() {
 }
 
 #[tokio::test]
+async fn a_reader_notices_an_election_in_etcd_however_unchanged_the_head() {
+    let (mut cluster, mut leader, standby) = two_replicas().await;
+    assert!(leader.claims(0, 5).await);
+    let before_ms = safezone_net::now().steady_ms;
+    let member = Node::Etcd(cluster.etcd_leader().await.unwrap());
+    cluster[member].kill();
+    assert!(standby.store.confirm().await > Some(before_ms));
+}
+
+#[tokio::test]
 async fn sixty_four_different_cuts_of_ten_thousand_sites_are_committed() {
     let (cluster, mut leader, _) = two_replicas().await;
     assert!(leader.claims(0, 5).await);

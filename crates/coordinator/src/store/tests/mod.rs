@@ -70,6 +70,7 @@ fn marks(sites: u32) -> Arc<BTreeMap<SiteId, HighWaterMark>> {
         tick: Tick(17_990_000_000 + inputs.log.0 % 90),
         lost_through: None,
         incarnation: 1,
+        is_silent: false,
     };
     Arc::new(cut(sites, 0).inputs.iter().map(|inputs| (inputs.site, mark(inputs))).collect())
 }

@@ -132,7 +132,7 @@ fn a_lease_that_ends_while_two_leaders_are_lost_in_a_row_turns_the_status_uncert
     assert!(first_seen_ms(&run_kept(&plan), State::Uncertain, 35_000) <= 41_300 + 3_000);
 }
 
-/// Seed 106840. The last leader gave no view, so the next must find out by itself that a site is missing.
+/// The last leader gave no view, so the next must find out by itself that a site is missing.
 #[test]
 fn a_missing_site_delays_no_finding_when_the_store_goes_backward_and_two_leaders_are_lost() {
     let (mut plan, crossing_ms) = plan(8, 4, FLOOD);
@@ -148,7 +148,7 @@ fn a_missing_site_delays_no_finding_when_the_store_goes_backward_and_two_leaders
     run_kept(&plan);
 }
 
-/// Seed 304108. The site's way to the leader led through a standby, and both standbys are paused.
+/// The site's way to the leader led through a standby, and both standbys are paused.
 #[test]
 fn a_site_that_wakes_while_every_coordinator_is_paused_rejoins_when_the_leader_wakes() {
     let (mut plan, _) = plan(9, 8, FLOOD);
@@ -162,7 +162,6 @@ fn a_site_that_wakes_while_every_coordinator_is_paused_rejoins_when_the_leader_w
     assert!(first_seen_ms(&run_kept(&plan), State::Safe, 48_710) <= 48_710 + 3_000);
 }
 
-/// Seed 32448. The site fell silent until its clock had caught up, and so never found that its link was dead.
 #[test]
 fn a_site_whose_clock_stepped_ahead_while_its_link_died_is_back_within_a_heartbeat() {
     let (mut plan, _) = plan(10, 3, FLOOD);
@@ -176,7 +175,6 @@ fn a_site_whose_clock_stepped_ahead_while_its_link_died_is_back_within_a_heartbe
 
 /// Seed 306079, with a dead standby and a missing site as well.
 #[test]
-#[ignore = "fails: the partial finding comes about 0.1 s late; see journal/election.md"]
 fn a_leader_that_reaches_no_site_gives_way_to_a_standby_that_reaches_some() {
     let (mut plan, crossing_ms) = plan(7, 5, FLOOD);
     let bystander = (draw::scout(&plan.traffic).1 + 1) % 5;
@@ -199,4 +197,90 @@ fn the_last_standby_takes_over_from_a_leader_that_reaches_only_the_store() {
         episode(crossing_ms - 1_000, 15_000, Fault::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
     ];
     assert!(first_seen_ms(&run_kept(&plan), State::Firing, 0) <= crossing_ms + 3_000);
+}
+
+/// Seed 410 at a later commit. Nothing in the store or in the standby's copy shows that there was a commit.
+#[test]
+fn a_standby_that_missed_a_commit_which_the_store_forgot_serves_nothing_older() {
+    (0..20).into_par_iter().for_each(|seed| {
+        let (mut plan, _) = plan(seed, 3, FLOOD);
+        let alert_ms = first_seen_ms(&run_kept(&plan), State::Firing, 0);
+        plan.episodes = vec![
+            episode(alert_ms - 50, 300, Fault::CutStore(Target::Standby(1))),
+            episode(alert_ms - 50, 600, Fault::CutPeers(Target::Standby(1), Way::In)),
+            episode(alert_ms + 200, 1, Fault::StoreRollback(2)),
+        ];
+        run_kept(&plan);
+    });
+}
+
+/// Seed 826. The leader dies just before it would have given up on the site.
+#[test]
+fn a_site_that_was_added_and_never_answers_is_missed_in_time_across_a_failover() {
+    let (mut plan, _) = plan(11, 4, FLOOD);
+    plan.members = 3;
+    plan.episodes = vec![
+        episode(35_000, 10_000, Fault::Isolate(Target::Site(3), Way::Both)),
+        episode(36_000, 0, Fault::AddSite),
+        episode(37_400, 5_000, Fault::Pause(Target::Leader)),
+    ];
+    assert!(first_seen_ms(&run_kept(&plan), State::Uncertain, 36_000) <= 39_000);
+}
+
+/// Seed 1082. The leader has nothing to write, and cannot show itself in the store.
+#[test]
+fn a_standby_that_hears_nobody_leaves_an_idle_store_alone() {
+    let (mut plan, _) = plan(12, 3, FLOOD);
+    plan.episodes = vec![
+        episode(34_000, 15_000, Fault::CutPeers(Target::Standby(1), Way::In)),
+        episode(34_000, 15_000, Fault::CutSites(Target::Standby(1), vec![0, 1, 2], Way::Both)),
+        episode(42_000, 5_000, Fault::CutStore(Target::Leader)),
+    ];
+    assert_eq!(first_seen_ms(&run_kept(&plan), State::Uncertain, 32_000), u64::MAX);
+}
+
+/// Seed 106840. The store refuses the finding, so the leader begins a new term. It used to wait for the missing site
+/// anew, and to lose the store meanwhile, and its successor waited once more.
+#[test]
+fn leaders_in_a_row_do_not_each_wait_a_whole_deadline_for_a_missing_site() {
+    (0..12).into_par_iter().for_each(|nth| {
+        let (mut plan, crossing_ms) = plan(13, 4, FLOOD);
+        let bystander = (draw::scout(&plan.traffic).1 + 1) % 4;
+        plan.episodes = vec![
+            episode(33_000, 45_000, Fault::IsolateSites(vec![bystander], Way::Out)),
+            episode(crossing_ms - 100, 1, Fault::StoreRollback(1)),
+            episode(crossing_ms + 400 + nth * 200, 14_000, Fault::CutStore(Target::Leader)),
+            episode(crossing_ms + 400 + nth * 200, 700, Fault::StoreStall),
+        ];
+        let outcome = run_kept(&plan);
+        let finds = |seen: &&promises::Sighting| seen.status.partial.is_some_and(|partial| partial.across);
+        let found_ms = outcome.record.sightings.iter().find(finds).map(|seen| seen.at_ms - outcome.start_ms);
+        assert!(found_ms.is_some_and(|ms| ms <= crossing_ms + 3_000), "{nth}: {found_ms:?}, {crossing_ms}");
+    });
+}
+
+/// Seed 304108. The heartbeats that queued up during the pause say that a site is missing, which is long since back.
+#[test]
+fn a_standby_that_wakes_and_takes_over_trusts_no_old_list_of_missing_sites() {
+    let (mut plan, _) = plan(14, 8, FLOOD);
+    plan.episodes = vec![
+        episode(32_000, 14_000, Fault::Pause(Target::Site(6))),
+        episode(44_000, 14_000, Fault::Pause(Target::Standby(1))),
+        episode(45_000, 16_000, Fault::CutPeers(Target::Standby(1), Way::In)),
+        episode(57_000, 10_000, Fault::Kill(Target::Standby(2), Disk::Intact)),
+        episode(58_000, 10_000, Fault::Kill(Target::Leader, Disk::Intact)),
+    ];
+    assert_eq!(first_seen_ms(&run_kept(&plan), State::Uncertain, 50_000), u64::MAX);
+}
+
+/// Seed 32448. The site fell silent until its clock had caught up, and so did not find that its link was dead.
+#[test]
+fn a_step_of_a_sites_clock_does_not_put_off_the_heartbeat_that_finds_a_dead_link() {
+    let (mut plan, _) = plan(15, 3, FLOOD);
+    plan.coordinators = 1;
+    plan.episodes = vec![
+        episode(33_000, 900, Fault::ClockStep(Target::Site(1), 40_000)),
+        episode(34_000, 14_000, Fault::Isolate(Target::Site(1), Way::In)),
+    ];
+    assert!(first_seen_ms(&run_kept(&plan), State::Firing, 48_000) <= 48_000 + LEASE_MS + 2_000);
 }

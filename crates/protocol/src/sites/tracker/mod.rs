@@ -11,11 +11,16 @@ use super::Doubts;
 use super::progress::{Presence, SiteProgress};
 use crate::message::LogRepair;
 use crate::store::{Fleet, HighWaterMark, Stored};
-use crate::timing::{CUT_DEADLINE_MS, Schedule};
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS, Schedule};
 use crate::{Caveat, CoordinatorId, Now, SiteId, SiteView, TICK_MS, Term, Tick};
 
 /// A lease is ended this much early, so that UNCERTAIN is stored by the time it would have ended.
 const COMMIT_MS: u64 = 100;
+
+/// A new leader waits only this long, for one question and its repetition, for a site that the last one did not hear
+/// either. A whole deadline in each term would add up to more than 3 s.
+/// See `a_leader_that_reaches_no_site_gives_way_to_a_standby_that_reaches_some`.
+const SECOND_WAIT_MS: u64 = 2 * PATIENCE_MS;
 
 /// A site that is lost this many times…
 const FLAPS: usize = 3;
@@ -61,9 +66,13 @@ impl SiteTracker {
         let start = |(site, member): (SiteId, &crate::store::Member)| {
             let presence =
                 if missing.binary_search(&site).is_ok() { Presence::Absent } else { Presence::Present };
-            (!member.retired).then(|| SiteProgress::new(presence, stored.marks.get(&site).copied()))
+            let mark = stored.marks.get(&site).copied();
+            // If others have a mark and this site has none, then no leader has ever heard it.
+            let was_silent = mark.map_or(!stored.marks.is_empty(), |mark| mark.is_silent);
+            let wait_ms = if was_silent { SECOND_WAIT_MS } else { CUT_DEADLINE_MS };
+            (!member.retired).then(|| SiteProgress::new(presence, mark, now.steady_ms + wait_ms))
         };
-        let mut tracker = Self {
+        Self {
             sites: SiteId::number(&stored.fleet.sites).map(start).collect(),
             rules: stored.rules.set.clone(),
             term: None,
@@ -71,23 +80,27 @@ impl SiteTracker {
             pardoned_until_ms: 0,
             has_changed: true,
             has_urgent_marks: false,
-        };
-        tracker.await_first_reports(now);
-        tracker
+        }
     }
 
     /// The claim is durable, so sites may now follow this term.
-    pub fn set_claimed(&mut self, term: Term) {
+    ///
+    /// A candidate may itself have been cut off, and no standby relays for it. So a site that has not answered is
+    /// asked once more on every route before it is missed. The simulator's seed 76 shows it.
+    pub fn set_claimed(&mut self, now: Now, term: Term) {
         self.term = Some(term);
+        for progress in self.sites.iter_mut().flatten() {
+            progress.expected_until_ms = progress.expected_until_ms.max(now.steady_ms + SECOND_WAIT_MS);
+        }
     }
 
     pub fn set_fleet(&mut self, now: Now, fleet: &Fleet) {
-        self.sites.resize_with(fleet.sites.len(), || Some(SiteProgress::new(Presence::Present, None)));
+        let newcomer = SiteProgress::new(Presence::Present, None, now.steady_ms + CUT_DEADLINE_MS);
+        self.sites.resize(fleet.sites.len(), Some(newcomer));
         for (progress, member) in self.sites.iter_mut().zip(&fleet.sites) {
             progress.take_if(|_| member.retired);
         }
         self.has_changed = true;
-        self.await_first_reports(now);
     }
 
     /// The rules have changed, and every site is about to be told.
@@ -126,18 +139,12 @@ impl SiteTracker {
         absent.for_each(|progress| progress.probed_ms = None);
     }
 
-    /// A site that has not answered an `earlier` tracker of the same candidacy gets no second deadline.
+    /// A site that has not answered an `earlier` tracker of the same coordinator gets no second deadline.
     pub fn keep_waiting(&mut self, earlier: &Self) {
         for site in earlier.present().filter(|site| !earlier.has_heard(*site)) {
             if let (Some(progress), Some(earlier)) = (self.get_mut(site), earlier.get(site)) {
-                progress.expected_until_ms = earlier.expected_until_ms;
+                progress.expected_until_ms = earlier.expected_until_ms.min(progress.expected_until_ms);
             }
-        }
-    }
-
-    fn await_first_reports(&mut self, now: Now) {
-        for progress in self.sites.iter_mut().flatten() {
-            progress.expected_until_ms = now.steady_ms + CUT_DEADLINE_MS;
         }
     }
 
@@ -256,7 +263,13 @@ impl SiteTracker {
     }
 
     pub fn marks(&self) -> BTreeMap<SiteId, HighWaterMark> {
-        self.members().filter_map(|site| Some((site, self.get(site)?.log.mark()?))).collect()
+        let mark = |site| {
+            // A process that is on probation does speak, and the next leader must have the time to believe it.
+            let is_awaited = !self.has_heard(site) && !self.get(site)?.is_challenged;
+            let is_silent = !self.is_present(site) || is_awaited;
+            Some((site, HighWaterMark { is_silent, ..self.get(site)?.log.mark()? }))
+        };
+        self.members().filter_map(mark).collect()
     }
 
     /// Every member, for the fleet view. `records` counts a site's window.
