@@ -44,6 +44,10 @@ such a status names a cut that may be minutes old. A first or second return stil
   side for 33 ms. The missing rule was that a void cut says nothing, so neither can a proof that keeps its side.
 - **Taking a proof back broke the next one.** A proof may move the cover by only one beat. An alarm just before a beat took the last proof back, and the
   next beat was then two away, so 50 rules resynced at once. Nothing was wrong, so no test failed: it showed as 0.46 messages in place of 0.21.
+- **Two cuts were judged in one step** (seed 3044169). The first made a rule with `recover_at` fire, and the second was published: FIRING, at a value that
+  had never been seen to cross. A cut that moves the limit in force is now published before the next is judged.
+- **One read lease for all rules** made a new leader wait for its slowest site before it served anything, so a region whose own sites had all answered got
+  its alert late (seed 3016060). A rule that has no status yet is now left out of the lease.
 
 ## Size
 

@@ -92,7 +92,10 @@ impl World<'_> {
                 self.note(client, Channel::Poll { asked_ms }, status, change, &copy);
             }
         }
-        self.clients.polled.insert(client, copy.stored.epoch.max(known.unwrap_or(copy.stored.epoch)));
+        // The groups of a rule that is not served yet are still to be read.
+        if view.rules.len() == copy.stored.rules.set.rules().len() {
+            self.clients.polled.insert(client, copy.stored.epoch.max(known.unwrap_or(copy.stored.epoch)));
+        }
     }
 
     fn stream(&mut self, client: usize) {
@@ -128,7 +131,10 @@ impl World<'_> {
             Some(place) => copy.history[place + 1..].iter().collect(),
             None => {
                 let of_term = copy.history.iter().filter(|change| change.epoch.term() == copy.stored.term);
-                let running = of_term.filter(|change| copy.statuses.contains_key(&change.rule));
+                // A group may have a status before its rule has one.
+                let is_running = |change: &Change| change.rules_version == copy.stored.rules.version;
+                let running =
+                    of_term.filter(|change| copy.statuses.contains_key(&change.rule) || is_running(change));
                 running
                     .map(|change| (change.alert(), change))
                     .collect::<BTreeMap<_, _>>()

@@ -48,26 +48,35 @@ impl Leader {
 }
 
 /// All that has been decided so far, and until when it may be served: no longer than any site's lease, nor than any
-/// rule's deadline after the last tick that is covered. None while some rule has no status, or no cover at all.
+/// rule's deadline after the last tick that is covered. None while no rule has a status, or one that has lacks all cover.
 fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTracker) -> Option<Snapshot> {
     let mut valid_until_ms = sites.lease_end_ms(sites.members()).unwrap_or(u64::MAX);
+    // A replica serves only statuses of this term, so a monitor that has none yet need hold up no other. Otherwise a
+    // site that is slow to answer a new leader would keep the alerts of other regions from every client.
     let plain =
-        running.iter().flat_map(|running| &running.monitored).map(|it| it.monitor.valid_until_unix_ms());
-    let keyed = running.iter().flat_map(|running| &running.keyed).map(|keys| keys.valid_until_unix_ms());
-    for until_unix_ms in plain.chain(keyed) {
+        running.iter().flat_map(|running| &running.monitored).filter(|it| it.monitor.shown().is_some());
+    let keyed = running.iter().flat_map(|running| &running.keyed).filter(|it| it.monitor.summary().is_some());
+    let plain = plain.map(|monitored| monitored.monitor.valid_until_unix_ms());
+    let mut limits = plain.chain(keyed.map(|keys| keys.valid_until_unix_ms())).peekable();
+    if limits.peek().is_none() && !running.is_empty() {
+        return None;
+    }
+    for until_unix_ms in limits {
         let left_ms = until_unix_ms?.saturating_sub(now.unix_ms);
         valid_until_ms = valid_until_ms.min(now.steady_ms + left_ms);
     }
     let checked = |scope: &Scope| sites.checked_through(scope.present.iter().copied()).unwrap_or_default();
     let checked: Vec<Tick> = scopes.iter().map(checked).collect();
-    let rules = running.iter().map(|running| rule_view(running, scopes, &checked)).collect::<Option<_>>()?;
+    let rules = running.iter().filter_map(|running| rule_view(running, scopes, &checked)).collect();
     let missing = sites.members().filter(|site| !sites.is_present(*site)).collect();
     Some(Snapshot { missing, rules, valid_until_ms })
 }
 
 /// `checked` has, for each scope, the tick through which its sites have confirmed their checks.
 fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Option<RuleView> {
-    if running.own.as_ref().is_some_and(|own| !own.has_status()) {
+    let lacks_status = running.monitored.iter().any(|monitored| monitored.monitor.shown().is_none())
+        || running.keyed.iter().any(|keys| keys.monitor.summary().is_none());
+    if lacks_status || running.own.as_ref().is_some_and(|own| !own.has_status()) {
         return None;
     }
     let all = || running.monitored.iter();

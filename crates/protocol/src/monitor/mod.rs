@@ -218,8 +218,12 @@ impl Monitor {
 
     fn complete_cuts(&mut self, ended: Tick, scope: &Scope, doubt: Option<&Reason>) {
         let is_complete = |_: &Tick, cut: &mut PendingCut| cut.is_complete(&scope.present);
-        let completed: Vec<_> = self.pending.extract_if(..=ended, is_complete).collect();
-        for (tick, pending) in completed {
+        // A cut that starts or stops the firing is published before the next is judged, since it moves the limit
+        // in force. See `a_cut_that_moves_the_limit_is_published_before_the_next_is_judged`.
+        let firing = |alert: &Alert| (alert.is_firing(true), alert.is_firing(false));
+        let fired = firing(&self.alert);
+        while firing(&self.alert) == fired {
+            let Some((tick, pending)) = self.pending.extract_if(..=ended, is_complete).next() else { break };
             if self.cut.as_ref().is_some_and(|cut| cut.tick > tick) {
                 continue;
             }

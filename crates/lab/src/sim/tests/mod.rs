@@ -67,6 +67,16 @@ fn seeds_that_found_bugs_break_no_promise() {
 }
 
 #[test]
+fn a_cut_that_moves_the_limit_is_published_before_the_next_is_judged() {
+    assert_seeds_keep_the_promises([3_044_169, 3_045_279]);
+}
+
+#[test]
+fn a_site_that_is_slow_to_answer_a_new_leader_holds_up_no_other_region() {
+    assert_seeds_keep_the_promises([3_016_060, 3_025_184, 3_038_422, 3_057_414, 3_059_399]);
+}
+
+#[test]
 fn no_advice_and_random_advice_cause_no_wrong_status() {
     (0..60).into_par_iter().for_each(|seed| {
         for policy in [Policy::None, Policy::Random] {
