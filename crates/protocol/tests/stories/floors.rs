@@ -41,7 +41,8 @@ fn a_later_report_does_not_pass_for_the_one_that_was_lost() {
     stage.second_windows[1] = [400_000, 0];
     let transcript = stage.run_to(15.0);
     assert!(transcript.contains("12.20  site-1 → c0  sums at 12.2"), "{transcript}");
-    assert_first(&transcript, "FIRING", 12.0..=15.0);
+    // From the next beat on, a poll for the second rule could bring the first one's sums along by luck.
+    assert_first(&transcript, "FIRING", 12.0..=13.5);
 }
 
 /// Nobody waits for the answer to such a probe, and nobody confirms it, so its loss would go unnoticed.
