@@ -49,6 +49,25 @@ such a status names a cut that may be minutes old. A first or second return stil
 - **One read lease for all rules** made a new leader wait for its slowest site before it served anything, so a region whose own sites had all answered got
   its alert late (seed 3016060). A rule that has no status yet is now left out of the lease.
 
+## A hostile reading
+
+Someone who had not written the kernel then read it against the promises, and wrote each suspicion as a [story](../crates/protocol/tests/stories).
+These were faults. Most need a slow rule, an unusual lease, or two things to go wrong within a few hundred milliseconds.
+
+| What happened | The cause, now mended |
+|---|---|
+| A beat was proved safe while the value was across | A site that lacked the tick sent zeros in its place, and the proof took them for its sums |
+| A rule with `for = "2m"` fired 27 s after a dip | The leader stored that a tick was proved, and died before it could act on the report that said otherwise. Its successor now cuts that tick too |
+| A rule with `for = "1m"` fired 18 s late | A site lacked a judged tick, the cut was void, and the next one was over a lease after the last finding |
+| `keep_firing_for` started again under a lease of 1 s | A pause of 0.9 s and a beat are longer than that lease |
+| A healthy fleet was UNCERTAIN under a lease of a minute | Sites kept 39 s of beats, and the last judged tick was older |
+| A site changed its floors with nobody waiting for them | It renewed them in its answer to a stray probe. Only the loss of that answer would have done harm |
+| A deposed leader confirmed a report that was meant for its successor | It confirmed any report that did not follow its own plan |
+| A new label interrupted a grouped rule's partial finding | The rule's own status did not wait for the new cut, as its groups' do |
+
+Forged sums, ticks and floors tripped no assertion. Two things were left as they are. A value that is undefined for a moment counts as not across, so it
+ends a wait. And a wait goes on for as long as the site that caused it is missing, so the alert can fire at the first cut after that site returns.
+
 ## Size
 
 The files that docs/safety.md names hold about 800 lines without comments. The crate as a whole did not shrink, though that was the aim. It has about three times

@@ -7,21 +7,33 @@ which can be right while the first is wrong. Interleaving single messages is out
 which fault begins or ends in each slot of 440 ms. A state's fingerprint is a hash of its `Debug` output, so no shipped type needs `Hash`.
 States hold absolute times and seldom merge: this is an exhaustive search within bounds, and no proof beyond them.
 
-| Coordinators | Kinds of fault | Faults in a run | Slots | States |
-|--:|--:|--:|--:|--:|
-| 3 | 18 | 2 | 5 | 16,791 |
-| 3 | 6 | 3 | 5 | 12,375 |
-| 3 | 3 | 2 | 8 | 5,001 |
-| 1 | 10 | 2 | 6 | 6,635 |
+| Rule | Coordinators | Kinds of fault | Faults in a run | Slots | States |
+|---|--:|--:|--:|--:|--:|
+| plain | 3 | 18 | 2 | 5 | 16,816 |
+| plain | 3 | 6 | 3 | 5 | 12,361 |
+| plain | 3 | 3 | 2 | 8 | 5,017 |
+| plain | 1 | 10 | 2 | 6 | 6,642 |
+| plain, with steps of four nodes' clocks | 3 | 9 | 2 | 4 | 518 |
+| `for` of 4.5 s, under a lease of 5 s | 3 | 7 | 2 | 5 | 2,600 |
+| `for` of 15 s | 3 | 7 | 2 | 5 | 2,116 |
+| by customer | 3 | 8 | 2 | 5 | 6,077 |
+| by region | 3 | 8 | 2 | 5 | 4,225 |
 
-That is 40,802 states. All four took 21 s together, on a busy machine. The counts move a little with the protocol.
+That is 56,372 states. All took 22 s together on a busy machine of 32 cores, and under two minutes of CPU. The counts move a little with the protocol.
+With a `for`, the faults fall just before the end of the wait. Around the crossing, a wait that was lost would still have fired within its deadline.
 
 **What it found at once** were two limits that no design removes. A clone of a site gives a false SAFE if the site itself is paused, or if the
 store is wiped and every coordinator restarts while both run. The check leaves those two pairs out, and the guarantees say so.
+
+**With a keyed rule it found a fault on its first run.** A site is paused, the leader is paused too, and a customer crosses. When the site returned, the
+new leader called the rule FIRING on the group's partial finding, before it had cut the key. Three attempts to write that as a story passed
+on the faulty code, so the model check is its only test.
 
 **Faults put back.** `scripts/plant-bugs.py` patches three into a copy of the source, and the check finds each: a leader that trusts its
 wall clock, a leader that believes the first process to answer, and a leader that is cut off and trusts the store to remember its successor.
 The last escaped twice. The old leader must return in the very step in which the store does, before a peer or a site can tell it of the later
 term, and the first bounds could not produce that. So a check that passes says little about timings that its slots do not hit.
+
+It also finds that keyed fault, a new leader that forgets a wait, a wait that ends 0.6 s early, and a missing site that makes another region UNCERTAIN.
 
 **What it assumes.** A store that goes backward is down for 1.8 s. Sites keep their logs.
