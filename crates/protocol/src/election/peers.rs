@@ -12,6 +12,10 @@ const SILENCE_MS: u64 = 2 * LEADER_HEARTBEAT_MS;
 /// A round trip is the least of the samples over this long, which leaves out queues, pauses and retransmissions.
 const MEASURE_MS: u64 = 3_000;
 
+/// Once it is known, it rises only after this long without a faster sample. An overloaded machine looks distant, and
+/// a new term is the last thing that it needs. See `a_passing_delay_between_coordinators_costs_no_term`.
+const REMEASURE_MS: u64 = 30_000;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Peers {
     peers: BTreeMap<CoordinatorId, Peer>,
@@ -26,6 +30,7 @@ struct Peer {
     /// Whether its silence has been reported.
     is_lost: bool,
     round_trip_ms: u64,
+    is_measured: bool,
     /// The samples for the next measurement, and when the first was taken.
     samples_ms: Vec<u64>,
     sampled_from_ms: u64,
@@ -96,9 +101,12 @@ impl Peer {
             self.sampled_from_ms = now.steady_ms;
         }
         self.samples_ms.push(sample_ms);
+        self.round_trip_ms = self.round_trip_ms.min(sample_ms);
+        let span_ms = if self.is_measured { REMEASURE_MS } else { MEASURE_MS };
         // A partition can leave only a few samples, all of them held up. So at least half of the pings must have come.
-        let is_enough = self.samples_ms.len() as u64 >= MEASURE_MS / LEADER_HEARTBEAT_MS / 2;
-        if is_enough && now.steady_ms >= self.sampled_from_ms + MEASURE_MS {
+        let is_enough = self.samples_ms.len() as u64 >= span_ms / LEADER_HEARTBEAT_MS / 2;
+        if is_enough && now.steady_ms >= self.sampled_from_ms + span_ms {
+            self.is_measured = true;
             self.round_trip_ms = self.samples_ms.drain(..).min().unwrap_or(sample_ms);
         }
     }

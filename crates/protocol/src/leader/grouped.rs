@@ -36,6 +36,8 @@ impl GroupedRule {
         let decisive = summaries.iter().filter(|summary| summary.firing == across && summary.cut.is_some());
         let cut = decisive.max_by_key(|summary| summary.is_news).and_then(|summary| summary.cut.as_ref());
         let gist = match reason {
+            // A cut is on its way, as after an edit. The last partial finding stands until then.
+            Some(_) if cut.is_none() && matches!(self.shown, Some(Gist::Uncertain(..))) => return None,
             // After a change of rules or fleet, the partial finding stands until the cut that is on its way has come.
             Some(_) if cut.is_none() && matches!(self.shown, Some(Gist::Uncertain(..))) => return None,
             Some(reason) => Gist::Uncertain(Cause::of(reason), cut.map(|_| across)),

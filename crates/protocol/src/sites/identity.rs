@@ -51,6 +51,8 @@ pub(super) struct Identity {
     link_holder: Option<u64>,
     /// When a challenger was first heard, since the incumbent last was.
     challenged_ms: Option<u64>,
+    /// Whether the last process to speak started on all of the marked log, as after a power loss.
+    has_whole_log: bool,
     /// The last tick at which two processes are known to have been running.
     duplicate_through: Option<Tick>,
 }
@@ -71,9 +73,10 @@ impl Identity {
         self.is_missing = true;
     }
 
-    /// Starts a challenger's probation afresh.
+    /// Starts a challenger's probation afresh, unless it looks just like a restart. Otherwise a failover would add a
+    /// second probation to the first. See `a_site_that_lost_power_just_before_a_failover_serves_one_probation`.
     pub fn restart_probation(&mut self) {
-        self.challenged_ms = None;
+        self.challenged_ms.take_if(|_| !self.has_whole_log);
     }
 
     /// Takes a timely report, and says whether it counts. `mark` names the process that a
@@ -91,6 +94,8 @@ impl Identity {
         if is_direct {
             self.link_holder = Some(id);
         }
+        self.has_whole_log =
+            mark.is_some_and(|mark| mark.log == report.log && mark.position <= report.process.boot_position);
         let is_marked = mark.map(|mark| mark.incarnation == id);
         // Processes that take each other's links also make the site miss its deadlines, so missing is not enough.
         let is_silent = |known: Speaker| known.through.end_ms() + 2 * PROBATION_MS < now.unix_ms;
@@ -108,10 +113,7 @@ impl Identity {
             Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,
             Some(_) => {
                 // A link also closes when it is cut. So that is enough only for what looks just like a restart.
-                let has_same_log = |mark: &HighWaterMark| {
-                    mark.log == report.log && mark.position <= report.process.boot_position
-                };
-                let has_restarted = self.has_hung_up && mark.is_none_or(has_same_log);
+                let has_restarted = self.has_hung_up && (self.has_whole_log || mark.is_none());
                 has_restarted || is_gone || is_marked == Some(true) || self.outlasts_probation(now)
             }
             None => {

@@ -66,7 +66,7 @@ impl Screen {
         self.sites.entry(site).or_default().identity.handle_missing();
     }
 
-    /// This coordinator does not lead, so no probation runs. It may be the one that is cut off from the incumbent,
+    /// This coordinator does not lead, so no probation runs but a restart's. It may be the one that is cut off from the incumbent,
     /// and unlike a leader it does not ask on every route.
     pub fn handle_standing_by(&mut self, site: SiteId) {
         self.sites.entry(site).or_default().identity.restart_probation();

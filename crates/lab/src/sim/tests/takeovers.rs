@@ -284,3 +284,21 @@ fn a_step_of_a_sites_clock_does_not_put_off_the_heartbeat_that_finds_a_dead_link
     ];
     assert!(first_seen_ms(&run_kept(&plan), State::Firing, 48_000) <= 48_000 + LEASE_MS + 2_000);
 }
+
+/// Seed 3010130, among many. Nobody saw the old process end, so the new one is on probation when the leader dies.
+#[test]
+fn a_site_that_lost_power_just_before_a_failover_serves_one_probation() {
+    let (mut plan, _) = plan(16, 4, FLOOD);
+    plan.episodes = vec![
+        episode(40_000, 300, Fault::PowerLoss(Target::Site(2), Disk::Intact)),
+        episode(41_500, 5_000, Fault::Pause(Target::Leader)),
+    ];
+    assert_eq!(first_seen_ms(&run_kept(&plan), State::Uncertain, 42_500), u64::MAX);
+}
+
+#[test]
+fn a_passing_delay_between_coordinators_costs_no_term() {
+    let (mut plan, _) = plan(17, 3, FLOOD);
+    plan.episodes = vec![episode(38_000, 12_000, Fault::Jam(Target::Standby(1), 40))];
+    assert_eq!(terms_seen(&run_kept(&plan), 30_000, 80_000), 1);
+}
