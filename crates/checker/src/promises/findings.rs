@@ -51,6 +51,7 @@ pub fn check(
     // The windows are slid once for all the cuts that leave out the same input.
     let mut by_gaps = HashMap::<Vec<Gap>, BTreeMap<Tick, Vec<Finding>>>::new();
     for (key, alert) in alerts.iter().enumerate() {
+        check_pending(case, (key, alert), stretches, verdict);
         for (seen, before) in changes(case, alert) {
             match evidence.cut_behind(case, seen) {
                 Ok(None) => {}
@@ -82,6 +83,25 @@ pub fn check(
             }
         });
         verdict.cuts_unjudged += findings.values().map(|left| left.len() as u64).sum::<u64>();
+    }
+}
+
+/// A SAFE alert that says since when it is pending has a `for`, and was across at that tick.
+fn check_pending(case: &Case, (key, alert): (usize, &Alert), stretches: &[Stretch], verdict: &mut Verdict) {
+    let is_safe =
+        |seen: &&&Sighting| seen.status.rules_version == case.version() && seen.status.status == State::Safe;
+    let sightings = alert.sightings.iter().rev().filter(is_safe);
+    let first_seen: BTreeMap<u64, &Sighting> =
+        sightings.filter_map(|seen| Some((seen.status.pending_since_tick?, *seen))).collect();
+    for (since, seen) in first_seen {
+        // The tick may have been judged over other sites, if any has come or gone since.
+        let now = Tick::at(seen.at_ms).0;
+        let alike: Vec<&Stretch> = stretches.iter().filter(|stretch| stretch.ticks.contains(&now)).collect();
+        let past = Past { case, stretches: &alike, key, cut: now };
+        if case.oracle.rule.for_ms == 0 || past.side(since).across == Some(false) {
+            let why = format!("it says that it has been pending since tick {since}, when it was not");
+            verdict.report(Promise::NeverSooner, seen.at_ms, alert.describe(seen, &why));
+        }
     }
 }
 

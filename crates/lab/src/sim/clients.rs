@@ -78,7 +78,10 @@ impl World<'_> {
         };
         for live in &view.rules {
             if let Some((_, change)) = copy.statuses.get(&live.name).filter(|(term, _)| *term == view.term) {
-                let status = render::status(change, live, &view, &copy.stored.fleet);
+                let mut status = render::status(change, live, &view, &copy.stored.fleet);
+                if let Some(state) = copy.stored.alerts.get(&change.alert()) {
+                    render::add_waits(&mut status, state);
+                }
                 self.note(client, Channel::Poll { asked_ms }, status, change, &copy);
             }
         }

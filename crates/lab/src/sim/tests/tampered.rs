@@ -53,6 +53,18 @@ fn an_alert_that_is_false_at_its_cut_is_caught() {
 }
 
 #[test]
+fn a_wait_that_claims_to_have_begun_before_the_crossing_is_caught() {
+    let (mut plan, _) = plan(1, 3, FLOOD);
+    plan.rules = RuleSet::parse(&format!("{}\nfor = '6s'", plan.rules.source())).unwrap().into();
+    let Outcome { mut record, verdict, .. } = run(&plan);
+    assert_eq!(verdict.broken, []);
+    let pending = record.sightings.iter_mut().filter_map(|seen| seen.status.pending_since_tick.as_mut());
+    pending.for_each(|since| *since -= 30);
+    let broken = promises::check(&record).broken;
+    assert!(broken.iter().any(|broken| broken.evidence.contains("pending since")), "{broken:?}");
+}
+
+#[test]
 fn uncertainty_without_a_cause_is_caught() {
     let doubt = |seen: &mut Sighting| seen.status.status = State::Uncertain;
     assert_breaks(Promise::UncertainOnlyWithCause, |record| of_change(record, 0).for_each(doubt));
