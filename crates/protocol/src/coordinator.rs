@@ -80,7 +80,8 @@ impl Coordinator {
     /// The link to a site has come up, or gone down. A new link replaces the old one.
     pub fn handle_link(&mut self, machine: Now, site: SiteId, up: bool) {
         let now = self.now(machine);
-        self.screen.handle_link(site, up);
+        self.note_if_missing(now, site);
+        self.screen.handle_link(now, site, up);
         if up {
             self.outbox.links.insert(site);
         } else {
@@ -276,12 +277,16 @@ impl Coordinator {
         self.leader.as_deref_mut().filter(|leader| leader.is_claimed()).ok_or(NotLeader)
     }
 
-    fn handle_report(&mut self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: Report) {
+    fn note_if_missing(&mut self, now: Now, site: SiteId) {
         if self.leader.as_mut().is_some_and(|leader| !leader.sites_mut().is_attending(site)) {
-            self.screen.handle_missing(site);
+            self.screen.handle_missing(now, site);
         }
+    }
+
+    fn handle_report(&mut self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: Report) {
+        self.note_if_missing(now, site);
         if self.leading().is_none() {
-            self.screen.handle_standing_by(site);
+            self.screen.handle_standing_by(site, &self.stored);
         }
         if !self.screen.admit(now, site, via.is_none(), &report, &self.stored) {
             return;

@@ -33,6 +33,26 @@ impl World<'_> {
             {
                 self.note_fault(from_ms..now_ms, ended);
             }
+            self.release_last_messages(site);
+        }
+    }
+
+    /// A site that was cut off and then stopped is heard once more if the network heals, since TCP delivers what it
+    /// had written. From then on its lease runs from its stop, as that of any other stopped site does.
+    fn release_last_messages(&mut self, site: usize) {
+        let node = Node::Site(site);
+        let Some((FaultKind::Unreachable(_), from_ms)) = self.reach[site] else { return };
+        let mut halts = self.active.values().filter_map(|active| active.halted);
+        let Some((_, halted_ms)) = halts.find(|(halted, ms)| *halted == node && *ms > from_ms) else {
+            return;
+        };
+        let mut coordinators = (0..self.replicas.len()).map(Node::Coordinator);
+        if self.sites[site].lie.is_none()
+            && coordinators
+                .any(|other| !self.stopped.contains(&other) && self.outside.network.passes(node, other))
+        {
+            self.note_fault(from_ms..self.outside.agenda.now_ms, FaultKind::Unreachable(site));
+            self.reach[site] = Some((FaultKind::Unreachable(site), halted_ms));
         }
     }
 

@@ -216,6 +216,7 @@ impl Site {
         let is_beat = std::mem::replace(&mut self.checked, beat) < beat;
         let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
             || (is_beat && self.caveats() != self.reported_caveats)
+            || self.has_outlived_loss()
             || self.raises_alarm(tick, beat);
         let keyed = self.keyed.urgency();
         let news = news || keyed == Urgency::News;
@@ -388,6 +389,12 @@ impl Site {
     fn take_asks(&mut self, through: Tick, asker: Option<CoordinatorId>) -> Vec<Ask> {
         let owed = self.asks.extract_if(.., |&(tick, _, to), _| tick <= through && to == asker);
         owed.map(|((tick, rule, _), aim)| Ask { tick, rule, aim }).collect()
+    }
+
+    /// Whether lost input has just left a window. That is rare and ends an UNCERTAIN, so it does not wait for the beat.
+    fn has_outlived_loss(&self) -> bool {
+        let mut losses = self.reported_caveats.iter().filter(|(_, caveat)| *caveat == Caveat::LostInput);
+        losses.any(|loss| !self.caveats().contains(loss))
     }
 
     fn caveats(&self) -> Vec<(RuleIndex, Caveat)> {

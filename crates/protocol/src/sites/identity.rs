@@ -3,13 +3,13 @@
 //! The process that was there first, the incumbent, keeps the name for as long as it is heard. Any other is a
 //! challenger: either a restart or a duplicate. Its link displaces the incumbent's, so an incumbent that is alive
 //! dials again and is soon heard. A challenger is therefore believed only when that has had time to happen and has
-//! not, or when the incumbent is known to be gone. Until then its sums reach no cut, and its log is held against
+//! not, or when the incumbent is known to be gone. Until then its sums reach no cut, and its log moves
 //! no high-water mark. See `a_clone_that_answers_a_new_leader_first_is_not_believed`.
 
 use crate::message::{Process, Report};
 use crate::store::HighWaterMark;
 use crate::timing::MAX_ROUND_TRIP_MS;
-use crate::{Now, Tick};
+use crate::{LogId, Now, Tick};
 
 /// The longest that a site pauses before it dials again.
 const REDIAL_MS: u64 = 500;
@@ -25,6 +25,7 @@ const OVERLAP_TICKS: u64 = 5;
 #[derive(Clone, Copy, Debug)]
 struct Speaker {
     process: Process,
+    log: LogId,
     through: Tick,
 }
 
@@ -34,19 +35,29 @@ impl Speaker {
             if self.process.boot_tick <= other.process.boot_tick { (self, other) } else { (other, self) };
         older.through >= newer.process.boot_tick + OVERLAP_TICKS
     }
+
+    /// Whether a leader has believed another process while this one was running.
+    fn is_passed_over(self, mark: Option<&HighWaterMark>) -> bool {
+        mark.is_some_and(|mark| {
+            mark.incarnation != self.process.incarnation
+                && mark.tick >= self.process.boot_tick + OVERLAP_TICKS
+        })
+    }
 }
 
 /// One coordinator's knowledge of the processes that use one site's name.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Identity {
     incumbent: Option<Speaker>,
+    /// The last other process that was heard, and not believed.
+    challenger: Option<Speaker>,
     /// Whether the incumbent's link to this coordinator closed, and it has not been heard since.
     has_hung_up: bool,
     /// Whether the leader counts it as missing.
     is_missing: bool,
     is_linked: bool,
-    /// Whether a link has ever taken the place of one that was up.
-    was_displaced: bool,
+    /// When a link last took the place of one that was up.
+    displaced_ms: Option<u64>,
     /// The process that last spoke on the direct link.
     link_holder: Option<u64>,
     /// When a challenger was first heard, since the incumbent last was.
@@ -58,25 +69,28 @@ pub(super) struct Identity {
 }
 
 impl Identity {
-    pub fn handle_link(&mut self, up: bool) {
+    pub fn handle_link(&mut self, now: Now, up: bool) {
         if up && self.is_linked {
             // Whoever held the link may be the incumbent, and must be given the time to dial again.
-            (self.was_displaced, self.challenged_ms) = (true, None);
+            (self.displaced_ms, self.challenged_ms) = (Some(now.steady_ms), None);
         }
         self.is_linked = up;
         let holder = self.link_holder.take();
         self.has_hung_up |= !up && holder.is_some() && holder == self.incumbent_id();
     }
 
-    /// The leader has given up on the incumbent.
-    pub fn handle_missing(&mut self) {
-        self.is_missing = true;
+    /// The leader has given up on the incumbent. That counts only once it has had the time to dial again, since another
+    /// process may have caused it by taking the link just before a heartbeat.
+    pub fn handle_missing(&mut self, now: Now) {
+        self.is_missing |= self.displaced_ms.is_none_or(|ms| now.steady_ms >= ms + PROBATION_MS);
     }
 
     /// Starts a challenger's probation afresh, unless it looks just like a restart. Otherwise a failover would add a
     /// second probation to the first. See `a_site_that_lost_power_just_before_a_failover_serves_one_probation`.
-    pub fn restart_probation(&mut self) {
+    /// Also gives way to the leader's choice of process.
+    pub fn stand_by(&mut self, mark: Option<&HighWaterMark>) {
         self.challenged_ms.take_if(|_| !self.has_whole_log);
+        self.incumbent.take_if(|known| known.is_passed_over(mark));
     }
 
     /// Takes a timely report, and says whether it counts. `mark` names the process that a
@@ -89,8 +103,14 @@ impl Identity {
         mark: Option<&HighWaterMark>,
         started_ms: u64,
     ) -> bool {
-        let (id, mut speaker) =
-            (report.process.incarnation, Speaker { process: report.process, through: report.through });
+        let id = report.process.incarnation;
+        let mut speaker = Speaker { process: report.process, log: report.log, through: report.through };
+        // Two challengers are duplicates of each other, even if the incumbent is long gone.
+        if let Some(other) =
+            self.challenger.filter(|other| other.process.incarnation != id && other.overlaps(speaker))
+        {
+            self.duplicate_through = self.duplicate_through.max(Some(other.through.min(speaker.through)));
+        }
         if is_direct {
             self.link_holder = Some(id);
         }
@@ -117,14 +137,20 @@ impl Identity {
                 has_restarted || is_gone || is_marked == Some(true) || self.outlasts_probation(now)
             }
             None => {
-                // The marked process has been dialing since this coordinator started, if it is alive.
-                let had_time = !self.was_displaced && now.steady_ms >= started_ms + PROBATION_MS;
+                // The marked process has been dialing since this coordinator started, if it is alive. But one that ran
+                // beside this process may only be cut off from here.
+                let had_time = self.displaced_ms.is_none()
+                    && now.steady_ms >= started_ms + PROBATION_MS
+                    && !speaker.is_passed_over(mark);
                 had_time || is_gone || is_marked != Some(false) || self.outlasts_probation(now)
             }
         };
         if is_believed {
             (self.incumbent, self.challenged_ms) = (Some(speaker), None);
             (self.has_hung_up, self.is_missing) = (false, false);
+            self.challenger.take_if(|other| other.process.incarnation == id);
+        } else {
+            self.challenger = Some(speaker);
         }
         is_believed
     }
@@ -132,6 +158,11 @@ impl Identity {
     /// Whether a challenger is waiting to be believed, or has only just become believable.
     pub fn is_challenged(&self, now: Now) -> bool {
         self.challenged_ms.is_some_and(|ms| now.steady_ms < ms + 2 * PROBATION_MS)
+    }
+
+    /// The last process that was not believed, and its log.
+    pub fn challenger(&self) -> Option<(Process, LogId)> {
+        self.challenger.map(|other| (other.process, other.log))
     }
 
     pub fn duplicate_through(&self) -> Option<Tick> {

@@ -1,6 +1,6 @@
 //! Noticing that a site's log has lost acknowledged input, by holding its reports against a high-water mark.
 
-use crate::message::{LogRepair, Report};
+use crate::message::{LogRepair, Process, Report};
 use crate::store::HighWaterMark;
 use crate::{LogId, Tick};
 
@@ -53,6 +53,20 @@ impl LogIntegrity {
         let mark = HighWaterMark { lost_through, ..if advances { fresh } else { known } };
         self.mark = Some(mark);
         (mark.incarnation, mark.log, mark.lost_through) != (known.incarnation, known.log, known.lost_through)
+    }
+
+    /// What a process that is not yet believed must put right. If it began after the mark, on less of the same log, it
+    /// is on an old disk or is a copy, and either way needs a new id. That does not wait for its probation, since
+    /// whatever it acknowledges meanwhile prolongs the doubt. See `an_old_disk_is_renamed_without_waiting_for_a_probation`.
+    pub fn repair_of_challenger(&self, process: Process, log: LogId) -> Option<LogRepair> {
+        let mark = self.mark?;
+        let has_forked =
+            log == mark.log && process.boot_tick > mark.tick && process.boot_position < mark.position;
+        has_forked.then_some(LogRepair {
+            incarnation: process.incarnation,
+            renew: Some(log),
+            lost_through: None,
+        })
     }
 
     /// What the process must put right. A loss is passed on unless the site `admits` it or it has left every window,

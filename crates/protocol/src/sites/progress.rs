@@ -1,7 +1,7 @@
 //! How far one site has come: whether it is present, what it has confirmed, and what it owes.
 
 use super::integrity::LogIntegrity;
-use crate::message::{Report, RuleIndex, Standing};
+use crate::message::{LogRepair, Report, RuleIndex, Standing};
 use crate::route::Route;
 use crate::store::HighWaterMark;
 use crate::timing::{MAX_ROUND_TRIP_MS, PATIENCE_MS};
@@ -67,6 +67,8 @@ pub(super) struct SiteProgress {
     pub input: Option<InputHealth>,
     /// Whether a second process is waiting to be believed. Probes reach both, and settle it.
     pub is_challenged: bool,
+    /// What that process must put right meanwhile.
+    pub challenger_repair: Option<LogRepair>,
     /// Whether a second process has been heard within a lease, running beside this one.
     pub is_duplicate: bool,
     /// When it was lately lost, oldest first.

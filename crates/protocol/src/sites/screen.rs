@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::identity::Identity;
 use super::{MAX_LEAD_MS, is_timely};
-use crate::message::Report;
+use crate::message::{Process, Report};
 use crate::store::Stored;
-use crate::{Caveat, Epoch, Now, SiteId, Term, Tick};
+use crate::{Caveat, Epoch, LogId, Now, SiteId, Term, Tick};
 
 /// Above this, a term's epochs would pass 2^53. No honest site holds such a term before the year 2255.
 const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
@@ -47,6 +47,8 @@ pub(super) struct Contest {
     pub site: SiteId,
     /// Whether it is still open which of them speaks for the site.
     pub is_open: bool,
+    /// The process that waits to be believed, and its log.
+    pub challenger: Option<(Process, LogId)>,
     /// When the two were last known to be running at once.
     pub duplicate_through: Option<Tick>,
 }
@@ -57,19 +59,19 @@ impl Screen {
     }
 
     /// The direct link to a site has come up, perhaps in place of another, or has closed.
-    pub fn handle_link(&mut self, site: SiteId, up: bool) {
-        self.sites.entry(site).or_default().identity.handle_link(up);
+    pub fn handle_link(&mut self, now: Now, site: SiteId, up: bool) {
+        self.sites.entry(site).or_default().identity.handle_link(now, up);
     }
 
     /// The leader counts a site as missing, so a new process need not wait for the old one to be heard.
-    pub fn handle_missing(&mut self, site: SiteId) {
-        self.sites.entry(site).or_default().identity.handle_missing();
+    pub fn handle_missing(&mut self, now: Now, site: SiteId) {
+        self.sites.entry(site).or_default().identity.handle_missing(now);
     }
 
     /// This coordinator does not lead, so no probation runs but a restart's. It may be the one that is cut off from the incumbent,
     /// and unlike a leader it does not ask on every route.
-    pub fn handle_standing_by(&mut self, site: SiteId) {
-        self.sites.entry(site).or_default().identity.restart_probation();
+    pub fn handle_standing_by(&mut self, site: SiteId, stored: &Stored) {
+        self.sites.entry(site).or_default().identity.stand_by(stored.marks.get(&site));
     }
 
     /// Whether a report is within the bounds that any honest one keeps. Only such a report is relayed.
@@ -102,8 +104,8 @@ impl Screen {
             return true;
         }
         let mark = stored.marks.get(&site);
-        let is_admitted =
-            self.sites.entry(site).or_default().identity.admit(now, report, is_direct, mark, self.started_ms);
+        let witness = self.sites.entry(site).or_default();
+        let is_admitted = witness.identity.admit(now, report, is_direct, mark, self.started_ms);
         if !is_admitted {
             self.contested.insert(site);
         }
@@ -144,9 +146,11 @@ impl Screen {
     pub(super) fn contests(&self, now: Now) -> impl Iterator<Item = Contest> {
         self.contested.iter().filter_map(move |&site| {
             let identity = &self.sites.get(&site)?.identity;
+            let is_open = identity.is_challenged(now);
             Some(Contest {
                 site,
-                is_open: identity.is_challenged(now),
+                is_open,
+                challenger: identity.challenger().filter(|_| is_open),
                 duplicate_through: identity.duplicate_through(),
             })
         })

@@ -120,7 +120,7 @@ fn a_restart_is_believed_at_once_if_the_old_link_closed_and_otherwise_after_prob
     for closed in [true, false] {
         let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 5));
         assert!(coordinator.hears(1000, process(1, 0, 0), 5));
-        coordinator.screen.handle_link(SITE, !closed);
+        coordinator.screen.handle_link(at(2000), SITE, !closed);
         assert_eq!(coordinator.hears(2100, new, 5), closed);
         assert_eq!(coordinator.tracker.due_probes(at(2100), []).contains(&SITE), !closed);
         assert!(coordinator.hears(2100 + PROBATION_MS, new, 5));
@@ -140,7 +140,7 @@ fn an_old_challenge_does_not_shorten_a_new_ones_probation() {
 fn only_the_process_with_the_short_log_is_told_to_repair_it() {
     let mut coordinator = Coordinator::new();
     assert!(coordinator.hears(1000, process(1, 0, 0), 5));
-    coordinator.screen.handle_link(SITE, false);
+    coordinator.screen.handle_link(at(2000), SITE, false);
     assert!(coordinator.hears(2100, process(2, 2000, 4), 4));
     assert_eq!(coordinator.doubt(2100), Some(Reason::Incomplete(SITE, Caveat::LostInput)));
     let repair = coordinator.tracker.addressee(SITE).repair.unwrap();
@@ -204,4 +204,22 @@ fn a_deposed_leader_does_not_confirm_a_report_that_is_meant_for_its_successor() 
         let taken = coordinator.tracker.handle_report(at(1000), SITE, None, &report).unwrap();
         assert_eq!(taken.ack.is_some(), is_confirmed, "{term:?}");
     }
+}
+
+#[test]
+fn two_processes_are_duplicates_even_if_neither_is_the_one_that_was_believed() {
+    let (mut coordinator, first, second) = (Coordinator::new(), process(2, 20_000, 0), process(3, 20_100, 0));
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    assert!(!coordinator.hears(21_000, first, 0));
+    assert!(!coordinator.hears(21_100, second, 0));
+    assert_eq!(coordinator.doubt(21_100), Some(Reason::DuplicateSite(SITE)));
+}
+
+#[test]
+fn a_process_on_an_old_disk_is_told_to_rename_its_log_before_it_is_believed() {
+    let mut coordinator = Coordinator::new();
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    assert!(!coordinator.hears(2100, process(2, 2000, 3), 3));
+    let repair = coordinator.tracker.addressee(SITE).repair.unwrap();
+    assert_eq!((repair.incarnation, repair.renew.is_some()), (2, true));
 }

@@ -117,6 +117,32 @@ fn a_standby_that_hears_only_a_duplicate_does_not_believe_it_when_it_takes_over(
     assert!(times_of(&run_unbroken(&plan, episodes), ReasonCode::LostInput).is_empty());
 }
 
+/// Seeds 3020827 and 3056442. The standby starts with no memory, and the store's mark names the real process.
+#[test]
+fn a_standby_that_restarts_and_hears_only_a_duplicate_does_not_believe_it_when_it_takes_over() {
+    let (plan, _) = distant_fleet(15);
+    let standbys = [1, 2].map(Target::Standby);
+    let mut episodes = vec![episode(34_000, 24_000, Fault::Duplicate(0))];
+    for (standby, restart_ms) in standbys.into_iter().zip([36_000, 40_000]) {
+        episodes.push(episode(33_000, 17_000, Fault::CutSites(standby, vec![0], Way::Both)));
+        episodes.push(episode(restart_ms, 300, Fault::Kill(standby, Disk::Intact)));
+    }
+    episodes.push(episode(49_900, 4000, Fault::Kill(Target::Leader, Disk::Intact)));
+    let outcome = run_unbroken(&plan, episodes);
+    let inputs = outcome.record.cuts.iter().flat_map(|cut| &cut.sites);
+    assert!(inputs.into_iter().all(|inputs| inputs.last.is_some()), "a cut has the duplicate's empty log");
+}
+
+/// Seed 3013873. The site's lease ends while the duplicate holds its links.
+#[test]
+fn a_duplicate_that_makes_the_real_site_miss_a_heartbeat_is_not_believed_for_that() {
+    let (plan, _) = distant_fleet(16);
+    for at_ms in (36_000..45_000).step_by(200) {
+        let outcome = run_unbroken(&plan, vec![episode(at_ms, 4000, Fault::Duplicate(0))]);
+        assert!(times_of(&outcome, ReasonCode::LostInput).is_empty(), "at {at_ms} ms");
+    }
+}
+
 /// Seed 31100.
 #[test]
 fn one_site_that_returns_to_an_empty_fleet_gives_a_partial_finding_in_time() {
@@ -152,6 +178,17 @@ fn an_empty_disk_is_doubted_for_one_window_even_if_the_old_one_was_empty_too() {
     let outcome =
         run_unbroken(&plan, vec![idle, episode(36_000, 500, Fault::Kill(Target::Site(0), Disk::Empty))]);
     assert!(times_of(&outcome, ReasonCode::LostInput).last().is_some_and(|ms| (46_000..48_500).contains(ms)));
+}
+
+/// Seed 3003939. What a site acknowledges under its old log id is in no whole cut, so it must not do that for long.
+#[test]
+fn an_old_disk_is_renamed_without_waiting_for_a_probation() {
+    let (plan, _) = distant_fleet(14);
+    for phase_ms in (0..1500).step_by(300) {
+        let outage = episode(36_000, 2000 + phase_ms, Fault::PowerLoss(Target::Site(0), Disk::Old(20_000)));
+        let outcome = run_unbroken(&plan, vec![outage]);
+        assert!(!times_of(&outcome, ReasonCode::LostInput).is_empty());
+    }
 }
 
 /// Seed 411229.

@@ -88,7 +88,7 @@ impl KeyedRules {
             let mut stream = (self.streams.remove(&(asker, rule.fingerprint)))
                 .or_else(|| self.streams.get(&(None, rule.fingerprint)).map(|old| old.successor(self.number)))
                 .unwrap_or_else(|| Stream::new(rule, self.number));
-            stream.handle_order(index, order, probe, self.sealed);
+            stream.handle_order(index, order, probe, (self.sealed, self.number));
             ordered.insert((asker, rule.fingerprint), stream);
         }
         self.streams.retain(|(other, _), _| *other != asker);
@@ -125,5 +125,63 @@ impl KeyedRules {
         let link_of = |asker: Asker| self.links.get(&asker?).copied();
         let streams = self.streams.iter_mut().filter(|((asker, _), _)| link_of(*asker) == link);
         streams.filter_map(|(_, stream)| stream.take_report(repeat)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Term;
+    use crate::message::keyed::KeyedOrder;
+
+    const RULES: &str = "fields.customer = { type = 'string' }
+        rule = [{ name = 'busy', value = 'rate()', above = 1, by = ['customer'] }]";
+
+    /// An order of the coordinator that stands for the term with its own number, and holds updates up to `have`.
+    fn order(leader: u8, have: u64) -> Order {
+        let keyed = KeyedOrder {
+            session: leader.into(),
+            share: 1,
+            room: 10,
+            interval: 5,
+            every_round: false,
+            stance: None,
+            have,
+            resend: false,
+            from: Tick(0),
+            directives: Default::default(),
+            query: None,
+        };
+        Order {
+            leader: CoordinatorId(leader),
+            term: Term(leader.into()),
+            claimed: true,
+            distance: Default::default(),
+            rules_digest: 0,
+            rules: None,
+            version: 1,
+            since: 0,
+            directives: Vec::new(),
+            asks: Vec::new(),
+            keyed: vec![(0, keyed)],
+            probe: false,
+            repair: None,
+        }
+    }
+
+    /// Seed 3014062. A start with a number that the leader holds is taken for a repeat, and later differences go astray.
+    #[test]
+    fn a_stream_that_starts_again_after_another_leader_came_between_has_new_numbers() {
+        let (rules, mut keyed) = (RuleSet::parse(RULES).unwrap(), KeyedRules::default());
+        let (first, second) = (CoordinatorId(1), CoordinatorId(2));
+        keyed.handle_order(None, &rules, &order(0, 0));
+        keyed.handle_candidate(second, &rules, &order(2, 0));
+        let held = keyed.take_reports(Some(second), false)[0].1.updates[0].number;
+        keyed.follow(first);
+        keyed.follow(second);
+        keyed.handle_order(None, &rules, &order(2, held));
+        let reports = keyed.take_reports(None, false);
+        let update = &reports[0].1.updates[0];
+        assert!(update.start.is_some() && update.number > held);
     }
 }

@@ -101,7 +101,14 @@ impl Stream {
         sealed.since(self.ordered) > ABANDONED_TICKS
     }
 
-    pub fn handle_order(&mut self, index: RuleIndex, order: &KeyedOrder, probe: bool, sealed: Tick) {
+    /// `highest` is the highest number that any of the site's streams has given out.
+    pub fn handle_order(
+        &mut self,
+        index: RuleIndex,
+        order: &KeyedOrder,
+        probe: bool,
+        (sealed, highest): (Tick, u64),
+    ) {
         if Some(order.session) < self.session {
             return;
         }
@@ -112,7 +119,8 @@ impl Stream {
         (self.index, self.ordered) = (index, sealed);
         (self.interval, self.every_round) = (order.interval, order.every_round);
         if is_new {
-            (self.query, self.answer) = (None, None);
+            // The asker may hold updates of a stream that it was sent as a candidate, and that has since been dropped.
+            (self.query, self.answer, self.number) = (None, None, self.number.max(highest));
             self.statements.begin_session(order, sealed);
         }
         let before = self.statements.stance();

@@ -229,11 +229,12 @@ impl SiteTracker {
     pub fn addressee(&self, site: SiteId) -> Addressee {
         let Some(progress) = self.get(site) else { return Addressee::default() };
         let (admits, window_ticks) = (!progress.caveats.is_empty(), self.rules.longest_window_ticks());
+        let repair = progress.incarnation.and_then(|id| progress.log.repair(id, admits, window_ticks));
         Addressee {
             via: progress.route.via,
             version: progress.version,
             needs_rules: progress.rules_digest.is_some_and(|digest| digest != self.rules.digest()),
-            repair: progress.incarnation.and_then(|id| progress.log.repair(id, admits, window_ticks)),
+            repair: progress.challenger_repair.or(repair),
         }
     }
 
