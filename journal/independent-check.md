@@ -8,7 +8,7 @@ So checkers who had not written the product listed its promises, and checked the
 
 ## What is promised, and how it is checked
 
-Counts are from seed 205 at 097f4e5. None broke, and all 27 doctored records were caught.
+Counts are from seed 205 at 097f4e5. None broke, and all 27 mutated records were caught.
 
 | Promise | Held against | Checks |
 |---|---|---|
@@ -25,8 +25,8 @@ Counts are from seed 205 at 097f4e5. None broke, and all 27 doctored records wer
 | 5. A change is true at its cut to 1e-9, and `audit` agrees | the cut's batches, added up again to 40 digits | 1,761 |
 | 6. A healthy fleet is never UNCERTAIN; a new rule is soon decided, and pages nobody | every status; rules applied mid-run | 189,935; 54 |
 
-**Not checked from outside:** that an acknowledgement waits for its fsync (a kill loses no writes), clocks, slow and
-full disks, twins, changes of the fleet, credentials, damping, signatures, OTLP, Arrow, `tail`, statistics other than
+**Not checked from outside then** ([now](../checks/README.md#what-is-promised-and-not-checked-here))**:** that an acknowledgement waits for its fsync (a kill loses no writes), clocks, slow and
+full disks, duplicate sites, changes of the fleet, credentials, damping, signatures, OTLP, Arrow, `tail`, statistics other than
 entropy, correlation and means, fleets above 12 sites, undefined values, refused settings, and round trips over 160 ms. These rest on the
 simulator and the authors' tests. Coordinators are up to 10 ms apart in the simulator, and no further anywhere.
 
@@ -134,3 +134,77 @@ in 2 of the 15 places where a beat can fall. Two more checkers, who wrote none o
 
 One old excuse is wider than the documents. The simulator's checker lets SAFE be held back after two losses of a site
 in a whole run, or one spell of a slow disk, where the runbook says three in three minutes. `checks/` asks for three in four.
+
+## After the kernel was rebuilt
+
+Groups, `sites`, waits, `recover_at`, maintenance and fleet time came with a new leader and a new election. Another checker, who had
+written none of it, [listed the promises afresh](../checks/README.md#what-is-promised) from the documents, and added eight trials, 15 judges and
+29 mutations. The old twelve trials keep their rules, faults and timing: with 38 more rules beside them, most cuts would be made anyway, and a wrong
+floor could hide. Clock steps are no outage in the record, so they excuse nothing.
+
+| Build | Seed | Trials | Load | Outages; clock steps | Crossings | Worst delay | Broken |
+|---|---|---|---|---|---|---|---|
+| Before the fixes below | 1 | the short one | 88 to 116 | 9; 2 | 9 | 1.67 s | K, L |
+| The same | 1101 | 8 new × 130 s | 76 to 164 | 146; 15 | 115 | 1.54 s | L, M, N |
+| With K and L fixed | 1102 | 12 old × 150 s | 114 to 173 | 287; 0 | 189 | 1.86 s | nothing |
+| With M fixed | 1103 | 8 new × 170 s | 96 to 165 | 198; 22 | 146 | 1.57 s | N, O; L twice, in the moment after a change |
+| The same, held to two cores: release, then debug | 1 | the short one, twice | 58 to 165 | 18; 4 | 18 | 1.53 s | nothing. It took 150 and 140 s |
+| ceb14c7, after all the fixes below | 1104 | all 20 × 160 s | 24 to **432** | 455; 19 | 300 | **4.03 s** | P in six trials; Q once; and UNCERTAIN for an empty window as four trials began |
+| The same, on eight of them, among which are the six that were late | 1104 | 8 × 160 s | 59 to 157 | 202; 3 | 158 | 1.89 s | Q once; N in 4 of 325 polls |
+
+Crossings and delays are those of the three plain rules. All 56 mutations were caught in the run of seed 1103. One had been missed at first, as it chose a
+record in which its judge had nothing to check.
+
+| | Found | Then |
+|---|---|---|
+| K | A site on an old disk acknowledged batches under its old log id for 1.6 s, while it waited to be believed. A whole cut then named them by the new id, so no client could match it. The value was right | 677dd77: they count as lost. The site still gives out positions a second time under the old id for those 1.6 s |
+| L | With `by = ["customer", "site.region"]`, a calm key was served as UNCERTAIN when a site of another region was missing | c3412b4 and ceb14c7 |
+| M | Such a key took its `checked_through_tick` from another region's cut, and so claimed evidence that a silent site had not given | c3412b4. A grouped rule's own *event* still carries one region's cut tick and excluded sites |
+| N | A key with a long `for` showed as pending up to 16 s after the heartbeat that saw it across, or never | Eased in 68661d5. It is [still open](../checks/README.md#what-is-promised) |
+| O | For a moment after a change, a regional rule left out a site that was away for maintenance in another region | ceb14c7 |
+| P | At a load of 432, with stalls of up to 5.6 s, alerts and pages were late, and no status was served for 3 s at a time. No old status was served, and no epoch went back. Two of the six trials had no stall over 0.6 s. In one gap there, round trips of 68 ms between the coordinators changed the beat, which began a new term, and the standbys then claimed too. Those two trials logged 50 such changes, and 2 at seed 1102 | **Open.** The other gaps were not traced. The second run shows only that less load avoids it |
+| Q | Twice, just after a failover, a rule with `for`, `keep_firing_for` and `recover_at = 0.125` turned SAFE on a cut where its value was 0.126. In the case that was traced, it had been back for long enough at an earlier tick, so the status was right and the cut does not show why | **Open**, and the judge is unchanged. It can fail the short run too |
+
+The checker wrote the fixes of K, L, M and O, and is not independent of them.
+
+**Judges that were changed after they had failed.** Nobody else has reviewed these yet.
+
+| Change | Why |
+|---|---|
+| A batch's tick may end 1 ms before it was sent | The fleet's time is in whole milliseconds. The worst was 0.3 ms |
+| After an old disk, the log's id may change until 3 s after the return, and the loss counts for a window from then. It was 1 s | **Looser.** A new process with a short log waits 1.4 s, in case it is a duplicate. Another judge already allowed 3 s |
+| The partial findings that are skipped over an old disk include the tick in which the site was killed | A site came back within that tick |
+| New judges only: a site with no label is no site of a regional rule; a rule with a long `for` may be UNCERTAIN for a lease longer; a page may outrun the stream | The documents say the first two, and the judge was wrong about the third |
+| New trials only: the webhook is not held to 3 s behind 20 waiting pages | It took 26 to 39 pages a second here, where [pages.md](../docs/pages.md) says 150. A plain rule's page waited 3.3 s behind a storm. Alertmanager had it in time |
+
+### The reproductions of known faults
+
+The 23 scripts that showed faults at 25d0f9c were run before and after the fixes above. None showed its fault. Five of them speak the old wire format
+(large reports, a boot tick in the future, a huge caveat, a flood of terms and a poisoned term), so **they prove nothing**. The one for a quantile that
+could never fire cannot start, as its rule is now refused. Its second half, about `below` at a bucket's bound, was therefore not tried.
+
+### Tests that were changed since 25d0f9c
+
+| Change | As strict? |
+|---|---|
+| The backtest's audit gave way to the shared checker (8e3e697) | Nearly. All seven falsifications are still caught, and exact rules keep the 3 s. An UNCERTAIN with no finding in a replay's first 3 s now passes |
+| Seeds draw rule options (3810529) | Yes: each seed's old plan still runs. But a key's FIRING may lapse after *any* fault outside the model and a new term, where only a store that went backward calls for that. **Wider than needed** |
+| Polling clients read groups (4b0840a) | **Weaker for a client that only streams**, but it is now what plain rules always had. `checks/` times groups on streams alone |
+| No excuse for clock steps, none for holding SAFE back, and a lease for a duplicate instead of a window (5ea888f, 06fb82b) | Stricter. A duplicate is still excused for a window if *any* fault of its site, or one outside the model, comes near it |
+| New excuse: an empty disk whose old log held nothing (2713c23) | **Looser**, and right: no report can tell that from a loss |
+| New excuse: no site reachable and two coordinators lost (2713c23) | **Looser.** guarantees.md had this exception before. It waives only time: SAFE past a lease and cuts are still checked |
+| Planted bugs became edits of a copy (2da2bed) | **Weaker.** The bug of a lost report is caught by no test now, and `test.sh` no longer plants any. Not mended |
+| A lone coordinator that reboots on a wrong clock may take its term from it | **Weaker** for that case, which has nobody to ask. The promises are still checked |
+| The site's clock tests | Stricter: a lasting step must change nothing. Setting a log aside is still tested |
+| A duplicate's test pauses the real site for 0.7 s, not 1.1 s of polling | Easier. It never landed in the old form, and the longer pause is a stated exception |
+| A story of a takeover is ignored, as its partial finding is 0.1 s late | It is new, and its limits stand. **It is an open defect** |
+| The model leaves out a duplicate with a paused site, and with a wiped store | New. The first is a stated exception. The second **is not in guarantees.md** in so many words |
+| The model's lease runs from a report that waited for a paused coordinator (4343abf) | Looser, and right: it takes the time of sending, and only of a report that was read |
+| Hedged requests replace the shared backlog (5b05f68) | The mechanism is gone, and the rates of requests are tested. Peers' messages in the stories now take no time, so takeovers there look 20 ms faster |
+| `keep_firing_for` across a failover; hover; the ledger's timers (4a074f8) | Yes. The same swings, kill and limits. The wait through UNCERTAIN is now a story of the simulator's |
+| The wiped store's fixture (ec7229b); the wire's overhead; Prometheus's deadline follows `for` (f4c2c16); renames | Yes. The assertions are the same, or are not about faults |
+| Not listed by their authors: the transcripts were regenerated | Four were read, and three tell the same story. `a_sudden_crossing_is_found_at_the_next_beat` **no longer shows that**: its site now speaks between beats |
+| Not listed: a grouped rule's SAFE and a key's status are checked less in `timing.rs` | They are new cases. For a rule without `by` it asks what it did |
+| Not listed: guarantees.md | The exceptions for holding SAFE back, for a paused leader and for a clock that ran ahead are gone. New are a site that starts on a wrong clock with nobody to ask, most clocks being wrong, and a window of doubt for a log that lost nothing. Each has no other source of the truth |
+
+The real-process tests of failovers, stragglers, stores and torn references changed only in their names.
