@@ -15,6 +15,10 @@ pub struct Fleet {
     pub version: u64,
     /// Every site there has ever been. A site's id is its index.
     pub sites: Vec<Member>,
+    /// When a site last joined, retired or had its labels changed. The leader sets it as it stores the fleet.
+    /// Before this tick a group's value was that of other sites, so no wait may be dated back past it.
+    #[serde(default)]
+    pub regrouped: Tick,
 }
 
 /// One site, past or present.
@@ -55,7 +59,15 @@ impl Fleet {
     /// The first version of a fleet.
     pub fn of(names: impl IntoIterator<Item = String>) -> Self {
         let sites = names.into_iter().map(Member::new).collect();
-        Self { version: 1, sites }
+        Self { version: 1, sites, regrouped: Tick(0) }
+    }
+
+    /// Sets [`Self::regrouped`] for a fleet that replaces `old` at `tick`.
+    pub(crate) fn replace(&mut self, old: &Self, tick: Tick) {
+        let is_same =
+            |(new, old): (&Member, &Member)| (new.retired, &new.labels) == (old.retired, &old.labels);
+        let are_same = self.sites.len() == old.sites.len() && self.sites.iter().zip(&old.sites).all(is_same);
+        self.regrouped = if are_same { old.regrouped } else { tick };
     }
 
     /// The sites that have not been retired.

@@ -121,7 +121,10 @@ async fn replace(
         api.announce(Subject::Fleet, fleet.version, author, clauses.collect());
         let wanted = fleet.clone();
         api.lead(|machine, now| machine.apply_fleet(now, wanted)).await?;
-        api.stored(&before, |stored| stored.fleet == fleet).await?;
+        api.stored(&before, |stored| {
+            (stored.fleet.version, &stored.fleet.sites) == (fleet.version, &fleet.sites)
+        })
+        .await?;
     }
     Ok(FleetVersion { fleet_version: fleet.version, sites: fleet.members().count() })
 }

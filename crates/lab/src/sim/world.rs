@@ -125,7 +125,11 @@ impl<'a> World<'a> {
             labels: plan.labels.clone(),
             maintenance: Vec::new(),
         };
-        let fleet = Fleet { version: 1, sites: (0..plan.members).map(|site| plan.member(site)).collect() };
+        let fleet = Fleet {
+            version: 1,
+            sites: (0..plan.members).map(|site| plan.member(site)).collect(),
+            ..Fleet::default()
+        };
         let store = Store::new(State::empty(Rules { version: 1, set: plan.rules.clone() }, fleet));
         let (network, site_of_host) = (Network::new(plan.paths()), (0..sites).collect());
         let mut outside = Outside {

@@ -66,10 +66,7 @@ impl MonitoredKeys {
 
     /// Takes over from the same groups' monitor from before a change of rules or fleet.
     pub fn succeed(&mut self, old: Self) {
-        if self.members != old.members {
-            self.monitor.ignore_past();
-        }
-        self.monitor.succeed(old.monitor);
+        self.monitor.succeed(old.monitor, self.members == old.members);
     }
 
     /// Whether a stored state is that of one of its groups.

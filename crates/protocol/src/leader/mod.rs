@@ -104,7 +104,7 @@ impl Leader {
         leader.lay_out(now);
         if epoch == Epoch::default() {
             let keyed = leader.running.iter_mut().flat_map(|running| &mut running.keyed);
-            keyed.for_each(|keys| keys.monitor.ignore_past());
+            keyed.for_each(|keys| keys.monitor.ignore_before(now.tick()));
         }
         leader
     }
@@ -291,6 +291,7 @@ impl Leader {
             monitored.monitor.begin(now, &self.scopes[monitored.scope]);
         }
         for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
+            keys.monitor.ignore_before(self.fleet.regrouped);
             keys.monitor.begin(now, &self.scopes[keys.scope]);
         }
     }

@@ -37,6 +37,8 @@ pub(super) struct Commits {
     /// Whether a commit is wanted even if it is empty.
     owes_sign: bool,
     rules_version: u64,
+    /// The last fleet that was sent to the store, or found there.
+    fleet: Arc<Fleet>,
     marks_due_ms: u64,
 }
 
@@ -52,6 +54,7 @@ impl Commits {
             stored_epoch: stored.epoch,
             owes_sign: false,
             rules_version: stored.rules.version,
+            fleet: stored.fleet.clone(),
             marks_due_ms: now.steady_ms + MARKS_MS / 10,
         }
     }
@@ -117,6 +120,10 @@ impl Commits {
         }
         if !std::mem::take(&mut self.owes_sign) && is_empty(&self.next) {
             return None;
+        }
+        if let Some(fleet) = &mut self.next.fleet {
+            Arc::make_mut(fleet).replace(&self.fleet, now.tick());
+            self.fleet = fleet.clone();
         }
         let empty = Commit { term: self.next.term, ..Commit::default() };
         let commit = std::mem::replace(&mut self.next, empty);

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::bits::{BitReader, BitWriter, unzigzag};
 use super::memory::{Memory, Place};
 use super::{Version, WireError};
 use crate::message::RuleIndex;
+use crate::message::keyed::PACKED_BYTES;
 
 /// One bit can stand for a sum of 16 bytes. So a message's lists may take only this much memory…
 const LIST_BYTES: usize = 8 << 20;
@@ -68,12 +68,14 @@ pub struct Reader<'a> {
     bits: BitReader<'a>,
     /// How much more memory its lists may take.
     list_bytes: usize,
+    /// The same for the packed lists of keyed rules.
+    pub packed_bytes: usize,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(version: Version, memory: &'a mut Memory, bytes: &'a [u8]) -> Self {
         let list_bytes = bytes.len().saturating_mul(LIST_BYTES_PER_BYTE).saturating_add(LIST_BYTES);
-        Self { version, memory, bits: BitReader::new(bytes), list_bytes }
+        Self { version, memory, bits: BitReader::new(bytes), list_bytes, packed_bytes: PACKED_BYTES }
     }
 
     fn number<T: TryFrom<i128>>(&mut self, place: Place) -> Result<T, WireError> {
@@ -103,7 +105,17 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    pub fn section<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+    /// Reads a list in postcard's format, an item at a time.
+    pub fn section_list<T>(
+        &mut self,
+        mut item: impl FnMut(&mut Self) -> Result<T, WireError>,
+    ) -> Result<Vec<T>, WireError> {
+        let count = self.section()?;
+        self.reserve::<T>(count)?;
+        (0..count).map(|_| item(self)).collect()
+    }
+
+    pub fn section<T: Deserialize<'a>>(&mut self) -> Result<T, WireError> {
         let bytes = self.bits.align()?;
         let (section, rest) =
             postcard::take_from_bytes(bytes).map_err(|_| WireError("a keyed rule's section is malformed"))?;

@@ -9,7 +9,7 @@ use super::WireError;
 use super::field::{Field, Reader, Writer, enums, numbers, place, structs};
 use super::memory::Place;
 use crate::clock::{Purpose, Reading};
-use crate::message::keyed::{KeyedOrder, KeyedReport};
+use crate::message::keyed::{Answer, KeyedOrder, KeyedReport, Update};
 use crate::message::{
     Aim, Ask, Directive, Echo, Floor, FromSite, Goal, LogRepair, Order, PeerMessage, Ping, Process, Promise,
     Reference, Report, Sample, Share, Standing, ToSite,
@@ -131,6 +131,20 @@ impl Field for KeyedReport {
 
     fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
         let session = Field::get(reader, Place::Session)?;
-        Ok(Self { session, ..reader.section()? })
+        let malformed = || WireError("a keyed rule's lists are malformed or too long");
+        reader.section::<u64>()?;
+        let updates = reader.section_list(|reader| {
+            let (caveat, bytes) = reader.section()?;
+            Update::unpack(caveat, bytes, &mut reader.packed_bytes).ok_or_else(malformed)
+        })?;
+        let mut answer = None;
+        if reader.section()? {
+            let (id, windows, sums) =
+                (reader.section()?, reader.section_list(Reader::section)?, reader.section()?);
+            answer = Some(
+                Answer::unpack(id, windows, sums, &mut reader.packed_bytes).ok_or_else(malformed)?.into(),
+            );
+        }
+        Ok(Self { session, updates: updates.into_iter().map(Into::into).collect(), answer })
     }
 }

@@ -13,6 +13,25 @@ fn settled(coordinators: u8, rule: &str) -> Stage {
     stage
 }
 
+/// A rule with `for = "1m"`, too many keys to push them all, and nothing left to spend on showing a wait early.
+fn with_keys_that_must_wait() -> Stage {
+    let mut stage = settled(2, &format!("{ERRORS}for = '1m'"));
+    for (site, key) in (0..3).flat_map(|site| (0..600).map(move |key| (site, key))) {
+        stage.set(site, &format!("calm-{key}"), [1_000, 0]);
+    }
+    for key in ["first", "second", "third"] {
+        stage.set(0, key, [1, 1]);
+        stage.run(9_000);
+        stage.set(0, key, [100, 1]);
+    }
+    stage
+}
+
+/// The seconds until acme fires.
+fn seconds_to_fire(stage: &mut Stage) -> Option<u64> {
+    (0..90).find(|_| stage.run(1_000).contains("acme\"} FIRING"))
+}
+
 #[test]
 fn calm_keys_are_never_mentioned() {
     assert_snapshot!(Stage::keyed(1, ERRORS).run(20_000));
@@ -57,13 +76,7 @@ fn a_new_leader_finds_a_pushed_key_in_its_first_round() {
 #[test]
 fn a_wait_that_the_last_leader_had_not_cut_yet_starts_where_the_value_crossed() {
     let fired_after = |death_ms: Option<u64>| {
-        let mut stage = settled(2, &format!("{ERRORS}for = '1m'"));
-        // Other keys use up the messages that may be spent on showing a wait early.
-        for key in ["first", "second"] {
-            stage.set(0, key, [1, 1]);
-            stage.run(9_000);
-            stage.set(0, key, [100, 1]);
-        }
+        let mut stage = with_keys_that_must_wait();
         stage.set(1, "acme", [2_000, 1_000]);
         (0..90).find(|second| {
             stage.dead = death_ms.filter(|ms| second * 1_000 >= *ms).map(|_| 0);
@@ -72,6 +85,33 @@ fn a_wait_that_the_last_leader_had_not_cut_yet_starts_where_the_value_crossed() 
     };
     assert!(fired_after(None).is_some_and(|second| (60..80).contains(&second)));
     assert_eq!(fired_after(Some(30_000)), fired_after(None));
+}
+
+#[test]
+fn a_new_leader_does_not_date_a_wait_back_to_before_a_change_of_the_fleet() {
+    let mut stage = with_keys_that_must_wait();
+    // The good requests at site-2 keep acme under its limit, until that site retires.
+    stage.set(1, "acme", [2_000, 1_000]);
+    stage.set(2, "acme", [100_000, 0]);
+    stage.run(70_000);
+    stage.edit_fleet(|fleet| fleet.sites[2].retired = true);
+    stage.run(10_000);
+    stage.dead = Some(0);
+    let seconds = seconds_to_fire(&mut stage).map(|seconds| seconds + 10);
+    assert!(seconds.is_some_and(|seconds| (60..80).contains(&seconds)), "{seconds:?}");
+}
+
+#[test]
+fn with_few_keys_every_wait_shows_within_a_lease_however_many_there_are() {
+    let mut stage = settled(1, &format!("{ERRORS}for = '1m'"));
+    let mut messages = 0;
+    for nth in 0..30 {
+        let key = format!("new-{nth}");
+        stage.set(nth % 3, &key, [9, 1]);
+        messages += stage.run(10_000).matches('→').count();
+        assert!(stage.is_pending(&key), "{key}");
+    }
+    assert!(messages < 3 * 300 * 15 / 100, "{messages} messages");
 }
 
 #[test]

@@ -246,6 +246,12 @@ impl Stage {
         self.coordinators[0].view(Now { unix_ms: self.now_ms, steady_ms: self.now_ms }).is_some()
     }
 
+    /// Whether the store holds a wait for a customer.
+    pub fn is_pending(&self, customer: &str) -> bool {
+        let mut alerts = self.store.alerts.iter();
+        alerts.any(|(id, state)| id.group.0[0].1 == customer && state.pending_since().is_some())
+    }
+
     /// The first coordinator, and the time.
     pub fn first(&mut self) -> (&mut Coordinator, Now) {
         (&mut self.coordinators[0], Now { unix_ms: self.now_ms, steady_ms: self.now_ms })

@@ -84,6 +84,22 @@ fn a_short_message_cannot_claim_much_memory() {
 }
 
 #[test]
+fn the_keyed_lists_of_one_report_cannot_claim_much_memory_together() {
+    use safezone_protocol::message::keyed::{KeyedReport, Update};
+
+    // Each list takes 16 MiB, and 128 KiB on the wire.
+    let update = std::sync::Arc::new(Update { differences: vec![0; 1 << 20], ..Update::default() });
+    let decode = |sections: usize, updates: usize| {
+        let section = KeyedReport { session: 1, updates: vec![update.clone(); updates], answer: None };
+        let mut bytes = Vec::new();
+        Codec::default()
+            .encode(&Report { keyed: vec![(0, section); sections], ..pushed(0, vec![]) }, &mut bytes);
+        Codec::<Report>::default().decode(&bytes).is_ok()
+    };
+    assert_eq!([decode(1, 2), decode(1, 4), decode(4, 1)], [true, false, false]);
+}
+
+#[test]
 fn more_sums_and_rules_than_a_link_remembers_still_arrive() {
     let report = |nth: u64| {
         let mut report = pushed(nth, (0..70_000).map(|sum| sum * i128::from(nth)).collect());

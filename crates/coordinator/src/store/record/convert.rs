@@ -200,7 +200,11 @@ impl From<&Fleet> for schema::Fleet {
             maintenance_until_unix_ms: maintenance.as_ref().map(|it| it.until_unix_ms),
             maintenance_reason: maintenance.as_ref().map(|it| it.reason.clone()).unwrap_or_default(),
         };
-        Self { version: fleet.version, sites: fleet.sites.iter().map(member).collect() }
+        Self {
+            version: fleet.version,
+            sites: fleet.sites.iter().map(member).collect(),
+            regrouped_tick: fleet.regrouped.0,
+        }
     }
 }
 
@@ -214,7 +218,11 @@ impl From<schema::Fleet> for Fleet {
                 .maintenance_until_unix_ms
                 .map(|until_unix_ms| Maintenance { until_unix_ms, reason: stored.maintenance_reason }),
         };
-        Self { version: stored.version, sites: stored.sites.into_iter().map(member).collect() }
+        Self {
+            version: stored.version,
+            sites: stored.sites.into_iter().map(member).collect(),
+            regrouped: Tick(stored.regrouped_tick),
+        }
     }
 }
 

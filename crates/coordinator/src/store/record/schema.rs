@@ -143,6 +143,8 @@ pub struct Fleet {
     pub version: u64,
     #[prost(message, repeated, tag = "2")]
     pub sites: Vec<Member>,
+    #[prost(uint64, tag = "3")]
+    pub regrouped_tick: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -13,6 +13,7 @@ use safezone_rules::GroupKey;
 use serde::{Deserialize, Serialize};
 
 pub use self::floor::KeyFloor;
+pub(crate) use self::packed::PACKED_BYTES;
 use crate::{Caveat, Span, Tick};
 
 /// A site's number for a key in its stream. It is free again once the key has been dropped.
@@ -123,7 +124,7 @@ impl Query {
 }
 
 /// The part of a report that is about one keyed rule.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct KeyedReport {
     /// The session that it belongs to.
     pub session: u64,
@@ -201,13 +202,20 @@ pub struct Window {
 }
 
 /// A site's answer to a [`Query`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Answer {
     /// The query's id.
     pub id: u64,
     /// The window at each tick that was asked for, the latest first.
     pub windows: Vec<Window>,
     /// For each key, its sums at the latest tick, and then how each earlier tick's differ from the one after it.
-    #[serde(with = "packed::signed")]
+    #[serde(serialize_with = "packed::serialize_signed")]
     pub sums: Vec<i128>,
+}
+
+impl Answer {
+    /// Reads its sums, and takes their memory from `allowance`.
+    pub(crate) fn unpack(id: u64, windows: Vec<Window>, sums: &[u8], allowance: &mut usize) -> Option<Self> {
+        Some(Self { id, windows, sums: packed::Reader::new(sums, allowance).signed()? })
+    }
 }

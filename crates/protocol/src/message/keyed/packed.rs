@@ -7,12 +7,17 @@ use safezone_rules::GroupKey;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
 
-pub(super) const MALFORMED: &str = "a packed list is malformed";
+const MALFORMED: &str = "a packed list is malformed";
 
-/// These two bound the memory that a few bytes from a faulty site can take: the length of a list, and how much a
-/// key shares with the one before it.
-const MAX_ITEMS: usize = 1 << 24;
+/// The memory that the packed lists of one report may take together. It does not go by the report's size, since a sum
+/// that has not moved honestly takes one bit there and 16 bytes here.
+pub(crate) const PACKED_BYTES: usize = 48 << 20;
+
+/// The most bytes that a key shares with the one before it.
 const MAX_SHARED: usize = 62;
+
+/// What a key takes beyond its bytes: two counts, and the allocator's rounding.
+const KEY_OVERHEAD: usize = 32;
 
 /// Writes codes from the lowest bit up: a zero for each binary digit of `number + 1` but its first, a one, and then
 /// those digits. The last byte is filled with zeros.
@@ -54,11 +59,18 @@ pub(super) struct Reader<'a> {
     bytes: std::slice::Iter<'a, u8>,
     pending: u64,
     count: u32,
+    /// How much more memory its lists may take.
+    allowance: &'a mut usize,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes: bytes.iter(), pending: 0, count: 0 }
+    pub fn new(bytes: &'a [u8], allowance: &'a mut usize) -> Self {
+        Self { bytes: bytes.iter(), pending: 0, count: 0, allowance }
+    }
+
+    fn reserve(&mut self, bytes: usize) -> Option<()> {
+        *self.allowance = self.allowance.checked_sub(bytes)?;
+        Some(())
     }
 
     fn fill(&mut self) {
@@ -140,9 +152,16 @@ impl Reader<'_> {
         self.bits(8)?.try_into().ok()
     }
 
-    /// Every item takes a bit or more, so a length that is too great ends with the input.
+    /// A list is allowed for before any memory is taken for it. Every item takes a bit or more.
     pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Option<T>) -> Option<Vec<T>> {
-        (0..self.small::<usize>().filter(|length| *length <= MAX_ITEMS)?).map(|_| item(self)).collect()
+        let length =
+            self.small::<usize>().filter(|length| length / 8 <= self.bytes.len() + size_of::<u64>())?;
+        self.reserve(length.checked_mul(size_of::<T>())?)?;
+        let mut list = Vec::with_capacity(length);
+        for _ in 0..length {
+            list.push(item(self)?);
+        }
+        Some(list)
     }
 
     pub fn ascending(&mut self) -> Option<Vec<u32>> {
@@ -167,6 +186,7 @@ impl Reader<'_> {
             for _ in 0..reader.small::<usize>()? {
                 key.push(reader.byte()?);
             }
+            reader.reserve(key.len() + KEY_OVERHEAD)?;
             GroupKey::from_bytes(&key)
         })
     }
@@ -185,7 +205,8 @@ macro_rules! with {
             }
 
             pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<$item>, D::Error> {
-                Reader::new(Deserialize::deserialize(deserializer)?)
+                let mut allowance = PACKED_BYTES;
+                Reader::new(Deserialize::deserialize(deserializer)?, &mut allowance)
                     .$name()
                     .ok_or_else(|| D::Error::custom(MALFORMED))
             }
@@ -194,8 +215,13 @@ macro_rules! with {
 }
 
 with!(ascending, u32);
-with!(signed, i128);
 with!(names, GroupKey);
+
+pub(super) fn serialize_signed<S: Serializer>(list: &[i128], serializer: S) -> Result<S::Ok, S::Error> {
+    let mut writer = Writer::default();
+    writer.signed(list);
+    serializer.serialize_bytes(&writer.finish())
+}
 
 #[cfg(test)]
 mod tests {
@@ -215,7 +241,8 @@ mod tests {
             let names = names.iter().map(|name| GroupKey::new([name, "b"])).collect();
             let update = Update { moved: moved.into_iter().collect(), differences, names, ..Update::default() };
             let bytes = postcard::to_extend(&update, Vec::new()).unwrap();
-            prop_assert_eq!(postcard::from_bytes::<Update>(&bytes).unwrap(), update);
+            let (caveat, packed) = postcard::from_bytes(&bytes).unwrap();
+            prop_assert_eq!(Update::unpack(caveat, packed, &mut 1_000_000), Some(update));
         }
 
         #[test]
@@ -223,9 +250,9 @@ mod tests {
             let bytes = postcard::to_extend(&list, Vec::new()).unwrap();
             let reader = || postcard::Deserializer::from_bytes(&bytes);
             let _ = super::ascending::deserialize(&mut reader());
-            let _ = super::signed::deserialize(&mut reader());
+            let _ = super::Reader::new(&list, &mut 1_000_000).signed();
             let _ = super::names::deserialize(&mut reader());
-            let _ = postcard::from_bytes::<Update>(&[&[0], &bytes[..]].concat());
+            let _ = Update::unpack(None, &list, &mut 1_000_000);
         }
     }
 }

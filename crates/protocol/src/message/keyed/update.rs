@@ -1,9 +1,8 @@
 //! The binary form of an update. One goes with nearly every report, and most of its lists are empty.
 
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Serialize, Serializer};
 
-use super::packed::{MALFORMED, Reader, Writer};
+use super::packed::{Reader, Writer};
 use super::{KeyFloor, Stance, Update, Window};
 use crate::{Caveat, Span};
 
@@ -36,10 +35,17 @@ impl Serialize for Update {
     }
 }
 
-impl<'de> Deserialize<'de> for Update {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (caveat, bytes) = Deserialize::deserialize(deserializer)?;
-        read(caveat, &mut Reader::new(bytes)).ok_or_else(|| D::Error::custom(MALFORMED))
+impl Update {
+    /// Reads what follows the caveat, and takes the memory of its lists from `allowance`.
+    pub(crate) fn unpack(caveat: Option<Caveat>, bytes: &[u8], allowance: &mut usize) -> Option<Self> {
+        read(caveat, &mut Reader::new(bytes, allowance))
+    }
+
+    /// Whether no list speaks of more than this many keys, each with `dims` sums.
+    pub(crate) fn fits(&self, keys: usize, dims: usize) -> bool {
+        let numbers = [&self.dropped, &self.named, &self.listed, &self.floored, &self.pushed, &self.moved];
+        let others = [self.names.len(), self.serials.len(), self.floors.len(), self.differences.len() / dims];
+        numbers.map(Vec::len).into_iter().chain(others).all(|length| length <= keys)
     }
 }
 

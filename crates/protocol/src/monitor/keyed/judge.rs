@@ -89,11 +89,8 @@ impl KeyedMonitor {
         for &slot in slots {
             let judged = self.alerts.judged(slot);
             // An earlier leader may have left the key open. If it was waiting, the wait goes on from where it was.
-            let oldest = if tick == self.first && self.looks_back {
-                tick - self.rounds.backlog * interval
-            } else {
-                tick
-            };
+            let backlog = if tick == self.first { self.rounds.backlog } else { 0 };
+            let oldest = tick - backlog.min(tick.since(self.earliest) / interval) * interval;
             let unproved_since = match judged {
                 Some(judged) if judged.0 > 0 => oldest.max(self.rounds.at(judged) + interval).min(tick),
                 Some(_) => tick,

@@ -45,6 +45,10 @@ use crate::{Caveat, Cut, LogId, Now, Reason, SiteId, TICK_MS, Tick};
 /// Bounds the sums that the leader holds of one rule, each key's number counted as one. Each takes 16 bytes.
 const MAX_SUMS: usize = 32_000_000;
 
+/// A site's stream has up to twice `max_groups` keys of its own, and as many again that this leader and the last have
+/// named. No update speaks of this many times that.
+const MAX_NAMED: usize = 8;
+
 /// By this long after a tick's end, a site that had news has been heard.
 const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
 
@@ -84,8 +88,8 @@ pub(crate) struct KeyedMonitor {
     waiting_since_ms: Option<u64>,
     /// The tick of the last round that did not follow another. Keys may have been unproved before it.
     first: Tick,
-    /// Whether such keys are asked for at earlier ticks.
-    looks_back: bool,
+    /// Such keys are asked for at earlier ticks, but at none before this. The monitor's sites were others then.
+    earliest: Tick,
     /// How many rounds were skipped before any was judged.
     skipped: u64,
     /// Whether the leader has slept since the last query.
@@ -140,7 +144,7 @@ impl KeyedMonitor {
             tick: Tick(0),
             waiting_since_ms: None,
             first: Tick(0),
-            looks_back: true,
+            earliest: Tick(0),
             skipped: 0,
             has_slept: false,
             round: None,
@@ -158,19 +162,22 @@ impl KeyedMonitor {
 
     /// Opens the first round.
     pub fn begin(&mut self, now: Now, scope: &Scope) {
-        (self.first, self.looks_back) = (self.rounds.at(now.tick() - 1), true);
+        self.first = self.rounds.at(now.tick() - 1);
         self.streams.keep_only(&scope.present, &mut self.table);
         self.streams.admit(&scope.present);
         self.open_round(now, self.first);
     }
 
-    /// Starts no wait before the first round, because nobody was watching these sites then.
-    pub fn ignore_past(&mut self) {
-        self.looks_back = false;
+    /// Starts no wait before `tick`, because nobody was watching these sites then.
+    pub fn ignore_before(&mut self, tick: Tick) {
+        self.earliest = tick;
     }
 
     /// Goes on with the summary of the same groups' monitor from before a change of rules or fleet.
-    pub fn succeed(&mut self, old: Self) {
+    pub fn succeed(&mut self, old: Self, has_same_sites: bool) {
+        if has_same_sites {
+            self.earliest = old.earliest;
+        }
         (self.summary, self.covered_through) = (old.summary, old.covered_through);
     }
 
@@ -190,7 +197,10 @@ impl KeyedMonitor {
     pub fn take(&mut self, site: SiteId, (incarnation, log): (u64, LogId), section: Option<KeyedReport>) {
         self.streams.follow_process(site, incarnation);
         let Some(section) = section.filter(|section| section.session == self.session) else { return };
-        section.updates.into_iter().for_each(|update| self.streams.take(site, log, update));
+        // Updates wait in a queue, so one that no correct site could send is dropped here. That leaves a gap.
+        let (keys, dims) = (MAX_NAMED * self.alerts.rule().key_limits.max_groups, self.table.dims());
+        let updates = section.updates.into_iter().filter(|update| update.fits(keys, dims));
+        updates.for_each(|update| self.streams.take(site, log, update));
         self.streams.apply(site, self.tick, &mut self.table, &self.directory);
         if let (Some(query), Some(answer)) = (&mut self.query, section.answer) {
             query.take(site, log, answer);

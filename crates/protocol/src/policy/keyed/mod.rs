@@ -10,7 +10,7 @@ mod trends;
 
 use self::lenders::Lenders;
 use self::pushed::PushedKeys;
-use self::storm::Storm;
+use self::storm::{Storm, has_few_keys};
 use self::trends::Trends;
 use crate::message::keyed::{Mode, Stance};
 use crate::monitor::Scope;
@@ -21,8 +21,8 @@ use crate::{Now, SiteId, Tick};
 /// An order for a cut between rounds is sent this many ticks before its tick ends.
 const LEAD_TICKS: u64 = 2;
 
-/// With a long `for`, each site may cost this many messages beyond the needed ones, in the time that an open key can wait…
-const SPARE_MESSAGES: f64 = 0.5;
+/// With a long `for` and many keys, each site may cost this many messages in a round to show waits early…
+const SPARE_MESSAGES: f64 = 0.3;
 
 /// …and this many can be saved up, so that a lone incident is seen as pending at once.
 const SAVED_MESSAGES: f64 = 6.0;
@@ -30,7 +30,7 @@ const SAVED_MESSAGES: f64 = 6.0;
 /// A query that is answered at once costs each site an order and an answer.
 const QUERY_MESSAGES: f64 = 2.0;
 
-/// With the 3 s deadline, orders that are not needed at once are at least this many rounds apart.
+/// Orders that are not needed at once are at least this many rounds apart, and further than an open key can wait.
 const MIN_SPACING: u64 = 2;
 
 /// An order is worth about as many bytes as pushing a key for this many rounds.
@@ -106,10 +106,11 @@ impl KeyedPolicy {
         self.pushed.note_inherited(&judged, monitor);
         let is_urgent = rounds.backlog == 0 && self.trends.update(&judged, monitor);
         if is_new_round {
-            self.owes_stances |= rounds.backlog == 0 && self.storm.update(monitor);
-            self.tokens = (self.tokens + SPARE_MESSAGES / rounds.backlog.max(1) as f64).min(SAVED_MESSAGES);
+            self.owes_stances |= self.storm.update(monitor);
+            self.tokens = (self.tokens + SPARE_MESSAGES).min(SAVED_MESSAGES);
             self.pushed.update(monitor);
         }
+        let cannot_wait = monitor.is_blocked() || (has_few_keys(monitor) && monitor.open().len() > 0);
         if (is_new_round || monitor.is_blocked()) && self.recruited != Some(tick) {
             let in_need =
                 monitor.open().len().max(if is_urgent { self.trends.thin(monitor).len() } else { 0 });
@@ -117,7 +118,7 @@ impl KeyedPolicy {
             let is_large = monitor.open().len() > LARGE_QUERY;
             advice.sites.extend(&recruits);
             self.recruited = (!recruits.is_empty()).then_some(tick);
-            if !recruits.is_empty() && (is_large || !monitor.is_blocked()) {
+            if !recruits.is_empty() && (is_large || !cannot_wait) {
                 self.waits_until_ms = now.steady_ms + PATIENCE_MS;
                 return advice;
             }
@@ -129,12 +130,11 @@ impl KeyedPolicy {
             return advice;
         }
         let idle_rounds = tick.since(*self.ordered.get_or_insert(tick)) / rounds.interval;
-        let is_affordable =
-            if rounds.backlog == 0 { idle_rounds >= MIN_SPACING } else { self.tokens > SAVED_MESSAGES - 1.0 };
-        let shows_pending = !monitor.is_blocked()
-            && self.tokens >= QUERY_MESSAGES
-            && monitor.open().any(|slot| seems_across(monitor.table().totals(slot), scope.present.len()));
-        advice.everyone = if monitor.is_blocked() || shows_pending || monitor.lacks_whole_cut(scope) {
+        let is_affordable = idle_rounds >= MIN_SPACING.max(rounds.backlog + 1);
+        let is_incident = |slot| seems_across(monitor.table().totals(slot), scope.present.len());
+        let shows_pending =
+            !monitor.is_blocked() && self.tokens >= QUERY_MESSAGES && monitor.open().any(is_incident);
+        advice.everyone = if cannot_wait || shows_pending || monitor.lacks_whole_cut(scope) {
             self.tokens -= if shows_pending { QUERY_MESSAGES } else { 0.0 };
             self.prepare_order(monitor);
             monitor.ask(now, 0, scope);
@@ -151,7 +151,6 @@ impl KeyedPolicy {
             && !self.storm.is_pushing()
             && (is_urgent || (is_new_round && self.is_order_worthwhile(idle_rounds, monitor)))
         {
-            self.tokens = (self.tokens - 1.0).max(0.0);
             self.prepare_order(monitor).then_some(next)
         } else if rounds.backlog == 0
             && let Some(end) = monitor.next_wait_end().filter(|end| *end > tick && *end < next)

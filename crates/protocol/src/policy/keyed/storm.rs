@@ -1,24 +1,33 @@
 //! The bound on a storm: when orders cost too much, every site pushes every key for a while.
 //!
 //! With the 3 s deadline, each key that is found open costs an order and an answer. Where keys are so small that one
-//! bad record is news, that happens at every beat, and is three times the messages of pushing.
+//! bad record is news, that happens at every beat, and is three times the messages of pushing. With a long `for`, the
+//! same holds for a rule that has few keys, since those are cut at once.
 
 use crate::Tick;
 use crate::message::keyed::Stance;
 use crate::monitor::keyed::KeyedMonitor;
 
-/// The orders and answers that each site may cost in a round, on average.
-const INCOME: f64 = 0.45;
+/// Pushing this many keys for a round takes about the bytes of an order and an answer.
+const FEW_KEYS: usize = 500;
 
-/// How many it may cost in a burst…
-const BURST: f64 = 16.0;
+/// The orders and answers that each site may cost in a round, on average, and in a burst.
+const BUDGET: (f64, f64) = (0.45, 16.0);
 
-/// …with one more for this many keys, since spelling out that many for pushing takes the bytes of a message.
+/// The same when there are few keys and sites speak in every round anyway, so that pushing would cost little more.
+const SMALL_BUDGET: (f64, f64) = (0.1, 6.0);
+
+/// A burst may have one more for this many keys, since spelling out that many for pushing takes the bytes of a message.
 const KEYS_FOR_A_MESSAGE: f64 = 40.0;
 
 /// Sites push for this many rounds at first. That doubles for as long as the storm comes straight back.
 const ROUNDS: u64 = 200;
 const MAX_ROUNDS: u64 = 2_400;
+
+/// Whether the leader knows of so few keys that pushing them all is always an affordable way out.
+pub(super) fn has_few_keys(monitor: &KeyedMonitor) -> bool {
+    monitor.table().len() <= FEW_KEYS
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Storm {
@@ -45,17 +54,25 @@ impl Storm {
 
     /// Takes in a round. True if sites are to start or stop pushing.
     pub fn update(&mut self, monitor: &KeyedMonitor) -> bool {
-        let tick = monitor.tick();
-        self.debt = (self.debt - INCOME).max(0.0);
+        let (tick, keys, is_slow) = (monitor.tick(), monitor.table().len(), monitor.rounds().backlog > 0);
+        let is_cheap = has_few_keys(monitor) && (is_slow || monitor.directory().pushed() > 0);
+        let (income, burst) = if is_cheap { SMALL_BUDGET } else { BUDGET };
+        // With a long `for`, many keys cost few messages by waiting.
+        self.debt = if is_slow && !is_cheap { 0.0 } else { (self.debt - income).max(0.0) };
         let interval = monitor.rounds().interval;
         let recent = self.spell.filter(|(end, rounds)| tick.since(*end) < rounds * interval);
-        let spelling = if recent.is_some() { 0.0 } else { monitor.table().len() as f64 / KEYS_FOR_A_MESSAGE };
-        let is_overdrawn = self.debt > BURST + spelling;
+        let spelling = if recent.is_some() { 0.0 } else { keys as f64 / KEYS_FOR_A_MESSAGE };
+        let is_overdrawn = self.debt > burst + spelling;
         let is_inherited =
             self.spell.is_none() && monitor.streams().any(|update| update.stance == Stance::Push);
         if !self.is_pushing && monitor.has_zone() && (is_overdrawn || is_inherited) {
             let rounds = recent.map_or(ROUNDS, |(_, rounds)| (2 * rounds).min(MAX_ROUNDS));
             self.spell = Some((tick + rounds * interval, rounds));
+        }
+        if let Some((end, _)) =
+            self.spell.as_mut().filter(|_| is_slow && self.is_pushing && keys > 2 * FEW_KEYS)
+        {
+            *end = tick;
         }
         let is_pushing = self.spell.is_some_and(|(end, _)| tick < end);
         if is_pushing {
