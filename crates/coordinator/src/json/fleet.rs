@@ -49,7 +49,7 @@ pub struct Site {
     pub log: Option<String>,
     /// Its last known position in that log.
     pub position: u64,
-    /// The records in its window at its last known sums. With only keyed rules, it may be a sixth too low.
+    /// The records in its window at its last known sums. With only keyed rules, it is right only to within a factor of five.
     pub records: u64,
     /// What rules select and group it by.
     pub labels: BTreeMap<String, String>,

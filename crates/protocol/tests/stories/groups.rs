@@ -191,9 +191,11 @@ fn a_new_key_with_an_error_at_every_beat_costs_little_more_than_pushing() {
 /// The share of a site's input that is turned away is measured against this count.
 #[test]
 fn the_leader_knows_roughly_how_many_records_a_site_has() {
-    let mut stage = Stage::keyed(1, ERRORS);
+    let mut stage = settled(1, ERRORS);
+    stage.set(1, "acme", [1_000_000, 0]);
+    stage.customers[2].clear();
     stage.run(20_000);
     let (leader, now) = stage.first();
     let records = Vec::from_iter(leader.sites(now).unwrap().iter().map(|site| site.records));
-    assert!(matches!(records[..], [1_666..=2_000, _, _]), "{records:?}");
+    assert!(matches!(records[..], [1_666..=2_000, 834_000..=1_001_000, 0]), "{records:?}");
 }

@@ -25,6 +25,11 @@ const IN_FLIGHT_TICKS: u64 = 2;
 /// ticks promises to speak at the next one. It weighs the last tick by this much.
 const NEWS_WEIGHT: f32 = 0.1;
 
+/// A site with nothing else to say tells the leader when the records in its window have changed fourfold, as they do
+/// while it fills. Sizes are in quarters of a doubling, and those under 64 records count as the same.
+const SIZE_STEP: u8 = 8;
+const SMALL_SIZE: u8 = 24;
+
 #[derive(Clone, Debug)]
 pub(super) struct Stream {
     index: RuleIndex,
@@ -184,7 +189,10 @@ impl Stream {
         let tick = self.checked.insert(snapshot).tick;
         self.news_rate += NEWS_WEIGHT * (f32::from(update.has_news()) - self.news_rate);
         let last = self.updates.back().map(|last| (&last.window.caveat, last.window.crowded, last.version));
-        let is_same = last == Some((&update.window.caveat, update.window.crowded, update.version));
+        let is_same = last == Some((&update.window.caveat, update.window.crowded, update.version))
+            && self.updates.back().is_some_and(|last| {
+                last.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) < SIZE_STEP
+            });
         if urgency == Urgency::News && !update.has_news() && is_same && update.dropped.is_empty() {
             return;
         }
