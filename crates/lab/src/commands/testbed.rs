@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use safezone_lab::scenario::Options;
-use safezone_lab::testbed::{self, Duty, Plan, Story};
+use safezone_lab::testbed::{self, Assignment, Plan, Story};
 
 use crate::runtime;
 
@@ -103,8 +103,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Step::Plan(args) => plan(args),
         Step::Host(HostArgs { plan, name, data, out, start }) => {
             let start_unix_ms = u64::from(start) * 1000;
-            let duty = Duty { binary: super::product()?, plan, name, data, out, start_unix_ms };
-            runtime::block_on_until_signal(testbed::host(duty))?.context("interrupted")
+            let assignment = Assignment { binary: super::product()?, plan, name, data, out, start_unix_ms };
+            runtime::block_on_until_signal(testbed::host(assignment))?.context("interrupted")
         }
         Step::Report(args) => {
             let report = testbed::gather(&args.dirs, args.faults.as_deref())?.judge();

@@ -31,7 +31,7 @@ const RESTART_PAUSE_MS: u64 = 5000;
 const CLIENTS_PER_OBSERVER: usize = 1000;
 
 /// All that a host is told.
-pub struct Duty {
+pub struct Assignment {
     /// The `safezone` program.
     pub binary: PathBuf,
     /// The plan's directory.
@@ -47,34 +47,42 @@ pub struct Duty {
 }
 
 struct Host {
-    duty: Duty,
+    assignment: Assignment,
     nodes: Nodes,
     traffic: Arc<Traffic>,
     tape: Mutex<Tape>,
 }
 
-/// Plays a host's part to the end of the run. Called again with the same duty, it goes on where it was.
-pub async fn host(duty: Duty) -> anyhow::Result<()> {
+/// Plays a host's part to the end of the run. Called again with the same assignment, it goes on where it was.
+pub async fn host(assignment: Assignment) -> anyhow::Result<()> {
     // A test may step this host's wall clock, and the load must not follow it.
     safezone_net::share_fleet_time(safezone_net::machine_now());
-    for dir in [&duty.data, &duty.out] {
+    for dir in [&assignment.data, &assignment.out] {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     }
-    let nodes = Nodes::new(&duty.binary, &duty.plan, &duty.data)?;
-    let (entries, observer) = (nodes.on(&duty.name), on(&nodes.plan.observers, &duty.name).next());
-    ensure!(!entries.is_empty() || observer.is_some(), "the plan has no part for a host named {}", duty.name);
-    let tape = Tape::open(&duty.out, &Label { host: duty.name.clone(), start_unix_ms: duty.start_unix_ms })?;
+    let nodes = Nodes::new(&assignment.binary, &assignment.plan, &assignment.data)?;
+    let (entries, observer) =
+        (nodes.on(&assignment.name), on(&nodes.plan.observers, &assignment.name).next());
+    ensure!(
+        !entries.is_empty() || observer.is_some(),
+        "the plan has no part for a host named {}",
+        assignment.name
+    );
+    let tape = Tape::open(
+        &assignment.out,
+        &Label { host: assignment.name.clone(), start_unix_ms: assignment.start_unix_ms },
+    )?;
 
     let (group, mut processes) = (Group::new()?, Vec::new());
     for (node, entry) in entries {
-        let log = duty.out.join(&entry.name).with_extension("log");
+        let log = assignment.out.join(&entry.name).with_extension("log");
         let mut process = Process::new(entry, log);
         process.start(&group)?;
         processes.push((node, process));
     }
     // Working the traffic out takes seconds, and after a power loss the nodes must not wait for that.
-    let host = Host { traffic: nodes.plan.story.traffic()?, nodes, duty, tape: Mutex::new(tape) };
-    let feeds = on(&host.nodes.plan.sites, &host.duty.name).map(|site| host.feed(site));
+    let host = Host { traffic: nodes.plan.story.traffic()?, nodes, assignment, tape: Mutex::new(tape) };
+    let feeds = on(&host.nodes.plan.sites, &host.assignment.name).map(|site| host.feed(site));
     let work = async {
         tokio::try_join!(futures::future::try_join_all(feeds), host.observe(observer))?;
         clock::sleep_until(host.end_ms() + OVERTIME_MS).await;
@@ -88,7 +96,7 @@ pub async fn host(duty: Duty) -> anyhow::Result<()> {
 
 impl Host {
     fn end_ms(&self) -> u64 {
-        self.duty.start_unix_ms + self.traffic.ticks() * TICK_MS
+        self.assignment.start_unix_ms + self.traffic.ticks() * TICK_MS
     }
 
     fn append(&self, entries: impl IntoIterator<Item = Entry>) -> anyhow::Result<()> {
@@ -99,7 +107,7 @@ impl Host {
         let feed = Feed {
             client: self.nodes.shipper(site)?,
             encoder: Arc::new(Encoder::new(Format::Arrow, self.traffic.rules())),
-            start_unix_ms: self.duty.start_unix_ms,
+            start_unix_ms: self.assignment.start_unix_ms,
             offset_ms: Feed::stagger_ms(site),
             ticks: lock(&self.tape).next_tick(site)..self.traffic.ticks() + OVERTIME_MS / TICK_MS,
             join_ticks: false,
@@ -149,7 +157,7 @@ impl Host {
         });
         // The fill is not judged, and would only make the record longer.
         clock::sleep_until(
-            (self.duty.start_unix_ms + self.traffic.fill_ticks() * TICK_MS).saturating_sub(OVERTIME_MS),
+            (self.assignment.start_unix_ms + self.traffic.fill_ticks() * TICK_MS).saturating_sub(OVERTIME_MS),
         )
         .await;
         let watching = tokio::spawn(clients.run(stop.clone()));

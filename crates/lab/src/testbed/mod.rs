@@ -12,5 +12,5 @@ mod plan;
 mod tape;
 
 pub use self::gather::gather;
-pub use self::host::{Duty, host};
+pub use self::host::{Assignment, host};
 pub use self::plan::{Plan, Story};

@@ -49,9 +49,9 @@ fn a_number_too_large_for_one_rule_is_absent_for_that_rule_alone() {
 }
 
 /// A term and the same in Rust, over `origin`, `x` and `y` in tenths.
-type Twin = (&'static str, fn(i128, i128, i128) -> i128);
+type TermByHand = (&'static str, fn(i128, i128, i128) -> i128);
 
-const TERMS: [Twin; 9] = [
+const TERMS: [TermByHand; 9] = [
     ("x * y", |_, x, y| x * y),
     ("-x^2 + y", |_, x, y| -x * x * 10 + y),
     ("abs(x - y) * 0.5", |_, x, y| (10 * x - y).abs() * 5),
@@ -76,8 +76,8 @@ fn records() -> impl Strategy<Value = Vec<Record>> {
 
 proptest! {
     #[test]
-    fn sums_by_column_equal_sums_by_record(records in records(), twin in 0..TERMS.len(), floor in -40i64..40) {
-        let (term, by_hand) = TERMS[twin];
+    fn sums_by_column_equal_sums_by_record(records in records(), nth in 0..TERMS.len(), floor in -40i64..40) {
+        let (term, by_hand) = TERMS[nth];
         let filter = format!("\nwhere = \"y >= {floor} / 10 and (x != 0 or origin == 'east')\"");
         let rules = compile(&[
             &(value(&format!("mean({term})")) + &filter),
