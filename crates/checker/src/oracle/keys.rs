@@ -44,7 +44,9 @@ pub(super) struct Numbering {
 impl Numbering {
     pub fn number(&mut self, key: &Key) -> u32 {
         // The index is not saved, so it catches up here after loading.
-        let unindexed = (0..).zip(&self.keys).skip(self.numbers.len());
+        let indexed = self.numbers.len();
+        let first = u32::try_from(indexed).expect("a run has fewer than 2^32 keys");
+        let unindexed = (first..).zip(&self.keys[indexed..]);
         self.numbers.extend(unindexed.map(|(number, key)| (key.clone(), number)));
         self.numbers.get(key).copied().unwrap_or_else(|| {
             self.keys.push(key.clone());

@@ -32,8 +32,10 @@ use crate::{clock, lock};
 const NODE: Node = Node::Coordinator(0);
 const METER_PAUSE: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(120);
-/// Go collects garbage when the heap has grown by this many percent. Its default is 100. The variable `GOGC` overrides it.
+/// Go collects garbage when the heap has grown by this many percent. This trades memory for processor time.
 const GOGC: &str = "400";
+/// Go's default. With millions of series, memory is what runs out.
+const KEYED_GOGC: &str = "100";
 
 /// Values are compared for the rules without groups, and for the ten largest customers.
 const SAMPLED_GROUPS: &str = r#"customer=~"|customer-.""#;
@@ -193,7 +195,7 @@ fn config(rules: &RuleSet, sites: &[SocketAddr], pager: SocketAddr) -> Value {
 
 fn command(address: SocketAddr, rules: &RuleSet) -> Command {
     let mut command = Command::new("prometheus");
-    command.env("GOGC", std::env::var_os("GOGC").unwrap_or_else(|| GOGC.into()));
+    command.env("GOGC", if rules.rules().iter().any(|rule| rule.is_keyed()) { KEYED_GOGC } else { GOGC });
     command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"]);
     command.arg(format!("--web.listen-address={address}")).arg("--no-storage.tsdb.wal-compression");
     // A silent site counts for as long as it does in the product, and no group waits for another.
