@@ -70,7 +70,7 @@ impl Policy {
         subjects: &mut [Subject<'a>],
     ) -> Vec<Option<Advice>> {
         self.budget.refill(now, schedule);
-        subjects.iter_mut().for_each(Tuner::observe);
+        subjects.iter_mut().for_each(|subject| Tuner::observe(now, subject));
 
         // Releasing a rule saves messages only if no other keeps the same sites pushing. Otherwise it saves bytes.
         let mut pushing: BTreeMap<usize, bool> = BTreeMap::new();

@@ -223,3 +223,18 @@ fn a_process_on_an_old_disk_is_told_to_rename_its_log_before_it_is_believed() {
     let repair = coordinator.tracker.addressee(SITE).repair.unwrap();
     assert_eq!((repair.incarnation, repair.renew.is_some()), (2, true));
 }
+
+#[test]
+fn ten_thousand_late_sites_are_probed_a_thousand_at_a_time_and_in_turn() {
+    let fleet = Fleet::of((0..10_000).map(|site| format!("site-{site}")));
+    let stored = Stored::new(Rules { version: 1, set: rules("10s") }, Arc::new(fleet));
+    let mut tracker = SiteTracker::new(at(0), &stored, &[]);
+    let mut probed = std::collections::BTreeSet::new();
+    for ms in (0..3_500).step_by(50) {
+        let due = tracker.due_probes(at(ms), (0..10_000).map(SiteId));
+        assert_eq!(due.len(), if ms % 350 == 0 { 1_000 } else { 0 });
+        due.iter().for_each(|site| tracker.probe_sent(at(ms), *site));
+        probed.extend(due);
+    }
+    assert_eq!(probed.len(), 10_000);
+}

@@ -17,6 +17,10 @@ use crate::monitor::{CompletedCut, Method, Monitor, Scope};
 use crate::timing::Schedule;
 use crate::{Now, SiteId, Tick, tuning};
 
+/// An estimate visits every site, so the next one waits a millisecond for every this many. Up to 1,000 sites that is
+/// no longer than a step. With 10,000, estimates at every step took half of the leader's time.
+const SITES_PER_REST_MS: u64 = 100;
+
 /// Two cuts give a trend only if they are this many ticks apart.
 const TREND_TICKS: u64 = 5;
 
@@ -44,6 +48,8 @@ pub(crate) struct Tuner {
     estimate: Option<Estimate>,
     /// Set when sums have come, until the estimate is made afresh.
     is_stale: bool,
+    /// Until then, on the steady clock, a stale estimate will do.
+    next_estimate_ms: u64,
     /// The last three cuts at judged ticks, the oldest first.
     cuts: VecDeque<CompletedCut>,
     /// What floors have lately cost beyond what pushing would have.
@@ -109,7 +115,7 @@ impl Tuner {
     }
 
     /// Takes note of the latest cut, and renews the estimate.
-    pub(super) fn observe(Subject { monitor, scope, tuner }: &mut Subject<'_>) {
+    pub(super) fn observe(now: Now, Subject { monitor, scope, tuner }: &mut Subject<'_>) {
         let (Some(cut), cadence) = (monitor.cut(), monitor.cadence()) else { return };
         let is_new = cadence.judged_at(cut.tick) == cut.tick
             && tuner.cuts.back().is_none_or(|last| last.tick < cut.tick);
@@ -117,7 +123,10 @@ impl Tuner {
             tuner.cuts.retain(|earlier| cut.tick.since(earlier.tick) <= 2 * cadence.interval);
             tuner.cuts.push_back(cut.clone());
         }
-        if std::mem::take(&mut tuner.is_stale) || is_new || tuner.estimate.is_none() {
+        let is_due = tuner.is_stale && now.steady_ms >= tuner.next_estimate_ms;
+        if is_due || is_new || tuner.estimate.is_none() {
+            tuner.is_stale = false;
+            tuner.next_estimate_ms = now.steady_ms + scope.present.len() as u64 / SITES_PER_REST_MS;
             let earlier = tuner.cuts.iter().rev().find(|earlier| earlier.tick + TREND_TICKS <= cut.tick);
             tuner.estimate = Estimate::new(monitor, scope, earlier);
         }

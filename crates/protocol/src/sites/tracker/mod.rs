@@ -2,7 +2,7 @@
 
 mod reports;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
@@ -31,6 +31,10 @@ const FLAP_SPAN_MS: u64 = 180_000;
 /// …is flapping until this long after it was last lost. Its returns are then proved by floors, to save a cut each.
 const FLAPPING_MS: u64 = 45_000;
 
+/// No more probes than this are sent within one wait for an answer. Each costs up to two messages on every route. When
+/// thousands of sites are late at once, the leader or its network is overloaded, and asking them all again keeps it so.
+const MAX_PROBES: usize = 1_000;
+
 /// One candidate's or leader's record of every site.
 #[derive(Clone, Debug)]
 pub(crate) struct SiteTracker {
@@ -43,6 +47,8 @@ pub(crate) struct SiteTracker {
     newest_version: u64,
     /// Until then, a loss is the leader's own doing.
     pardoned_until_ms: u64,
+    /// When the last [`MAX_PROBES`] probes were sent, oldest first.
+    probes_ms: VecDeque<u64>,
     has_changed: bool,
     has_urgent_marks: bool,
 }
@@ -78,6 +84,7 @@ impl SiteTracker {
             term: None,
             newest_version: 0,
             pardoned_until_ms: 0,
+            probes_ms: VecDeque::new(),
             has_changed: true,
             has_urgent_marks: false,
         }
@@ -131,6 +138,8 @@ impl SiteTracker {
         if let Some(progress) = self.get_mut(site) {
             (progress.probed_ms, progress.was_late) = (Some(now.steady_ms), false);
         }
+        self.probes_ms.push_back(now.steady_ms);
+        self.probes_ms.drain(..self.probes_ms.len().saturating_sub(MAX_PROBES));
     }
 
     /// There is a new way to reach sites, so the absent need not wait their turn to be probed.
@@ -223,7 +232,21 @@ impl SiteTracker {
         let mut due: Vec<SiteId> = overdue.chain(late).filter(may_be_probed).collect();
         due.sort_unstable();
         due.dedup();
+        let spare = self.spare_probes(now);
+        if due.len() > spare {
+            // A site that is present may be holding up a cut, so it comes before those that are missing.
+            due.sort_by_key(|site| {
+                (!self.is_present(*site), self.get(*site).and_then(|site| site.probed_ms))
+            });
+            due.truncate(spare);
+        }
         due
+    }
+
+    /// How many probes may be sent now.
+    fn spare_probes(&self, now: Now) -> usize {
+        let answered = self.probes_ms.partition_point(|sent_ms| sent_ms + PATIENCE_MS <= now.steady_ms);
+        MAX_PROBES - (self.probes_ms.len() - answered)
     }
 
     pub fn addressee(&self, site: SiteId) -> Addressee {

@@ -94,7 +94,8 @@ impl SiteTracker {
             self.attend(now, site, report, in_step);
         }
         let samples = same_rules && self.get(site)?.heard_ms.is_some();
-        let wants_probe = timely && self.term.is_some() && self.is_unsettled(now, site);
+        let wants_probe =
+            timely && self.term.is_some() && self.is_unsettled(now, site) && self.spare_probes(now) > 0;
         Some(Accepted { timely, samples, floors, ack, wants_probe })
     }
 
