@@ -29,7 +29,20 @@ The chosen design is Raft's pre-vote and check-quorum. [docs/protocol.md](../doc
 | alerts: median / p99 / worst, ms | 561 / 1,535 / 2,455 | 553 / 1,540 / 2,707 |
 | recoveries: median / p99, ms | 768 / 1,756 | 779 / 1,732 |
 
-The worst alert is 252 ms later. Random draws differ between the two, and we did not trace that run.
+The worst alert of those seeds under the rebuilt leader is seed 1034's: 2,433 ms at 25d0f9c, and 2,609 or 2,714 ms since, as the random draws
+fall. The leader has lost the store, and its successor has no direct way to a site. From the commit to the claim takes 0.62 s in both. The old
+leader had cut two ticks before the beat, and the new one waits for a beat that is so near, so the difference is the policy's.
+
+`bench failover --sites 16 --duration 200s`, eight seeds of each build side by side, on 32 cores at a load of about 100:
+
+| 160 failovers each | Mean | Median | p90 | Worst | Broken promises |
+|---|--:|--:|--:|--:|--:|
+| 25d0f9c | 770 ms | 773 ms | 1,255 ms | 1,791 ms | 0 |
+| ebaa08e | 811 ms | 778 ms | 1,420 ms | 2,015 ms | 0 |
+
+The median is level and **the tail is about 0.2 s later**. One earlier pair of 50 failovers gave medians of 517 and 820 ms, and worsts of 1,419
+and 1,577 ms. A run keeps one phase between beats and crossings, so single runs differ much. In that pair the old leader mostly alerted between
+beats when the next beat was far off, and the new one did not. We did not find out why.
 
 **The code did not shrink.** Without comments and blank lines, `coordinator/` had 468 lines and 8 constants. `election/` alone has 456 and 3, with
 a table of 11 timers, and the coordinator around it has 376. The new lines measure distance, log causes, step down when unconfirmed, and keep the fleet's time.
@@ -37,8 +50,7 @@ a table of 11 timers, and the coordinator around it has 376. The new lines measu
 ## The seeds
 
 Each was replayed at 25d0f9c, and its situation is a story in [takeovers.rs](../crates/lab/src/sim/tests/takeovers.rs).
-The stories of the first four rows fail at that commit. Those of the last three pass there too, so they do not reproduce their seeds,
-and what the table says has changed for them is not shown by a test.
+Each story fails at that commit. The first stories for the last three rows passed there too, because we had misread the seeds, and were written again.
 
 | Seeds | What happened | What changed |
 |---|---|---|
@@ -47,7 +59,7 @@ and what the table says has changed for them is not shown by a test.
 | 221910 | A standby counted reports that sites had repeated as answers, and deposed a healthy leader | A lone standby needs an idle store or an appeal |
 | 311297 | A second leader heard nothing. Its successor waited 1.2 s, and then gave a dead site a new 1.4 s | An unconfirmed leader steps down, and a candidacy has one deadline for a silent site |
 | 106840 | After a rollback, three leaders in 4 s each waited anew for a missing site | A leader that succeeds itself keeps its list of missing sites |
-| 304108 | A site woke while all three coordinators were paused, and stayed missing for 8 s | The story passes. We did not find which change cured it |
+| 304108 | A standby woke, took over, and believed the heartbeats that had queued up, which called a site missing that was long since back | A list of missing sites must be recent by the wall clock too. The fault had survived the rewrite |
 | 32448 | A site was silent while its clock caught up, and did not find its link dead | A step of the wall clock no longer silences a site |
 
 ## Wrong guesses
@@ -58,10 +70,39 @@ and what the table says has changed for them is not shown by a test.
 - **A deposed leader may keep its list of missing sites.** It then counted itself as reaching all, and two coordinators swapped every 700 ms.
 - **A report that wants an acknowledgement is an appeal.** So was the first report on every new link.
 
+## Rules that were missing
+
+Each has a story in the same file.
+
+| Seeds | What happened | The rule |
+|---|---|---|
+| 826, 2001355, and a leader that reached no site | Each leader in a row waited 1.4 s for the same silent site. We had first blamed the wait before the claim, and shortening that cured nothing | The store says which sites were silent, and the next leader waits 0.7 s for those |
+| 76 | A candidate that had been cut off used up the wait, and called a site missing as soon as it led | Every site gets 0.7 s after the claim |
+| 1082 | A standby that heard nobody deposed a healthy leader, only to call every site missing | It never claims |
+| 3010130 and about a dozen more | A site lost power just before a failover, and its probation began again | A process with the whole log serves its probation at the standbys too |
+| none: seen on real processes | An overloaded machine looked distant, which cost an election | The distance rises only after 30 s |
+| 410 | The store forgot a commit that a standby had missed, and the standby served the epoch before it | Below |
+
+**A store that forgets at once.** To such a standby a forgotten commit looks just like one that was never made, so something besides the
+store's content must tell it. We compared three ways on paper:
+
+- *Assume that etcd is down for longer than a read lease.* Nothing enforces that.
+- *Have the standbys give up their leases before a change is served*, as Gray and Cheriton's leases do. It needs nothing of the store, but adds
+  a round trip to every alert, and up to 600 ms when a standby has just died.
+- **Notice the election.** etcd loses a commit only across one, and each answer carries the Raft term. A replica then wants a lease from
+  after it. That costs no message, and by the timers it delays a poll by up to about 200 ms after each election. Streams and pages do not wait.
+
+The simulator's store now counts its elections for this. A member that restarts on an old disk, comes to the same Raft term, and answers before
+its watch is seen to break would still go unnoticed.
+
 ## What still fails
 
-- With one standby dead, the leader cut off from the other and from all sites, and one site missing as well, a partial finding came
-  about 0.1 s late. The story is kept, and marked as failing. It passes at 25d0f9c, where a lone standby that reached every site took over at once.
-  Shortening the wait from 1,000 to 850 ms did not cure it.
-- A store that goes backward within a read lease of a commit can let a standby that missed the commit serve the epoch before it. The
-  simulator's rollback takes no time, and showed that once. A real one stops etcd for longer.
+Of 60,000 fresh seeds at 4343abf, some three dozen had a site missing for too long or a late partial finding. These still fail at ebaa08e:
+
+| Seeds | What happens |
+|---|---|
+| 3018334 | A site's idle links have died, and the heartbeat that would show it takes its turn through a paused standby. The site is missing for 14 s |
+| 3024211, 3051164 | A leader that hears nothing can still write, and calls sites missing a moment before it is replaced |
+| 3051917 | A standby that hears no peer takes a site's repeated report for an appeal, and deposes the leader, which the majority then restores. While that lasts it can repeat every second |
+| 3049193 | A site that lost power is slow to dial, and its lease ends during its probation |
+| 3009658, 3010917, 3053240 | A keyed rule stays UNCERTAIN for a moment too long after a site that lost power is back. Not traced further |

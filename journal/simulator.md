@@ -50,12 +50,14 @@ Of those 17 seeds, these fail still, with `--without-options`. The checker has n
 
 | Seed | What happens |
 |---|---|
-| 2007963 | A site goes missing, and for 33 ms **the partial finding is across on a value that is not**. Not traced |
 | 2004040 | The store forgets its marks, a lone coordinator returns, and a duplicate answers before the real site, whose link has died unnoticed. **SAFE is stored on the duplicate's empty window**, and UNCERTAIN follows 0.29 s later. Nothing is left to tell the two apart |
 | 2006971 | A site gets two empty disks in turn while its clock is years off and coordinators fail. The loss is doubted for longer than the checker allows. Not traced |
 
-Two more pass now, though nothing was changed for them, so their causes may remain. In 2001355 a hostile site's one permitted
-election came on top of two lost leaders. In 2002795 a standby served an older epoch just after the store had gone backward.
+Seeds 2001355 (the waits of several leaders added up) and 2002795 (an older epoch was served just after the store had gone backward) pass.
+[election.md](election.md#rules-that-were-missing) has the rules for both situations, and the seeds about elections that still fail.
+
+Seed 5562 fails by the checker's mistake. A site turns hostile while it is cut off, and the checker counts it as unreachable throughout. But an honest
+report that it had queued arrives in between, and rightly renews its lease.
 
 ## The seeds that used to fail
 

@@ -52,6 +52,12 @@ fn a_comparison_draws_every_protocol() {
 /// The targets of the rows that are cheap to play, unchanged. It guards against a dearer protocol.
 #[test]
 fn a_small_fleet_meets_the_traffic_targets() {
-    let rows = "calm long-lease crossing any-trace sites-down partial-finding flapping built-ins expression";
+    let rows = "calm long-lease crossing any-trace sites-down partial-finding built-ins expression";
     printed(lab(&format!("backtest --suite {rows} --sites 100 --seeds 1 --threads 4")).output().unwrap());
+}
+
+/// The target is for one site of 800 that keeps dropping out. Its own messages weigh more in a smaller fleet.
+#[test]
+fn one_flapping_site_of_200_costs_no_more_than_the_target_for_one_of_800() {
+    printed(lab("backtest --suite flapping --sites 200 --seeds 1 --threads 4").output().unwrap());
 }

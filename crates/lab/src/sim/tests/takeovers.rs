@@ -236,7 +236,7 @@ fn a_standby_that_hears_nobody_leaves_an_idle_store_alone() {
         episode(34_000, 15_000, Fault::CutSites(Target::Standby(1), vec![0, 1, 2], Way::Both)),
         episode(42_000, 5_000, Fault::CutStore(Target::Leader)),
     ];
-    assert_eq!(first_seen_ms(&run_kept(&plan), State::Uncertain, 32_000), u64::MAX);
+    assert_eq!(terms_seen(&run_kept(&plan), 32_000, 49_000), 1);
 }
 
 /// Seed 106840. The store refuses the finding, so the leader begins a new term. It used to wait for the missing site
