@@ -66,6 +66,8 @@ pub(super) struct Identity {
     has_whole_log: bool,
     /// The last tick at which two processes are known to have been running.
     duplicate_through: Option<Tick>,
+    /// When the younger of two such processes was last believed in place of the older, whose input is then lost.
+    superseded_at: Option<Tick>,
 }
 
 impl Identity {
@@ -127,7 +129,11 @@ impl Identity {
             }
             Some(known) if known.overlaps(speaker) => {
                 self.duplicate_through = self.duplicate_through.max(Some(known.through.min(speaker.through)));
-                is_gone || is_marked == Some(true) || self.outlasts_probation(now)
+                let takes_over = is_marked != Some(true) && (is_gone || self.outlasts_probation(now));
+                if takes_over && known.process.boot_tick < speaker.process.boot_tick {
+                    self.superseded_at = Some(speaker.through);
+                }
+                takes_over || is_marked == Some(true)
             }
             // A last message of a process that has been replaced.
             Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,
@@ -167,6 +173,10 @@ impl Identity {
 
     pub fn duplicate_through(&self) -> Option<Tick> {
         self.duplicate_through
+    }
+
+    pub fn superseded_at(&self) -> Option<Tick> {
+        self.superseded_at
     }
 
     fn incumbent_id(&self) -> Option<u64> {

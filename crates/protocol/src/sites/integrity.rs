@@ -25,6 +25,12 @@ impl LogIntegrity {
         self.mark?.lost_through
     }
 
+    /// Input up to this tick may be lost. True if that is news.
+    pub fn note_loss(&mut self, tick: Tick) -> bool {
+        let mark = self.mark.as_mut().filter(|mark| mark.lost_through < Some(tick));
+        mark.map(|mark| mark.lost_through = Some(tick)).is_some()
+    }
+
     /// Holds a report against the mark, and raises the mark. True if it shows a process, a log or a loss that the
     /// next leader must know of.
     pub fn check(&mut self, report: &Report) -> bool {

@@ -51,6 +51,8 @@ pub(super) struct Contest {
     pub challenger: Option<(Process, LogId)>,
     /// When the two were last known to be running at once.
     pub duplicate_through: Option<Tick>,
+    /// When the younger of them was believed in place of the older.
+    pub superseded_at: Option<Tick>,
 }
 
 impl Screen {
@@ -152,6 +154,7 @@ impl Screen {
                 is_open,
                 challenger: identity.challenger().filter(|_| is_open),
                 duplicate_through: identity.duplicate_through(),
+                superseded_at: identity.superseded_at(),
             })
         })
     }

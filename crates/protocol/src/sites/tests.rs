@@ -238,3 +238,13 @@ fn ten_thousand_late_sites_are_probed_a_thousand_at_a_time_and_in_turn() {
     }
     assert_eq!(probed.len(), 10_000);
 }
+
+/// Seed 3017623. The first process went on taking input long after the second had started.
+#[test]
+fn input_is_lost_up_to_the_moment_that_a_duplicate_is_believed() {
+    let (mut coordinator, real, clone) = (Coordinator::new(), process(1, 0, 0), process(2, 2000, 5));
+    assert!(coordinator.hears(5000, real, 5));
+    assert!(!coordinator.hears(6000, clone, 5));
+    assert!(coordinator.hears(6000 + PROBATION_MS, clone, 5));
+    assert_eq!(coordinator.tracker.marks()[&SITE].lost_through, Some(at(6000 + PROBATION_MS).tick() - 1));
+}

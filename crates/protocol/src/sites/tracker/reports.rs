@@ -36,12 +36,16 @@ impl SiteTracker {
             let is_duplicate =
                 contest.duplicate_through.is_some_and(|tick| now.unix_ms < tick.end_ms() + lease_ms);
             progress.is_challenged = contest.is_open;
+            let has_new_loss = contest.superseded_at.is_some_and(|tick| progress.log.note_loss(tick));
             let repair =
                 contest.challenger.and_then(|(process, log)| progress.log.repair_of_challenger(process, log));
             if std::mem::replace(&mut progress.challenger_repair, repair).is_none() && repair.is_some() {
                 progress.probed_ms = None;
             }
             self.has_changed |= std::mem::replace(&mut progress.is_duplicate, is_duplicate) != is_duplicate;
+            if has_new_loss {
+                (self.has_changed, self.has_urgent_marks) = (true, true);
+            }
         }
     }
 
