@@ -66,4 +66,5 @@ throughout, and floors are kept only to save bytes.
 - **A site's trend should be its effect on the fleet.** That is right when it moves alone, and it made `jump` slower, 415 ms against 265: when all sites
   move together, their curvature is real. A site now believes its own margin, up to twice its effect.
 - **An income of 1.012 a beat is enough.** It gives the bound of 0.70, but a budget that a cold start had emptied then needed twelve minutes to pay for the
-  order that ends pushing. The demo showed it. Keyed rules no longer draw on this budget, and a calm fleet gets a grant.
+  order that ends pushing. The demo showed it. Keyed rules no longer draw on this budget, and a calm fleet gets a grant. At first
+  only a wholly calm one did, and on one seed of `many-rules` 63 calm rules stayed pushed beside the one that hovers: 444 bytes in place of 160.

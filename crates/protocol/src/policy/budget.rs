@@ -65,7 +65,7 @@ impl MessageBudget {
         }
     }
 
-    /// The fleet is pushing though its values have long been calm. Pushing saves so little that an empty bucket
+    /// Most of the rules that are pushed have long been calm. Pushing saves so little that an empty bucket
     /// would take ten minutes to pay for the order that ends it, so now and then it is given enough.
     pub fn grant(&mut self, now: Now) {
         if self.average.balance < GRANT && now.steady_ms >= self.grant_due_ms {

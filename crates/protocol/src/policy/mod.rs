@@ -77,8 +77,8 @@ impl Policy {
         for subject in subjects.iter().filter(|subject| subject.pushes_every_beat()) {
             *pushing.entry(subject.scope.id).or_default() |= !subject.tuner.is_ready_for_floors();
         }
-        let mut pushed = subjects.iter().filter(|subject| subject.pushes_every_beat()).peekable();
-        if pushed.peek().is_some() && pushed.all(|subject| subject.tuner.has_long_been_calm()) {
+        let pushed = || subjects.iter().filter(|subject| subject.pushes_every_beat());
+        if 2 * pushed().filter(|subject| subject.tuner.has_long_been_calm()).count() > pushed().count() {
             self.budget.grant(now);
         }
         let mut funds = Funds::new(&self.budget, self.sites, subjects.iter().map(|subject| subject.monitor));

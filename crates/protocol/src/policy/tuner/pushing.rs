@@ -62,7 +62,9 @@ impl Tuner {
         }
         self.waste += tuning::COST_OF_A_SUM * facts.monitor.rule().condition.dims() as f64;
         let saves_messages = !facts.is_pushing_anyway && !facts.monitor.cadence().is_slow;
-        let expense = if saves_messages { Expense::Floors } else { Expense::Optional };
+        // After the budget has had every rule pushed, those that are calm must not wait for it to fill again.
+        let for_bytes = if self.has_long_been_calm() { Expense::Pushing } else { Expense::Optional };
+        let expense = if saves_messages { Expense::Floors } else { for_bytes };
         let is_worth_it = saves_messages || self.waste > 1.0;
         (is_worth_it && facts.funds.affords(self.tick, &facts.scope.present, expense))
             .then(|| self.resync(facts, self.tick, Why::MoreRoom))?
