@@ -59,6 +59,30 @@ Seeds 2001355 (the waits of several leaders added up) and 2002795 (an older epoc
 Seed 5562 fails by the checker's mistake. A site turns hostile while it is cut off, and the checker counts it as unreachable throughout. But an honest
 report that it had queued arrives in between, and rightly renews its lease.
 
+## Lost input, duplicates and leases, from a sweep of 60,000
+
+At 4343abf, 171 of 60,000 fresh seeds broke a promise. These are 107 of them. All but the last row were mended in 16cfaab and 6eb1124.
+
+| Seeds | What happened | The rule that was missing |
+|---|---|---|
+| 93 seeds, such as 3003939 | A log that was put back got its new id only after its process's probation. What it acknowledged until then is in no whole cut, so UNCERTAIN lasted 1.4 s longer | A later process on less of the same log needs a new id whether it is a restart or a copy, so it is told at once |
+| 3038002, 3039804 | The end of a loss waited for the beat, on top of a slow return | A site says at once that a loss has left a window |
+| 3013873 | A duplicate took the links just before a heartbeat. The site went missing, which waived the probation | Missing counts only once the real process has had the time to dial again |
+| 3020827, 3056442 | **SAFE on a duplicate's empty window.** A standby had restarted, heard only the duplicate, and took over | A standby gives way to the store's mark, if the marked process ran beside its own choice |
+| 3051059, and probably 3037070 | **The same** in the first. The believed process was dead, and the two live ones were compared only with it | Two challengers are duplicates of each other |
+| 3017623 | **The same.** The real site died, and the loss was dated by the start of its duplicate, 3 s earlier | Input is lost up to the moment that the duplicate is believed |
+| 3014062 | **Wrong sums of keys.** Another leader came between a candidacy and its term. The site began again with an update number that the leader held, so later differences were added to the wrong start | A new session's numbers go on from the highest of any stream |
+| 3008718, 3011403 | A site was cut off and then stopped. The network healed, and TCP delivered its last report, which rightly renewed its lease | **The checker.** From then on it counts the lease from the stop, as for any stopped site |
+| 3005999, 3021614, 3052016 | UNCERTAIN came late after several elections in a row | They pass since the election's fixes of the same hour, and were not traced further |
+
+Holding acknowledgements until a leader has confirmed the log's id would need no doubt at all. It was not built, since a site must take
+input with no coordinator. Our first rule for 3013873 had no time limit, and made a site that lost power before a failover wait out a
+second probation (seeds 143 and 3019631).
+
+**Seed 3017623 still fails with `--without-options`.** There a lone coordinator restarts, and the real site dies before it is heard
+again. The duplicate looks just like a restart on an empty disk, so the loss is dated 3 s too early, and SAFE is served while lost
+input is in the window. Dating every loss by when it is noticed would close that, but would prolong the doubt after every empty disk.
+
 ## The seeds that used to fail
 
 Each was traced at 25d0f9c, and is kept as a [story](../crates/lab/src/sim/tests/sites.rs) that names it.
