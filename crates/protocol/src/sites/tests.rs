@@ -248,3 +248,14 @@ fn input_is_lost_up_to_the_moment_that_a_duplicate_is_believed() {
     assert!(coordinator.hears(6000 + PROBATION_MS, clone, 5));
     assert_eq!(coordinator.tracker.marks()[&SITE].lost_through, Some(at(6000 + PROBATION_MS).tick() - 1));
 }
+
+/// Seed 3013873. The site's lease ends while the duplicate holds its link.
+#[test]
+fn a_duplicate_that_makes_the_real_site_miss_a_heartbeat_is_not_believed_for_that() {
+    let mut coordinator = Coordinator::new();
+    coordinator.screen.handle_link(at(500), SITE, true);
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    coordinator.screen.handle_link(at(10_500), SITE, true);
+    coordinator.screen.handle_missing(at(11_000), SITE);
+    assert!(!coordinator.hears(11_000, process(2, 10_400, 0), 0));
+}

@@ -133,16 +133,6 @@ fn a_standby_that_restarts_and_hears_only_a_duplicate_does_not_believe_it_when_i
     assert!(inputs.into_iter().all(|inputs| inputs.last.is_some()), "a cut has the duplicate's empty log");
 }
 
-/// Seed 3013873. The site's lease ends while the duplicate holds its links.
-#[test]
-fn a_duplicate_that_makes_the_real_site_miss_a_heartbeat_is_not_believed_for_that() {
-    let (plan, _) = distant_fleet(16);
-    for at_ms in (36_000..45_000).step_by(200) {
-        let outcome = run_unbroken(&plan, vec![episode(at_ms, 4000, Fault::Duplicate(0))]);
-        assert!(times_of(&outcome, ReasonCode::LostInput).is_empty(), "at {at_ms} ms");
-    }
-}
-
 /// Seed 31100.
 #[test]
 fn one_site_that_returns_to_an_empty_fleet_gives_a_partial_finding_in_time() {
