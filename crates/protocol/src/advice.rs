@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use safezone_rules::Rule;
 
+use crate::message::keyed::{Mode, Stance};
 use crate::message::{Aim, Share};
 use crate::{Now, SiteId, Tick};
 
@@ -100,12 +101,46 @@ pub struct Situation<'a> {
     pub sums: &'a [i128],
 }
 
-/// Stands in for the policy. The lab uses it to show that no advice, however bad, causes a wrong status.
-#[derive(Clone)]
-pub struct Adviser(pub Arc<dyn Fn(Situation<'_>) -> Option<Advice> + Send + Sync>);
+/// Something to order, for one keyed rule and its sites.
+#[derive(Clone, Copy, Debug)]
+pub enum KeyedAdvice {
+    /// Give a directive about one of the keys that have just been judged, by its place among them.
+    Direct(usize, Mode),
+    /// Have a site state this of the keys that have no directive.
+    Stance(SiteId, Stance),
+    /// Ask all sites for the open keys, and have them answer this many ticks late.
+    Ask(u64),
+    /// Cut the groups whose waits end by this tick.
+    AskBetween(Tick),
+    /// Go on to the next round, and leave this one uncovered.
+    Skip,
+}
 
-impl fmt::Debug for Adviser {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Adviser")
+/// What an [`Adviser`] is shown of a keyed rule.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyedSituation<'a> {
+    /// The time.
+    pub now: Now,
+    /// Those of its sites that are present.
+    pub sites: &'a [SiteId],
+    /// How many keys have been judged since it was last asked.
+    pub judged: usize,
+    /// Whether the rule cannot be served for long without a query.
+    pub needs_query: bool,
+}
+
+/// Stands in for the policy. The lab uses it to show that no advice, however bad, causes a wrong status.
+pub type Adviser = Arc<dyn Advise>;
+
+/// What an [`Adviser`] does. By default it gives no advice.
+pub trait Advise: fmt::Debug + Send + Sync {
+    /// Advises on a rule that is not keyed, or on one of its groups.
+    fn advise(&self, _: Situation<'_>) -> Option<Advice> {
+        None
+    }
+
+    /// Advises on a keyed rule.
+    fn advise_keyed(&self, _: KeyedSituation<'_>) -> Vec<KeyedAdvice> {
+        Vec::new()
     }
 }

@@ -6,7 +6,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use safezone_protocol::SiteId;
-use safezone_protocol::advice::{Advice, Adviser, Situation, Why};
+use safezone_protocol::advice::{Advice, Advise, Adviser, KeyedAdvice, KeyedSituation, Situation, Why};
+use safezone_protocol::message::keyed::{KeyFloor, Mode, Stance};
 use safezone_protocol::message::{Aim, Goal, Share};
 use safezone_zones::Side;
 
@@ -30,13 +31,10 @@ pub enum Policy {
 
 impl Policy {
     pub(super) fn adviser(self, seed: u64) -> Option<Adviser> {
-        let rng = Mutex::new(SmallRng::seed_from_u64(seed));
         match self {
             Self::Shipped => None,
-            Self::None => Some(Adviser(Arc::new(|_| None))),
-            Self::Random => {
-                Some(Adviser(Arc::new(move |situation| advise(&mut *rng.lock().ok()?, situation))))
-            }
+            Self::None => Some(Arc::new(Nobody)),
+            Self::Random => Some(Arc::new(Dice(Mutex::new(SmallRng::seed_from_u64(seed))))),
         }
     }
 
@@ -53,6 +51,44 @@ impl Policy {
                 .stale_epoch
                 .is_none_or(|epoch| record.sightings.iter().any(|seen| is_served(epoch, seen)))
     }
+}
+
+#[derive(Debug)]
+struct Nobody;
+
+impl Advise for Nobody {}
+
+#[derive(Debug)]
+struct Dice(Mutex<SmallRng>);
+
+impl Advise for Dice {
+    fn advise(&self, situation: Situation<'_>) -> Option<Advice> {
+        advise(&mut crate::lock(&self.0), situation)
+    }
+
+    fn advise_keyed(&self, situation: KeyedSituation<'_>) -> Vec<KeyedAdvice> {
+        let rng = &mut crate::lock(&self.0);
+        (0..3).filter_map(|_| advise_keyed(rng, situation)).collect()
+    }
+}
+
+/// It mostly asks soon when it must, since only a rule that is served can be served wrongly.
+fn advise_keyed(rng: &mut SmallRng, situation: KeyedSituation<'_>) -> Option<KeyedAdvice> {
+    let KeyedSituation { now, sites, judged, needs_query } = situation;
+    if judged > 0 && rng.random_ratio(1, 4) {
+        let mut gap = || KeyFloor::under(*[0.0, 0.01, 1.0, 100.0, 1e9, -1.0].choose(rng)?);
+        let mode = *[Mode::Push, Mode::Default, Mode::Floor(gap()?, gap()?)].choose(rng)?;
+        return Some(KeyedAdvice::Direct(rng.random_range(0..=judged), mode));
+    }
+    if !rng.random_ratio(1, if needs_query { 15 } else { 600 }) {
+        return None;
+    }
+    Some(match rng.random_range(0..6) {
+        0 => KeyedAdvice::Skip,
+        1 => KeyedAdvice::AskBetween(now.tick() - 15 + rng.random_range(0..30)),
+        2 => KeyedAdvice::Stance(*sites.choose(rng)?, *[Stance::Exceptions, Stance::Lend, Stance::Push].choose(rng)?),
+        _ => KeyedAdvice::Ask(*[0, 0, 0, 0, 3, 15, 90].choose(rng)?),
+    })
 }
 
 /// It is asked a hundred times a second, and speaks about once in three.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use safezone_rules::{GroupBy, GroupKey, Rule};
 
 use super::grouped::Summary;
+use crate::advice::Adviser;
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::message::keyed::KeyedOrder;
@@ -91,8 +92,11 @@ impl MonitoredKeys {
     }
 
     /// Lets the policy advise the monitor, and says which orders that takes.
-    pub fn take_advice(&mut self, now: Now, scope: &Scope) -> Advice {
-        self.policy.step(now, &mut self.monitor, scope)
+    pub fn take_advice(&mut self, now: Now, scope: &Scope, adviser: Option<&Adviser>) -> Advice {
+        match adviser {
+            Some(adviser) => self.policy.defer_to(adviser, now, &mut self.monitor, scope),
+            None => self.policy.step(now, &mut self.monitor, scope),
+        }
     }
 
     pub fn order_for(&self, site: SiteId) -> KeyedOrder {

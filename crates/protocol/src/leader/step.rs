@@ -78,7 +78,7 @@ impl Leader {
     pub(super) fn take_advice(&mut self, now: Now, outbox: &mut Outbox) {
         for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
             let scope = &self.scopes[keys.scope];
-            let advice = keys.take_advice(now, scope);
+            let advice = keys.take_advice(now, scope, self.adviser.as_ref());
             advice.sites.into_iter().for_each(|site| self.orders.draft_keyed(site, None));
             if let Some(tick) = advice.everyone {
                 scope.present.iter().for_each(|site| self.orders.draft_keyed(*site, Some(tick)));
@@ -87,7 +87,7 @@ impl Leader {
         let advice = if let Some(adviser) = &self.adviser {
             let advise = |monitored: &Monitored| {
                 let (rule, sites) = (monitored.monitor.rule(), &self.scopes[monitored.scope].present);
-                (adviser.0)(Situation { now, rule, sites, sums: &monitored.monitor.cut()?.total })
+                adviser.advise(Situation { now, rule, sites, sums: &monitored.monitor.cut()?.total })
             };
             self.monitored().map(advise).collect()
         } else {

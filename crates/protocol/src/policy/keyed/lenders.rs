@@ -45,6 +45,10 @@ impl Lenders {
         self.stances.get(&site).copied()
     }
 
+    pub fn set_stance(&mut self, site: SiteId, stance: Stance) {
+        self.stances.insert(site, stance);
+    }
+
     /// Whether some of the latest recruits have yet to state their floors.
     pub fn are_awaited(&self, monitor: &KeyedMonitor) -> bool {
         let stance = |site: &SiteId| Some(monitor.streams().get(*site)?.last()?.stance);

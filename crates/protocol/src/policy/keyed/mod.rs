@@ -12,6 +12,7 @@ use self::lenders::Lenders;
 use self::pushed::PushedKeys;
 use self::storm::{Storm, has_few_keys};
 use self::trends::Trends;
+use crate::advice::{Adviser, KeyedAdvice, KeyedSituation};
 use crate::message::keyed::{Mode, Stance};
 use crate::monitor::Scope;
 use crate::monitor::keyed::{KeyedMonitor, Totals};
@@ -161,6 +162,29 @@ impl KeyedPolicy {
         } else {
             None
         };
+        advice
+    }
+
+    /// Hands the monitor an adviser's advice in place of its own.
+    pub fn defer_to(&mut self, adviser: &Adviser, now: Now, monitor: &mut KeyedMonitor, scope: &Scope) -> Advice {
+        let mut advice = Advice { everyone: None, sites: monitor.take_sites_to_order() };
+        let judged = monitor.take_judged();
+        let needs_query = monitor.is_idle() && (monitor.is_blocked() || monitor.lacks_whole_cut(scope));
+        let situation = KeyedSituation { now, sites: &scope.present, judged: judged.len(), needs_query };
+        for piece in adviser.advise_keyed(situation) {
+            let mut due = monitor.tick();
+            match piece {
+                KeyedAdvice::Direct(nth, mode) => judged.get(nth).into_iter().for_each(|slot| monitor.direct(*slot, mode)),
+                KeyedAdvice::Stance(site, stance) => self.lenders.set_stance(site, stance),
+                KeyedAdvice::Ask(delay) => {
+                    monitor.ask(now, delay, scope);
+                    due = due + delay;
+                }
+                KeyedAdvice::AskBetween(tick) => monitor.ask_between(now, tick, scope),
+                KeyedAdvice::Skip => _ = monitor.skip_round(now),
+            }
+            advice.everyone = Some(due);
+        }
         advice
     }
 
