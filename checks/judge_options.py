@@ -258,5 +258,3 @@ JUDGES = {
     no_page_of_a_group_is_lost_or_made_up: "page",
     a_missing_site_is_one_alert: "page",
 }
-# The product is known to break these. They are reported, and do not fail a run. See README.md.
-OPEN_DEFECTS = {the_wait_of_a_key_shows_as_pending}

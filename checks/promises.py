@@ -81,9 +81,8 @@ def report(folder):
     for check, promise in (judge.JUDGES | judge_options.JUDGES).items():
         verdicts = list(check(record, truth))
         complaints = sorted((at, complaint) for at, complaint in verdicts if complaint)
-        is_open = check in judge_options.OPEN_DEFECTS
-        broken[check.__name__] = 0 if is_open else len(complaints)
-        outcome = f"{len(complaints)} BROKEN{', an open defect' * is_open}" if complaints else "kept" if verdicts else "not tried"
+        broken[check.__name__] = len(complaints)
+        outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
         lines.append(f"  {promise:<5}{check.__name__.replace('_', ' '):<52}{len(verdicts):>7} checks  {outcome}")
         for (before, _), (at, complaint) in zip([(0, None), *complaints], complaints):
             if at - before > 2000:

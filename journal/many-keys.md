@@ -69,6 +69,22 @@ a failover, and the kernel never needs to know what was ordered. That made it ne
 30 s, some tiny key has its first error at nearly every beat. That cost 1.68 messages and 718 bytes, against push's 0.67 and 538. With the budget it was 0.90 and 521.
 A `for` of a few seconds still costs about 1.9 on such traffic, because some wait ends between every two beats, and takes a query.
 
+**Few keys.** Real processes showed a key as pending only as it fired, since a calm key had used the early orders. A query in every round would cure that for 0.33 messages,
+twice the target. But with a long `for`, pushing costs no message at all, and 500 pushed keys take about the bytes of one order and its answer. So up to that size every open key is cut at
+once, and pushing is the way out. The same smaller budget helps the 3 s deadline. These are random arrays of 4 to 16 sites, replayed for 7 to 14 minutes with `safezone backtest --panes FILE --statistic mean --above 0.05 --window 60s`,
+in messages before and after 4a9dfeb:
+
+| Traffic | No `for` | `for = "5s"` | `for = "15s"` |
+|---|--:|--:|--:|
+| 100 keys, 20 records a second | 0.803 → 0.706 | 0.999 → 0.903 | 0.175 → 0.138 |
+| 50 keys, 5 a second, steps of 3 s | 0.906 → 0.694 | 1.149 → 0.937 | 0.163 → 0.126 |
+| 200 keys, many near the limit | 0.995 → 0.712 | 1.539 → 1.255 | 0.161 → 0.140 |
+| 2,000 keys, 500 a second | 0.970 → 0.970 | 1.200 → 1.200 | 0.203 → 0.210 |
+| push, on any of them | 0.667 | 0.667 | 0.11 |
+
+With more keys the budget for incidents rose from 0.07 to 0.3 messages a round. On seed 104 with `for = "1m"`, `customers` on 200 sites then took 0.146 messages and 53 bytes, calm on 200 sites 0.126 and 36, and sparse on 800 sites
+0.134 and 27. Two costs remain: thin traffic over many keys, and a short `for`. For the second, a wait could be dated back by a query that travels with the next report, so that it ends on a beat. We have not tried that.
+
 ## What went wrong
 
 - **The start pushed half of all keys.** New lenders stated their floors for the beat that had just been sealed, while the leader was still judging the one before. On 100 sites it
@@ -76,6 +92,8 @@ A `for` of a few seconds still costs about 1.9 on such traffic, because some wai
 - **Keys that no lender had** caused a query in one beat of five on sparse traffic at 100 sites: 0.97 messages. Each such surprise now pays for more lenders, which gave 0.75.
 - **A candidate that asked on two links got two streams**, whose numbers collided, so that a healthy site was declared missing. The simulator found it in its first 300 seeds.
 - **A site that returned waited for the next round**, which made recovery miss the 3 s by a tenth of a second. It now joins the round at hand.
-- **A wait started in the past of another fleet**, after a site had retired. A change of sites no longer looks back. A failover within `for` of such a change still can.
+- **A wait started in the past of another fleet**, after a site had retired. Our first cure was in the leader's memory, and a failover forgot it. The stored fleet now says when it was regrouped.
+- **A group fired at one tick of a query, and was announced on the cut of a later one**, where it was already back under its limit. Random advice found that in its first 150 seeds. Only the cut that is published can now start or stop a firing.
+- **A bound for each list bounded nothing.** A hostile report of 4 MiB and many lists decoded to about 512 MiB. They now share one allowance.
 - **A flooded leader stayed uncertain for good.** It waited for room before asking for new streams, and the flood's partial alerts held the room. It now just asks every two minutes.
 - **The kernel is not small.** We aimed at 300 lines. The rounds and the judging are about 500, and keeping 800 streams in order and their totals exact is as much again.

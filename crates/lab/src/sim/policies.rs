@@ -86,7 +86,10 @@ fn advise_keyed(rng: &mut SmallRng, situation: KeyedSituation<'_>) -> Option<Key
     Some(match rng.random_range(0..6) {
         0 => KeyedAdvice::Skip,
         1 => KeyedAdvice::AskBetween(now.tick() - 15 + rng.random_range(0..30)),
-        2 => KeyedAdvice::Stance(*sites.choose(rng)?, *[Stance::Exceptions, Stance::Lend, Stance::Push].choose(rng)?),
+        2 => KeyedAdvice::Stance(
+            *sites.choose(rng)?,
+            *[Stance::Exceptions, Stance::Lend, Stance::Push].choose(rng)?,
+        ),
         _ => KeyedAdvice::Ask(*[0, 0, 0, 0, 3, 15, 90].choose(rng)?),
     })
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Write;
 use std::sync::{Arc, Mutex};
 
-use safezone_protocol::advice::{Advice, Adviser};
+use safezone_protocol::advice::{Advice, Advise, Adviser, Situation};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
@@ -61,6 +61,16 @@ enum Packet {
     Down(u8, usize, ToSite),
     Peer(u8, u8, PeerMessage),
     Store(u8, Reply),
+}
+
+/// Gives one piece of advice, and then no more.
+#[derive(Debug)]
+struct Once(Arc<Mutex<Option<Advice>>>);
+
+impl Advise for Once {
+    fn advise(&self, _: Situation<'_>) -> Option<Advice> {
+        self.0.lock().unwrap().take()
+    }
 }
 
 pub struct Stage {
@@ -207,7 +217,7 @@ impl Stage {
     /// Replaces the policy by what the story passes to [`Self::advise`]. Call it before the first step.
     pub fn without_policy(mut self) -> Self {
         let advice = self.advice.clone();
-        let adviser = Adviser(Arc::new(move |_| advice.lock().unwrap().take()));
+        let adviser: Adviser = Arc::new(Once(advice));
         self.coordinators.iter_mut().for_each(|coordinator| coordinator.set_adviser(adviser.clone()));
         self
     }

@@ -201,6 +201,22 @@ async fn a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it() {
     assert_eq!(newcomer.changes_after(Epoch(0)), Err(Gone));
 }
 
+/// The new leader cannot resolve a group that it never knew to fire, so the client must start again.
+#[tokio::test]
+async fn a_stream_cannot_go_on_from_a_change_that_the_next_leader_never_saw() {
+    let (mut cluster, mut leader, standby) = two_replicas().await;
+    assert!(leader.claims(0, 5).await && leader.commits(commit(5, &[("a", 1)])).await);
+    learns(&standby, epoch(5, 1)).await;
+    (0..3).for_each(|member| cluster.wipe(Node::Etcd(member)).unwrap());
+    start(&mut cluster).await;
+
+    let mut newcomer = replica(&cluster, 2, seed(4)).await;
+    assert!(newcomer.claims(0, 6).await && newcomer.commits(commit(6, &[("b", 1)])).await);
+    learns(&standby, epoch(6, 1)).await;
+    assert_eq!(standby.changes_after(epoch(5, 1)), Err(Gone));
+    assert_eq!(newcomer.changes_after(epoch(5, 1)), Err(Gone));
+}
+
 #[tokio::test]
 async fn a_note_that_is_too_large_for_one_request_is_stored() {
     let (_cluster, mut leader, standby) = two_replicas().await;

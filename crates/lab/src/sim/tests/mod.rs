@@ -79,7 +79,8 @@ fn a_site_that_is_slow_to_answer_a_new_leader_holds_up_no_other_region() {
 
 #[test]
 fn no_advice_and_random_advice_cause_no_wrong_status() {
-    (0..60).into_par_iter().for_each(|seed| {
+    // In seed 145, a group once fired at one tick of a query and was announced on the cut of another.
+    (0..60).into_par_iter().chain([145]).for_each(|seed| {
         for policy in [Policy::None, Policy::Random] {
             assert_eq!(
                 run(&Plan { policy, ..Plan::draw(seed) }).verdict.broken,

@@ -110,8 +110,14 @@ impl Alerts {
         )
     }
 
-    /// Takes in what a cut has found of a group.
-    pub fn observe(&mut self, slot: Slot, tick: Tick, across: bool, flaw: Option<Reason>) {
+    /// Takes in what a cut has found of a group. Only one that is then published can start or stop its firing.
+    pub fn observe(
+        &mut self,
+        slot: Slot,
+        (tick, is_published): (Tick, bool),
+        across: bool,
+        flaw: Option<Reason>,
+    ) {
         if !across && !self.groups.contains_key(&slot) {
             return;
         }
@@ -120,7 +126,7 @@ impl Alerts {
         let group =
             group.or_insert_with(|| Group { alert: alert(), judged: tick, flaw: None, is_inherited: false });
         if tick >= group.judged {
-            group.alert.observe(Observation { tick, across, whole: flaw.is_none(), is_cut: true });
+            group.alert.observe(Observation { tick, across, whole: flaw.is_none(), is_cut: is_published });
             (group.judged, group.flaw) = (tick, flaw);
         }
     }

@@ -108,7 +108,7 @@ impl KeyedMonitor {
                 let across = self.is_across(slot, self.table.sums(slot), flaw.is_none());
                 let needs_past = since < tick && (across || judged.is_some());
                 if !needs_past {
-                    self.alerts.observe(slot, tick, across, flaw);
+                    self.alerts.observe(slot, (tick, true), across, flaw);
                     cut_keys.extend(self.has_alert(slot).then_some(slot));
                 }
                 !needs_past
@@ -169,7 +169,7 @@ impl KeyedMonitor {
                     let flaw: Option<Reason> =
                         coverage.flaw_of(|site| has_records(&pending.part(site, row, back)));
                     let across = self.is_across(slot, &pending.total(row, back), flaw.is_none());
-                    self.alerts.observe(slot, coverage.tick, across, flaw);
+                    self.alerts.observe(slot, (coverage.tick, back == 0), across, flaw);
                 }
             }
             let parts =

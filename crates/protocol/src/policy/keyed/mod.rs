@@ -153,20 +153,20 @@ impl KeyedPolicy {
             && (is_urgent || (is_new_round && self.is_order_worthwhile(idle_rounds, monitor)))
         {
             self.prepare_order(monitor).then_some(next)
-        } else if rounds.backlog == 0
-            && let Some(end) = monitor.next_wait_end().filter(|end| *end > tick && *end < next)
-            && end < now.tick() + LEAD_TICKS
-        {
-            monitor.ask_between(now, end, scope);
-            (!monitor.is_idle()).then_some(end)
         } else {
-            None
+            end_waits(now, monitor, scope)
         };
         advice
     }
 
     /// Hands the monitor an adviser's advice in place of its own.
-    pub fn defer_to(&mut self, adviser: &Adviser, now: Now, monitor: &mut KeyedMonitor, scope: &Scope) -> Advice {
+    pub fn defer_to(
+        &mut self,
+        adviser: &Adviser,
+        now: Now,
+        monitor: &mut KeyedMonitor,
+        scope: &Scope,
+    ) -> Advice {
         let mut advice = Advice { everyone: None, sites: monitor.take_sites_to_order() };
         let judged = monitor.take_judged();
         let needs_query = monitor.is_idle() && (monitor.is_blocked() || monitor.lacks_whole_cut(scope));
@@ -174,7 +174,9 @@ impl KeyedPolicy {
         for piece in adviser.advise_keyed(situation) {
             let mut due = monitor.tick();
             match piece {
-                KeyedAdvice::Direct(nth, mode) => judged.get(nth).into_iter().for_each(|slot| monitor.direct(*slot, mode)),
+                KeyedAdvice::Direct(nth, mode) => {
+                    judged.get(nth).into_iter().for_each(|slot| monitor.direct(*slot, mode))
+                }
                 KeyedAdvice::Stance(site, stance) => self.lenders.set_stance(site, stance),
                 KeyedAdvice::Ask(delay) => {
                     monitor.ask(now, delay, scope);
@@ -185,6 +187,7 @@ impl KeyedPolicy {
             }
             advice.everyone = Some(due);
         }
+        advice.everyone = end_waits(now, monitor, scope).or(advice.everyone);
         advice
     }
 
@@ -211,6 +214,19 @@ impl KeyedPolicy {
         self.storm.spend(1.0);
         monitor.directory().version() != version
     }
+}
+
+/// Cuts the groups whose waits end before the next round, and returns the tick of that cut. Without it they would end
+/// up to a beat late, so it is done whoever advises.
+fn end_waits(now: Now, monitor: &mut KeyedMonitor, scope: &Scope) -> Option<Tick> {
+    let (tick, rounds) = (monitor.tick(), monitor.rounds());
+    if !monitor.is_idle() || rounds.backlog > 0 {
+        return None;
+    }
+    let is_due = |end: &Tick| *end > tick && *end < tick + rounds.interval && *end < now.tick() + LEAD_TICKS;
+    let end = monitor.next_wait_end().filter(is_due)?;
+    monitor.ask_between(now, end, scope);
+    (!monitor.is_idle()).then_some(end)
 }
 
 /// Whether an open key looks like an incident, and not like a small key or one that lenders have only just failed to cover.
