@@ -12,12 +12,12 @@ root=$(cd "$(dirname "$0")/.." && pwd)
 case $# in
 0)
     # With --target, the flag is kept from build scripts and macros, which must be linked dynamically.
-    target=$(rustc --print host-tuple)
+    target=$(rustc --print host-tuple) profile=dist
     (cd "$root" && RUSTFLAGS="-C target-feature=+crt-static" \
-        cargo build --locked --profile dist --target "$target" --target-dir target --bin safezone)
+        cargo build --locked --profile "$profile" --target "$target" --target-dir target --bin safezone)
     out=$root/target/packages
     binary=$out/safezone
-    install -D "$root/target/$target/packages/safezone" "$binary"
+    install -D "$root/target/$target/$profile/safezone" "$binary"
     if readelf --dynamic "$binary" | grep NEEDED; then
         echo "$binary is not static: it needs the libraries above" >&2
         exit 1
@@ -43,6 +43,7 @@ install -D --strip "$binary" "$stage/usr/bin/safezone"
 install -D -m 644 -t "$stage/lib/systemd/system" "$deploy"/systemd/*.service
 install -D -m 644 -t "$stage/etc/safezone" "$deploy"/systemd/*.env "$deploy/safezone.toml"
 install -D -m 644 -t "$stage/usr/share/doc/safezone" "$root/CHANGELOG.md" "$deploy/debian/copyright"
+install -D -m 644 -t "$stage/usr/share/doc/safezone/docs" "$root"/docs/*.md
 install -D -m 644 -t "$stage/usr/share/safezone/examples" "$root"/examples/*.toml
 for example in "$deploy"/*/; do
     case $example in */debian/ | */systemd/) ;; *) cp -r "$example" "$stage/usr/share/safezone/" ;; esac
