@@ -34,6 +34,33 @@ The mended guide was followed again on fresh containers, with other names and an
 
 The demo's calm spell took 96 and 104 messages, where heartbeats alone would be 32. That was left as it is.
 
+## From the package to a page for one customer
+
+A second newcomer had the README, the guide and the pages that it links to. The aim was a page for one customer within ten minutes of
+having the package. The machine had no systemd and a load of about 100 on 32 cores. The package was unpacked, and not installed.
+
+| What happened | What was changed |
+|---|---|
+| `scripts/package.sh` compiled for 5 min 47 s and then failed. A rename in `7694bd7` had also changed the folder in which it looks for cargo's output. The test packages a binary that is already built, so it never ran that line, and still does not | The script names the profile once. The program is now 19.6 MB, and the package 6.1 MB |
+| The guide began with `cargo build`, had no rule with `by`, and came to `tail` in step 6 and a page in step 8, on five machines | Step 1 goes from the package to a customer's page, on one |
+| The package had no guide | It has the documents |
+| **All 200 of a customer's requests failed, and the rule was SAFE.** The example nginx log had no `host`, which the example rules take for the customer. No log line or counter of errors said so | That log has the fields of `examples/traffic.toml`. The guide warns, and the runbook has [a section](../docs/runbook.md#a-rule-does-not-fire) |
+| A `SafezoneUncertain` ticket read "More than 1% of API requests fail." when there had been no such request | It leaves out the rule's own summary and description |
+
+The new step 1 was then run by a script, from the copy in the package, with Alertmanager 0.25 and the example routes. The page reached
+the receiver 4.5 s after the unpacking began, and 0.8 s after the lines were written. It named only the failing customer, and resolved 60 s later.
+That is the machine's share of the ten minutes: nobody was timed reading and typing the three blocks.
+
+The units' own commands were also run by hand, with credentials, one coordinator, nginx and `examples/traffic.toml`. Its
+`customer-errors` has `for = "1m"`, and paged 69 s after the failures, 75 s after `certs init`.
+
+Left as they are:
+
+- **Nothing reports a declared field that no record has.** It is an easy first mistake, and leaves a grouped rule SAFE. A count of
+  absences for each field would show it.
+- The four rules with a field in `by` were still `filling` 8 s after they were applied, over an empty log. The others had filled.
+- `europe-is-quiet` paged in a fleet where no site has the label that it selects, since an empty window's rate is 0.
+
 ## The tests on two cores
 
 `taskset -c 30,31 ./test.sh`, in a fresh clone, on a machine of 32 cores whose load was at first 2 to 19.

@@ -14,7 +14,7 @@ busy machine, and 10 minutes of processor time (the work that ended in 61a9cfd).
 
 Building the static program in CI would take five minutes of two cores. So the test packages the binary that the other tests use, and
 takes 2 s. It installs that into an empty root, fires the packaged rule from an access log, upgrades and removes it. With `SAFEZONE_PACKAGE` it tests a real package
-instead, and the one above passed. So CI does not notice if the static build breaks; the script itself checks that the result needs no library.
+instead, and the one above passed. So CI does not notice if the static build breaks, [as it once did](first-use.md#from-the-package-to-a-page-for-one-customer); the script itself checks that the result needs no library.
 
 `cargo-deny` is built without optimisation, in 80 s of processor time. At its first run it found eight crates in more than one
 version, which `deny.toml` lists, and no licence to worry about.

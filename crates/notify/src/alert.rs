@@ -95,7 +95,11 @@ impl Alert {
         let fill = |(name, text): (&String, &String)| {
             (name.clone(), safezone_rules::template::fill(text, &labels, evidence.value))
         };
-        let annotations = rule.annotations.iter().map(fill).collect();
+        // A rule's own words say that it has crossed its limit, which an UNCERTAIN rule may well not have.
+        let is_true = |(name, _): &(&String, &String)| {
+            kind.is_finding() || !matches!(name.as_str(), "summary" | "description")
+        };
+        let annotations = rule.annotations.iter().filter(is_true).map(fill).collect();
         Self {
             group: group.0.iter().cloned().collect(),
             annotations,

@@ -313,6 +313,14 @@ fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket()
 }
 
 #[test]
+fn an_uncertain_rule_is_not_described_as_if_it_had_fired() {
+    let mut story = Story::new("annotations = { summary = 'Bad.', description = 'Very.', runbook = 'r' }");
+    story.reason = Some(Reason::Undefined(Undefined::TooFewRecords));
+    story.expect(0, "", &["+SafezoneUncertain"]);
+    assert_eq!(story.first_alert().annotations.keys().collect::<Vec<_>>(), ["runbook"]);
+}
+
+#[test]
 fn applying_a_rule_pages_only_if_its_window_is_slow_to_fill() {
     let mut story = Story::new("");
     let filling = Some(Reason::Incomplete(SiteId(0), Caveat::Filling));
