@@ -48,6 +48,8 @@ pub(crate) struct Tuner {
     estimate: Option<Estimate>,
     /// Set when sums have come, until the estimate is made afresh.
     is_stale: bool,
+    /// The tick of the last resync.
+    resynced: Tick,
     /// Until then, on the steady clock, a stale estimate will do.
     next_estimate_ms: u64,
     /// The last three cuts at judged ticks, the oldest first.
@@ -162,6 +164,13 @@ impl Tuner {
         if self.tick != tick {
             (self.tick, self.stage, self.excess) = (tick, Stage::Unplanned, (self.excess - 1.0).max(0.0));
         }
+        // With a short beat and lost packets, a resync can outlast its beat. The floors that are still on their way
+        // are no reason for another. If they are long in coming, the kernel takes a cut by itself.
+        let is_resyncing = self.resynced + monitor.cadence().interval <= tick
+            && monitor.pending().get(&self.resynced).is_some_and(|cut| cut.is_waiting());
+        if is_resyncing && matches!(monitor.method(), Method::Floors(_)) {
+            return None;
+        }
         let is_first = self.stage == Stage::Unplanned;
         self.stage = self.stage.max(Stage::Planned);
         let is_cut = || monitor.pending().range(tick..).any(|(_, cut)| cut.expects_all(&facts.scope.present));
@@ -180,6 +189,9 @@ impl Tuner {
 
     /// Charges the monitor for the sites that no other has ordered in this step.
     fn account(&mut self, advice: Advice, facts: Facts<'_>) -> Advice {
+        if let Advice::Resync { tick, .. } = advice {
+            self.resynced = tick;
+        }
         let cost = |sites: &[SiteId]| facts.cost_of(facts.funds.count_unordered(sites));
         match &advice {
             Advice::Poll { sites, .. } => self.charge(cost(sites)),
