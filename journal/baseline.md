@@ -70,6 +70,43 @@ The tag's first attempt failed at the start, on a port that clashed with the eph
 
 Floors gain nothing in a calm. In a hover they send a tenth as much, and the median alert takes nearly twice as long.
 
+## Three versions
+
+    export TMPDIR=/dev/shm
+    flags="--sites 800 --rate 200 --fill 30s --duration 85s --seed N"
+    STORIES=kestrel scripts/bench-stories.sh CHECKOUT $flags --window 30s &
+    STORIES="waves hover" scripts/bench-stories.sh CHECKOUT $flags
+
+Three fleets of 800 real sites ran side by side on 32 cores, on seeds 11 to 13, with one coordinator each, no TLS, no delay on the
+links, and data in memory. The tag and 1f00938 ran in turn. **25d0f9c ran afterwards**, on a fresh machine of the same kind, and not in turn with them.
+No run broke a promise, and none was UNCERTAIN.
+
+| For each site and second | baseline | 25d0f9c | 1f00938 |
+|---|--:|--:|--:|
+| `kestrel`: messages | 1.15, 0.99, 1.27 | 0.381, 0.322, 0.347 | 0.229, 0.266, 0.251 |
+| wire bytes | 227, 195, 249 | 81, 67, 74 | 38, 45, 42 |
+| the alert, ms | 49, 46, 47 | 120, 126, 130 | 55, 136, 251 |
+| `waves`: messages | 13.5, 12.8, 13.2 | 0.777, 0.757, 0.797 | 0.573, 0.563, 0.622 |
+| wire bytes | 2,529, 2,393, 2,476 | 157, 165, 161 | 93, 91, 101 |
+| six alerts, ms | 45 to 58 | 32 to 1,430 | 124 to 1,229 |
+| `hover`: messages | 33.8, 35.1, 33.6 | 0.667, 0.669, 0.667 | 0.667, 0.667, 0.669 |
+| wire bytes | 6,321, 6,572, 6,299 | 123, 123, 123 | 99, 99, 99 |
+| median and worst of 17, 15 and 17 alerts, ms | 47, 428 | 525, 1,009 | **1,064, 1,427** |
+
+The stories last 85 s, and the 10-minute window of `waves` and `hover` is never full. That makes them dear: with a full window of 4 minutes,
+`waves` costs 0.273. Instant links make the baseline both quick and costly, as only the round trip holds it back, and its generator rounds counts differently.
+In a hover the alerts were slower than at 25d0f9c. They are few, and the cause was not traced.
+
+`STORIES=failover scripts/bench-stories.sh CHECKOUT --faults failovers --fill 15s --duration 100s --seed N` has 40 sites and ten crossings.
+Both versions ran at the same time, beside the fleets of 25d0f9c. No promise was broken.
+
+| | 25d0f9c | 76680c7 |
+|---|--:|--:|
+| messages | 1.91, 1.89, 1.90 | 1.59, 1.65, 1.64 |
+| wire bytes | 377, 374, 373 | 264, 272, 271 |
+| median alert, ms | 717, 798, 720 | 742, 786, 557 |
+| worst alert, ms | 1,574, 987, 1,239 | **1,920**, 1,116, 1,137 |
+
 ## Real processes against the backtest
 
 The backtest played `kestrel` from a copy of its file with the same `rate` and `window`, and `--rtt 1ms..2ms`. It counts a cold
@@ -83,6 +120,18 @@ start of about 7 messages a site, which a real run leaves in its fill. The last 
 
 So the long story agrees, and **the short ones agree only because two errors cancel**. Real sites spend 5 to 10 more messages
 each on a quick crossing. A guess, not tested: real batches land a tick early or late, which breaks tight floors.
+
+The comparison was repeated at 1f00938, on 800 sites, with `--rate 200` and even counts. The long stories ran once each, by
+`scripts/bench-stories.sh . --sites 800 --rate 200 --window 4m --fill 4m --duration 4m --seed 21`.
+
+| Story, window | Real | Backtest | Difference | Without the cold start |
+|---|--:|--:|--:|--:|
+| `waves`, 4 m, 4 m | 0.273 | 0.295 | −7% | +3% |
+| `hover --for 1m`, 4 m, 4 m | 0.112 | 0.138 | −19% | +3% |
+| `kestrel`, 85 s, 30 s | 0.229, 0.266, 0.251 | 0.263, 0.265, 0.262 | −13%, 0%, −4% | +27%, +45%, +40% |
+
+Like for like, the long stories agree. **The gap on the short one is neither closed nor explained.** It is 4 to 7 messages a site.
+It does not come with every crossing, since the four of `waves` add fewer than 2 in all.
 
 ## The backtest's speed
 

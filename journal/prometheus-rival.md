@@ -58,6 +58,40 @@ would not close the gap, and called the target missed. **That was wrong.** The s
 1/48, 1/42 and 1/43. How much of that is the change, and how much the size of the fleet, was not separated. The first of those runs shared the machine
 with other work during its fill.
 
+## Ten thousand customers
+
+    TMPDIR=/dev/shm safezone-lab bench customers --prometheus --sites 400 --rate 5000 --format arrow \
+        --coordinators 3 --fill 3m --duration 210s --seed 31
+
+The aim was 1/100 of Prometheus's bytes, and 1/50 of its central processor time and memory. **It was not shown.** The benchmark itself
+calls both runs void, as Prometheus's values were further than 0.1% from the oracle's. We did not trace that, nor loosen the check. Even
+taken as they are, the figures miss on bytes and on processor time.
+
+Prometheus scrapes and evaluates every 9 s. It evaluates a rule on one core, so the customers are hashed into eight shards, each with
+its own copy of the rule. `GOGC` is Go's default: on 6 sites, 400 saved 23% of the processor time, and nearly doubled the memory.
+
+One run each, at 76680c7 with the oracle's fix from dbc2c40, as safezone / Prometheus. The two ran at the same time, and kept 32 cores
+about 80% busy. The 5-minute window was full only for the last 90 s. Neither side used TLS, and no promise was broken.
+
+| | `--sites 400 --rate 5000` | `--sites 120 --rate 8000` |
+|---|--:|--:|
+| wire bytes/site/s | 101 / 6,004 = **1/59** | 159 / 7,016 = **1/44** |
+| central cores, etcd included | 0.262 / 11.6 = **1/44** | 0.254 / 4.06 = **1/16** |
+| central MiB | 365 / 18,449 = 1/51 | 283 / 6,638 = **1/23** |
+| crossings | 8 | 10 |
+| median delay, with the wait of 60 s | 67.0 / 89.1 s | 67.8 / 77.0 s |
+| worst delay | 70.7 / 107.9 s | 71.9 / 88.2 s |
+| alerts past 80 s, and never given | 0, 0 / 5, 2 | 0, 0 / 2, 0 |
+| evaluations that Prometheus made | 90% | 99% |
+| its values' error | 0.22% | 0.30% |
+
+So 400 sites were already more than Prometheus kept up with on that busy machine. Our processor time hardly depends on the fleet: the
+leader took 0.038 core of the 0.262. Our bytes are nearly twice the backtest's 57 at the full rate. A guess, not tested: at this rate,
+rare customers are still reaching each site for the first time, and their keys must be spelled out.
+
+An earlier attempt, at 400 sites and 8,000 records a second, ended when batches timed out. A profile on 40 sites then put 39% of the
+benchmark's time in one loop. The oracle walked all 10,000 keys to number each one, under the lock that all load shares. dbc2c40 mends that.
+
 ## A tighter wire format
 
 Of 179 bytes in `backtest --scenario many-rules --sites 800 --seed 7`, 89 are packet headers. A report averages 120 bytes: 63 for the sums of
