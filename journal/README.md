@@ -58,4 +58,4 @@ Older entries use the names that the code had then:
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, and what CI tests of them |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |
-| [a host's record](test-bed-record.md), [full scale](full-scale.md) | 120 million records a second on 204 machines |
+| [a host's record](test-bed-record.md), [full scale](full-scale.md) | 120 million records a second, and 10,000 sites, on 204 machines: what held and what did not |
