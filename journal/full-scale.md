@@ -58,7 +58,8 @@ pushing again, "because the message budget is nearly spent". A resync's cut took
 the last. The policy saw sites without floors, took that for doubt, and could not afford another cut. The backtest suite did not show it.
 Our first guess, that something was overdrawing the budget, was wrong: the 53 s are just what the two orders cost.
 
-The policy now waits for a resync that has outlasted its beat. That is `add7b81`. In a short story of 800 sites, it removed the second resync that had followed most first ones. **That calm now
+The policy now waits for a resync that has outlasted its beat. That is `add7b81`. In a short story of 800 sites, no resync was then followed by another a beat later, as several had
+been. But that story crosses its limit every few seconds, and pushing still came back within 0.6 to 3 s. **That calm now
 stays quiet at full load has not been shown.**
 
 ### Where the delay goes
