@@ -28,8 +28,10 @@ sealing, and models the rest. A seed takes about 0.13 s of CPU. [testing.md](../
 | b2ad2f0, and again ead3647 | 0..10000 | used to find bugs | 0 |
 | 2713c23, `--without-options` | 1000000..1008000 | fresh | 9 |
 | 590b2a9, `--without-options` | 2000000..2008000 | fresh | 8 |
+| 4343abf | 60,000 from 3000000 | fresh | 171 |
+| **728ce6e** | **356,500 from 5000000** | fresh | **207** |
 
-The last two are after the leader and the election were rebuilt, and cannot be set beside the others. They excuse no clock step and no
+The last four are after the leader and the election were rebuilt, and cannot be set beside the others. They excuse no clock step and no
 held-back SAFE, excuse a duplicate site for one lease, and have hostile sites. Most of their failures were in the new code for
 [clocks](fleet-time.md#wrong-guesses) and [duplicates](duplicate-sites.md#what-the-simulator-taught).
 
@@ -46,7 +48,24 @@ Recoveries include those for which SAFE was then held back, for up to 45 s, afte
 
 ## What still fails
 
-Of those 17 seeds, these fail still, with `--without-options`. The checker has not been taught to excuse them.
+The aim was a million fresh seeds with no broken promise. At 728ce6e, 207 of 356,500 broke one, and **they have not been traced**. Half of the seeds draw groups,
+`for` and the other options. By the first promise that each broke:
+
+| Promise | Seeds | For example |
+|---|--:|---|
+| UNCERTAIN only with a cause | 120 | 5418145 |
+| An alert, a recovery or a partial finding in time | 60 | 5015934, where a key fires about 0.1 s late; 5122955 |
+| UNCERTAIN once a lease has run out | 12 | 5010054, 5023912, 5183011 |
+| Never sooner than `for` | 6 | 5025246, 5174906 |
+| True at its cut, and the cut consistent | 6 | 5158282, 5237276, 5148851 |
+| Epochs rise | 3 | 5030183, 5200624, 5278394 |
+
+In 22 of them clients held SAFE when they should not have. Start with the last four rows, which are wrong answers and not merely late ones.
+
+With `--policy none` and with `--policy random`, seeds 0..10000 and the fresh 6000000..6010000 showed no wrong status at that commit. That check lets a status be late, as long as the old
+one is not served. At the rates above, so few seeds can miss a rare fault.
+
+Of the 17 seeds that failed at 2713c23 and 590b2a9, these fail still, with `--without-options`. The checker has not been taught to excuse them.
 
 | Seed | What happens |
 |---|---|
