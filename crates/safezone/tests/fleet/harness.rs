@@ -19,20 +19,29 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_safezone");
 /// The rule that crosses.
 pub const RULE: &str = "origin-concentration";
 
-/// Kestrel's two rules over a window of 10 s. [`RULE`] is across from the 2nd to the 7th second of every 10,
-/// for the first minute.
+/// Kestrel's two rules over a window of 10 s. [`RULE`] crosses about every 10 s, for 5.0, 4.4, 2.8 and 1.9 s, and then
+/// hardly at all. Only the first two alerts are owed; a test that needs more takes [`lasting_crossings`].
 pub fn crossing_traffic(sites: usize) -> Arc<Traffic> {
     traffic("failover", sites)
 }
 
+/// The same over a window of 15 s, with which [`RULE`] is across for 5 s of every 10, to the end.
+pub fn lasting_crossings(sites: usize) -> Arc<Traffic> {
+    windowed("failover", sites, Duration::from_secs(15))
+}
+
 /// A scenario with a window of 10 s, after 3 s of filling.
 pub fn traffic(scenario: &str, sites: usize) -> Arc<Traffic> {
+    windowed(scenario, sites, Duration::from_secs(10))
+}
+
+fn windowed(scenario: &str, sites: usize, window: Duration) -> Arc<Traffic> {
     let options = Options {
         sites: Some(sites),
         rate: Some(2000.0),
         busiest: Some(2.0),
         fill: Some(Duration::from_secs(3)),
-        window: Some(Duration::from_secs(10)),
+        window: Some(window),
         duration: Some(Duration::from_secs(120)),
         ..Options::default()
     };

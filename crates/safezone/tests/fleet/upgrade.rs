@@ -9,7 +9,7 @@ use safezone_lab::cluster::{Cluster, Node, Role};
 use safezone_lab::load::Format;
 use safezone_lab::promises::FaultKind;
 
-use crate::harness::{audit, crossing_ms, crossing_traffic, judge, next_cut, replicated};
+use crate::harness::{audit, crossing_ms, judge, lasting_crossings, next_cut, replicated};
 
 const OLD_RELEASE: &str = "--max-wire-version=3";
 
@@ -44,7 +44,7 @@ async fn upgrade(trial: &mut Trial, node: Node) {
 
 #[tokio::test]
 async fn a_rolling_upgrade_between_two_wire_versions_breaks_no_promise() {
-    let traffic = crossing_traffic(4);
+    let traffic = lasting_crossings(4);
     let mut cluster = Cluster::lay_out(replicated(&traffic)).unwrap();
     let nodes = [cluster.nodes(Role::Coordinator), cluster.nodes(Role::Site)].concat();
     nodes.iter().for_each(|&node| cluster[node].entry.argv.push(OLD_RELEASE.into()));
