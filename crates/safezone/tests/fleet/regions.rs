@@ -7,7 +7,9 @@ use safezone_lab::bench::{Fault, Signal};
 use safezone_lab::cluster::{Role, Spec};
 use safezone_lab::promises::DEADLINE_MS;
 
-use crate::harness::{RULE, crossing_ms, crossing_traffic, judge, replicated, start, state};
+use crate::harness::{
+    RULE, crossing_ms, crossing_traffic, judge, lasting_crossings, replicated, start, state,
+};
 
 #[tokio::test]
 async fn every_replica_answers_when_they_are_150_ms_apart_and_says_that_the_3_s_are_at_risk() {
@@ -30,7 +32,7 @@ async fn every_replica_answers_when_they_are_150_ms_apart_and_says_that_the_3_s_
 
 #[tokio::test]
 async fn both_leaders_freezing_delays_no_alert_past_3_s_when_they_are_70_ms_apart() {
-    let traffic = crossing_traffic(4);
+    let traffic = lasting_crossings(4);
     let spec = Spec { coordinator_round_trip: Duration::from_millis(70), ..replicated(&traffic) };
     let mut trial = start(spec, &traffic).await;
     for (nth, after_ms) in [(1, 100), (2, 400)] {
