@@ -282,9 +282,9 @@ def a_healthy_fleet_is_never_uncertain(record, truth):
         # A stream may hand on a change late, so an event is judged at the time of its change.
         at = sighting.get("sent") or status["changed_at_unix_ms"]
         span = (at - PROMISE_MS, sighting["at"])
-        # A rule with a long `for` may not be judged for a lease after its sites are whole.
-        since = span[0] - (truth.lease_ms if alert.rule.for_s * 1000 >= truth.lease_ms else 0)
-        if alert.rule is not workload.ADDED and at < truth.ended and truth.fleet_is_whole(since, span[1], alert.sites) and truth.coordinators_can_work(*span):
+        # A rule with a long `for` sees the trial's first records at a heartbeat.
+        first_at = truth.began + (truth.lease_ms + PROMISE_MS if alert.rule.for_s * 1000 >= truth.lease_ms else 0)
+        if alert.rule is not workload.ADDED and first_at <= at < truth.ended and truth.fleet_is_whole(*span, alert.sites) and truth.coordinators_can_work(*span):
             yield verdict(at, status["status"] != "UNCERTAIN", f"{alert} is UNCERTAIN: {status['reason']}")
 
 

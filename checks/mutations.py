@@ -27,7 +27,9 @@ def decided_polls(record, truth):
 
 
 def whole_cut(record):
-    return middle(cut["cut"] for cut in record["cut"] if cut["code"] == 200 and not cut["cut"]["partial"] and cut["cut"]["rule"] in workload.RULES)
+    """One in which the second site has a batch to falsify. After an outage its window may be empty."""
+    cuts = (cut["cut"] for cut in record["cut"] if cut["code"] == 200 and not cut["cut"]["partial"])
+    return middle(cut for cut in cuts if cut["rule"] in workload.RULES and cut["sites"][1]["last"] is not None)
 
 
 def poll_at(record, sent):
