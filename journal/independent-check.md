@@ -167,7 +167,7 @@ record in which its judge had nothing to check.
 
 The checker wrote the fixes of K, L, M and O, and is not independent of them.
 
-**Judges that were changed after they had failed.** Nobody else has reviewed these yet.
+**Judges that were changed after they had failed.** They are [reviewed below](#the-review).
 
 | Change | Why |
 |---|---|
@@ -208,3 +208,66 @@ could never fire cannot start, as its rule is now refused. Its second half, abou
 | Not listed: guarantees.md | The exceptions for holding SAFE back, for a paused leader and for a clock that ran ahead are gone. New are a site that starts on a wrong clock with nobody to ask, most clocks being wrong, and a window of doubt for a log that lost nothing. Each has no other source of the truth |
 
 The real-process tests of failovers, stragglers, stores and torn references changed only in their names.
+
+## After the last fixes
+
+One more checker, who had written none of the code or the tests, repeated the check on the finished product. **One promise broke, and is open** (R).
+
+| Commit | Seed | Trials | Load | Outages; clock steps | Crossings | Worst delay | Broken |
+|---|---|---|---|---|---|---|---|
+| dbc2c40 | 1501 | 8 with options × 120 s | 56 to 132 | 143; 15 | 110 | 1.54 s | nothing. One mutation crashed on a site's empty window, and was mended |
+| **add7b81, after the last fix** | **2718** | all 20 × 240 s, ten at a time | 17 to 65 | 738; 30 | 471 | 1.86 s | R, in 76 of promise 6's 527,098 checks |
+
+Each was run once. The last took 210 million records, and the other 34 judges all had occasions and no complaint. All 56 mutations were caught.
+The command runs all trials at once; here they were started in two halves, to keep the load down, and judged together with `--judge`.
+
+| | Found | Then |
+|---|---|---|
+| R | After a site returns, a keyed rule with a `for` of a lease or more can stay UNCERTAIN (`filling`) until its next round, which is at a heartbeat. In `slow-rules` that happened at two returns of four, one from a kill and one from a pause. The rule's status was restated at once, on the last round's tick, from before the return. It was decided 3.8 and 3.7 s later, on the next. Rules without keys were decided within 60 ms | **Open.** No SAFE or FIRING was wrong. With a 10 s lease the next round can be 9 s away. It can fail a full run |
+
+| The earlier open findings | In these two runs |
+|---|---|
+| N, a key's late pending | None in 1,183 checks, with under 500 keys |
+| P, elections for a change of distance | None was logged, and some replica always answered. But the load was far below 432, so this does not test the fix (3e9cc75) |
+| Q, SAFE on a cut beyond `recover_at` | None. b2d8ae4 and fe7a22a publish the cut that ends a wait. It came only twice in about 650 outages, so its absence is weak evidence |
+
+**The webhook's rate** was taken over each backlog of more than 20 pages. It was 62 to 388 pages a second in the last run, where the trials' medians were mostly
+120 to 240, and 25 to 203 in the first, where they were 40 to 135. [pages.md](../docs/pages.md) said 150, and now gives the range.
+
+### The review
+
+| Change | As strict? |
+|---|---|
+| `checks/`: a tick may end 1 ms early; an unreadable field is absent; a site with no label is in no region; a page may outrun the stream | Yes. Each follows the documents or the clock's grain, and a malformed record is still tried |
+| `checks/`: an old disk's new log id within 3 s, and the tick of the kill | **Looser**, and justified: the excuse ends a window after the last answer under the old id, and never later than that from 3 s after the return. Since 16cfaab the log is renamed sooner, so the 3 s could be cut |
+| `checks/`: with a long `for`, UNCERTAIN for a lease after *any* return of a site (ceb14c7) | **No.** The table above says that the documents allow it, and they do not. It hides R. **Put back** to a trial's start alone, before the last run |
+| `checks/`: no deadline for the webhook behind 20 pages | **Looser** than promise 1, and kept. Neither run above needed it. The second run of seed 1104 did, in 1 check |
+| `checks/`: a key's late pending fails a run again (fe7a22a) | Stricter. But the trials have 306 keys, and the product now treats up to 500 differently, so **the path that was late is no longer run here** |
+| Batches under an old log id count as lost (677dd77) | Sound. The new id and the loss are two writes, and no test kills the site between them |
+| A calm key is SAFE while another region is in doubt (c3412b4, ceb14c7) | Sound by reading, and in both runs. That SAFE carries its rule's epoch, whose cut may be another region's, so promise 5 does not hold for it in full |
+| The simulator's clients, when a read lease omits a rule (b2d8ae4) | Yes. They read more than before, and no check changed |
+| The simulator's store counts elections, and pollers wait for a newer lease (e2b8170) | No check changed. But the simulated store *always* elects when it goes backward, so a member that comes back in the same Raft term is not simulated |
+| The simulator: the lease of a site that was cut off and then stopped runs from its stop, once the network heals (16cfaab) | **Looser**, and right: TCP delivers what it had written, and the time before the heal is judged as before. It applies even if the site had written nothing |
+| The model's client (9b18e02) | Yes. For a plain rule it asks what it did, and two things more |
+| A planted clock bug may break any property (c9da8f0) | **Weaker.** It is still caught, but no longer shows that "no SAFE without cover" would catch it |
+| The torn reference behind standbys (1a9814a) | Yes. It still asserts the alert, the tear and the audit, and now the next leader's FIRING too. The tear comes a second or more later, and 40 bytes still tell a reference from any other order |
+| A key's wait across a failover has 600 more keys (4a9dfeb); bad advice reaches keyed rules (a712aca) | Yes, and stricter. "No advice" still includes the cut that ends a wait |
+| A duplicate's story became a unit test (5ac8ddf); an idle store's story asserts one term (4745b13) | Their authors say that the old ones could not fail. The seed of the first is still run, and the second still checks every promise |
+| The flapping row is played at 200 sites, not 100 (4745b13) | **Weaker**, though it is about cost and not a promise. At 100 it gives 0.126 messages against a target of 0.124, which was set for 800 |
+| The rolling upgrade, and the freeze of both leaders, have a window of 15 s, not 10 (c7fd2af, 855552e) | Stricter. Every crossing now lasts long enough to be owed an alert |
+| A site's groups are read at another path (b15dc6f); transcripts with a query 0.1 to 0.15 s sooner (4a9dfeb, 85a5c54) | Yes |
+
+These were read, and not run against the faults that they guard.
+
+Of what the last review found weaker, **two are mended**: the lost report is planted again, as two bugs with a story each (9b18e02), and the ignored
+takeover passes unchanged (e2b8170). The duplicate with a wiped store is a stated exception now, though the model still leaves it out. **Not mended:** a key's
+FIRING may lapse after any fault outside the model; the simulator's group polls can hide a slow stream; `test.sh` plants no bugs; and
+`a_sudden_crossing_is_found_at_the_next_beat` shows no beat.
+
+### What is still unchecked
+
+The promises were listed again from the documents. None was missing from [the list](../checks/README.md#what-is-promised), but some are checked more narrowly than
+it said, and those are now [named there](../checks/README.md#what-is-promised-and-not-checked-here). The widest gap is "never sooner". It is skipped for partial
+findings and near a site's outage, and any chain of ticks under a lease apart satisfies it, so a wait that ignored a short dip would pass.
+
+A clean run here does not outweigh the simulator, in which [some seeds](simulator.md#what-still-fails) still break promises.
