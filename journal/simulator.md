@@ -65,6 +65,10 @@ In 22 of them clients held SAFE when they should not have. Start with the last f
 With `--policy none` and with `--policy random`, seeds 0..10000 and the fresh 6000000..6010000 showed no wrong status at that commit. That check lets a status be late, as long as the old
 one is not served. At the rates above, so few seeds can miss a rare fault.
 
+**That result does not hold for keyed rules**, which still had the shipped policy then. Since a712aca they get the bad advice too. At add7b81, of seeds 6000000..6002000,
+5 fail with no advice (SAFE is served past the deadline, as in 6000156) and 45 with random advice. Of those 45, 18 serve an old status, 15 fire before their `for` (6000106),
+and 12 are untrue at their cut (6000087). They have not been traced.
+
 Of the 17 seeds that failed at 2713c23 and 590b2a9, these fail still, with `--without-options`. The checker has not been taught to excuse them.
 
 | Seed | What happens |
