@@ -17,7 +17,7 @@ use crate::publish::HeldLease;
 use crate::sites::Screen;
 use crate::store::{self, Fleet, Reply, Request, Stored};
 use crate::timing::{Distance, MAX_SKEW_MS};
-use crate::{CoordinatorId, Event, Now, SiteId, SiteView, Term, View};
+use crate::{Bounds, CoordinatorId, Event, Now, SiteId, SiteView, Term, View};
 
 /// How often to call [`Coordinator::handle_step`].
 pub const STEP_MS: u64 = 10;
@@ -42,6 +42,7 @@ pub struct Coordinator {
     screen: Screen,
     clock: CoordinatorClock,
     adviser: Option<Adviser>,
+    bounds: Bounds,
 }
 
 impl Coordinator {
@@ -57,6 +58,7 @@ impl Coordinator {
             screen: Screen::new(now),
             clock: CoordinatorClock::new(now),
             adviser: None,
+            bounds: Bounds::default(),
         }
     }
 
@@ -75,6 +77,11 @@ impl Coordinator {
     /// Has `adviser` stand in for the policy in every later term.
     pub fn set_adviser(&mut self, adviser: Adviser) {
         self.adviser = Some(adviser);
+    }
+
+    /// Holds keyed rules to other bounds than the default in every later term.
+    pub fn set_bounds(&mut self, bounds: Bounds) {
+        self.bounds = bounds;
     }
 
     /// The link to a site has come up, or gone down. A new link replaces the old one.
@@ -265,6 +272,7 @@ impl Coordinator {
             let fresh = Self::new(now, self.outbox.me, self.outbox.coordinators, self.stored.clone());
             let old = std::mem::replace(self, fresh);
             (self.outbox, self.screen, self.clock) = (old.outbox, old.screen, old.clock);
+            self.bounds = old.bounds;
             self.outbox.store(Request::Abandon);
         }
     }
@@ -310,8 +318,15 @@ impl Coordinator {
                     let earlier = self.leader.take().inspect(|_| self.outbox.store(Request::Abandon));
                     let own_view = earlier.as_ref().and_then(|leader| leader.view(now));
                     let last_view = own_view.as_deref().or_else(|| self.lease.as_ref()?.recent(now));
-                    let mut leader =
-                        Leader::new(now, self.outbox.me, term, distance, &self.stored, last_view);
+                    let mut leader = Leader::new(
+                        now,
+                        self.outbox.me,
+                        term,
+                        distance,
+                        self.bounds,
+                        &self.stored,
+                        last_view,
+                    );
                     if let Some(mut earlier) = earlier.filter(|earlier| earlier.is_claimed()) {
                         leader.sites_mut().keep_waiting(earlier.sites_mut());
                     }

@@ -4,6 +4,7 @@
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
 pub mod advice;
+mod bounds;
 mod cadence;
 pub mod clock;
 pub mod coordinator;
@@ -30,6 +31,7 @@ mod tuning;
 mod view;
 pub mod wire;
 
+pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
 pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use safezone_protocol::Bounds;
 use safezone_protocol::wire::max_report_bytes;
 use safezone_rules::RuleSet;
 use tokio::time::Instant;
@@ -25,7 +26,7 @@ pub struct SizeLimit(Arc<AtomicUsize>);
 
 impl SizeLimit {
     pub fn allow_for(&self, rules: &RuleSet) {
-        self.0.fetch_max(max_report_bytes(rules), Ordering::Relaxed);
+        self.0.fetch_max(max_report_bytes(rules, Bounds::default()), Ordering::Relaxed);
     }
 
     fn bytes(&self) -> usize {

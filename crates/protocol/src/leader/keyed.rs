@@ -15,7 +15,7 @@ use crate::monitor::keyed::KeyedMonitor;
 use crate::policy::keyed::{Advice, KeyedPolicy};
 use crate::store::AlertState;
 use crate::timing::Schedule;
-use crate::{AlertId, Cut, Group, Now, SiteId, Status};
+use crate::{AlertId, Bounds, Cut, Group, Now, SiteId, Status};
 
 /// What the monitors of one layout are made from.
 #[derive(Clone, Copy)]
@@ -23,6 +23,7 @@ pub(super) struct Setting<'a> {
     /// Higher than that of any earlier layout in this term, and unlike any of another term.
     pub session: u64,
     pub schedule: Schedule,
+    pub bounds: Bounds,
     /// The alerts' states in the store.
     pub saved: &'a BTreeMap<AlertId, AlertState>,
 }
@@ -47,11 +48,15 @@ impl MonitoredKeys {
         (labels, scope, members): (Group, usize, Vec<SiteId>),
         setting: Setting<'_>,
     ) -> Self {
-        let Setting { session, schedule, saved } = setting;
+        let Setting { session, schedule, bounds, saved } = setting;
         let own = saved.range(AlertId::of_rule(&rule.name)..).take_while(|(id, _)| id.rule == rule.name);
         let saved = own.filter_map(|(id, state)| Some((key_of(&rule, &labels, id)?, *state))).collect();
-        let monitor =
-            KeyedMonitor::new((rule.clone(), index, lease_ms), schedule, (session, members.len()), saved);
+        let monitor = KeyedMonitor::new(
+            (rule.clone(), index, lease_ms),
+            (schedule, bounds),
+            (session, members.len()),
+            saved,
+        );
         let deadline_ms = Cadence::of(&rule, lease_ms, schedule).deadline_ms;
         Self {
             labels,

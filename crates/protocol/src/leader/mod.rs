@@ -28,7 +28,7 @@ use crate::publish::Publisher;
 use crate::sites::SiteTracker;
 use crate::store::{AlertState, Fleet, Rules, Stored};
 use crate::timing::{CUT_DEADLINE_MS, Distance, PATIENCE_MS, Schedule};
-use crate::{AlertId, CoordinatorId, Epoch, Now, SiteId, Term, View};
+use crate::{AlertId, Bounds, CoordinatorId, Epoch, Now, SiteId, Term, View};
 
 /// How often the site tracker is gone through for leases and late sites.
 const LIVENESS_CHECK_MS: u64 = 30;
@@ -53,6 +53,7 @@ pub(crate) struct Leader {
     rules: Rules,
     fleet: Arc<Fleet>,
     schedule: Schedule,
+    bounds: Bounds,
     sites: SiteTracker,
     liveness_check_ms: u64,
     /// One for each rule, in the rule set's order.
@@ -75,6 +76,7 @@ impl Leader {
         me: CoordinatorId,
         term: Term,
         distance: Distance,
+        bounds: Bounds,
         stored: &Stored,
         last_view: Option<&View>,
     ) -> Self {
@@ -90,6 +92,7 @@ impl Leader {
             rules: stored.rules.clone(),
             fleet: stored.fleet.clone(),
             schedule: Schedule::new(stored.rules.set.lease_ms(), distance),
+            bounds,
             sites: SiteTracker::new(now, stored, missing),
             liveness_check_ms: 0,
             running: Vec::new(),
@@ -145,7 +148,8 @@ impl Leader {
             && (&assumed.marks, &assumed.alerts) == (&stored.marks, &stored.alerts);
         let standing_ms = now.steady_ms - self.assumed.1;
         if !unchanged || standing_ms > STALE_CLAIM_MS {
-            let mut fresh = Self::new(now, self.me, self.term, self.schedule.distance, stored, last_view);
+            let mut fresh =
+                Self::new(now, self.me, self.term, self.schedule.distance, self.bounds, stored, last_view);
             if standing_ms < CUT_DEADLINE_MS {
                 fresh.sites.keep_waiting(&self.sites);
             }
@@ -281,7 +285,7 @@ impl Leader {
     /// Makes the monitors, and has each take a cut.
     fn lay_out(&mut self, now: Now) {
         let session = (now.unix_ms + self.orders.version()) << u8::BITS | u64::from(self.me.0);
-        let setting = Setting { session, schedule: self.schedule, saved: &self.saved };
+        let setting = Setting { session, schedule: self.schedule, bounds: self.bounds, saved: &self.saved };
         (self.running, self.scopes) = rules::lay_out(&self.rules.set, &self.fleet, setting);
         self.policy.set_sites(self.fleet.members().count());
         for scope in &mut self.scopes {

@@ -20,6 +20,7 @@ use safezone_rules::{Rule, RuleSet};
 
 use self::field::{Field, Reader, Writer};
 use self::memory::{Memory, Place};
+use crate::Bounds;
 use crate::message::{FromSite, PeerMessage, Report, ToSite};
 
 /// A version of the wire format that this release speaks.
@@ -54,17 +55,16 @@ impl fmt::Display for Version {
 }
 
 /// The most bytes that an honest site's message can take under these rules, with room to spare.
-pub fn max_report_bytes(rules: &RuleSet) -> usize {
+pub fn max_report_bytes(rules: &RuleSet, bounds: Bounds) -> usize {
     /// The longest encoding of one sum, and of all else in a sample.
     const SUM_BYTES: usize = 19;
     const SAMPLE_BYTES: usize = 128;
     /// A report holds one rule's sums for at most this many ticks.
     const TICKS: usize = 16;
-    /// A keyed rule speaks only of its exceptions, which take about a megabyte at worst.
-    const KEYED_BYTES: usize = 4 << 20;
     let plain = |rule: &Rule| TICKS * (SAMPLE_BYTES + SUM_BYTES * rule.condition.dims());
-    let bytes = rules.rules().iter().map(|rule| if rule.is_keyed() { KEYED_BYTES } else { plain(rule) });
-    bytes.fold(64 << 10, usize::saturating_add)
+    let bytes =
+        rules.rules().iter().map(|rule| if rule.is_keyed() { bounds.report_bytes } else { plain(rule) });
+    bytes.fold(bounds.report_bytes.min(64 << 10), usize::saturating_add)
 }
 
 /// Rounds an estimate to within 0.4%, which saves two bytes on the wire.

@@ -40,10 +40,7 @@ use crate::monitor::Scope;
 use crate::rounds::Rounds;
 use crate::store::AlertState;
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, PROMISE_MS, Schedule};
-use crate::{Caveat, Cut, LogId, Now, Reason, SiteId, TICK_MS, Tick};
-
-/// Bounds the sums that the leader holds of one rule, each key's number counted as one. Each takes 16 bytes.
-const MAX_SUMS: usize = 32_000_000;
+use crate::{Bounds, Caveat, Cut, LogId, Now, Reason, SiteId, TICK_MS, Tick};
 
 /// A site's stream has up to twice `max_groups` keys of its own, and as many again that this leader and the last have
 /// named. No update speaks of this many times that.
@@ -116,13 +113,13 @@ impl KeyedMonitor {
     /// A monitor of `sites` sites that goes on from the alerts that the store holds.
     pub fn new(
         (rule, index, lease_ms): (Arc<Rule>, RuleIndex, u64),
-        schedule: Schedule,
+        (schedule, bounds): (Schedule, Bounds),
         (session, sites): (u64, usize),
         saved: Vec<(GroupKey, AlertState)>,
     ) -> Self {
         let (rounds, dims, sites) =
             (Rounds::of(&rule, lease_ms, schedule), rule.condition.dims(), sites.max(1));
-        let room = (MAX_SUMS / (sites * (dims + 1))).min(2 * rule.key_limits.max_groups);
+        let room = (bounds.sums / (sites * (dims + 1))).min(2 * rule.key_limits.max_groups);
         let mut table = Table::new(dims, rule.key_limits.max_groups.max(saved.len()));
         let mut alerts = Alerts::new(rule.clone(), lease_ms);
         for (key, state) in saved {
@@ -139,7 +136,7 @@ impl KeyedMonitor {
             table,
             directory: Directory::default(),
             // Sites may still push the keys of the last leader's directives.
-            streams: Streams::new(2 * room),
+            streams: Streams::new(2 * room, bounds.key_numbers),
             alerts,
             tick: Tick(0),
             waiting_since_ms: None,

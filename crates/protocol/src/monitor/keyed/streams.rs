@@ -9,9 +9,6 @@ use super::table::Table;
 use crate::message::keyed::{Stance, Update};
 use crate::{LogId, SiteId, Tick};
 
-/// The most key numbers that all streams of one rule hold together. Each takes 12 bytes.
-const MAX_NUMBERS: usize = 16_000_000;
-
 /// A stream whose keys found no room starts anew this often.
 const RETRY_TICKS: u64 = 1_200;
 
@@ -68,6 +65,7 @@ impl Stream {
 pub(crate) struct Streams {
     by_site: BTreeMap<SiteId, Stream>,
     max_pushed: usize,
+    max_numbers: usize,
     numbers: usize,
     retried: Tick,
     /// Whether a site's statements have come or gone as a whole.
@@ -77,10 +75,11 @@ pub(crate) struct Streams {
 }
 
 impl Streams {
-    pub(super) fn new(max_pushed: usize) -> Self {
+    pub(super) fn new(max_pushed: usize, max_numbers: usize) -> Self {
         Self {
             by_site: BTreeMap::new(),
             max_pushed,
+            max_numbers,
             numbers: 0,
             retried: Tick(0),
             have_changed: false,
@@ -193,7 +192,7 @@ impl Streams {
                 stream.withdraw(table);
                 (stream.statements, self.have_changed) = (Some(Statements::new(share, update.stance)), true);
             }
-            let room = Room { for_names: self.numbers < MAX_NUMBERS, for_sums: self.max_pushed };
+            let room = Room { for_names: self.numbers < self.max_numbers, for_sums: self.max_pushed };
             let applied = stream.statements.as_mut().is_some_and(|statements| {
                 let (before, window) = (statements.numbers(), statements.window.clone());
                 (statements.tick, statements.log) = (tick, log);

@@ -1,0 +1,22 @@
+//! How much of a keyed rule a leader holds, and how much a site may send at once.
+
+/// Keys come from outside, so everything that holds them is bounded. Each bound is for one keyed rule.
+///
+/// The daemons use the defaults. The simulator makes them tiny, so that small runs reach them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
+pub struct Bounds {
+    /// The sums that all sites together may push, or give in answer to one query. A key's number counts as one
+    /// more sum, and each takes 16 bytes.
+    pub sums: usize,
+    /// The keys that all sites' streams together may have a number for. Each takes 12 bytes.
+    pub key_numbers: usize,
+    /// The bytes that the rule may take in one report. A coordinator closes a link that brings a larger report.
+    pub report_bytes: usize,
+}
+
+impl Default for Bounds {
+    fn default() -> Self {
+        Self { sums: 32_000_000, key_numbers: 16_000_000, report_bytes: 4 << 20 }
+    }
+}
