@@ -34,7 +34,7 @@ end. Its test failed: the runtime had not yet been told of the close. It now ask
 
 ## Following the guide
 
-docs/deploy.md was run as written, its shell blocks extracted by a script, on five network namespaces with private
+docs/guides/deploy.md was run as written, its shell blocks extracted by a script, on five network namespaces with private
 `/etc` and `/var`, real etcd, nginx, Alertmanager and Prometheus. `ssh`, `scp`, `apt-get` and `systemctl` were stand-ins,
 the last running each unit's command as its user, without its sandbox. The program was a debug build. The
 runbook's audit, renewal, revocation and retirement were run there too, but not its upgrade. What tripped:

@@ -10,7 +10,7 @@ A request to etcd was repeated every 20 ms, each time on a new connection. And t
 - **A class of distance is fixed for a term.** Changing the beat within a term would give floors that hold at some beats and not at
   others. A new term costs one cut, and needs no new case in the kernel.
 - **Beats of 1.5, 1 and 0.5 s only**, since sites keep keyed sums in panes of 0.5 s. At 70 ms the budget would allow 0.8 s, so pushing
-  costs 2 messages a second where 1.25 would do. [docs/replicas.md](../docs/replicas.md#coordinators-that-are-far-apart) has the prices.
+  costs 2 messages a second where 1.25 would do. [docs/guides/replicas.md](../docs/guides/replicas.md#coordinators-that-are-far-apart) has the prices.
 - **gRPC through `reqwest` and `prost`**, with the dozen messages written out. `etcd-client` needs `protoc`, and would not use the TLS
   settings that follow renewed certificates. Attempts now share a connection, so the shared backlog of [store.md](store.md) is gone. The first
   repeat waits half as long again as the usual answer takes.

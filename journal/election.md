@@ -15,7 +15,7 @@ Only the last was built. The others were rejected on paper, so their delays are 
 | The sites decide: claim when they answer | 400 ms, plus a round trip to the sites: 620 ms | The claim no longer overlaps the first cut. A leader cut off from its peers stays, and two replicas of three answer 503 |
 | **Pre-vote, with the store as a second path** | 400 ms | |
 
-The chosen design is Raft's pre-vote and check-quorum. [docs/protocol.md](../docs/protocol.md#failover) has its tables. What went:
+The chosen design is Raft's pre-vote and check-quorum. [docs/internals/protocol.md](../docs/internals/protocol.md#failover) has its tables. What went:
 
 - **Excusing a pause** timer by timer. The timers now run on a clock that stands still during a pause.
 - **"Led last", "would duel", "is gone", the wait for a stranger, and handing sites over.** One table replaces them: the better a

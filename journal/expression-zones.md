@@ -10,7 +10,7 @@ paper and did not build it. A variance is a small difference of two large means,
 for the variance to stay positive across it. And `abs`, `min` and `max` have no Hessian.
 
 Instead each operation gets convex bounds from its operands' bounds, with its own curvature enclosed over a box on
-its own operand ([the proof](../docs/convexity.md)). The cost grows with the formula, not with the square of its
+its own operand ([the proof](../docs/internals/convexity.md)). The cost grows with the formula, not with the square of its
 terms. What it gives up is cancellation between the curvatures of different operations.
 
 | 30 terms (`cargo bench -p safezone-zones`) | derive (target 20 ms) | margin (target 5 µs) |

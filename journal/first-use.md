@@ -1,7 +1,7 @@
 # First use
 
-Someone who had not seen safezone followed the README, [the guide](../docs/deploy.md) and
-[the runbook](../docs/runbook.md), running their command blocks as they stood.
+Someone who had not seen safezone followed the README, [the guide](../docs/guides/deploy.md) and
+[the runbook](../docs/guides/runbook.md), running their command blocks as they stood.
 
 The hosts were six fresh Debian 12 containers (`debootstrap`, `systemd-nspawn`) on one bridge, each with its own systemd
 and sshd. etcd, nginx, Alertmanager and Prometheus were Debian's packages, installed from a cache. The containers shared a
@@ -44,7 +44,7 @@ having the package. The machine had no systemd and a load of about 100 on 32 cor
 | `scripts/package.sh` compiled for 5 min 47 s and then failed. A rename in `7694bd7` had also changed the folder in which it looks for cargo's output. The test packages a binary that is already built, so it never ran that line, and still does not | The script names the profile once. The program is now 19.6 MB, and the package 6.1 MB |
 | The guide began with `cargo build`, had no rule with `by`, and came to `tail` in step 6 and a page in step 8, on five machines | Step 1 goes from the package to a customer's page, on one |
 | The package had no guide | It has the documents |
-| **All 200 of a customer's requests failed, and the rule was SAFE.** The example nginx log had no `host`, which the example rules take for the customer. No log line or counter of errors said so | That log has the fields of `examples/traffic.toml`. The guide warns, and the runbook has [a section](../docs/runbook.md#a-rule-does-not-fire) |
+| **All 200 of a customer's requests failed, and the rule was SAFE.** The example nginx log had no `host`, which the example rules take for the customer. No log line or counter of errors said so | That log has the fields of `examples/traffic.toml`. The guide warns, and the runbook has [a section](../docs/guides/runbook.md#a-rule-does-not-fire) |
 | A `SafezoneUncertain` ticket read "More than 1% of API requests fail." when there had been no such request | It leaves out the rule's own summary and description |
 
 The new step 1 was then run by a script, from the copy in the package, with Alertmanager 0.25 and the example routes. The page reached

@@ -33,7 +33,7 @@ gave 0.116 messages and 18.4 wire bytes for each site and second, so that is abo
 With two of five crystals 50 ppm fast and slow and no NTP, a simulated day stays within 250 ms of the true time and takes fewer
 than 200 messages in all (`crystals_that_drift_for_a_day_are_kept_together_by_a_few_messages`).
 
-The price is that a fleet which starts on a wrong time is slow to leave it. [docs/time.md](../docs/time.md) says what to do then.
+The price is that a fleet which starts on a wrong time is slow to leave it. [docs/internals/time.md](../docs/internals/time.md) says what to do then.
 
 ## How it is checked
 

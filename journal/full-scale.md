@@ -6,7 +6,7 @@
 **The short answer.** No value was wrong, and sites are back within 1.2 s of a power loss. But the runs missed their targets for traffic and delay,
 and around failovers some alerts were late. Lost packets are behind much of it: among hundreds of answers, one is always being sent again.
 
-All runs used [the test bed](../docs/testbed.md), with TLS and fsync. Sites were in four regions, 20, 60, 120 and 200 ms from every
+All runs used [the test bed](../docs/internals/testbed.md), with TLS and fsync. Sites were in four regions, 20, 60, 120 and 200 ms from every
 coordinator. "With loss" means 1% of packets each way, on every path between regions. Traffic went through tunnels that use the machines'
 own cores, the kernel's congestion control was BBR, processors differed by up to a factor of two, and an fsync took under a millisecond.
 

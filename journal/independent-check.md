@@ -160,7 +160,7 @@ record in which its judge had nothing to check.
 | K | A site on an old disk acknowledged batches under its old log id for 1.6 s, while it waited to be believed. A whole cut then named them by the new id, so no client could match it. The value was right | 677dd77: they count as lost. The site still gives out positions a second time under the old id for those 1.6 s |
 | L | With `by = ["customer", "site.region"]`, a calm key was served as UNCERTAIN when a site of another region was missing | c3412b4 and ceb14c7 |
 | M | Such a key took its `checked_through_tick` from another region's cut, and so claimed evidence that a silent site had not given | c3412b4. A grouped rule's own *event* still carries one region's cut tick and excluded sites |
-| N | A key with a long `for` showed as pending up to 16 s after the heartbeat that saw it across, or never | Fixed in 4a9dfeb for up to 500 keys. With more, it is [bounded](../docs/api.md) |
+| N | A key with a long `for` showed as pending up to 16 s after the heartbeat that saw it across, or never | Fixed in 4a9dfeb for up to 500 keys. With more, it is [bounded](../docs/reference/api.md) |
 | O | For a moment after a change, a regional rule left out a site that was away for maintenance in another region | ceb14c7 |
 | P | At a load of 432, with stalls of up to 5.6 s, alerts and pages were late, and no status was served for 3 s at a time. No old status was served, and no epoch went back. Two of the six trials had no stall over 0.6 s. In one gap there, round trips of 68 ms between the coordinators changed the beat, which began a new term, and the standbys then claimed too. Those two trials logged 50 such changes, and 2 at seed 1102 | **Open.** The other gaps were not traced. The second run shows only that less load avoids it |
 | Q | Twice, just after a failover, a rule with `for`, `keep_firing_for` and `recover_at = 0.125` turned SAFE on a cut where its value was 0.126. In the case that was traced, it had been back for long enough at an earlier tick, so the status was right and the cut does not show why | **Open**, and the judge is unchanged. It can fail the short run too |
@@ -175,7 +175,7 @@ The checker wrote the fixes of K, L, M and O, and is not independent of them.
 | After an old disk, the log's id may change until 3 s after the return, and the loss counts for a window from then. It was 1 s | **Looser.** A new process with a short log waits 1.4 s, in case it is a duplicate. Another judge already allowed 3 s |
 | The partial findings that are skipped over an old disk include the tick in which the site was killed | A site came back within that tick |
 | New judges only: a site with no label is no site of a regional rule; a rule with a long `for` may be UNCERTAIN for a lease longer; a page may outrun the stream | The documents say the first two, and the judge was wrong about the third |
-| New trials only: the webhook is not held to 3 s behind 20 waiting pages | It took 26 to 39 pages a second here, where [pages.md](../docs/pages.md) says 150. A plain rule's page waited 3.3 s behind a storm. Alertmanager had it in time |
+| New trials only: the webhook is not held to 3 s behind 20 waiting pages | It took 26 to 39 pages a second here, where [pages.md](../docs/reference/pages.md) says 150. A plain rule's page waited 3.3 s behind a storm. Alertmanager had it in time |
 
 ### The reproductions of known faults
 
@@ -232,7 +232,7 @@ The command runs all trials at once; here they were started in two halves, to ke
 | Q, SAFE on a cut beyond `recover_at` | None. b2d8ae4 and fe7a22a publish the cut that ends a wait. It came only twice in about 650 outages, so its absence is weak evidence |
 
 **The webhook's rate** was taken over each backlog of more than 20 pages. It was 62 to 388 pages a second in the last run, where the trials' medians were mostly
-120 to 240, and 25 to 203 in the first, where they were 40 to 135. [pages.md](../docs/pages.md) said 150, and now gives the range.
+120 to 240, and 25 to 203 in the first, where they were 40 to 135. [pages.md](../docs/reference/pages.md) said 150, and now gives the range.
 
 ### The review
 

@@ -2,7 +2,7 @@
 
 **The problem.** At 25d0f9c a doubt was settled by asking everyone. A value that passed its limit once a minute cost 0.35 to 0.53 messages per site
 per second, and a calm one with the limit at its median 0.40 to 0.61, against 0.67 for pushing. A step that no trend foretold waited for the next beat.
-[docs/protocol.md](../docs/protocol.md) says what was built, and [docs/performance.md](../docs/performance.md) has the final figures.
+[docs/internals/protocol.md](../docs/internals/protocol.md) says what was built, and [docs/performance.md](../docs/performance.md) has the final figures.
 
 ## What each mechanism earns
 

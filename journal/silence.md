@@ -4,7 +4,7 @@
 eleven times what a plain push every 1.5 s does. Push in turn costs 0.67 when nothing is happening, where heartbeats
 alone need 0.11. We wanted the lower of the two at all times, and alerts sooner than push's 0.9 s.
 
-[docs/protocol.md](../docs/protocol.md) says what was built, and [floors.md](floors.md) why it has that shape. Here is what
+[docs/internals/protocol.md](../docs/internals/protocol.md) says what was built, and [floors.md](floors.md) why it has that shape. Here is what
 each part is worth, and how the tuning went. All figures are messages per site per second unless they say otherwise.
 
 ## Switching each mechanism off

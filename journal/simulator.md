@@ -4,7 +4,7 @@
 few dozen such moments in ten minutes, and never the same one twice.
 
 **The choice.** The protocol has no I/O, so the simulator drives the product's own state machines, wire codec and
-sealing, and models the rest. A seed takes about 0.13 s of CPU. [testing.md](../docs/testing.md) says what it does.
+sealing, and models the rest. A seed takes about 0.13 s of CPU. [testing.md](../docs/internals/testing.md) says what it does.
 
 - **TCP is modelled, not a lossy mailbox.** Links have no keep-alives, so an end can stay open long after the other has
   gone. Several of the bugs below are of that kind.

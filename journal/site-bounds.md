@@ -4,7 +4,7 @@
 site could also stop everyone: by naming ever higher terms, or one huge term, or a start in the far future, or a caveat that etcd
 refused to store, or by sending 16 MiB reports until the coordinators ran out of memory.
 
-The rule is now that a site can only make itself missing. [The threat model](../docs/threat-model.md#what-one-site-can-say) lists the bounds.
+The rule is now that a site can only make itself missing. [The threat model](../docs/reference/threat-model.md#what-one-site-can-say) lists the bounds.
 
 ## Terms
 

@@ -1,7 +1,7 @@
 # The store: a log of records, and one transaction
 
 The store must fence a deposed leader, commit again within 0.7 s of losing etcd's leader, take 64 rules' cuts in one
-commit, and never make a replica serve an older epoch, even if it goes backward itself. [docs/replicas.md](../docs/replicas.md)
+commit, and never make a replica serve an older epoch, even if it goes backward itself. [docs/guides/replicas.md](../docs/guides/replicas.md)
 says what was built. The figures are from loopback, etcd 3.4.23 and the test profile, on a machine busy with other work:
 
     cargo test -p safezone-coordinator measure -- --ignored --nocapture --test-threads 1

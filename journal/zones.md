@@ -1,6 +1,6 @@
 # Zones: convex by construction, and short-sighted on purpose
 
-The proofs are in [docs/convexity.md](../docs/convexity.md). Traffic below is in messages per site per second,
+The proofs are in [docs/internals/convexity.md](../docs/internals/convexity.md). Traffic below is in messages per site per second,
 from `safezone backtest`. Heartbeats alone cost 0.116.
 
 ## One small program instead of 24 formulas

@@ -43,7 +43,7 @@ install -D --strip "$binary" "$stage/usr/bin/safezone"
 install -D -m 644 -t "$stage/lib/systemd/system" "$deploy"/systemd/*.service
 install -D -m 644 -t "$stage/etc/safezone" "$deploy"/systemd/*.env "$deploy/safezone.toml"
 install -D -m 644 -t "$stage/usr/share/doc/safezone" "$root/CHANGELOG.md" "$deploy/debian/copyright"
-install -D -m 644 -t "$stage/usr/share/doc/safezone/docs" "$root"/docs/*.md
+cp -r "$root/docs" "$stage/usr/share/doc/safezone/"
 install -D -m 644 -t "$stage/usr/share/safezone/examples" "$root"/examples/*.toml
 for example in "$deploy"/*/; do
     case $example in */debian/ | */systemd/) ;; *) cp -r "$example" "$stage/usr/share/safezone/" ;; esac

@@ -2,7 +2,7 @@
 """Measures and draws the cost against the number of sites, the number of groups and the distance to the limit.
 
     scripts/plot-costs.py measure > runs.jsonl    # about three core-hours; `measure K N` does part K of N
-    scripts/plot-costs.py draw runs.jsonl docs/costs.svg    # needs matplotlib
+    scripts/plot-costs.py draw runs.jsonl docs/images/costs.svg    # needs matplotlib
 """
 import json
 import os

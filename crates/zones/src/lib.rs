@@ -1,7 +1,7 @@
 //! Statistics and their safe functions. Pure mathematics: no I/O, clock or randomness.
 //!
 //! [`Condition::judge`] says what a vector of sums shows. [`Condition::zone`] builds a [`Zone`] around it,
-//! with which sites can prove, each from its own drift, that it still shows the same. `docs/convexity.md`
+//! with which sites can prove, each from its own drift, that it still shows the same. `docs/internals/convexity.md`
 //! has the argument.
 
 mod builder;
@@ -59,7 +59,7 @@ pub enum Undefined {
     /// A field that must vary is constant.
     NoVariance,
     /// A denominator is zero, or a root or logarithm is outside its domain. A formula that is beyond the
-    /// limits of the arithmetic, which `docs/rules.md` gives, ends here too.
+    /// limits of the arithmetic, which `docs/reference/rules.md` gives, ends here too.
     OutOfDomain,
 }
 

@@ -1,4 +1,4 @@
-//! An operator's own test cases for a rule file. `docs/rules.md` has their format.
+//! An operator's own test cases for a rule file. `docs/reference/rules.md` has their format.
 //!
 //! Records go through the decoder, the sums and the statistics that a site uses.
 

@@ -182,8 +182,8 @@ impl<'a> Oracle<'a> {
     }
 }
 
-/// The ticks that a window covers once `tick` has ended, from the definition in `docs/rules.md`: an end that is
-/// not the present lies just after a multiple of the step.
+/// The ticks that a window covers once `tick` has ended, from the definition in `docs/reference/rules.md`:
+/// an end that is not the present lies just after a multiple of the step.
 fn covered(window: &Window, tick: u64) -> Range<u64> {
     let Window { ticks, offset_ticks, step_ticks } = *window;
     let end_at = |ago: u64| match ago {

@@ -1,4 +1,4 @@
-//! The figures that are read at each scrape. docs/metrics.md lists them for operators.
+//! The figures that are read at each scrape. docs/reference/metrics.md lists them for operators.
 //!
 //! A replica with no read lease leaves out those of rules and sites, so that a stale value is a gap and not a flat line.
 //! Groups are only counted: their keys come from outside, and could make any number of series.

@@ -2,7 +2,7 @@
 //!
 //! A [`Plan`] is made once and copied to every host. Each runs [`host`], which starts its share at an agreed
 //! time and appends to its own record. [`gather`] merges the records into the evidence that `bench` judges.
-//! `docs/testbed.md` is the guide.
+//! `docs/internals/testbed.md` is the guide.
 
 mod faults;
 mod gather;

@@ -1,4 +1,4 @@
-//! Who may connect, and what they may do. docs/threat-model.md says what this does and does not protect.
+//! Who may connect, and what they may do. docs/reference/threat-model.md says what this does and does not protect.
 
 mod credentials;
 mod tls;

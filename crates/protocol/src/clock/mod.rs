@@ -2,7 +2,7 @@
 //!
 //! Each node runs the fleet's time off its own steady clock, so a step of its wall clock changes nothing. Nodes
 //! exchange [`Reading`]s, as NTP does, when they start and when they seem to disagree. Sites and standbys follow the
-//! leader, and the leader slews toward what most wall clocks say. docs/time.md has the whole story.
+//! leader, and the leader slews toward what most wall clocks say. docs/internals/time.md has the whole story.
 //!
 //! Everything here takes a reading of the *machine's* clocks. [`Clock::read`] turns that into the fleet's time.
 

@@ -6,7 +6,7 @@
 //! with the store as a second path for the leader's heartbeat, so that the last coordinator alive can still lead.
 //!
 //! [`Election::transition`] is the table of transitions, [`Election::cause`] says when a standby may claim, and
-//! [`Timer::duration_ms`] is the table of timers. docs/protocol.md explains them under "Failover".
+//! [`Timer::duration_ms`] is the table of timers. docs/internals/protocol.md explains them under "Failover".
 
 mod peers;
 mod timers;

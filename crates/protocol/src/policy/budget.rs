@@ -1,4 +1,4 @@
-//! The message budget, which bounds the traffic whatever the data do. docs/protocol.md has the argument.
+//! The message budget, which bounds the traffic whatever the data do. docs/internals/protocol.md has the argument.
 //!
 //! It is two token buckets, and every message is paid from both. Amounts are messages for each site.
 

@@ -3,7 +3,7 @@
 //! A state is a whole small fleet. Time passes in slots, and before each slot the checker tries every choice: to
 //! begin any fault, to end one, or to do nothing. After the last slot the faults are held for longer than a lease,
 //! and then healed. So it covers every order and spacing of a few faults around a crossing, where the simulator
-//! draws some at random. docs/testing.md says what it leaves out.
+//! draws some at random. docs/internals/testing.md says what it leaves out.
 
 #![allow(clippy::unwrap_used, reason = "a test makes its own data")]
 

@@ -23,8 +23,8 @@ const CLOCK_STEP_MS: u64 = 60_000;
 const REDIAL_MS: u64 = 300;
 pub const SITES: usize = 2;
 
-/// A store that goes backward is down for a little over the 1.5 s that docs/replicas.md assumes. It returns in the
-/// first step of a slot, so that a coordinator can return together with it.
+/// A store that goes backward is down for a little over the 1.5 s that docs/guides/replicas.md assumes. It
+/// returns in the first step of a slot, so that a coordinator can return together with it.
 const RESTORE_MS: u64 = 4 * crate::SLOT_MS + STEP_MS;
 
 #[derive(Clone, Debug)]

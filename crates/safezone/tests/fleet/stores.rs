@@ -127,7 +127,7 @@ async fn look_up(cluster: &Cluster, through: Node, name: &str) -> Option<(String
     rows.find(|row| row[2] == name).map(|row| (row[0].into(), row[3].into()))
 }
 
-/// Follows docs/replicas.md.
+/// Follows docs/guides/replicas.md.
 #[tokio::test]
 async fn an_etcd_member_is_replaced_as_a_learner_with_every_promise_kept() {
     let traffic = crossing_traffic(3);

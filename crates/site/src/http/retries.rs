@@ -1,4 +1,4 @@
-//! What a request says so that a retry of it counts once. docs/ingest.md describes the headers.
+//! What a request says so that a retry of it counts once. docs/guides/ingest.md describes the headers.
 
 use std::str::FromStr;
 

@@ -1,4 +1,5 @@
-//! The log: every acknowledged batch's declared fields, in checksummed segments. `docs/site.md` has the format.
+//! The log: every acknowledged batch's declared fields, in checksummed segments.
+//! `docs/reference/site.md` has the format.
 
 pub mod columns;
 pub mod format;

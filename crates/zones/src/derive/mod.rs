@@ -1,4 +1,4 @@
-//! The zone of each statistic. `docs/convexity.md` has the proofs, in the same order and notation.
+//! The zone of each statistic. `docs/internals/convexity.md` has the proofs, in the same order and notation.
 //!
 //! Each derivation returns a risk: a convex function that is negative only on the goal's side of the limit,
 //! given its guards. Constants picked from the reference only tune the zone, so they need not be exact.

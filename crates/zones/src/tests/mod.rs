@@ -1,4 +1,4 @@
-//! Tests of the mathematics. `docs/convexity.md` says what each kind proves.
+//! Tests of the mathematics. `docs/internals/convexity.md` says what each kind proves.
 
 #![allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a test makes its own data")]
 #![allow(clippy::disallowed_methods, reason = "the platform's logarithm is independent of libm's")]

@@ -74,7 +74,7 @@ impl Members {
                         running.clear();
                         tracing::error!(
                             "etcd has rejected a request, which will not be sent again: {why}; \
-                             see `etcdctl alarm list`, and docs/replicas.md"
+                             see `etcdctl alarm list`, and docs/guides/replicas.md"
                         );
                         sleep(COOL_DOWN).await;
                         return Err(Rejected);
