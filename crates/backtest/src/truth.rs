@@ -45,18 +45,11 @@ impl Truth {
     pub fn new(trace: &dyn Trace, down: &[Vec<u32>]) -> Result<Self> {
         let Shape { sites, fill_ticks, ticks } = trace.shape();
         let record = Record {
-            sites,
-            // None is ever lost, and all are close together.
-            coordinators: 1,
-            configs: vec![Applied::FIRST],
             from_ms: (fill_ticks - 1) * TICK_MS,
             until_ms: ticks * TICK_MS,
-            ledger: Ledger::new(&[trace.rules().source()])?,
-            sightings: Vec::new(),
-            cuts: Vec::new(),
             faults: outages(down),
-            labels: Vec::new(),
-            maintenance: Vec::new(),
+            // No coordinator is ever lost, and all are close together.
+            ..Record::new(sites, 1, Ledger::new(&[trace.rules().source()])?)
         };
         let fallible = down.iter().flatten().copied().collect();
         Ok(Self { record, lease_ms: trace.rules().lease_ms(), numbers: Vec::new(), fallible })

@@ -11,112 +11,30 @@ mod record;
 mod scope;
 mod timeline;
 mod timing;
+mod verdict;
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use rayon::prelude::*;
 use safezone_coordinator::json::{RuleStatus, State};
 use safezone_protocol::TICK_MS;
-use serde::{Deserialize, Serialize};
 
 use self::case::{Alert, Case};
 use self::cuts::Evidence;
 use self::groups::Groups;
 pub use self::leases::SLACK_MS;
-pub use self::record::{Applied, Channel, FaultKind, FaultSpan, Maintenance, Record, Sighting};
+pub use self::record::{
+    Applied, Channel, FaultKind, FaultSpan, Lookup, Maintenance, Page, Record, Relabel, Sighting,
+};
 use self::scope::Scope;
 use self::timeline::Stretch;
 use self::timing::Held;
+pub use self::verdict::{Broken, Counts, Excuse, Promise, Severity, Verdict};
 use crate::oracle::{Key, Oracle};
 
 /// How long a crossing or a recovery may go unreported.
 pub const DEADLINE_MS: u64 = 3000;
 const DEADLINE_TICKS: u64 = DEADLINE_MS / TICK_MS;
-
-/// What the product promises. Each 3 s is longer for a rule with `for` or `keep_firing_for`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Promise {
-    /// 1: a crossing that lasts 3 s while all sites are reachable fires within those 3 s.
-    AlertInTime,
-    /// 2: acknowledged input is counted, once.
-    InputKept,
-    /// 3: epochs rise, and no client sees one go backward.
-    EpochsRise,
-    /// 4: with a site unreachable past its lease, the status is UNCERTAIN.
-    UncertainPastLease,
-    /// 5: every finding names the consistent cut that it was computed from.
-    ConsistentCut,
-    /// Every finding is on the true side at its cut.
-    TrueAtCut,
-    /// A recovery that lasts 3 s is reported within 3 s.
-    RecoveryInTime,
-    /// A healthy fleet with data is never UNCERTAIN, and one without data always is.
-    UncertainOnlyWithCause,
-    /// With sites missing, the side that the rest are on is reported within 3 s.
-    PartialInTime,
-    /// No alert fires before its `for` is over, or recovers before its `keep_firing_for` is.
-    NeverSooner,
-}
-
-/// One broken promise.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Broken {
-    /// Which.
-    pub promise: Promise,
-    /// When.
-    pub at_ms: u64,
-    /// What was seen, and what should have been.
-    pub evidence: String,
-    /// If a status came too late: the epoch that clients held in its place, or 0 if they held none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stale_epoch: Option<u64>,
-}
-
-impl fmt::Display for Broken {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?} at {}: {}", self.promise, self.at_ms, self.evidence)
-    }
-}
-
-/// What the checker found.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Verdict {
-    /// The broken promises, the earliest first.
-    pub broken: Vec<Broken>,
-    /// From the end of a crossing's first tick until a client held FIRING, with all sites reachable.
-    pub alert_delays_ms: Vec<u64>,
-    /// The same, for recoveries that were due within 3 s.
-    pub recovery_delays_ms: Vec<u64>,
-    /// The same, for crossings of the rest while sites are missing.
-    pub partial_delays_ms: Vec<u64>,
-    /// The same for alerts and partial findings of rules with `for`, which none of the other lists has.
-    pub waited_delays_ms: Vec<u64>,
-    /// How many cuts were recomputed.
-    pub cuts_checked: u64,
-    /// How many could not be, because the ledger had not kept the sums of the sites that they left out.
-    pub cuts_unjudged: u64,
-    /// At how many ticks, over all alerts, only one status was allowed.
-    pub ticks_checked: u64,
-}
-
-impl Verdict {
-    fn report(&mut self, promise: Promise, at_ms: u64, evidence: String) {
-        self.broken.push(Broken { promise, at_ms, evidence, stale_epoch: None });
-    }
-
-    fn add(&mut self, other: Self) {
-        self.broken.extend(other.broken);
-        self.alert_delays_ms.extend(other.alert_delays_ms);
-        self.recovery_delays_ms.extend(other.recovery_delays_ms);
-        self.partial_delays_ms.extend(other.partial_delays_ms);
-        self.waited_delays_ms.extend(other.waited_delays_ms);
-        self.cuts_checked += other.cuts_checked;
-        self.cuts_unjudged += other.cuts_unjudged;
-        self.ticks_checked += other.ticks_checked;
-    }
-}
 
 /// Judges a run.
 pub fn check(record: &Record) -> Verdict {
@@ -138,7 +56,7 @@ fn judge(record: &Record, evidence: &Evidence) -> Verdict {
     let parts =
         rules.par_iter().map(|(config, oracle)| judge_rule(record, &faults, *config, oracle, evidence));
     parts.collect::<Vec<_>>().into_iter().for_each(|part| verdict.add(part));
-    verdict.broken.sort_by(|a, b| (a.at_ms, &a.evidence).cmp(&(b.at_ms, &b.evidence)));
+    verdict.sort();
     verdict
 }
 

@@ -30,16 +30,96 @@ pub struct Record {
     pub cuts: Vec<Cut>,
     /// What was done to the system.
     pub faults: Vec<FaultSpan>,
-    /// Each site's labels, which stay the same throughout. A site beyond the end has none.
+    /// Each site's labels at the start. A site beyond the end has none.
     pub labels: Vec<BTreeMap<String, String>>,
+    /// The edits of those labels, in order.
+    #[serde(default)]
+    pub relabels: Vec<Relabel>,
     /// The leave that sites were given to be away.
     pub maintenance: Vec<Maintenance>,
+    /// What clients were told when they asked for single groups, in order of time.
+    #[serde(default)]
+    pub lookups: Vec<Lookup>,
+    /// What on-call was told of rules and groups, in order. `None` if nobody listened.
+    #[serde(default)]
+    pub pages: Option<Vec<Page>>,
+    /// How many keys of one rule the leader has room for, if that may be fewer than the rule's `max_groups`.
+    #[serde(default)]
+    pub room: Option<usize>,
+    /// Whether the kernel had other advice than the shipped policy's. Lateness is then never wrong, however long it lasts.
+    #[serde(default)]
+    pub has_bad_advice: bool,
 }
 
 impl Record {
+    /// A run under the ledger's first configuration, in which nothing else has happened yet.
+    pub fn new(sites: usize, coordinators: usize, ledger: Ledger) -> Self {
+        Self {
+            sites,
+            coordinators,
+            configs: vec![Applied::FIRST],
+            from_ms: 0,
+            until_ms: 0,
+            ledger,
+            sightings: Vec::new(),
+            cuts: Vec::new(),
+            faults: Vec::new(),
+            labels: Vec::new(),
+            relabels: Vec::new(),
+            maintenance: Vec::new(),
+            lookups: Vec::new(),
+            pages: None,
+            room: None,
+            has_bad_advice: false,
+        }
+    }
+
     pub(super) fn labels_of(&self, site: usize) -> BTreeMap<String, String> {
         self.labels.get(site).cloned().unwrap_or_default()
     }
+}
+
+/// An edit of one site's labels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relabel {
+    /// The site.
+    pub site: usize,
+    /// All of its labels after the edit.
+    pub labels: BTreeMap<String, String>,
+    /// When it was asked for.
+    pub asked_ms: u64,
+    /// When it was known to be stored.
+    pub stored_ms: u64,
+}
+
+/// An answer to `GET /v1/rules/NAME/group`. A 503 is none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    /// When the request was sent.
+    pub asked_ms: u64,
+    /// When the answer came.
+    pub at_ms: u64,
+    /// What it said. The epoch and the cut may be those of the group's rule.
+    pub status: RuleStatus,
+}
+
+/// The news that the alert of a rule or of a group has fired or resolved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// When it was sent.
+    pub at_ms: u64,
+    /// The last change of any rule that its sender knew of.
+    pub epoch: u64,
+    /// The rule's name.
+    pub rule: String,
+    /// The group, by the names in the rule's `by`.
+    pub group: BTreeMap<String, String>,
+    /// The labels by which a receiver tells this alert from others.
+    pub labels: BTreeMap<String, String>,
+    /// Whether the alert is that of a partial finding.
+    pub is_partial: bool,
+    /// Whether it has fired, and not resolved.
+    pub is_firing: bool,
 }
 
 /// One site's leave to be away.
@@ -145,6 +225,10 @@ pub enum FaultKind {
     /// This coordinator is dead, paused or cut off. That excuses nothing, unless it was the last one or
     /// another was lost in the 3 s before.
     CoordinatorLost(usize),
+    /// This site has turned away most of the last 10 s's records as late.
+    RefusingLate(usize),
+    /// Packets are lost at random, or a link is full. No single deadline is certain then, so lateness is counted apart.
+    Lossy,
     /// Anything else under which no time limit is promised, such as a store without a quorum.
     OutsideModel,
 }
@@ -159,8 +243,9 @@ impl FaultKind {
             | Self::Filling(site)
             | Self::InputLost { site, .. }
             | Self::NotInFleet(site)
+            | Self::RefusingLate(site)
             | Self::Moving(site) => Some(site),
-            Self::CoordinatorLost(_) | Self::OutsideModel => None,
+            Self::CoordinatorLost(_) | Self::Lossy | Self::OutsideModel => None,
         }
     }
 }

@@ -6,7 +6,10 @@ use safezone_coordinator::json::{RuleStatus, State};
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::timeline::{Side, Stretch};
-use super::{Alert, Broken, Case, DEADLINE_TICKS, Promise, Sighting, Verdict, fires};
+use super::{
+    Alert, Broken, Case, Channel, DEADLINE_TICKS, FaultKind, FaultSpan, Promise, Severity, Sighting, Verdict,
+    fires,
+};
 
 /// What the truth calls for. With sites missing, the first two are about the partial finding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,8 +138,21 @@ impl<'a> Held<'a> {
                 ticks.start
             );
             let (promise, at_ms) = (due.promise(held, self.stretch.is_whole), Tick(tick).end_ms());
-            let stale_epoch = Some(held.map_or(0, |held| held.epoch));
-            verdict.broken.push(Broken { promise, at_ms, evidence, stale_epoch });
+            let stale = held.filter(|held| held.status != State::Uncertain);
+            let is_served = self.alert.sightings.iter().any(|seen| {
+                matches!(seen.channel, Channel::Poll { asked_ms } if (at_ms..at_ms + 200).contains(&asked_ms))
+                    && stale.is_some_and(|stale| stale.epoch == seen.status.epoch)
+            });
+            let severity = if is_served { Severity::Wrong } else { Severity::Late };
+            let broken = Broken { promise, severity, at_ms, lasted_ms: 0, evidence };
+            let is_lossy =
+                |fault: &FaultSpan| fault.kind == FaultKind::Lossy && fault.touches(at_ms - 3000, at_ms);
+            if self.case.faults.iter().any(is_lossy) {
+                &mut verdict.late_under_loss
+            } else {
+                &mut verdict.broken
+            }
+            .push(broken);
         }
     }
 

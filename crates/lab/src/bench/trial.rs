@@ -222,17 +222,13 @@ impl Trial {
         let (sites, coordinators) = (self.traffic.sites(), self.cluster.nodes(Role::Coordinator).len());
         let (configs, faults) = (self.configs, self.faults);
         let record = Record {
-            sites,
-            coordinators,
             configs,
             from_ms,
             until_ms,
-            ledger,
             sightings,
             cuts,
             faults,
-            labels: Vec::new(),
-            maintenance: Vec::new(),
+            ..Record::new(sites, coordinators, ledger)
         };
         let readings = std::mem::take(&mut *lock(&shared.readings));
         let injected =

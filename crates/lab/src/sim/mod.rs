@@ -30,7 +30,7 @@ pub use self::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 pub use self::policies::Policy;
 pub use self::regions::Regions;
 use self::world::World;
-use crate::promises::{self, Record, Verdict};
+use crate::promises::{self, Record, Severity, Verdict};
 
 /// What became of a run.
 #[derive(Debug)]
@@ -57,6 +57,7 @@ fn judge(mut world: World) -> Outcome {
     world.run();
     let (record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
     let mut verdict = promises::check(&record);
-    verdict.broken.retain(|broken| world.outside.plan.policy.counts(broken, &record));
+    // Under bad advice a status may be late, as long as the old one is not served.
+    verdict.broken.retain(|broken| !record.has_bad_advice || broken.severity == Severity::Wrong);
     Outcome { verdict, record, start_ms }
 }

@@ -11,12 +11,6 @@ use safezone_protocol::message::keyed::{KeyFloor, Mode, Stance};
 use safezone_protocol::message::{Aim, Goal, Share};
 use safezone_zones::Side;
 
-use crate::promises::{Broken, Channel, Record, Sighting};
-use safezone_coordinator::json::State;
-
-/// A stale status counts as served if a replica gave it in answer to a question this soon after it went stale.
-const SERVED_WITHIN_MS: u64 = 200;
-
 /// Who advises the kernel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Policy {
@@ -36,20 +30,6 @@ impl Policy {
             Self::None => Some(Arc::new(Nobody)),
             Self::Random => Some(Arc::new(Dice(Mutex::new(SmallRng::seed_from_u64(seed))))),
         }
-    }
-
-    /// Whether a promise counts as broken. Under bad advice a status may be late, as long as the old one is not served.
-    pub(super) fn counts(self, broken: &Broken, record: &Record) -> bool {
-        let is_served = |epoch: u64, seen: &Sighting| {
-            let just_after = broken.at_ms..broken.at_ms + SERVED_WITHIN_MS;
-            matches!(seen.channel, Channel::Poll { asked_ms } if just_after.contains(&asked_ms))
-                && seen.status.epoch == epoch
-                && seen.status.status != State::Uncertain
-        };
-        self == Self::Shipped
-            || broken
-                .stale_epoch
-                .is_none_or(|epoch| record.sightings.iter().any(|seen| is_served(epoch, seen)))
     }
 }
 

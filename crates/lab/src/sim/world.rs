@@ -12,11 +12,12 @@ use super::clients::{CLIENTS, Clients};
 use super::faults::Active;
 use super::operator::Operator;
 use super::plan::Plan;
+use super::policies::Policy;
 use super::replica::{Replica, ReplicaTimer};
 use super::site::{SiteHost, SiteTimer};
 use super::store::{Append, State, Store};
 use crate::oracle::Ledger;
-use crate::promises::{Applied, FaultKind, Record};
+use crate::promises::{FaultKind, Record};
 use crate::scenario::SiteTraffic;
 
 /// The fleet has this long to come up before the promises apply.
@@ -113,17 +114,14 @@ impl<'a> World<'a> {
         let sources: Vec<&str> =
             [plan.rules.source()].into_iter().chain(plan.next_config.as_deref()).collect();
         let record = Record {
-            sites,
-            coordinators: plan.coordinators,
-            configs: vec![Applied::FIRST],
             from_ms: agenda.start_ms + plan.boot_ms + BOOT_MS,
-            until_ms: 0,
-            ledger: Ledger::new(&sources).expect("a plan's configurations are valid"),
-            sightings: Vec::new(),
-            cuts: Vec::new(),
-            faults: Vec::new(),
             labels: plan.labels.clone(),
-            maintenance: Vec::new(),
+            has_bad_advice: plan.policy != Policy::Shipped,
+            ..Record::new(
+                sites,
+                plan.coordinators,
+                Ledger::new(&sources).expect("a plan's configurations are valid"),
+            )
         };
         let fleet = Fleet {
             version: 1,

@@ -74,17 +74,14 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
     let (sites, coordinators, configs) = (plan.sites.len(), plan.coordinators.len(), vec![Applied::FIRST]);
     let from_ms = time_of(traffic.fill_ticks());
     let record = Record {
-        sites,
-        coordinators,
         configs,
         from_ms,
         until_ms,
-        ledger,
         sightings,
         cuts,
         faults,
-        labels: Vec::new(),
         maintenance: file.maintenance.iter().map(faults::SiteLeave::maintenance).collect(),
+        ..Record::new(sites, coordinators, ledger)
     };
     let stretches =
         traffic.stretches().map(|(name, ticks)| (name.into(), time_of(ticks.start)..time_of(ticks.end)));
