@@ -1,14 +1,17 @@
 //! `safezone-lab sim`
 
+mod saved;
+
 use std::cell::Cell;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use safezone_lab::promises::{Broken, Verdict};
-use safezone_lab::sim::{self, Detail, Plan, Policy};
+use safezone_lab::sim::{self, Detail, Plan, Policy, Saved};
 
 /// Run the protocol through seeded faults in simulated time, and check every promise
 #[derive(clap::Args)]
@@ -19,8 +22,26 @@ pub struct Args {
     /// Replay one seed, and tell its story
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
-    /// With --seed, show every link and message too
-    #[arg(long, requires = "seed")]
+    /// Replay a saved plan, and tell its story
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["seeds", "seed", "policy", "without_options"])]
+    plan: Option<PathBuf>,
+    /// With --plan, which of its timings to replay
+    #[arg(long, default_value_t = 0, value_name = "N", requires = "plan")]
+    timing: u64,
+    /// With --seed, save its plan in this file instead of running it
+    #[arg(long, value_name = "FILE", requires = "seed")]
+    save: Option<PathBuf>,
+    /// Replay saved plans under all their timings, and compare them with what is expected of them
+    #[arg(long, value_name = "FILE_OR_FOLDER", num_args = 1.., conflicts_with_all = ["seeds", "seed", "plan"])]
+    saved: Vec<PathBuf>,
+    /// With --saved, mark what the plans break as known failures, for this reason
+    #[arg(long, value_name = "REASON", requires = "saved")]
+    mark: Option<String>,
+    /// With --saved, take the mark off known failures that now pass
+    #[arg(long, requires = "saved")]
+    unmark: bool,
+    /// When telling a story, show every link and message too
+    #[arg(long)]
     messages: bool,
     /// Who advises the kernel. Under any but the shipped policy, a status may be late but never wrong
     #[arg(long, value_enum, default_value_t)]
@@ -35,14 +56,18 @@ thread_local!(static RUNNING_SEED: Cell<Option<u64>> = const { Cell::new(None) }
 pub fn run(args: Args) -> anyhow::Result<()> {
     let draw = if args.without_options { Plan::draw_without_options } else { Plan::draw };
     let draw = |seed| Plan { policy: args.policy, ..draw(seed) };
-    let verdicts = match args.seed {
-        Some(seed) => {
-            vec![(
-                seed,
-                replay(draw(seed), seed, if args.messages { Detail::Messages } else { Detail::Story }),
-            )]
+    if !args.saved.is_empty() {
+        return saved::review(&args.saved, args.mark.as_deref(), args.unmark);
+    }
+    let detail = if args.messages { Detail::Messages } else { Detail::Story };
+    let verdicts = match (args.seed, &args.plan, &args.save) {
+        (Some(seed), _, Some(path)) => return Saved::new(format!("Seed {seed}."), draw(seed)).save(path),
+        (Some(seed), ..) => vec![(seed, replay(draw(seed), seed, detail))],
+        (_, Some(path), _) => {
+            let plan = Saved::load(path)?.plan.with_timing(args.timing);
+            vec![(plan.seed, replay(plan.clone(), plan.seed, detail))]
         }
-        None => sweep(args.seeds, draw)?,
+        _ => sweep(args.seeds, draw)?,
     };
     summarize(&verdicts);
     let failed = verdicts.iter().filter(|(_, verdict)| !verdict.broken.is_empty()).count();

@@ -40,6 +40,7 @@ const STEP_TICKS: u64 = 10;
 
 /// What to change in a scenario. `None` leaves a setting as the scenario has it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Options {
     /// Decides everything that is random.
     pub seed: u64,
@@ -48,26 +49,27 @@ pub struct Options {
     /// Records a second, at a site of mean size.
     pub rate: Option<f64>,
     /// How long the story takes. It is stretched to fit.
+    #[serde(with = "readable")]
     pub duration: Option<Duration>,
     /// How long the traffic runs before the story: one window unless given. Zero starts with it empty.
+    #[serde(with = "readable")]
     pub fill: Option<Duration>,
     /// The configuration's window.
+    #[serde(with = "readable")]
     pub window: Option<Duration>,
     /// The configuration's lease.
+    #[serde(with = "readable")]
     pub lease: Option<Duration>,
     /// How many customers there are, in a scenario that has them.
-    #[serde(default)]
     pub customers: Option<usize>,
     /// The busiest site's rate, over the mean.
     pub busiest: Option<f64>,
     /// Leaves out the chance in each tick's counts, which steering does not foresee. Far below a scenario's own
     /// rate, that chance keeps a hovering value on one side of its limit for many minutes.
-    #[serde(default)]
     pub exact_counts: bool,
     /// The text of a configuration to use instead of the scenario's. Its limits stay as written.
     pub config: Option<String>,
     /// What to change in every rule.
-    #[serde(default)]
     pub settings: RuleSettings,
 }
 
@@ -201,6 +203,22 @@ impl Traffic {
     /// One site's traffic, which depends on no other site's.
     pub fn site(self: &Arc<Self>, site: usize) -> SiteTraffic {
         SiteTraffic::new(Arc::clone(self), site)
+    }
+}
+
+/// Writes a duration like `"20m"`.
+mod readable {
+    use std::time::Duration;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+    pub fn serialize<S: Serializer>(duration: &Option<Duration>, to: S) -> Result<S::Ok, S::Error> {
+        duration.map(|duration| humantime::format_duration(duration).to_string()).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
+        let text = Option::<String>::deserialize(from)?;
+        text.map(|text| humantime::parse_duration(&text).map_err(de::Error::custom)).transpose()
     }
 }
 

@@ -7,9 +7,9 @@ use safezone_protocol::TICK_MS;
 
 use super::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 use super::world::BOOT_MS;
-use super::{Lie, Regions};
+use super::{Input, Lie, Regions};
 use crate::oracle::Truth;
-use crate::scenario::{Options, Scenario, Traffic};
+use crate::scenario::{Options, Traffic};
 
 /// One pair of seeds in this many has 800 sites.
 const FULL_SIZE_EVERY: u64 = 200;
@@ -55,7 +55,7 @@ impl Plan {
         // Very rarely, a small fleet's own noise drowns the story.
         let traffic = (0..10).find_map(|_| {
             let (story, config) = if is_quiet { dice.quiet_story() } else { (dice.story(), CONFIG.into()) };
-            Scenario::from_text(&story, &config).expect("the stories are valid").plan(&options).ok()
+            Input::new(&story, &config, &options).ok()
         });
         let mut plan = Self::new(seed, traffic.expect("some story fits the fleet"));
         plan.coordinators = dice.pick(&[1, 3, 3, 3, 3]);

@@ -3,9 +3,11 @@
 use safezone_protocol::clock::{Purpose, Reading};
 use safezone_protocol::message::{FromSite, Report};
 use safezone_protocol::{Caveat, LogId, Now, Term, Tick};
+use serde::{Deserialize, Serialize};
 
 /// A way to falsify every report. None of them may do more than make the site missing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Lie {
     /// It names a term that is always a little ahead of the clock, in reports about the distant past.
     RisingTerm,

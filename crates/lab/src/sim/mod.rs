@@ -7,6 +7,7 @@ mod agenda;
 mod clients;
 mod draw;
 mod faults;
+mod input;
 mod lies;
 mod operator;
 mod options;
@@ -15,20 +16,24 @@ mod policies;
 mod reach;
 mod regions;
 mod replica;
+mod saved;
 mod site;
 mod store;
 #[cfg(test)]
 mod tests;
+mod text;
 mod world;
 
 use std::io::Write;
 
 pub use self::agenda::Detail;
 use self::agenda::Trace;
+pub use self::input::{Input, Recipe};
 pub use self::lies::Lie;
 pub use self::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 pub use self::policies::Policy;
 pub use self::regions::Regions;
+pub use self::saved::{Failure, KnownFailure, Saved};
 use self::world::World;
 use crate::promises::{self, Record, Severity, Verdict};
 

@@ -1,4 +1,6 @@
 //! What a simulated run consists of.
+//!
+//! Plans are saved in files, so a new field needs `#[serde(default)]`, with a default under which old plans run as before.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -7,20 +9,23 @@ use std::sync::Arc;
 use safezone_protocol::store::Member;
 use safezone_rules::RuleSet;
 use safezone_simnet::Paths;
+use serde::{Deserialize, Serialize};
 
-use super::{Lie, Policy, Regions};
-use crate::scenario::Traffic;
+use super::{Input, Lie, Policy, Regions, text};
 
 /// One run. Times count from its start.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Plan {
     /// Decides the timing of every message, write and clock.
     pub seed: u64,
     /// The sites and their input.
-    pub traffic: Arc<Traffic>,
+    pub traffic: Input,
     /// The first rules, which have the same fields and lease as the traffic's own.
+    #[serde(with = "text::rules")]
     pub rules: Arc<RuleSet>,
     /// Each site's labels. A site beyond the end has none.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub labels: Vec<BTreeMap<String, String>>,
     /// How many of the sites, from the first, are in the fleet at the start.
     pub members: usize,
@@ -31,22 +36,26 @@ pub struct Plan {
     /// Each pair of a site and a coordinator has a round trip from this range.
     pub round_trip_ms: RangeInclusive<u64>,
     /// How far apart the coordinators are.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub regions: Regions,
     /// The most that two sound clocks differ by.
     pub skew_ms: u64,
     /// The configuration that [`Fault::ApplyRules`] applies.
+    #[serde(default, skip_serializing_if = "is_default", with = "text::config")]
     pub next_config: Option<String>,
     /// Who advises the kernel.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub policy: Policy,
     /// What goes wrong.
     pub episodes: Vec<Episode>,
     /// Has the sites' machines answer clients before the fsync, which the checker must catch.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub acks_before_fsync: bool,
 }
 
 impl Plan {
     /// Three coordinators at the edge of the time budget, and no faults.
-    pub fn new(seed: u64, traffic: Arc<Traffic>) -> Self {
+    pub fn new(seed: u64, traffic: Input) -> Self {
         Self {
             seed,
             members: traffic.sites(),
@@ -63,6 +72,11 @@ impl Plan {
             episodes: Vec::new(),
             acks_before_fsync: false,
         }
+    }
+
+    /// The same plan under other dice for its messages, writes and clocks. Timing 0 is its own.
+    pub fn with_timing(&self, timing: u64) -> Self {
+        Self { seed: self.seed + timing, ..self.clone() }
     }
 
     pub(super) fn paths(&self) -> Paths {
@@ -83,8 +97,13 @@ impl Plan {
     }
 }
 
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 /// One thing that goes wrong, and is later put right.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Episode {
     /// When it begins, or begins to wait for its cue.
     pub at_ms: u64,
@@ -97,7 +116,8 @@ pub struct Episode {
 }
 
 /// A step of the protocol at which to strike. The leader is stopped in the middle of whatever it is sending.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Cue {
     /// It has sent this many messages to sites.
     Messages(usize),
@@ -108,7 +128,8 @@ pub enum Cue {
 }
 
 /// Which node a fault hits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Target {
     /// A site.
     Site(usize),
@@ -119,7 +140,8 @@ pub enum Target {
 }
 
 /// Which packets a partition loses, seen from its target.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Way {
     /// All.
     Both,
@@ -130,7 +152,8 @@ pub enum Way {
 }
 
 /// What a site finds when it starts again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Disk {
     /// All that it had synced, and perhaps more.
     Intact,
@@ -141,7 +164,8 @@ pub enum Disk {
 }
 
 /// What can go wrong.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Fault {
     /// A process is killed, which closes its connections. Only a site has a disk.
     Kill(Target, Disk),

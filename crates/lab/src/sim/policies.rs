@@ -10,9 +10,11 @@ use safezone_protocol::advice::{Advice, Advise, Adviser, KeyedAdvice, KeyedSitua
 use safezone_protocol::message::keyed::{KeyFloor, Mode, Stance};
 use safezone_protocol::message::{Aim, Goal, Share};
 use safezone_zones::Side;
+use serde::{Deserialize, Serialize};
 
 /// Who advises the kernel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Policy {
     /// The product's own policy
     #[default]

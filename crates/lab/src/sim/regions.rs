@@ -4,12 +4,14 @@ use std::ops::RangeInclusive;
 
 use rand::Rng;
 use safezone_simnet::RETRANSMIT_MS;
+use serde::{Deserialize, Serialize};
 
 use super::agenda::Agenda;
 use super::store::LATENCY_MS;
 
 /// The paths between the coordinators. By default they are in one building.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Regions {
     /// The round trip between any two, beyond the few milliseconds that it takes in one building.
     pub round_trip_ms: u64,

@@ -1,4 +1,5 @@
 mod planted;
+mod saved;
 mod sites;
 mod stories;
 mod takeovers;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 
 use super::*;
-use crate::scenario::{Options, Scenario};
+use crate::scenario::Options;
 
 const CONFIG: &str = r#"
     window = "10s"
@@ -29,11 +30,9 @@ const FLOOD: &str = "push = [{ kind = 'surge', curve = [[0.5, 0], [0.5, 3], [0.5
 
 /// A story from 30 s to 80 s without faults, and when its rule first crosses.
 fn plan(seed: u64, sites: usize, story: &str) -> (Plan, u64) {
-    let scenario = Scenario::from_text(&format!("{story}\n{QUIET}"), CONFIG).unwrap();
     let (rate, [fill, duration]) = (Some(200.0), [30, 50].map(|seconds| Some(Duration::from_secs(seconds))));
-    let traffic = scenario
-        .plan(&Options { seed, sites: Some(sites), rate, fill, duration, ..Options::default() })
-        .unwrap();
+    let options = Options { seed, sites: Some(sites), rate, fill, duration, ..Options::default() };
+    let traffic = Input::new(&format!("{story}\n{QUIET}"), CONFIG, &options).unwrap();
     let crossing_ms = draw::scout(&traffic).0[0];
     (Plan { boot_ms: 30_000, ..Plan::new(seed, traffic) }, crossing_ms)
 }
@@ -58,29 +57,8 @@ fn the_first_200_seeds_break_no_promise() {
 }
 
 #[test]
-fn seeds_that_found_bugs_break_no_promise() {
-    assert_seeds_keep_the_promises([
-        317, 575, 821, 5317, 5558, 6614, 9213, 9637, 11_759, 13_459, 16_409, 19_098, 29_460, 37_771, 47_706,
-        60_497, 123_440, 31_100, 105_126, 118_436, 306_079, 401_135, 410_828, 411_229, 417_269, 712_439,
-        716_720, 1_005_933, 1_007_964, 1_007_995, 3_000_090, 3_003_939, 3_008_718, 3_011_403, 3_013_873,
-        3_014_062, 3_020_827, 3_037_070, 3_038_002, 3_039_804, 3_051_059, 3_056_442,
-    ]);
-}
-
-#[test]
-fn a_cut_that_moves_the_limit_is_published_before_the_next_is_judged() {
-    assert_seeds_keep_the_promises([3_044_169, 3_045_279]);
-}
-
-#[test]
-fn a_site_that_is_slow_to_answer_a_new_leader_holds_up_no_other_region() {
-    assert_seeds_keep_the_promises([3_016_060, 3_025_184, 3_038_422, 3_057_414, 3_059_399]);
-}
-
-#[test]
 fn no_advice_and_random_advice_cause_no_wrong_status() {
-    // In seed 145, a group once fired at one tick of a query and was announced on the cut of another.
-    (0..60).into_par_iter().chain([145]).for_each(|seed| {
+    (0..60).into_par_iter().for_each(|seed| {
         for policy in [Policy::None, Policy::Random] {
             assert_eq!(
                 run(&Plan { policy, ..Plan::draw(seed) }).verdict.broken,

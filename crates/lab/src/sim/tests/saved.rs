@@ -1,0 +1,35 @@
+//! The plans in `crates/lab/plans`, and the form that they are kept in.
+
+use std::path::Path;
+
+use super::*;
+
+#[test]
+fn saved_plans_break_no_promise_but_their_known_failures() {
+    let files = Saved::files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("plans")).unwrap();
+    assert!(!files.is_empty());
+    let surprise = |path: &std::path::PathBuf| {
+        let saved = Saved::load(path).unwrap();
+        let failure = saved.failures(saved.timings).into_iter().find(|it| !saved.expects(&it.broken))?;
+        Some(format!("--plan {} --timing {}: {}", path.display(), failure.timing, failure.broken))
+    };
+    let surprises: Vec<String> = files.par_iter().filter_map(surprise).collect();
+    assert!(surprises.is_empty(), "replay these with `safezone-lab sim`:\n{}", surprises.join("\n"));
+}
+
+#[test]
+fn a_plan_runs_the_same_after_it_was_saved() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let drawn = Saved::new(String::new(), Plan::draw(seed));
+        let loaded = Saved::parse(&drawn.text().unwrap()).unwrap();
+        let [before, after] = [drawn, loaded].map(|it| serde_json::to_string(&run(&it.plan).record).unwrap());
+        assert!(before == after, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_misspelt_field_is_refused() {
+    let text = Saved::new(String::new(), plan(1, 3, FLOOD).0).text().unwrap();
+    let error = Saved::parse(&format!("polcy = 'none'\n{text}")).unwrap_err();
+    assert!(error.to_string().contains("polcy"), "{error}");
+}
