@@ -132,9 +132,9 @@ pub(crate) fn name(site: SiteId, fleet: &Fleet) -> String {
 
 /// Whether a site has the labels that a group names. A label that is not set counts as empty.
 pub(crate) fn is_in_group(site: SiteId, group: &Group, fleet: &Fleet) -> bool {
-    let label = |name| fleet.sites.get(site.index())?.labels.get(name);
+    let label = |name| fleet.sites.get(site.index())?.label(name);
     let mut wanted = group.0.iter().filter_map(|(name, value)| Some((name.strip_prefix("site.")?, value)));
-    wanted.all(|(name, value)| label(name).map_or("", String::as_str) == value)
+    wanted.all(|(name, value)| label(name).unwrap_or("") == value)
 }
 
 pub(crate) fn names_in_group(sites: &[SiteId], group: &Group, fleet: &Fleet) -> Vec<String> {

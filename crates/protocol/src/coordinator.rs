@@ -10,6 +10,8 @@ use crate::clock::CoordinatorClock;
 use crate::election::{Action, Election, Input, Reach};
 use crate::leader::Leader;
 use crate::link_probes::LinkProbes;
+use crate::lookup::{self, Lookups, Outcome, Subject};
+use crate::message::lookup::Found;
 use crate::message::{FromSite, PeerMessage, Report, ToSite};
 use crate::outbox::Outbox;
 pub use crate::outbox::Output;
@@ -17,7 +19,7 @@ use crate::publish::HeldLease;
 use crate::sites::Screen;
 use crate::store::{self, Fleet, Reply, Request, Stored};
 use crate::timing::{Distance, MAX_SKEW_MS};
-use crate::{Bounds, CoordinatorId, Event, Now, SiteId, SiteView, Term, View};
+use crate::{Bounds, CoordinatorId, Event, GroupView, Now, SiteId, SiteView, Term, View};
 
 /// How often to call [`Coordinator::handle_step`].
 pub const STEP_MS: u64 = 10;
@@ -39,6 +41,7 @@ pub struct Coordinator {
     leader: Option<Box<Leader>>,
     lease: Option<HeldLease>,
     link_probes: LinkProbes,
+    lookups: Lookups,
     screen: Screen,
     clock: CoordinatorClock,
     adviser: Option<Adviser>,
@@ -55,6 +58,7 @@ impl Coordinator {
             leader: None,
             lease: None,
             link_probes: LinkProbes::new(now),
+            lookups: Lookups::default(),
             screen: Screen::new(now),
             clock: CoordinatorClock::new(now),
             adviser: None,
@@ -106,6 +110,7 @@ impl Coordinator {
         let (reading, report) = match message {
             FromSite::Report(report) => (None, Some(report)),
             FromSite::Clock(reading, report) => (Some(reading), report),
+            FromSite::Found(found) => return self.handle_found(from, found),
         };
         if let Some(reply) = reading.and_then(|reading| self.clock.handle_site(machine, from, reading)) {
             self.outbox.outputs.push_back(Output::Site(from, ToSite::Clock(reply)));
@@ -134,6 +139,7 @@ impl Coordinator {
                 self.outbox.send(site, None, message);
             }
             PeerMessage::Down(..) => {}
+            PeerMessage::Found(site, found) => self.lookups.take(site, found),
             PeerMessage::Ping(ping) => {
                 self.elect(now, Input::Ping(from, ping));
                 self.leader.iter_mut().for_each(|leader| leader.witness(ping.term));
@@ -197,6 +203,7 @@ impl Coordinator {
             leader.sites_mut().note_contests(now, &self.screen);
             leader.step(now, &mut self.outbox);
         }
+        self.lookups.step(now, &mut self.outbox);
         self.link_probes.step(now, &self.stored.fleet, &mut self.outbox);
     }
 
@@ -214,6 +221,19 @@ impl Coordinator {
     pub fn request_cut(&mut self, machine: Now, rule: &str) -> Result<bool, NotLeader> {
         let now = self.now(machine);
         Ok(self.leading_mut()?.request_cut(now, rule))
+    }
+
+    /// Asks the sites a question for someone who is looking, and gives its id. `None` if the rule is not running.
+    pub fn begin_lookup(&mut self, machine: Now, subject: &Subject) -> Result<Option<u64>, NotLeader> {
+        let (now, leader) = (self.now(machine), self.leading().ok_or(NotLeader)?);
+        let setting =
+            lookup::Setting { stored: &self.stored, schedule: leader.schedule(), sites: leader.sites(now) };
+        Ok(self.lookups.begin(now, subject, &setting, &mut self.outbox))
+    }
+
+    /// The outcome of a lookup, once it has one, which is within a cut's deadline. It is given only once.
+    pub fn finish_lookup(&mut self, machine: Now, id: u64) -> Option<Outcome> {
+        self.lookups.finish(self.now(machine), id)
     }
 
     /// The next thing to do.
@@ -244,6 +264,11 @@ impl Coordinator {
     pub fn sites(&self, machine: Now) -> Result<Vec<SiteView>, NotLeader> {
         let now = self.now(machine);
         Ok(self.leading().ok_or(NotLeader)?.sites(now))
+    }
+
+    /// The latest sums of a rule's groups of site labels, and of its keys that fire or are pending.
+    pub fn groups(&self, rule: &str) -> Result<Vec<GroupView>, NotLeader> {
+        Ok(self.leading().ok_or(NotLeader)?.groups(rule))
     }
 
     /// Runs the clock, and gives the fleet's time. Nobody leads before that is known, or has been waited for.
@@ -288,6 +313,15 @@ impl Coordinator {
     fn note_if_missing(&mut self, now: Now, site: SiteId) {
         if self.leader.as_mut().is_some_and(|leader| !leader.sites_mut().is_attending(site)) {
             self.screen.handle_missing(now, site);
+        }
+    }
+
+    fn handle_found(&mut self, site: SiteId, found: Found) {
+        match self.election.leader().filter(|leader| *leader != self.outbox.me) {
+            Some(leader) => {
+                self.outbox.outputs.push_back(Output::Peer(leader, PeerMessage::Found(site, found)))
+            }
+            None => self.lookups.take(site, found),
         }
     }
 

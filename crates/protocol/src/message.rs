@@ -4,6 +4,7 @@
 //! waiting for is acknowledged; whatever it is waiting for, it asks for again.
 
 pub mod keyed;
+pub mod lookup;
 
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
@@ -12,6 +13,7 @@ use safezone_rules::Rule;
 use safezone_zones::{Condition, Side, Zone};
 
 use self::keyed::{KeyedOrder, KeyedReport};
+use self::lookup::{Found, Lookup};
 use crate::timing::Distance;
 use crate::{Caveat, CoordinatorId, InputHealth, LogId, Now, SiteId, Span, Term, Tick, View};
 
@@ -34,6 +36,8 @@ pub enum ToSite {
     ProbeLink(CoordinatorId),
     /// A reading of this coordinator's clocks. It is never relayed.
     Clock(Reading),
+    /// A question for someone who is looking. The caller has [`Site::look_up`](crate::site::Site::look_up) answer it.
+    Lookup(Lookup),
 }
 
 /// Brings a site up to the leader's plan.
@@ -189,6 +193,8 @@ pub enum FromSite {
     Report(Report),
     /// A reading of its clocks for the coordinator at the other end of the link, and perhaps a report.
     Clock(Reading, Option<Report>),
+    /// The answer to a lookup.
+    Found(Found),
 }
 
 /// Everything that a site says. A heartbeat is a report with no samples.
@@ -379,4 +385,6 @@ pub enum PeerMessage {
     Down(SiteId, ToSite),
     /// A reading of its clocks.
     Clock(Reading),
+    /// A standby passes on a site's answer to a lookup.
+    Found(SiteId, Found),
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use safezone_rules::{GroupKey, Rule};
 use safezone_zones::Undefined;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,14 @@ impl Group {
     /// Whether this stands for the rule itself.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// For a group of `rule`: its key if the rule is keyed, and the labels that its sites have in common.
+    pub(crate) fn split(&self, rule: &Rule) -> (Option<GroupKey>, Self) {
+        let (fields, labels): (Vec<_>, Vec<_>) =
+            rule.by.iter().zip(&self.0).partition(|(entry, _)| entry.field().is_some());
+        let key = rule.is_keyed().then(|| GroupKey::new(fields.iter().map(|(_, (_, value))| value)));
+        (key, Self(labels.into_iter().map(|(_, label)| label.clone()).collect()))
     }
 }
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use safezone_rules::RuleSet;
+use safezone_rules::{GroupBy, Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{AlertId, Change, CoordinatorId, Epoch, LogId, SiteId, Term, Tick};
+use crate::{AlertId, Change, CoordinatorId, Epoch, Group, LogId, SiteId, Term, Tick};
 
 /// The sites that a whole cut must cover.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,25 @@ impl Member {
     /// A site that has just joined.
     pub fn new(name: String) -> Self {
         Self { name, retired: false, labels: BTreeMap::new(), maintenance: None }
+    }
+
+    /// The value of one of its labels. Unless an operator has set the label `name`, that is the site's own name.
+    pub fn label(&self, name: &str) -> Option<&str> {
+        self.labels.get(name).or((name == "name").then_some(&self.name)).map(String::as_str)
+    }
+
+    /// Its labels of those in a rule's `by`, if it counts for that rule. A site that lacks one of them does not count,
+    /// just as a record that lacks a field does not.
+    pub fn group_in(&self, rule: &Rule) -> Option<Group> {
+        let label = |(entry, name): (&GroupBy, &String)| match entry {
+            GroupBy::SiteLabel(label) => {
+                Some(self.label(label).map(|value| (name.clone(), value.to_owned())))
+            }
+            GroupBy::Field(_) => None,
+        };
+        let is_selected = rule.sites.as_ref().is_none_or(|sites| sites.matches_with(|name| self.label(name)));
+        let labels: Option<Vec<_>> = rule.by.iter().zip(&rule.by_names).filter_map(label).collect();
+        labels.filter(|_| is_selected && !self.retired).map(Group)
     }
 
     /// Its maintenance, unless that has expired by `unix_ms`.

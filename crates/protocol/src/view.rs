@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::timing::{MAX_SKEW_MS, READ_LEASE_MS};
-use crate::{Caveat, CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
+use crate::{AlertId, Caveat, CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
 /// The read lease: the leader's promise that the stored statuses are still right.
 #[derive(Clone, Debug, PartialEq)]
@@ -74,6 +74,19 @@ pub struct RuleView {
     pub estimate: Option<f64>,
     /// How it is being watched.
     pub mode: Mode,
+}
+
+/// The latest sums of one group, which the leader holds without having to ask.
+#[derive(Clone, Debug, PartialEq)]
+pub struct GroupView {
+    /// The group, and its rule.
+    pub id: AlertId,
+    /// The last tick of the window.
+    pub tick: Tick,
+    /// The sums over the group's sites that were at hand.
+    pub sums: Vec<i128>,
+    /// For a group of site labels alone, the value over each site's newest known sums, which may be a lease old.
+    pub estimate: Option<f64>,
 }
 
 /// One site, as the leader sees it.

@@ -31,7 +31,17 @@ impl SiteSelector {
 
     /// Whether a site with these labels counts. A label that it lacks is the empty text, as in Prometheus.
     pub fn matches(&self, labels: &BTreeMap<String, String>) -> bool {
-        self.test.passes(labels)
+        self.matches_with(|name| labels.get(name).map(String::as_str))
+    }
+
+    /// The same for a site whose labels are looked up by name.
+    pub fn matches_with<'a>(&self, label: impl Fn(&str) -> Option<&'a str>) -> bool {
+        self.test.passes(&label)
+    }
+
+    /// The labels that it tests. One may come more than once.
+    pub fn label_names(&self) -> Vec<&str> {
+        self.test.label_names()
     }
 
     /// As it was written.
@@ -59,9 +69,17 @@ impl LabelTest {
         }
     }
 
-    fn passes(&self, labels: &BTreeMap<String, String>) -> bool {
+    fn label_names(&self) -> Vec<&str> {
         match self {
-            Self::Label(name, pattern) => pattern.matches(labels.get(name).map_or("", String::as_str)),
+            Self::Label(name, _) => vec![name],
+            Self::Not(test) => test.label_names(),
+            Self::And(tests) | Self::Or(tests) => tests.iter().flat_map(Self::label_names).collect(),
+        }
+    }
+
+    fn passes<'a>(&self, labels: &impl Fn(&str) -> Option<&'a str>) -> bool {
+        match self {
+            Self::Label(name, pattern) => pattern.matches(labels(name).unwrap_or("")),
             Self::Not(test) => !test.passes(labels),
             Self::And(tests) => tests.iter().all(|test| test.passes(labels)),
             Self::Or(tests) => tests.iter().any(|test| test.passes(labels)),

@@ -140,6 +140,9 @@ impl Uplink {
                         .inbox
                         .ask(|requests| requests.lost_through = requests.lost_through.max(lost_through));
                 }
+                if let ToSite::Lookup(lookup) = &message {
+                    outbox.take_if(|link| link.try_send(FromSite::Found(self.site.look_up(lookup))).is_err());
+                }
                 self.site.handle_message(now, from, message);
             }
             Event::Up(sender) => {

@@ -77,7 +77,12 @@ impl Peers {
     /// Queues a message, or drops it if the link is stuck. A stuck link is about to be reset anyway.
     pub fn send(&self, peer: CoordinatorId, message: PeerMessage) {
         let Some(Lanes { own, relays }) = self.0.get(&peer) else { return };
-        let lane = if matches!(message, PeerMessage::Up(..) | PeerMessage::Down(..)) { relays } else { own };
+        let lane = if matches!(message, PeerMessage::Up(..) | PeerMessage::Down(..) | PeerMessage::Found(..))
+        {
+            relays
+        } else {
+            own
+        };
         let _ = lane.try_send(message);
     }
 }

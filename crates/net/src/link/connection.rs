@@ -73,8 +73,12 @@ pub struct Sender<M> {
 }
 
 impl<M: Message> Sender<M> {
-    /// Sends one message. After an error, or if this is cancelled, the link must be dropped.
+    /// Sends one message, unless the link's version has no such kind. After an error, or if this is cancelled, the link
+    /// must be dropped.
     pub async fn send(&mut self, message: &M) -> Result<(), LinkError> {
+        if !self.codec.carries(message) {
+            return Ok(());
+        }
         let mut payload = Vec::new();
         self.codec.encode(message, &mut payload);
         self.frames.write(&payload).await

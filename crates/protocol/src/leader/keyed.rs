@@ -15,7 +15,7 @@ use crate::monitor::keyed::KeyedMonitor;
 use crate::policy::keyed::{Advice, KeyedPolicy};
 use crate::store::AlertState;
 use crate::timing::Schedule;
-use crate::{AlertId, Bounds, Cut, Group, Now, SiteId, Status};
+use crate::{AlertId, Bounds, Cut, Group, GroupView, Now, SiteId, Status};
 
 /// What the monitors of one layout are made from.
 #[derive(Clone, Copy)]
@@ -113,6 +113,20 @@ impl MonitoredKeys {
         let size = self.monitor.streams().get(site)?.last()?.size;
         #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is from 1 to 2^64")]
         Some(if size == 0 { 0 } else { libm::exp2(f64::from(size) / 4.0) as u64 })
+    }
+
+    /// The groups that fire or are pending, whose sums the sites push anyway. There are none while a round is open.
+    pub fn groups(&self) -> impl Iterator<Item = GroupView> {
+        let (monitor, tick) = (&self.monitor, self.monitor.tick());
+        let slots = if monitor.covered_through() == Some(tick) { self.rule.key_limits.max_groups } else { 0 };
+        (0..slots).filter(|&slot| monitor.has_alert(slot) && monitor.is_cut(slot)).map(move |slot| {
+            GroupView {
+                id: self.id_of(monitor.table().key(slot)),
+                tick,
+                sums: monitor.table().sums(slot).to_vec(),
+                estimate: None,
+            }
+        })
     }
 
     /// What its groups come to, once that is known.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use safezone_rules::{GroupBy, Rule, RuleSet};
+use safezone_rules::{Rule, RuleSet};
 
 use super::grouped::GroupedRule;
 use super::keyed::{MonitoredKeys, Setting};
@@ -130,19 +130,12 @@ pub(super) fn lay_out(
     (running, scopes)
 }
 
-/// A rule's sites, by the labels in its `by`. A site that lacks one of those does not count, just as a record that
-/// lacks a field does not. A rule with no sites gets one empty set, so that it still has a status.
+/// A rule's sites, by the labels in its `by`. A rule with no sites gets one empty set, so that it still has a status.
 fn partition(rule: &Rule, fleet: &Fleet) -> BTreeMap<Group, Vec<SiteId>> {
     let mut groups: BTreeMap<Group, Vec<SiteId>> = BTreeMap::new();
     for (site, _) in fleet.members() {
-        let labels = &fleet.sites[site.index()].labels;
-        let label = |(entry, name): (&GroupBy, &String)| match entry {
-            GroupBy::SiteLabel(label) => Some(labels.get(label).map(|value| (name.clone(), value.clone()))),
-            GroupBy::Field(_) => None,
-        };
-        let group: Option<Vec<_>> = rule.by.iter().zip(&rule.by_names).filter_map(label).collect();
-        if let Some(group) = group.filter(|_| rule.sites.as_ref().is_none_or(|sites| sites.matches(labels))) {
-            groups.entry(Group(group)).or_default().push(site);
+        if let Some(group) = fleet.sites[site.index()].group_in(rule) {
+            groups.entry(group).or_default().push(site);
         }
     }
     if groups.is_empty() {

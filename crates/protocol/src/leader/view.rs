@@ -9,7 +9,8 @@ use crate::outbox::Outbox;
 use crate::policy::Tuner;
 use crate::publish::Snapshot;
 use crate::sites::SiteTracker;
-use crate::{Mode, Now, Point, RuleView, SiteId, SiteView, Term, Tick, View};
+use crate::timing::Schedule;
+use crate::{GroupView, Mode, Now, Point, RuleView, SiteId, SiteView, Term, Tick, View};
 
 impl Leader {
     pub(crate) fn view(&self, now: Now) -> Option<Arc<View>> {
@@ -36,6 +37,22 @@ impl Leader {
             rough.chain(exact).max().unwrap_or(0)
         };
         self.sites.views(now, records)
+    }
+
+    pub(crate) fn schedule(&self) -> Schedule {
+        self.schedule
+    }
+
+    pub(crate) fn groups(&self, rule: &str) -> Vec<GroupView> {
+        let Some(running) = self.running.iter().find(|running| running.rule.name == rule) else {
+            return Vec::new();
+        };
+        let of_labels = running.monitored.iter().filter_map(|it| {
+            let cut = it.monitor.cut().filter(|cut| !cut.void)?;
+            let estimate = it.tuner.estimate();
+            Some(GroupView { id: it.id.clone(), tick: cut.tick, sums: cut.total.clone(), estimate })
+        });
+        of_labels.chain(running.keyed.iter().flat_map(|keys| keys.groups())).collect()
     }
 
     pub(super) fn publish(&mut self, now: Now, outbox: &mut Outbox) {

@@ -9,6 +9,7 @@ mod forecast;
 mod history;
 mod keyed;
 mod links;
+mod lookup;
 mod plan;
 mod shape;
 
@@ -167,7 +168,7 @@ impl Site {
                 self.links.heard(now, from);
                 self.links.acked(number);
             }
-            ToSite::Ack { .. } | ToSite::Clock(_) => {}
+            ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
             ToSite::Order(order) if order.term < self.term => self.aside(from),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),

@@ -52,6 +52,9 @@ pub enum Place {
     Unix,
     Epoch,
     Site,
+    Lookup,
+    LookupTick,
+    KeyHash,
 
     /// A number that is expected to be near 0, and is not remembered.
     None,
@@ -75,7 +78,7 @@ impl Place {
 
     fn model(self) -> Model {
         match self {
-            Self::Through | Self::Position | Self::Number => Model::SameStep,
+            Self::Through | Self::Position | Self::Number | Self::LookupTick => Model::SameStep,
             Self::Tick | Self::NextDue => Model::Follows(Self::Through),
             Self::SpanLast => Model::Follows(Self::Position),
             Self::SpanFirst => Model::Follows(Self::SpanLast),

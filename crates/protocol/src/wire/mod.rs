@@ -29,13 +29,15 @@ pub enum Version {
     /// A sum's change takes whole bytes, in LEB128.
     V3 = 3,
     /// A sum's change takes about as many bits as its earlier changes had.
-    #[default]
     V4 = 4,
+    /// Adds lookups.
+    #[default]
+    V5 = 5,
 }
 
 impl Version {
     /// All of them, the oldest first. The default is the newest.
-    pub const ALL: [Self; 2] = [Self::V3, Self::V4];
+    pub const ALL: [Self; 3] = [Self::V3, Self::V4, Self::V5];
 
     /// The version with this number, if this release speaks it.
     pub fn from_number(number: u16) -> Option<Self> {
@@ -81,12 +83,36 @@ pub(crate) fn shorten(estimate: f64) -> f32 {
 pub struct WireError(pub &'static str);
 
 /// A message that can cross a link.
-pub trait Message: Field + Clone {}
+pub trait Message: Field + Clone {
+    /// The oldest version that has this kind of message. On an older link it is not sent.
+    fn since(&self) -> Version {
+        Version::V3
+    }
+}
 
-impl Message for ToSite {}
-impl Message for FromSite {}
 impl Message for Report {}
-impl Message for PeerMessage {}
+
+impl Message for ToSite {
+    fn since(&self) -> Version {
+        if matches!(self, Self::Lookup(_)) { Version::V5 } else { Version::V3 }
+    }
+}
+
+impl Message for FromSite {
+    fn since(&self) -> Version {
+        if matches!(self, Self::Found(_)) { Version::V5 } else { Version::V3 }
+    }
+}
+
+impl Message for PeerMessage {
+    fn since(&self) -> Version {
+        match self {
+            Self::Down(_, message) => message.since(),
+            Self::Found(..) => Version::V5,
+            _ => Version::V3,
+        }
+    }
+}
 
 /// One end of one direction of one connection. It remembers earlier messages in order to predict the next, so it
 /// must see every message in order, and a new connection needs a new one.
@@ -111,6 +137,11 @@ impl<M> Codec<M> {
 }
 
 impl<M: Message> Codec<M> {
+    /// Whether the other end could read this message. One that it could not must be left out.
+    pub fn carries(&self, message: &M) -> bool {
+        message.since() <= self.version
+    }
+
     /// Appends a message to `out`.
     pub fn encode(&mut self, message: &M, out: &mut Vec<u8>) {
         message.put(&mut Writer::new(self.version, &mut self.memory, out), Place::None);

@@ -3,6 +3,7 @@
 //!
 //! `field: Place` has the field predicted from the earlier numbers in that [`Place`].
 
+use safezone_rules::GroupKey;
 use safezone_zones::{Side, Undefined};
 
 use super::WireError;
@@ -10,6 +11,7 @@ use super::field::{Field, Reader, Writer, enums, numbers, place, structs};
 use super::memory::Place;
 use crate::clock::{Purpose, Reading};
 use crate::message::keyed::{Answer, KeyedOrder, KeyedReport, Update};
+use crate::message::lookup::{self, Found, KeySample, Lookup, Question, SiteSums};
 use crate::message::{
     Aim, Ask, Directive, Echo, Floor, FromSite, Goal, LogRepair, Order, PeerMessage, Ping, Process, Promise,
     Reference, Report, Sample, Share, Standing, ToSite,
@@ -24,7 +26,7 @@ numbers!(CoordinatorId, Epoch, LogId, Share, SiteId, Term, Tick);
 
 // From a site.
 enums! {
-    FromSite { 0 => Report(report), 1 => Clock(reading, report) }
+    FromSite { 0 => Report(report), 1 => Clock(reading, report), 2 => Found(found) }
     Caveat {
         0 => Filling, 1 => LacksField(name), 2 => ShortLog, 3 => LostInput, 4 => InputBlocked, 5 => TooManyGroups,
     }
@@ -54,6 +56,7 @@ enums! {
         1 => Ack { incarnation: Incarnation, number: Number },
         2 => ProbeLink(coordinator),
         3 => Clock(reading),
+        4 => Lookup(lookup),
     }
     Directive { 0 => Push, 1 => Floors(reference, share: Share) }
     Distance { 0 => Local, 1 => Nearby, 2 => Regional, 3 => Continental, 4 => Overseas, 5 => Global }
@@ -76,6 +79,7 @@ enums! {
         2 => LeaderHeartbeat { term: Term, sent_unix_ms: Unix, view },
         3 => Ping(ping),
         4 => Clock(reading),
+        5 => Found(site: Site, found),
     }
     Mode { 0 => Zone, 1 => Pushing }
     Reason {
@@ -92,6 +96,30 @@ structs! {
         name, checked_through: Tick, reason, missing: Site, excluded: Site, doubted: Site, exact, estimate, mode
     }
     Point { tick: Tick, value }
+}
+
+// Lookups, from version 5 on. They share no place with other messages, so those are predicted as well after one as before.
+type LookupAnswer = lookup::Answer;
+enums! {
+    Question { 0 => Sums { rule, key, ticks: LookupTick }, 1 => Keys(rules) }
+    LookupAnswer { 0 => Sums(sums), 1 => Keys(samples) }
+}
+structs! {
+    Lookup { id: Lookup, question }
+    Found { id: Lookup, answer }
+    SiteSums { sums, is_whole }
+    KeySample { count, hashes: KeyHash }
+}
+
+impl Field for GroupKey {
+    fn put(&self, writer: &mut Writer<'_>, _: Place) {
+        writer.section(self);
+    }
+
+    fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
+        let values = reader.section_list(Reader::section::<&str>)?;
+        Ok(Self::new(values))
+    }
 }
 
 /// Its zones are not sent, as each process derives them.

@@ -5,6 +5,7 @@
 
 mod floors;
 mod groups;
+mod lookups;
 mod regions;
 mod stage;
 mod tell;

@@ -58,6 +58,7 @@ const ONE_WAY_MS: u64 = 50;
 
 enum Packet {
     Up(usize, u8, Report),
+    Found(usize, u8, FromSite),
     Down(u8, usize, ToSite),
     Peer(u8, u8, PeerMessage),
     Store(u8, Reply),
@@ -262,6 +263,10 @@ impl Stage {
         alerts.any(|(id, state)| id.group.0[0].1 == customer && state.pending_since().is_some())
     }
 
+    pub fn rules(&self) -> &RuleSet {
+        &self.store.rules.set
+    }
+
     /// The first coordinator, and the time.
     pub fn first(&mut self) -> (&mut Coordinator, Now) {
         (&mut self.coordinators[0], Now { unix_ms: self.now_ms, steady_ms: self.now_ms })
@@ -327,6 +332,17 @@ impl Stage {
                     SiteId(site as u32),
                     over_the_wire(&FromSite::Report(report)),
                 );
+            }
+            Packet::Found(site, to, found) => {
+                self.coordinators[usize::from(to)].handle_message(
+                    now,
+                    SiteId(site as u32),
+                    over_the_wire(&found),
+                );
+            }
+            Packet::Down(from, site, ToSite::Lookup(lookup)) => {
+                let found = FromSite::Found(self.sites[site].look_up(&lookup));
+                self.in_flight.push_back((self.now_ms + ONE_WAY_MS, Packet::Found(site, from, found)));
             }
             Packet::Down(from, site, message) => {
                 if matches!(&message, ToSite::Order(order) if order.probe) {

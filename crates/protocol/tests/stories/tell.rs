@@ -41,6 +41,7 @@ pub fn to_site(message: &ToSite) -> String {
     let order = match message {
         ToSite::Order(order) => order,
         ToSite::ProbeLink(coordinator) => return format!("test your link to c{coordinator}"),
+        ToSite::Lookup(_) => return "look up".to_owned(),
         _ => return "confirmed".to_owned(),
     };
     let directives = order.directives.iter().map(|(_, directive)| match directive {

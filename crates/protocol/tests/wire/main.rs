@@ -4,6 +4,7 @@
 
 mod examples;
 mod keyed_examples;
+mod lookup_examples;
 
 use std::fmt::Debug;
 
@@ -29,13 +30,34 @@ fn send<M: Message + Debug>(version: Version, messages: impl IntoIterator<Item =
 }
 
 fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
-    vec![
+    let mut conversations = vec![
         ("from a site", send(version, examples::from_site())),
         ("to a site", send(version, examples::to_site())),
         ("between coordinators", send(version, examples::between_peers())),
         ("a keyed rule, from a site", send(version, [keyed_examples::report()])),
         ("a keyed rule, to a site", send(version, keyed_examples::orders())),
-    ]
+    ];
+    if version >= Version::V5 {
+        conversations.extend([
+            ("lookups, to a site", send(version, lookup_examples::to_site())),
+            ("lookups, from a site", send(version, lookup_examples::from_site())),
+            ("lookups, between coordinators", send(version, lookup_examples::between_peers())),
+        ]);
+    }
+    conversations
+}
+
+#[test]
+fn an_older_link_carries_everything_but_lookups() {
+    fn carried<M: Message>(messages: &[M]) -> usize {
+        messages.iter().filter(|message| Codec::new(Version::V4).carries(*message)).count()
+    }
+    assert_eq!(carried(&lookup_examples::to_site()), 0);
+    assert_eq!(carried(&lookup_examples::from_site()), 0);
+    assert_eq!(carried(&lookup_examples::between_peers()), 0);
+    assert_eq!(carried(&examples::to_site()), examples::to_site().len());
+    assert_eq!(carried(&examples::from_site()), examples::from_site().len());
+    assert_eq!(carried(&examples::between_peers()), examples::between_peers().len());
 }
 
 /// If this fails, nodes of this release cannot talk with those of the last. Do not accept the new bytes: add a version.
@@ -63,7 +85,7 @@ fn a_routine_report_takes_four_bytes_besides_its_sums() {
 #[test]
 fn sums_that_move_by_ten_bits_take_twelve_and_not_two_bytes() {
     let reports = || (0..20).map(|nth| pushed(nth, vec![(1 << 80) + i128::from(nth % 2) * 300; 80]));
-    let [old, new] = Version::ALL.map(|version| send(version, reports())[19].len());
+    let [old, new] = [Version::V3, Version::V4].map(|version| send(version, reports())[19].len());
     assert!(old > 80 * 2 && new <= 80 * 12 / 8, "{old} and {new} bytes");
 }
 
@@ -147,5 +169,6 @@ proptest! {
         read_damaged::<FromSite>(version, vec![keyed_examples::report()], at, flip);
         read_damaged::<ToSite>(version, keyed_examples::orders().into(), at, flip);
         read_damaged::<PeerMessage>(version, examples::between_peers(), at, flip);
+        read_damaged::<PeerMessage>(Version::V5, lookup_examples::between_peers(), at, flip);
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use safezone_rules::RuleSet;
 
-use self::snapshots::Snapshots;
+use self::snapshots::{Snapshot, Snapshots};
 use self::stream::Stream;
 use crate::message::keyed::KeyedReport;
 use crate::message::{Order, RuleIndex};
@@ -102,6 +102,11 @@ impl KeyedRules {
             stream.advance(self.snapshots.get(fingerprint).unwrap_or(&none), self.sealed);
             self.number = self.number.max(stream.number());
         }
+    }
+
+    /// The tables of groups that are at hand for the rule with this fingerprint, the newest first.
+    pub fn snapshots_of(&self, fingerprint: u64) -> impl Iterator<Item = &Snapshot> {
+        self.snapshots.get(&fingerprint).into_iter().flat_map(Snapshots::newest_first)
     }
 
     /// Whether the leader is owed a report.

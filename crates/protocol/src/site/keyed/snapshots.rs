@@ -13,7 +13,7 @@ use crate::{Caveat, GroupSums, SealedTick, Tick};
 const RECENT_TICKS: u64 = 45;
 
 #[derive(Clone, Debug)]
-pub(super) struct Snapshot {
+pub(in crate::site) struct Snapshot {
     pub tick: Tick,
     pub window: Window,
     pub table: Arc<GroupSums>,
@@ -51,6 +51,10 @@ impl Snapshots {
             sealed.tick.since(old.tick) <= RECENT_TICKS
                 || (old.tick >= oldest && rounds.at(old.tick) == old.tick)
         });
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = &Snapshot> {
+        self.0.iter().rev()
     }
 
     pub fn at(&self, tick: Tick) -> Snapshot {

@@ -1,0 +1,44 @@
+//! Answers a lookup from what the site has at hand. It takes `&Site`, so it can change nothing that a status rests on.
+
+use safezone_rules::GroupKey;
+
+use super::{Site, history};
+use crate::message::lookup::{Answer, Found, KeySample, Lookup, MAX_TICKS, Question, SiteSums};
+use crate::{Caveat, Tick};
+
+impl Site {
+    /// The answer to a lookup, to be sent back on the link that brought it.
+    pub fn look_up(&self, Lookup { id, question }: &Lookup) -> Found {
+        let answer = match question {
+            Question::Sums { rule, key, ticks } => {
+                let sums_at = |&tick| match key {
+                    Some(key) => self.sums_of_key(*rule, key, tick),
+                    None => self.sums_of_rule(*rule, tick),
+                };
+                Answer::Sums(ticks.iter().take(MAX_TICKS).map(sums_at).collect())
+            }
+            Question::Keys(rules) => Answer::Keys(rules.iter().map(|&rule| self.keys_of(rule)).collect()),
+        };
+        Found { id: *id, answer }
+    }
+
+    fn sums_of_key(&self, fingerprint: u64, key: &GroupKey, tick: Tick) -> Option<SiteSums> {
+        let snapshot = self.keyed.snapshots_of(fingerprint).find(|snapshot| snapshot.tick == tick)?;
+        let sums = snapshot.table.get(key).map(Vec::from);
+        let may_be_unwatched = snapshot.window.crowded && sums.is_none();
+        Some(SiteSums { sums, is_whole: snapshot.window.caveat.is_none() && !may_be_unwatched })
+    }
+
+    fn sums_of_rule(&self, fingerprint: u64, tick: Tick) -> Option<SiteSums> {
+        let mut rules = self.plan.rules.rules().iter().enumerate();
+        let (index, rule) = rules.find(|(_, rule)| rule.fingerprint == fingerprint)?;
+        let sample = history::sample(self.history.at(tick)?, index, rule);
+        (sample.caveat != Some(Caveat::Filling))
+            .then(|| SiteSums { is_whole: sample.caveat.is_none(), sums: Some(sample.sums) })
+    }
+
+    fn keys_of(&self, fingerprint: u64) -> Option<KeySample> {
+        let latest = self.keyed.snapshots_of(fingerprint).next()?;
+        Some(KeySample::of(latest.table.iter().map(|(_, key, _)| key)))
+    }
+}
