@@ -86,7 +86,7 @@ pub struct Cut {
 }
 
 /// How far one site moved a value.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mover {
     /// The site.
     pub site: SiteId,
@@ -94,10 +94,14 @@ pub struct Mover {
     pub moved_by: f64,
     /// The value over this site's sums alone, if they have one.
     pub own_value: Option<f64>,
+    /// The value over the other sites' sums. It is left out with no `moved_since`, as `moved_by` then gives it.
+    pub rest_value: Option<f64>,
+    /// How many records this site has in the window.
+    pub records: u64,
 }
 
 /// How far the sites of one region moved a value.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RegionMover {
     /// The value of those sites' `region` label.
     pub region: String,
@@ -105,6 +109,10 @@ pub struct RegionMover {
     pub moved_by: f64,
     /// The value over their sums alone, if they have one.
     pub own_value: Option<f64>,
+    /// The value over the other sites' sums. It is left out with no `moved_since`, as `moved_by` then gives it.
+    pub rest_value: Option<f64>,
+    /// How many records those sites have in the window.
+    pub records: u64,
 }
 
 /// A value, and the cut that it was computed from.
@@ -116,6 +124,8 @@ pub struct Decision {
     pub across: bool,
     /// The inputs.
     pub cut: Arc<Cut>,
+    /// Whether the sites were compared with each other. If not, the lack of movers says nothing about them.
+    pub compares_sites: bool,
     /// The sites that moved the value most, the strongest first.
     pub movers: Vec<Mover>,
     /// The regions that moved it most, the strongest first.

@@ -134,9 +134,10 @@ pub struct AlertState {
 }
 
 impl AlertState {
-    /// Since when the value has been seen across the limit, if the alert is waiting out its `for`.
+    /// Since when the value has been seen across the limit, if the alert is waiting out its `for`. Once its partial
+    /// finding has paged, on-call is waiting for nothing.
     pub fn pending_since(&self) -> Option<Tick> {
-        self.whole.pending_since()
+        self.whole.pending_since().filter(|_| !self.partial.firing)
     }
 }
 

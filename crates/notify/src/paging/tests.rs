@@ -213,8 +213,13 @@ fn a_page_says_what_broke() {
         "where = \"key != 'test'\"\nannotations = { note = '{{ $labels.rule }} is at {{ $value }}' }",
     );
     let decision = Decision {
-        movers: vec![Mover { site: SiteId(0), moved_by: -0.5, own_value: Some(0.125) }],
-        regions: vec![RegionMover { region: "eu".into(), moved_by: -0.5, own_value: Some(0.2) }],
+        movers: vec![Mover { site: SiteId(0), moved_by: -0.5, own_value: Some(0.125), ..Mover::default() }],
+        regions: vec![RegionMover {
+            region: "eu".into(),
+            moved_by: -0.5,
+            own_value: Some(0.2),
+            ..RegionMover::default()
+        }],
         sums: vec![90, 10, 0],
         earlier_sums: Some(vec![40, 50, 10]),
         ..decision(true)

@@ -15,6 +15,9 @@ const REGION: &str = "region";
 /// How many of the sites or regions that moved a value are named.
 const MOVERS: usize = 10;
 
+/// A value that differs by less than this part of itself may differ only by rounding.
+const ROUNDING: f64 = 1e-12;
+
 impl CompletedCut {
     /// The batches behind it.
     pub fn inputs(&self, scope: &Scope) -> Arc<Cut> {
@@ -36,64 +39,103 @@ impl CompletedCut {
     /// The value with its evidence. Movers are measured from `earlier`. The alert fills in `across`.
     pub(super) fn decision(&self, condition: &Condition, scope: &Scope, earlier: Option<&Self>) -> Decision {
         let earlier = earlier.filter(|earlier| earlier.tick < self.tick);
+        let (movers, regions) = match self.value {
+            Ok(value) => {
+                let before = earlier.and_then(|earlier| earlier.value.ok());
+                let rose = value > before.unwrap_or(condition.limit.threshold());
+                let comparison = Comparison { condition, total: &self.total, value, rose };
+                comparison.movers(
+                    &self.sums_by_site(),
+                    &earlier.map(Self::sums_by_site).unwrap_or_default(),
+                    scope,
+                )
+            }
+            Err(_) => Default::default(),
+        };
         Decision {
             value: self.value.ok(),
             across: false,
             cut: self.inputs(scope),
-            movers: self.movers(condition, earlier),
-            regions: self.regions(condition, scope, earlier),
+            compares_sites: self.value.is_ok(),
+            movers,
+            regions,
             moved_since: earlier.map(|earlier| earlier.tick),
             sums: self.total.clone(),
             earlier_sums: earlier.map(|earlier| earlier.total.clone()),
         }
     }
 
-    fn movers(&self, condition: &Condition, earlier: Option<&Self>) -> Vec<Mover> {
-        let sites = self.parts.keys().map(|site| (*site, vec![*site]));
-        let strongest = self.strongest(condition, earlier, sites);
-        strongest.map(|(site, moved_by, own_value)| Mover { site, moved_by, own_value }).collect()
+    fn sums_by_site(&self) -> SumsBySite<'_> {
+        self.parts.iter().map(|(site, part)| (*site, &part.sample.sums[..])).collect()
     }
+}
 
-    fn regions(&self, condition: &Condition, scope: &Scope, earlier: Option<&Self>) -> Vec<RegionMover> {
+pub(super) type SumsBySite<'a> = BTreeMap<SiteId, &'a [i128]>;
+
+/// A value, and the way that it went, for the sites to be compared with.
+pub(super) struct Comparison<'a> {
+    pub condition: &'a Condition,
+    pub total: &'a [i128],
+    pub value: f64,
+    pub rose: bool,
+}
+
+impl Comparison<'_> {
+    /// The sites and the regions that moved the value most. A site with no `earlier` sums is compared with its absence.
+    pub fn movers(
+        &self,
+        parts: &SumsBySite<'_>,
+        earlier: &SumsBySite<'_>,
+        scope: &Scope,
+    ) -> (Vec<Mover>, Vec<RegionMover>) {
         let mut regions: BTreeMap<&String, Vec<SiteId>> = BTreeMap::new();
-        for site in self.parts.keys() {
+        for site in parts.keys() {
             if let Some(region) = scope.fleet.sites[site.index()].labels.get(REGION) {
                 regions.entry(region).or_default().push(*site);
             }
         }
-        let strongest = self.strongest(condition, earlier, regions);
-        strongest
-            .map(|(region, moved_by, own_value)| RegionMover { region: region.clone(), moved_by, own_value })
-            .collect()
+        let sites = self.strongest(parts, earlier, parts.keys().map(|site| (*site, vec![*site])));
+        let region = |(region, Mover { moved_by, own_value, rest_value, records, .. }): (&String, _)| {
+            RegionMover { region: region.clone(), moved_by, own_value, rest_value, records }
+        };
+        (
+            sites.into_iter().map(|(site, mover)| Mover { site, ..mover }).collect(),
+            self.strongest(parts, earlier, regions).into_iter().map(region).collect(),
+        )
     }
 
-    /// The sets of sites that pushed the value furthest, each with how far and with its own value. A set that
-    /// pulled against the way the value went is not to blame, and is left out however hard it pulled.
+    /// The sets of sites that pushed the value furthest. A set that pulled against the way the value went is not to
+    /// blame, and is left out however hard it pulled.
     fn strongest<K>(
         &self,
-        condition: &Condition,
-        earlier: Option<&Self>,
+        parts: &SumsBySite<'_>,
+        earlier: &SumsBySite<'_>,
         sets: impl IntoIterator<Item = (K, Vec<SiteId>)>,
-    ) -> impl Iterator<Item = (K, f64, Option<f64>)> {
-        let before = earlier.and_then(|earlier| earlier.value.ok()).unwrap_or(condition.limit.threshold());
+    ) -> Vec<(K, Mover)> {
+        let (condition, dims) = (Condition { min_records: 0, ..self.condition.clone() }, self.total.len());
         let moved = |(key, sites): (K, Vec<SiteId>)| {
-            let (value, own) = (self.value.ok()?, self.sums_of(&sites));
-            let mut unmoved = difference(&self.total, &own);
-            if let Some(earlier) = earlier {
-                unmoved = add_up(own.len(), [&unmoved[..], &earlier.sums_of(&sites)]);
-            }
-            let moved_by = value - condition.estimate(&unmoved)?;
-            (moved_by != 0.0 && (moved_by > 0.0) == (value > before)).then_some((key, moved_by, own))
+            let sums_in = |parts: &SumsBySite<'_>| {
+                add_up(dims, sites.iter().filter_map(|site| parts.get(site).copied()))
+            };
+            let own = sums_in(parts);
+            let unmoved = add_up(dims, [&difference(self.total, &own)[..], &sums_in(earlier)]);
+            // Without the only sites that have records there is no value, so they account for all of the excess.
+            let has_all_records = condition.count(&unmoved) == 0;
+            let without =
+                condition.estimate(&unmoved).or(has_all_records.then(|| condition.limit.threshold()))?;
+            let moved_by = self.value - without;
+            (moved_by.abs() > ROUNDING * self.value.abs() && (moved_by > 0.0) == self.rose)
+                .then_some((key, moved_by, own))
         };
         let mut sets: Vec<_> = sets.into_iter().filter_map(moved).collect();
         sets.sort_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
-        let alone = Condition { min_records: 0, ..condition.clone() };
-        sets.into_iter()
-            .take(MOVERS)
-            .map(move |(key, moved_by, own)| (key, moved_by, alone.judge(&own).value()))
-    }
-
-    fn sums_of(&self, sites: &[SiteId]) -> Vec<i128> {
-        add_up(self.total.len(), sites.iter().filter_map(|site| Some(&self.parts.get(site)?.sample.sums[..])))
+        let describe = |(key, moved_by, own): (K, f64, Vec<i128>)| {
+            let own_value = condition.judge(&own).value();
+            let rest_value =
+                condition.estimate(&difference(self.total, &own)).filter(|_| !earlier.is_empty());
+            let records = u64::try_from(condition.count(&own)).unwrap_or(0);
+            (key, Mover { moved_by, own_value, rest_value, records, ..Mover::default() })
+        };
+        sets.into_iter().take(MOVERS).map(describe).collect()
     }
 }

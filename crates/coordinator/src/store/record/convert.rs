@@ -65,17 +65,25 @@ impl Shared {
     fn decision(&self, stored: schema::Decision) -> anyhow::Result<(Decision, PackedInputs)> {
         let (cut, inputs) =
             self.cuts.get(stored.cut as usize).context("a change names a cut that its record lacks")?;
-        let site = |schema::Mover { site, moved_by, own_value, .. }| Mover {
+        let site = |schema::Mover { site, moved_by, own_value, rest_value, records, .. }| Mover {
             site: SiteId(site),
             moved_by,
             own_value,
+            rest_value,
+            records,
         };
-        let region =
-            |schema::Mover { region, moved_by, own_value, .. }| RegionMover { region, moved_by, own_value };
+        let region = |schema::Mover { region, moved_by, own_value, rest_value, records, .. }| RegionMover {
+            region,
+            moved_by,
+            own_value,
+            rest_value,
+            records,
+        };
         let decision = Decision {
             value: stored.value,
             across: stored.across,
             cut: cut.clone(),
+            compares_sites: stored.compares_sites,
             movers: stored.movers.into_iter().map(site).collect(),
             regions: stored.regions.into_iter().map(region).collect(),
             moved_since: stored.moved_since.map(Tick),
@@ -135,14 +143,15 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
 }
 
 impl From<&Mover> for schema::Mover {
-    fn from(&Mover { site, moved_by, own_value }: &Mover) -> Self {
-        Self { site: site.0, region: String::new(), moved_by, own_value }
+    fn from(&Mover { site, moved_by, own_value, rest_value, records }: &Mover) -> Self {
+        Self { site: site.0, region: String::new(), moved_by, own_value, rest_value, records }
     }
 }
 
 impl From<&RegionMover> for schema::Mover {
     fn from(mover: &RegionMover) -> Self {
-        Self { site: 0, region: mover.region.clone(), moved_by: mover.moved_by, own_value: mover.own_value }
+        let RegionMover { region, moved_by, own_value, rest_value, records } = mover.clone();
+        Self { site: 0, region, moved_by, own_value, rest_value, records }
     }
 }
 

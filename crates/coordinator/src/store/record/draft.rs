@@ -98,6 +98,7 @@ impl Draft {
             value: decision.value,
             across: decision.across,
             cut: self.cut_index(&decision.cut)?,
+            compares_sites: decision.compares_sites,
             movers: decision.movers.iter().map(Into::into).collect(),
             regions: decision.regions.iter().map(Into::into).collect(),
             moved_since: decision.moved_since.map(|tick| tick.0),

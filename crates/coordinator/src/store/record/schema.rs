@@ -93,6 +93,8 @@ pub struct Decision {
     pub sums: Vec<u8>,
     #[prost(bytes, optional, tag = "8")]
     pub earlier_sums: Option<Vec<u8>>,
+    #[prost(bool, tag = "9")]
+    pub compares_sites: bool,
 }
 
 /// A site or a region.
@@ -106,6 +108,10 @@ pub struct Mover {
     pub moved_by: f64,
     #[prost(double, optional, tag = "4")]
     pub own_value: Option<f64>,
+    #[prost(double, optional, tag = "5")]
+    pub rest_value: Option<f64>,
+    #[prost(uint64, tag = "6")]
+    pub records: u64,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash, Message)]

@@ -17,8 +17,13 @@ pub fn turn(term: u64, after: u64, customers: impl IntoIterator<Item = u64>, fir
     let (mut commit, cut) = (commit(term, &[]), cut(800, 0));
     for (count, number) in (after + 1..).zip(customers) {
         let real = |salt| noise((number, count, salt)) as f64 / u64::MAX as f64;
-        let mover =
-            |nth| Mover { site: SiteId(nth), moved_by: real(2 * nth), own_value: Some(real(2 * nth + 1)) };
+        let mover = |nth| Mover {
+            site: SiteId(nth),
+            moved_by: real(2 * nth),
+            own_value: Some(real(2 * nth + 1)),
+            rest_value: None,
+            records: noise((number, nth)) % 10_000,
+        };
         let decision = Decision {
             value: Some(real(99)),
             across: firing,
@@ -136,7 +141,7 @@ async fn ten_thousand_groups_fire_at_once_on_etcd_and_a_stream_misses_none() {
     assert!(statuses.len() == 11_000 && statuses == states);
 }
 
-/// A commit with something in every field.
+/// A commit with something in every field that the first release of the format had.
 fn specimen() -> Commit {
     let mut commit = turn(5, 0, 0..1, true);
     let cut = Arc::new(Cut { excluded: vec![SiteId(2)], ..Cut::clone(&cut(0, 0)) });
@@ -144,11 +149,12 @@ fn specimen() -> Commit {
         value: Some(0.25),
         across: true,
         cut,
-        movers: vec![Mover { site: SiteId(1), moved_by: -0.5, own_value: Some(2.0) }],
-        regions: vec![RegionMover { region: "eu".into(), moved_by: 0.125, own_value: None }],
+        movers: vec![Mover { site: SiteId(1), moved_by: -0.5, own_value: Some(2.0), ..Mover::default() }],
+        regions: vec![RegionMover { region: "eu".into(), moved_by: 0.125, ..RegionMover::default() }],
         moved_since: Some(Tick(9)),
         sums: vec![i128::MAX, -1],
         earlier_sums: Some(vec![0, 7]),
+        ..Decision::default()
     };
     let reason = Reason::Incomplete(SiteId(3), Caveat::LacksField("x".into()));
     commit.changes[0].status = Status::Uncertain { reason, missing: vec![SiteId(0)], partial: Some(partial) };
@@ -170,6 +176,15 @@ fn a_record_of_an_earlier_release_still_reads_the_same() {
         assert_eq!((&read.changes[0].0, read.alerts), (&commit.changes[0], commit.alerts.clone()));
         assert_eq!(read.fleet, commit.fleet);
     }
+}
+
+#[test]
+fn the_comparison_of_sites_is_stored() {
+    let mut commit = turn(5, 0, 0..1, true);
+    let Status::Firing(decision) = &mut commit.changes[0].status else { unreachable!() };
+    (decision.cut, decision.compares_sites) = (cut(0, 0), true);
+    decision.regions = vec![RegionMover { rest_value: Some(0.5), records: 7, ..RegionMover::default() }];
+    assert_eq!(record(Stamp::default(), &commit).unpack().unwrap().changes[0].0, commit.changes[0]);
 }
 
 #[test]

@@ -9,14 +9,15 @@ use safezone_zones::{Condition, Finding};
 use super::table::{Slot, Table};
 use crate::monitor::Scope;
 use crate::monitor::alert::{Alert, Gist, Observation};
+use crate::monitor::evidence::Comparison;
 use crate::store::{AlertState, Track};
-use crate::{Cut, Decision, Mover, Reason, SiteId, Status, Tick};
+use crate::{Cut, Decision, Reason, SiteId, Status, Tick};
 
-/// How many of the sites that moved a value are named.
-const MOVERS: usize = 10;
+/// Comparing a group's sites takes a judgement for each. One step makes this many, and further groups go without.
+const COMPARED_SITES: usize = 25_600;
 
-/// Naming movers takes a judgement for each site. When more groups than this fire in one step, the rest have none.
-const EXPLAINED_GROUPS: usize = 32;
+/// A group counts as this many sites at least, since its movers also take room in the store.
+const SITES_MIN: usize = 25;
 
 /// What has changed in a step.
 #[derive(Clone, Debug, Default)]
@@ -53,13 +54,13 @@ pub(super) struct Alerts {
     lease_ms: u64,
     groups: BTreeMap<Slot, Group>,
     changes: Changes,
-    explained: usize,
+    compared: usize,
 }
 
 impl Alerts {
     pub fn new(rule: Arc<Rule>, lease_ms: u64) -> Self {
         let (recovery, changes) = (rule.recovery(), Changes::default());
-        Self { rule, recovery, lease_ms, groups: BTreeMap::new(), changes, explained: 0 }
+        Self { rule, recovery, lease_ms, groups: BTreeMap::new(), changes, compared: 0 }
     }
 
     /// Goes on from a state that the store holds.
@@ -141,18 +142,21 @@ impl Alerts {
     ) {
         let Some(group) = self.groups.get_mut(&slot).filter(|group| group.judged == cut.tick) else { return };
         if group.is_of_note() {
-            let explains = group.is_firing() && self.explained < EXPLAINED_GROUPS;
+            let compares = group.is_firing() && self.compared < COMPARED_SITES;
             let evidence = || {
-                self.explained += usize::from(explains);
                 let (condition, cut) = (&self.rule.condition, cut.clone());
-                let movers = if explains { movers(condition, sums, parts()) } else { Vec::new() };
-                Decision {
-                    value: value(condition, sums),
-                    cut,
-                    movers,
-                    sums: sums.to_vec(),
-                    ..Decision::default()
+                let value = condition.judge(sums).value();
+                let mut decision = Decision { value, cut, sums: sums.to_vec(), ..Decision::default() };
+                if let Some(value) = value.filter(|_| compares) {
+                    let parts = parts();
+                    self.compared += parts.len().max(SITES_MIN);
+                    let parts = parts.iter().map(|(site, part)| (*site, &part[..])).collect();
+                    let rose = condition.limit.is_across(f64::INFINITY);
+                    let comparison = Comparison { condition, total: sums, value, rose };
+                    (decision.movers, decision.regions) = comparison.movers(&parts, &BTreeMap::new(), scope);
+                    decision.compares_sites = true;
                 }
+                decision
             };
             let status = group
                 .alert
@@ -179,34 +183,7 @@ impl Alerts {
     }
 
     pub fn take_changes(&mut self) -> Changes {
-        self.explained = 0;
+        self.compared = 0;
         std::mem::take(&mut self.changes)
     }
-}
-
-fn value(condition: &Condition, sums: &[i128]) -> Option<f64> {
-    match condition.judge(sums) {
-        Finding::Safe(value) | Finding::Across(value) => Some(value),
-        Finding::Undefined(_) => None,
-    }
-}
-
-/// The sites without which the value would be least far across the limit.
-fn movers(condition: &Condition, total: &[i128], parts: Vec<(SiteId, Vec<i128>)>) -> Vec<Mover> {
-    let any_count = Condition { min_records: condition.min_records.min(1), ..condition.clone() };
-    let Some(all) = value(&any_count, total) else { return Vec::new() };
-    let moved = |(site, part): (SiteId, Vec<i128>)| {
-        let rest: Vec<_> = total.iter().zip(&part).map(|(total, part)| total.wrapping_sub(*part)).collect();
-        let moved_by = all - value(&any_count, &rest)?;
-        (moved_by != 0.0 && (moved_by > 0.0) == condition.limit.is_across(f64::INFINITY))
-            .then_some((site, moved_by, part))
-    };
-    let mut movers: Vec<_> = parts.into_iter().filter_map(moved).collect();
-    movers.sort_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
-    let mover = |(site, moved_by, part): (_, _, Vec<_>)| Mover {
-        site,
-        moved_by,
-        own_value: value(&any_count, &part),
-    };
-    movers.into_iter().take(MOVERS).map(mover).collect()
 }
