@@ -17,6 +17,7 @@ mod reach;
 mod regions;
 mod replica;
 mod saved;
+mod shrink;
 mod site;
 mod store;
 #[cfg(test)]
@@ -34,6 +35,7 @@ pub use self::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 pub use self::policies::Policy;
 pub use self::regions::Regions;
 pub use self::saved::{Failure, KnownFailure, Saved};
+pub use self::shrink::shrink;
 use self::world::World;
 use crate::promises::{self, Record, Severity, Verdict};
 

@@ -27,7 +27,7 @@ pub struct Saved {
 }
 
 /// A defect that is known, and not yet mended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KnownFailure {
     /// The promises that the plan may break. It must keep all others.
@@ -83,8 +83,9 @@ impl Saved {
         fs::write(path, self.text()?).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// The header is taken off by hand, because serde cannot refuse a misspelt field of a flattened struct.
-    pub(super) fn parse(text: &str) -> anyhow::Result<Self> {
+    /// Reads the text of a file.
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        // The header is taken off by hand, because serde cannot refuse a misspelt field of a flattened struct.
         let mut table: Table = text.parse()?;
         Ok(Self {
             about: table.remove("about").context("it has no `about`")?.try_into()?,
@@ -94,7 +95,8 @@ impl Saved {
         })
     }
 
-    pub(super) fn text(&self) -> anyhow::Result<String> {
+    /// The text of its file.
+    pub fn text(&self) -> anyhow::Result<String> {
         let first = ["about", "known_failure", "timings", "seed", "episodes", "rules", "next_config"];
         Ok(text::layout(&Table::try_from(self)?, &first))
     }
@@ -107,6 +109,17 @@ impl Saved {
             outcome.verdict.broken.into_iter().map(move |broken| Failure { timing, broken, start_ms })
         };
         (0..timings).into_par_iter().flat_map_iter(under).collect()
+    }
+
+    /// Adds these promises to those that the plan is known to break.
+    pub fn mark<'a>(&mut self, broken: impl IntoIterator<Item = &'a Broken>, reason: &str) {
+        for broken in broken {
+            let known = self.known_failure.get_or_insert_default();
+            known.breaks.insert(broken.promise);
+            if !known.reason.contains(reason) {
+                known.reason = format!("{} {reason}", known.reason).trim().into();
+            }
+        }
     }
 
     /// Whether the plan is known to break this promise.

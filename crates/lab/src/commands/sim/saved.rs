@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use safezone_lab::sim::{Failure, KnownFailure, Saved};
+use safezone_lab::sim::{Failure, Saved};
 
-use super::describe;
+use super::summary::describe;
 
 /// A known failure loses its mark only if it passes under this many more timings, since a few could pass by luck.
-const TIMINGS_TO_UNMARK: u64 = 30;
+const TIMINGS_TO_UNMARK: u64 = 100;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
@@ -44,11 +44,7 @@ fn review_one(path: &Path, mark: Option<&str>, unmark: bool) -> anyhow::Result<S
             println!("FAILS       {what}");
             return Ok(Standing::Fails);
         };
-        let known = saved
-            .known_failure
-            .get_or_insert_with(|| KnownFailure { breaks: BTreeSet::new(), reason: String::new() });
-        known.breaks.extend(failures.iter().map(|it| it.broken.promise));
-        known.reason = format!("{} {reason}", known.reason.replace(reason, "").trim()).trim().into();
+        saved.mark(failures.iter().map(|failure| &failure.broken), reason);
         saved.save(path)?;
         println!("marked      {what}");
         return Ok(Standing::FailsAsKnown);

@@ -1,5 +1,6 @@
 mod planted;
 mod saved;
+mod shrinking;
 mod sites;
 mod stories;
 mod takeovers;
@@ -41,29 +42,43 @@ fn episode(at_ms: u64, for_ms: u64, fault: Fault) -> Episode {
     Episode { at_ms, cue: None, for_ms, fault }
 }
 
-fn assert_seeds_keep_the_promises(seeds: impl IntoParallelIterator<Item = u64>) {
-    seeds.into_par_iter().for_each(|seed| {
-        let verdict = run(&Plan::draw_without_options(seed)).verdict;
-        assert_eq!(verdict.broken, [], "replay it with `safezone-lab sim --seed {seed} --without-options`");
-        let plan = Plan::draw(seed);
-        let verdict = if plan.labels.is_empty() { verdict } else { run(&plan).verdict };
-        assert_eq!(verdict.broken, [], "replay it with `safezone-lab sim --seed {seed}`");
-    });
+/// A drawn plan may break a promise only if that very plan is saved as a known failure, under the name of its seed.
+fn assert_keeps_the_promises_or_is_known(plan: &Plan, name: &str, arguments: &str) {
+    let mut broken = run(plan).verdict.broken;
+    let path = saved::folder().join(format!("first/{name}.toml"));
+    if path.exists() {
+        let known = Saved::load(&path).unwrap();
+        let drawn = Saved { plan: plan.clone(), ..known.clone() };
+        assert!(
+            drawn.text().unwrap() == known.text().unwrap(),
+            "{name} is no longer what its seed draws. crates/lab/plans/README.md says what to do"
+        );
+        broken.retain(|broken| !known.expects(broken));
+    }
+    assert_eq!(broken, [], "replay it with `safezone-lab sim {arguments}`");
 }
 
 #[test]
 fn the_first_200_seeds_break_no_promise() {
-    assert_seeds_keep_the_promises(0..200);
+    (0..200).into_par_iter().for_each(|seed| {
+        let (plain, plan) = (Plan::draw_without_options(seed), Plan::draw(seed));
+        let arguments = format!("--seed {seed}");
+        assert_keeps_the_promises_or_is_known(&plan, &seed.to_string(), &arguments);
+        if !plan.labels.is_empty() {
+            let arguments = format!("{arguments} --without-options");
+            assert_keeps_the_promises_or_is_known(&plain, &format!("{seed}-plain"), &arguments);
+        }
+    });
 }
 
 #[test]
 fn no_advice_and_random_advice_cause_no_wrong_status() {
     (0..60).into_par_iter().for_each(|seed| {
-        for policy in [Policy::None, Policy::Random] {
-            assert_eq!(
-                run(&Plan { policy, ..Plan::draw(seed) }).verdict.broken,
-                [],
-                "{policy:?}, seed {seed}"
+        for (policy, name, argument) in [(Policy::None, "no", "none"), (Policy::Random, "random", "random")] {
+            assert_keeps_the_promises_or_is_known(
+                &Plan { policy, ..Plan::draw(seed) },
+                &format!("{seed}-{name}-advice"),
+                &format!("--seed {seed} --policy {argument}"),
             );
         }
     });

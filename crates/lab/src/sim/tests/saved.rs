@@ -1,14 +1,18 @@
 //! The plans in `crates/lab/plans`, and the form that they are kept in.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::*;
 
+pub fn folder() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("plans")
+}
+
 #[test]
 fn saved_plans_break_no_promise_but_their_known_failures() {
-    let files = Saved::files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("plans")).unwrap();
+    let files = Saved::files(&folder()).unwrap();
     assert!(!files.is_empty());
-    let surprise = |path: &std::path::PathBuf| {
+    let surprise = |path: &PathBuf| {
         let saved = Saved::load(path).unwrap();
         let failure = saved.failures(saved.timings).into_iter().find(|it| !saved.expects(&it.broken))?;
         Some(format!("--plan {} --timing {}: {}", path.display(), failure.timing, failure.broken))

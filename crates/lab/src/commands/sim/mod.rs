@@ -1,0 +1,136 @@
+//! `safezone-lab sim`
+
+mod saved;
+mod shrink;
+mod summary;
+mod sweep;
+mod workers;
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use safezone_lab::sim::{self, Detail, Plan, Policy, Saved};
+use serde::{Deserialize, Serialize};
+
+use self::summary::{Summary, describe};
+use self::workers::Run;
+
+/// Run the protocol through seeded faults in simulated time, and check every promise
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("one").args(["seed", "plan"])))]
+#[command(group(clap::ArgGroup::new("which").args(["seeds", "seed", "plan", "saved"])))]
+pub struct Args {
+    /// The seeds to run, on all cores. The end is not included
+    #[arg(long, default_value = "0..200", value_name = "A..B", value_parser = parse_range)]
+    seeds: Range<u64>,
+    /// Replay one seed, and tell its story
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Replay a saved plan, and tell its story
+    #[arg(long, value_name = "FILE", conflicts_with = "Generator")]
+    plan: Option<PathBuf>,
+    /// With --seed or --plan, use other dice for the delay of each message and write
+    #[arg(long, default_value_t = 0, value_name = "N", requires = "one")]
+    timing: u64,
+    /// With --seed or --plan, show every link and message too
+    #[arg(long, requires = "one")]
+    messages: bool,
+    /// With --seed or --plan, cut a failing run down to the least that fails in the same way. It takes up to a minute
+    #[arg(long, requires = "one")]
+    shrink: bool,
+    /// Save the plan of one run in this file, or that of each failing seed of a sweep in this folder
+    #[arg(long, value_name = "PATH", conflicts_with = "saved")]
+    save: Option<PathBuf>,
+    /// Replay saved plans under all their timings, and compare them with what is expected of them
+    #[arg(long, value_name = "PATH", num_args = 1.., conflicts_with = "Generator")]
+    saved: Vec<PathBuf>,
+    /// Mark the plans that fail, and that are saved, as known failures with this cause
+    #[arg(long, value_name = "REASON")]
+    mark: Option<String>,
+    /// With --saved, take the mark off known failures that now pass
+    #[arg(long, requires = "saved")]
+    unmark: bool,
+    #[command(flatten)]
+    generator: Generator,
+    /// Run what standard input asks for. A sweep starts one such process for each core
+    #[arg(long, hide = true)]
+    worker: bool,
+}
+
+/// How a seed becomes a plan.
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+struct Generator {
+    /// Who advises the kernel. Under any but the shipped policy, a status may be late but never wrong
+    #[arg(long, value_enum, default_value_t)]
+    policy: Policy,
+    /// Draw only rules that watch the whole fleet and keep the 3 s, and no maintenance
+    #[arg(long)]
+    without_options: bool,
+}
+
+impl Generator {
+    fn draw(&self, seed: u64) -> Plan {
+        let draw = if self.without_options { Plan::draw_without_options } else { Plan::draw };
+        Plan { policy: self.policy, ..draw(seed) }
+    }
+
+    /// A name for a seed's file, which differs from that of the same seed under other arguments.
+    fn name(&self, seed: u64) -> String {
+        let policy = match self.policy {
+            Policy::Shipped => "",
+            Policy::None => "-no-advice",
+            Policy::Random => "-random-advice",
+        };
+        format!("{seed}{policy}{}", if self.without_options { "-plain" } else { "" })
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mark = args.mark.as_deref();
+    if args.worker {
+        return workers::serve();
+    } else if !args.saved.is_empty() {
+        return saved::review(&args.saved, mark, args.unmark);
+    }
+    let (mut saved, name) = match (args.seed, &args.plan) {
+        (Some(seed), _) => {
+            (Saved::new(format!("Seed {seed}."), args.generator.draw(seed)), args.generator.name(seed))
+        }
+        (_, Some(path)) => (Saved::load(path)?, path.file_stem().unwrap_or_default().display().to_string()),
+        _ => return sweep::run(args.seeds, &args.generator, args.save.as_deref(), mark),
+    };
+    saved.plan = saved.plan.with_timing(args.timing);
+    if args.shrink {
+        shrink::run(saved, &args.save.unwrap_or_else(|| format!("{name}-shrunk.toml").into()), mark)
+    } else if let Some(path) = args.save {
+        if let Some(reason) = mark {
+            saved.mark(saved.failures(saved.timings).iter().map(|failure| &failure.broken), reason);
+        }
+        saved.save(&path)
+    } else {
+        replay(&saved, args.seed, if args.messages { Detail::Messages } else { Detail::Story })
+    }
+}
+
+fn parse_range(text: &str) -> anyhow::Result<Range<u64>> {
+    let (first, end) = text.split_once("..").context("write it like 0..1000")?;
+    Ok(first.parse()?..end.parse()?)
+}
+
+fn replay(saved: &Saved, seed: Option<u64>, detail: Detail) -> anyhow::Result<()> {
+    println!("{}", saved.text()?);
+    let run = Run::from(sim::replay(&saved.plan, detail, Box::new(io::stdout())));
+    println!("0.000 is Unix millisecond {}", run.start_ms);
+    run.verdict.broken.iter().for_each(|broken| println!("{}", describe(broken, run.start_ms)));
+    for late in &run.verdict.late_under_loss {
+        println!("under loss, {}", describe(late, run.start_ms));
+    }
+    let is_kept = run.verdict.broken.is_empty();
+    let mut summary = Summary::default();
+    summary.add(seed.unwrap_or(saved.plan.seed), Ok(run));
+    println!("{summary}");
+    anyhow::ensure!(is_kept, "it broke a promise. Cut it down with --shrink");
+    Ok(())
+}
