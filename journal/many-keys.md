@@ -6,6 +6,8 @@ push's bytes, for few more messages, with every group exact. [docs/groups.md](..
 
 ## The result
 
+Push's bytes here are in its earlier code. [With a fair one](fair-push.md) they are half as many or fewer, and several of these targets are missed.
+
 800 sites for 20 minutes, three coordinators, seed 101, at 60aca04. Figures are for each site and second, and include the start. The checker
 judged every group, and found no broken promise. The command is `safezone-lab backtest --scenario NAME --for 1m|0s --seed 101`.
 

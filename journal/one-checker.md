@@ -30,7 +30,7 @@ shift. On `waves` and `sites-down-crossing` at 200 sites, all four protocols' pr
 
 Numbered keys with differences still take three bytes for each changed key: its number, and two sums. But nearly half of all keys change in
 a beat and few errors do. So each sum is a column of its own, marked by a bitmap or by steps, whichever is shorter. That is a harder rival than
-the targets were set against, and we kept it. We did not try a general compressor.
+the targets were set against, and we kept it. We did not try a general compressor. This was not its best form: [a range coder](fair-push.md) later took off more than half.
 
 `customers`, 800 sites, 20 minutes, seed 1, for each site and second. The first row is at a0495a8, and the others at 0085251.
 

@@ -42,7 +42,8 @@ which is 86 of the figure in a hover. The two versions were measured at cdc28e5,
 | `many-rules --for 1m` | 219.5 | 53.9 | 44.6 | 44.8 |
 
 **Push was not given version 4's code for sums**, and would gain from it too. Version 3 writes sums just as push does, so that column
-is the fair comparison: at worst 1.035 times push. Version 4 is at worst 1.005 times.
+is the fair comparison: at worst 1.035 times push. Version 4 is at worst 1.005 times. Push has since been given
+[a shorter code than either](fair-push.md), and that aim is now missed.
 
 Version 4 is slightly worse on calm traces. The likely cause is that sums are sent there so seldom that their widths are never learnt.
 

@@ -71,8 +71,7 @@ impl<M: Method> RivalEdge<M> {
             }
         }
         let sums = sealed.sums.clone();
-        let body =
-            if updates.is_empty() { Up::Sums(sums, [0; 2]) } else { Up::Tables(sums, [0; 2], updates) };
+        let body = if updates.is_empty() { Up::Sums(sums) } else { Up::Tables(sums, updates) };
         self.send(now, sealed.tick, body);
     }
 
@@ -80,7 +79,7 @@ impl<M: Method> RivalEdge<M> {
         match order {
             Down::Collect => {
                 self.watch = None;
-                return Some(Up::Sums(sums, [0; 2]));
+                return Some(Up::Sums(sums));
             }
             Down::Push => self.is_pushing = true,
             Down::Reference(reference, shares, sites) => {

@@ -180,14 +180,14 @@ impl<M: Method> Hub for RivalHub<M> {
         let Message { tick, stamp, body } = link.receiving.decode(bytes);
         self.heard_ms[from.0 as usize] = Some(now.steady_ms);
         let body = match body {
-            Up::Tables(sums, spans, updates) => {
-                updates.into_iter().for_each(|update| self.tables[update.rule()].apply(from.0, update));
-                Up::Sums(sums, spans)
+            Up::Tables(sums, updates) => {
+                updates.into_iter().for_each(|update| self.tables[update.rule].apply(from.0, update));
+                Up::Sums(sums)
             }
             other => other,
         };
         match (body, &mut self.cut, &mut self.watch) {
-            (Up::Sums(sums, _), Some(cut), _) if cut.tick == tick && cut.awaited.contains(&from) => {
+            (Up::Sums(sums), Some(cut), _) if cut.tick == tick && cut.awaited.contains(&from) => {
                 cut.awaited.remove(&from);
                 cut.answers.insert(from, sums);
             }

@@ -1,7 +1,4 @@
-//! Keyed sums on a rival's links, in the fewest bytes that we know how to write without a compressor.
-//!
-//! A key is spelt out once on a link, and known by its number after that. Only sums that changed are sent, as
-//! differences. Which ones those are is told by a bitmap or by the steps between them, whichever is shorter.
+//! Keyed sums at the two ends of a rival's links. A key is spelt out once on a link, and known by its number after that.
 
 use std::collections::HashMap;
 
@@ -9,60 +6,17 @@ use safezone_protocol::GroupSums;
 use safezone_rules::GroupKey;
 use serde::{Deserialize, Serialize};
 
-/// How one keyed rule's table differs from the last one on the link.
-#[derive(Debug, Serialize, Deserialize)]
+/// One keyed rule's table at one site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Update {
-    rule: usize,
+    /// The index of its rule.
+    pub rule: usize,
     /// The keys that take the next numbers.
-    new_keys: Vec<Vec<u8>>,
-    /// One for each of the rule's sums.
-    columns: Vec<Column>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-struct Column {
-    changed: Changed,
-    differences: Vec<i128>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-enum Changed {
-    /// How many numbers to skip before each.
-    Steps(Vec<usize>),
-    Bitmap(Vec<u8>),
-}
-
-impl Changed {
-    fn of(numbers: &[usize]) -> Self {
-        let bitmap_bytes = numbers.last().map_or(0, |last| last / 8 + 1);
-        if numbers.len() <= bitmap_bytes {
-            let nexts = [0].into_iter().chain(numbers.iter().map(|number| number + 1));
-            return Self::Steps(numbers.iter().zip(nexts).map(|(number, next)| number - next).collect());
-        }
-        let mut bitmap = vec![0; bitmap_bytes];
-        numbers.iter().for_each(|number| bitmap[number / 8] |= 1 << (number % 8));
-        Self::Bitmap(bitmap)
-    }
-
-    fn for_each(&self, mut visit: impl FnMut(usize)) {
-        match self {
-            Self::Steps(steps) => {
-                let mut next = 0;
-                for step in steps {
-                    visit(next + step);
-                    next += step + 1;
-                }
-            }
-            Self::Bitmap(bitmap) => {
-                for (index, mut bits) in bitmap.iter().copied().enumerate() {
-                    while bits != 0 {
-                        visit(index * 8 + bits.trailing_zeros() as usize);
-                        bits &= bits - 1;
-                    }
-                }
-            }
-        }
-    }
+    #[serde(skip)]
+    pub new_keys: Vec<Vec<u8>>,
+    /// For each of the rule's sums, its value for every key that has a number.
+    #[serde(skip)]
+    pub columns: Vec<Vec<i128>>,
 }
 
 /// A site's end of one rule's table on one link.
@@ -71,36 +25,27 @@ pub(super) struct Sender {
     numbers: HashMap<GroupKey, usize>,
     /// The key that was last seen in each slot, and its number. It saves hashing every key at every beat.
     by_slot: Vec<Option<(GroupKey, usize)>>,
-    /// The last table's rows, by number.
-    sent: Vec<i128>,
 }
 
 impl Sender {
     pub fn update(&mut self, rule: usize, dims: usize, table: &GroupSums) -> Update {
         self.by_slot.resize(table.slots(), None);
-        let (mut new_keys, mut rows) = (Vec::new(), vec![0; self.sent.len()]);
-        for (slot, key, sums) in table.iter() {
-            let number = match &self.by_slot[slot] {
-                Some((known, number)) if known == key => *number,
-                _ => {
-                    let next = self.numbers.len();
-                    let number = *self.numbers.entry(key.clone()).or_insert(next);
-                    new_keys.extend((number == next).then(|| key.as_bytes().to_vec()));
-                    rows.resize(self.numbers.len() * dims, 0);
-                    self.by_slot[slot].insert((key.clone(), number)).1
-                }
-            };
-            rows[number * dims..][..dims].copy_from_slice(sums);
+        let is_moved = |slot: usize, key| self.by_slot[slot].as_ref().is_none_or(|(known, _)| known != key);
+        let mut moved: Vec<_> = table.iter().filter(|&(slot, key, _)| is_moved(slot, key)).collect();
+        // New keys are shorter to spell in order.
+        moved.sort_by_key(|(_, key, _)| key.as_bytes());
+        let mut new_keys = Vec::new();
+        for (slot, key, _) in moved {
+            let next = self.numbers.len();
+            let number = *self.numbers.entry(key.clone()).or_insert(next);
+            new_keys.extend((number == next).then(|| key.as_bytes().to_vec()));
+            self.by_slot[slot] = Some((key.clone(), number));
         }
-        self.sent.resize(rows.len(), 0);
-        let column = |dim: usize| {
-            let pairs =
-                rows.chunks(dims).zip(self.sent.chunks(dims)).map(|(now, before)| now[dim] - before[dim]);
-            let (numbers, differences): (Vec<_>, _) = pairs.enumerate().filter(|(_, by)| *by != 0).unzip();
-            Column { changed: Changed::of(&numbers), differences }
-        };
-        let columns = (0..dims).map(column).collect();
-        self.sent = rows;
+        let mut columns = vec![vec![0; self.numbers.len()]; dims];
+        for (slot, _, sums) in table.iter() {
+            let (_, number) = self.by_slot[slot].as_ref().expect("every key has its number now");
+            columns.iter_mut().zip(sums).for_each(|(column, &sum)| column[*number] = sum);
+        }
         Update { rule, new_keys, columns }
     }
 }
@@ -122,13 +67,6 @@ struct Received {
     rows: Vec<i128>,
 }
 
-impl Update {
-    /// The index of its rule.
-    pub fn rule(&self) -> usize {
-        self.rule
-    }
-}
-
 impl Tables {
     pub fn apply(&mut self, site: u32, update: Update) {
         let (received, dims) = (self.sites.entry(site).or_default(), update.columns.len());
@@ -140,13 +78,11 @@ impl Tables {
         }
         self.total.resize(self.keys.len() * dims, 0);
         received.rows.resize(received.numbers.len() * dims, 0);
-        for (dim, Column { changed, differences }) in update.columns.into_iter().enumerate() {
-            let mut differences = differences.into_iter();
-            changed.for_each(|number| {
-                let difference = differences.next().unwrap_or(0);
-                received.rows[number * dims + dim] += difference;
-                self.total[received.numbers[number] * dims + dim] += difference;
-            });
+        for (dim, column) in update.columns.into_iter().enumerate() {
+            for (number, sum) in column.into_iter().enumerate() {
+                let before = std::mem::replace(&mut received.rows[number * dims + dim], sum);
+                self.total[received.numbers[number] * dims + dim] += sum - before;
+            }
         }
     }
 
