@@ -2,6 +2,7 @@
 
 import { html, useState } from "./vendor/preact-htm.js";
 import { usePoll } from "./api.js";
+import { InputNotices, keysWatched, lacksInput, sitesWatched, useCoverage } from "./coverage.js";
 import { count, duration, plain } from "./format.js";
 import { Badge, GroupName, Notice, Search, Shape, SiteNames, Value, matches } from "./parts.js";
 import { dots, line, linear, valueRange } from "./plot.js";
@@ -16,7 +17,7 @@ const NAMED_GROUPS = 4;
 
 const TROUBLES = {
   FIRING: "firing",
-  ACROSS: "across on partial data",
+  ACROSS: "firing on incomplete data",
   PENDING: "pending",
   UNCERTAIN: "uncertain",
   NEW: "new",
@@ -33,6 +34,8 @@ export function headline(rules) {
 
 export function Overview({ rules, nowMs, inContact }) {
   const [query, setQuery] = useState("");
+  const known = useCoverage(rules);
+  const coverage = inContact ? known : null;
   const sparklines = usePoll("sparklines", 3000).data ?? [];
   const pointsOf = (rule) => sparklines.find((sparkline) => sparkline.rule === rule.name)?.points ?? [];
   const shown = rules.filter((rule) =>
@@ -40,28 +43,38 @@ export function Overview({ rules, nowMs, inContact }) {
   );
   return html`
     <div class="heading">
-      <div role="status">${inContact ? html`<${Headline} rules=${rules} />` : html`<h1>Rules</h1>`}</div>
+      <div role="status">${inContact ? html`<${Headline} rules=${rules} coverage=${coverage} />` : html`<h1>Rules</h1>`}</div>
       ${rules.length >= FILTER_FROM && html`<${Search} label="Filter rules" text=${query} onText=${setQuery} />`}
     </div>
     <${SitesAway} missing=${sitesIn(rules, "missing_sites")} excluded=${sitesIn(rules, "excluded_sites")} />
+    ${coverage && html`<${InputNotices} coverage=${coverage} />`}
     <div class="card rules">
       <div class="rule labels" aria-hidden="true">
         <span>Status</span><span>Rule</span><span>Lately</span><span>Value</span><span>Fires</span>
-        <span>Evidence</span>
+        <span>Watches</span><span>Checked</span>
       </div>
-      ${shown.map((rule) => html`<${Row} key=${rule.name} rule=${rule} points=${pointsOf(rule)} nowMs=${nowMs} />`)}
+      ${shown.map((rule) => html`<${Row} key=${rule.name} rule=${rule} covered=${coverage?.of(rule)} points=${pointsOf(rule)} nowMs=${nowMs} />`)}
       ${shown.length === 0 && html`<p class="empty">No rule matches.</p>`}
     </div>
   `;
 }
 
-function Headline({ rules }) {
+/** What keeps "all safe" from being said of rules that are all SAFE, if anything does. */
+function blindSpot(coverage) {
+  if (!coverage) return "No rule is firing";
+  const blind = coverage.rules.filter(lacksInput).length;
+  return blind > 0 && `No rule is firing, but ${count(blind, "rule")} ${blind === 1 ? "is" : "are"} missing input`;
+}
+
+function Headline({ rules, coverage }) {
   const { worst, trouble, calm, safe } = headline(rules);
   const allSafe = { 1: "The rule is safe", 2: "Both rules are safe" }[safe] ?? `All ${safe} rules are safe`;
   const are = (n, what) => n > 0 && `${count(n, "rule")} ${n === 1 ? "is" : "are"} ${what}. `;
+  const doubt = worst === "SAFE" && blindSpot(coverage);
+  const look = doubt ? (coverage ? "UNCERTAIN" : "CALM") : worst;
   return html`
-    <h1 class=${worst}><${Shape} look=${worst} />${trouble || (calm ? "Calm on the sites at hand" : allSafe)}</h1>
-    ${(trouble || calm > 0) && html`<p>${are(calm, "calm, but cannot be proved safe")}${are(safe, "safe")}</p>`}
+    <h1 class=${look}><${Shape} look=${look} />${trouble || doubt || (calm ? "No rule is firing at the sites that can be reached" : allSafe)}</h1>
+    ${(trouble || calm > 0) && html`<p>${are(calm, "UNCERTAIN until the missing sites are back")}${coverage && !blindSpot(coverage) && are(safe, "safe")}</p>`}
   `;
 }
 
@@ -81,7 +94,7 @@ const SitesAway = ({ missing, excluded }) => html`
   }
 `;
 
-function Row({ rule, points, nowMs }) {
+function Row({ rule, covered, points, nowMs }) {
   const { current } = rule;
   const isPartial = current?.status === "UNCERTAIN" && current.partial;
   return html`
@@ -89,7 +102,7 @@ function Row({ rule, points, nowMs }) {
       <span class="state">
         <${Badge} look=${rule.look} />
         ${rule.was && html`<small>was ${rule.was.toLowerCase()}</small>`}
-        ${isPartial && rule.look !== "CALM" && html`<small>on partial data</small>`}
+        ${isPartial && rule.look !== "CALM" && html`<small>on incomplete data</small>`}
       </span>
       <span class="name">
         <strong>${rule.name}</strong>
@@ -101,7 +114,10 @@ function Row({ rule, points, nowMs }) {
         ${rule.groups ? html`<${GroupCount} counts=${rule.groups} />` : html`<b><${Value} rule=${rule} /></b><small>${rule.reading?.kind}</small>`}
       </span>
       <span class="condition">${rule.condition}${rule.for_ms > 0 && html`<small>for ${duration(rule.for_ms)}</small>`}</span>
-      <span class="evidence">${current ? `${duration(evidenceAgeMs(current, nowMs))} old` : "—"}</span>
+      <span class="watches ${covered && lacksInput(covered) ? "lacking" : ""}">
+        ${covered && html`${sitesWatched(covered)}<small>${keysWatched(covered)}</small>`}
+      </span>
+      <span class="evidence">${current ? `${duration(evidenceAgeMs(current, nowMs))} ago` : "—"}</span>
     </a>
   `;
 }
@@ -125,10 +141,8 @@ function Detail({ rule, nowMs }) {
 
 function GroupCount({ counts: { firing, partial, pending } }) {
   const across = firing + partial;
-  if (across + pending === 0) return html`<small>no group across</small>`;
-  const note = across
-    ? `${firing ? "firing" : "across"}${pending ? `, ${plain(pending)} pending` : ""}`
-    : "pending";
+  if (across + pending === 0) return html`<small>none firing</small>`;
+  const note = across ? `firing${pending ? `, ${plain(pending)} pending` : ""}` : "pending";
   return html`<b>${count(across || pending, "group")}</b><small>${note}</small>`;
 }
 

@@ -22,10 +22,10 @@ const SHAPES = {
 };
 
 const MEANINGS = {
-  ACROSS: "UNCERTAIN, and across the limit on the data at hand",
-  CALM: "UNCERTAIN, and not across the limit on the sites at hand",
+  ACROSS: "Some data is missing, and the rest is across the limit",
+  CALM: "A few sites are missing, and the rest are within the limit",
   PENDING: "Across the limit, and waiting to see whether that lasts",
-  NEW: "It has no status until its first cut",
+  NEW: "It has just been applied, and has no status yet",
 };
 
 export const Shape = ({ look }) =>

@@ -7,7 +7,7 @@ import { duration, plain } from "../format.js";
 import { Absent, Badge, Card, Fact, GroupName, Notice, Shape, Tags } from "../parts.js";
 import { ruleLink } from "../routes.js";
 import { Changes } from "../rule/history.js";
-import { hasStopped, leaveOf, stateOf } from "./state.js";
+import { hasStopped, isLate, leaveOf, stateOf } from "./state.js";
 
 export function SiteView({ name, rules, inContact, leaseMs }) {
   const { data, problem } = usePoll(`sites/${encodeURIComponent(name)}`, 2000);
@@ -79,6 +79,14 @@ const Troubles = ({ site }) => html`
     html`
     <${Notice} look="UNCERTAIN" title="It has taken no record for ${duration(site.input.idle_ms)}">
       <p>Check its shippers. No rule can see requests that never reach the site.</p>
+    <//>
+  `
+  }
+  ${
+    isLate(site) &&
+    html`
+    <${Notice} look="UNCERTAIN" title="Its records are arriving too late">
+      <p>They are older than <code>max_age</code>, so no rule counts them. Check its shippers' backlog and clocks.</p>
     <//>
   `
   }

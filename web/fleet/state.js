@@ -3,9 +3,6 @@
 import { html } from "../vendor/preact-htm.js";
 import { duration, moment, plain } from "../format.js";
 
-/** The same as the default of the coordinators' `--input-stopped-after`. */
-const STOPPED_MS = 30_000;
-
 /** The worst first. A site is in the first that `holds`. Each has a mark, so that none depends on its colour. */
 export const STATES = [
   { name: "duplicate", words: "runs twice", mark: "2", look: "UNCERTAIN", holds: (site) => site.duplicate },
@@ -22,6 +19,13 @@ export const STATES = [
     mark: "0",
     look: "UNCERTAIN",
     holds: (site) => !site.maintenance && hasStopped(site),
+  },
+  {
+    name: "late",
+    words: "input late",
+    mark: "L",
+    look: "UNCERTAIN",
+    holds: (site) => !site.maintenance && isLate(site),
   },
   {
     name: "excluded",
@@ -50,7 +54,9 @@ export const STATES = [
 
 export const stateOf = (site) => STATES.find((state) => state.holds(site));
 
-export const hasStopped = (site) => site.present && site.input?.idle_ms >= STOPPED_MS;
+export const hasStopped = (site) => site.present && site.input?.state === "stopped";
+
+export const isLate = (site) => site.present && site.input?.state === "late";
 
 const rejected = ({ input }) => (input ? input.rejected + input.late : 0);
 

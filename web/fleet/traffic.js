@@ -2,7 +2,7 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { usePoll } from "../api.js";
-import { plain } from "../format.js";
+import { count, plain } from "../format.js";
 import { Absent, Card } from "../parts.js";
 
 /** Raw shipping is thousands of times the others, so its bar is broken off at this multiple of them. */
@@ -35,6 +35,7 @@ function Comparison({ traffic }) {
   return html`
     <p class="saving"><b>${Math.round((100 * spent) / push)}%</b> of the messages that pushing would take</p>
     <p class="note">Messages per site per second, both ways, over the last ${Math.round(traffic.seconds)} s.</p>
+    ${traffic.coordinators_left_out > 0 && html`<p class="note">It is too low, as ${count(traffic.coordinators_left_out, "coordinator")} did not answer.</p>`}
     <ol class="bars">
       ${row("safezone", spent, "")}${row("Pushing sums", push, "rival")}${row("Shipping records", raw, "rival")}
     </ol>

@@ -27,7 +27,7 @@ export function FleetView({ rules, leaseMs, inContact }) {
     <div class="heading">
       <div role="status">
         <${Headline} sites=${sites} />
-        <p>Silence is normal. A site is missing after ${duration(leaseMs)} of it, or once it misses a cut.</p>
+        <p>Silence is normal. A site is missing after ${duration(leaseMs)} of it, or once it fails to answer a question.</p>
       </div>
     </div>
     <${Refused} sites=${data.refused.filter((site) => site.retired)} title="Retired, but still running" />
@@ -47,6 +47,7 @@ function Headline({ sites }) {
     away > 0 && `${away} away for maintenance`,
     tally("duplicate") > 0 && `${tally("duplicate")} running twice`,
     tally("stopped") > 0 && `${tally("stopped")} without input`,
+    tally("late") > 0 && `${tally("late")} with late input`,
   ].filter(Boolean);
   const first = missing ? `${missing} of ${all} missing` : others.length ? all : `${all}, all present`;
   const look = sites.some((site) => site.state.look === "UNCERTAIN") ? "UNCERTAIN" : "SAFE";

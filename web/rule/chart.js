@@ -46,8 +46,9 @@ function label(series, statuses, from) {
   const doubts = statuses.filter((stretch) => stretch.status === "UNCERTAIN");
   const isPartial = ({ tick }) => doubts.some((doubt) => doubt.from <= tick && tick < doubt.to);
   const cuts = series.exact.map((point) => ({ ...point, kind: isPartial(point) ? "partial" : "exact" }));
+  const partial = (series.partial ?? []).map((point) => ({ ...point, kind: "partial" }));
   const estimates = series.estimates.map((point) => ({ ...point, kind: "estimate" }));
-  return [...cuts, ...estimates].filter((point) => point.tick >= from).sort((a, b) => a.tick - b.tick);
+  return [...cuts, ...partial, ...estimates].filter((point) => point.tick >= from).sort((a, b) => a.tick - b.tick);
 }
 
 export function Chart({ rule, series, changes, ticks }) {
@@ -92,7 +93,7 @@ export function Chart({ rule, series, changes, ticks }) {
         ${cursor && html`<circle class="cursor" cx=${x(cursor.tick)} cy=${y(cursor.value)} r="6" />`}
       </svg>
     </div>
-    <${Legend} cursor=${cursor} limit=${rule.limit} hasPartial=${only("partial").length > 0} />
+    <${Legend} cursor=${cursor} limit=${rule.limit} has=${(kind) => only(kind).length > 0} />
   `;
 }
 
@@ -134,11 +135,11 @@ function Stretch({ look, from, to }) {
   `;
 }
 
-const Legend = ({ cursor, limit, hasPartial }) => html`
+const Legend = ({ cursor, limit, has }) => html`
   <div class="legend">
-    <span><i class="key exact"></i>exact, from a cut</span>
-    ${hasPartial && html`<span><i class="key partial"></i>partial</span>`}
-    <span><i class="key estimate"></i>estimate</span>
+    <span><i class="key exact"></i>exact</span>
+    ${has("partial") && html`<span><i class="key partial"></i>partial: some records are left out</span>`}
+    ${has("estimate") && html`<span><i class="key estimate"></i>estimate</span>`}
     <output>${cursor && `${moment(endOfTickMs(cursor.tick))} · ${number(cursor.value, limit)} · ${cursor.kind}`}</output>
   </div>
 `;

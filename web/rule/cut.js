@@ -16,7 +16,7 @@ export function CutCard({ rule, status, epoch }) {
     html`<span>An earlier change · <a href=${ruleLink(rule.name, status.group)}>back to the latest</a></span>`;
   return html`
     <${Card} title=${cut?.across ? "What broke" : "What moved the value"} tools=${tools}>
-      ${!exists && html`<p class="empty">This status rests on no cut.</p>`}
+      ${!exists && html`<p class="empty">No value was computed for this status.</p>`}
       ${exists && (cut ? html`<${Causes} cut=${cut} rule=${rule} /><${Inputs} cut=${cut} rule=${rule} />` : html`<${Absent} problem=${problem} />`)}
     <//>
   `;
@@ -26,12 +26,12 @@ function Causes({ cut: { categories, regions, movers, moved_since_tick: since, t
   // Only to put each site's region beside it, so the rest is shown without waiting.
   const sites = useAnswer(movers.length > 0 ? "sites" : null).data?.sites ?? [];
   if (categories.length + movers.length === 0)
-    return html`<p class="empty">No site is named at this cut.</p>`;
+    return html`<p class="empty">No site is singled out for this change.</p>`;
   const site = ({ site: name }) =>
     html`<a href=${siteLink(name)}>${name}</a> <small>${sites.find((it) => it.name === name)?.labels.region}</small>`;
   const span =
     since === null
-      ? "Each is set against the value without it."
+      ? "“Moved it by” is how much higher or lower the value is because of those records."
       : `Between the cuts of ${moment(endOfTickMs(since))} and ${moment(endOfTickMs(tick))}.`;
   return html`
     <p class="note">${span}</p>

@@ -50,7 +50,7 @@ function List({ rule, query, named, nowMs }) {
     html`<${Row} key=${groupQuery(status.group)} rule=${rule} status=${status} nowMs=${nowMs} />`;
   return html`
     <ol class="groups">${groups.map(row)}</ol>
-    ${groups.some((status) => valueAt(status) !== null) && html`<p class="note">Each value is that of the group's last change.</p>`}
+    ${groups.some((status) => valueAt(status) !== null) && html`<p class="note">Each value is from the group's last change of status. Open a group for its value now.</p>`}
     ${total === 0 && !named && html`<p class="empty">No such group needs attention. Type a whole name to look up any other.</p>`}
     ${
       total > groups.length &&
@@ -70,7 +70,7 @@ function LookUp({ rule, group, nowMs }) {
   if (!data || problem) return html`<${Absent} problem=${problem} />`;
   return html`
     <ol class="groups looked-up"><${Row} rule=${rule} status=${data} nowMs=${nowMs} /></ol>
-    <p class="note">This is the group with exactly that name. One that has never been seen looks like a calm one, so check the spelling.</p>
+    <p class="note">Open it for its value and its chart, and to learn whether any site has seen that name.</p>
   `;
 }
 

@@ -16,7 +16,7 @@ const ADVICE = {
   too_many_groups: "Raise the rule's max_groups or max_key_bytes, or keep the stray keys out with where.",
   input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",
   lost_input: "Read the site's log for the cause. This clears when the loss has left the window.",
-  too_few_records: "Check the shippers, the rule's filter and its fields' names.",
+  too_few_records: "Check that records are arriving in time, and the rule's filter and fields' names.",
   no_variance: "A shipper may be filling the field with a default, or it needs decimals.",
   out_of_domain: "Mend the formula, as with max(…, 1).",
 };
@@ -44,8 +44,8 @@ export function Notices({ status, look, rule, nowMs }) {
 
 function WhyUncertain({ status: { reason, reason_code, partial, missing_sites }, look }) {
   const finding = partial?.across
-    ? "On the data at hand it is across the limit, which pages on-call as the rule would."
-    : partial && "On the data at hand it is not firing.";
+    ? "The data that is available is across the limit, so on-call is paged just as if it were FIRING."
+    : partial && "It is not firing on the data that is available.";
   return html`
     <${Notice} look=${partial?.across ? "ACROSS" : look === "CALM" ? look : "UNCERTAIN"} title="Uncertain: ${reason}">
       <p>${finding}</p>

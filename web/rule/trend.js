@@ -7,7 +7,7 @@ import { Absent, Card } from "../parts.js";
 import { rulePath } from "../rules.js";
 import { Chart } from "./chart.js";
 
-const RANGES_MS = [60_000, 600_000, 3_600_000, 86_400_000];
+export const RANGES_MS = [60_000, 600_000, 3_600_000, 86_400_000];
 const SHORTEST_MS = 30_000;
 /** The coordinator thins what is older than an hour, so a page that stays open starts afresh this often. */
 const RELOAD_MS = 600_000;
@@ -29,26 +29,30 @@ async function extend(name, earlier) {
 }
 
 export function Trend({ rule, changes, nowMs }) {
-  const [rangeMs, setRangeMs] = useState(RANGES_MS[1]);
-  const { data: series, problem } = usePoll(rule.name, 1000, (held) => extend(rule.name, held));
-  const firstMs = Math.min(
-    ...[series?.exact[0], series?.estimates[0]].map((p) => (p?.tick ?? Infinity) * TICK_MS),
-  );
+  const { data, problem } = usePoll(rule.name, 1000, (held) => extend(rule.name, held));
+  return html`
+    <${TrendCard} rule=${rule} series=${data} problem=${problem} ranges=${RANGES_MS} changes=${changes} nowMs=${nowMs}
+      tools=${html`<${ExactNow} rule=${rule} />`} />
+  `;
+}
+
+export function TrendCard({ rule, series, problem, ranges, changes, nowMs, tools, children }) {
+  const [rangeMs, setRangeMs] = useState(ranges[1]);
+  const firsts = [series?.exact[0], series?.partial?.[0], series?.estimates[0]];
+  const firstMs = Math.min(...firsts.map((point) => (point?.tick ?? Infinity) * TICK_MS));
   const fromMs = Math.min(Math.max(nowMs - rangeMs, firstMs), nowMs - SHORTEST_MS);
   const range = (ms) =>
     html`<button aria-pressed=${`${ms === rangeMs}`} onClick=${() => setRangeMs(ms)}>${duration(ms)}</button>`;
   const title = rule.look === "UNKNOWN" ? "Value until contact was lost" : "Value over time";
-  const tools = html`
-    <${ExactNow} rule=${rule} />
-    <div class="choice" role="group" aria-label="How far back">${RANGES_MS.map(range)}</div>
-  `;
+  const choice = html`<div class="choice" role="group" aria-label="How far back">${ranges.map(range)}</div>`;
   return html`
-    <${Card} title=${title} tools=${tools}>
+    <${Card} title=${title} tools=${html`${tools}${choice}`}>
       ${
         series
           ? html`<${Chart} rule=${rule} series=${series} changes=${changes} ticks=${[fromMs / TICK_MS, nowMs / TICK_MS]} />`
           : html`<${Absent} problem=${problem} />`
       }
+      ${children}
     <//>
   `;
 }
@@ -73,7 +77,7 @@ function ExactNow({ rule }) {
 
 function tell({ exact, fresh }, rule) {
   if (!exact) return "It has no value now.";
-  const cover = rule.current.status === "UNCERTAIN" ? ", on the data at hand" : "";
+  const cover = rule.current.status === "UNCERTAIN" ? ", on incomplete data" : "";
   const found = `${number(exact.value, rule.limit)} at ${clock(endOfTickMs(exact.tick))}${cover}`;
-  return fresh ? `Exactly ${found}.` : `The shared budget allows no cut yet. The last gave ${found}.`;
+  return fresh ? `Exactly ${found}.` : `The sites were asked a moment ago, so try again in 10 s. The last exact value was ${found}.`;
 }

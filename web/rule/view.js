@@ -2,6 +2,7 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { useAnswer, usePoll } from "../api.js";
+import { InputNotices, keysWatched, lacksInput, sitesWatched, useCoverage } from "../coverage.js";
 import { clock, plain } from "../format.js";
 import { Badge, Fact, Value } from "../parts.js";
 import { rulePath } from "../rules.js";
@@ -17,14 +18,18 @@ const CHANGES_MAX = 1000;
 
 export function RuleView(known) {
   const { rule, nowMs } = known;
+  const coverage = useCoverage([rule]);
+  const covered = rule.current && coverage?.of(rule);
   return html`
     <div class="heading">
       <div>
         <h1><span role="status"><${Badge} look=${rule.look} /></span>${rule.name}</h1>
         <${Definition} rule=${rule} />
+        ${covered && html`<p class="watches">It watches ${[keysWatched(covered), sitesWatched(covered)].filter(Boolean).join(" at ")}.</p>`}
       </div>
     </div>
     ${rule.current && html`<${Notices} status=${rule.current} look=${rule.look} rule=${rule} nowMs=${nowMs} />`}
+    ${covered && lacksInput(covered) && html`<${InputNotices} coverage=${coverage} />`}
     <${rule.isGrouped ? Grouped : Single} ...${known} />
   `;
 }
@@ -61,7 +66,7 @@ function Grouped({ rule, nowMs, leaseMs }) {
   const history = usePoll(`${rulePath(rule.name)}/history`, 3000);
   return html`
     <dl class="card facts">
-      <${Fact} name=${groups?.partial ? "Groups across" : "Groups firing"} note=${groups?.partial > 0 && `${plain(groups.partial)} on partial data`}>
+      <${Fact} name="Groups firing" note=${groups?.partial > 0 && `${plain(groups.partial)} on incomplete data`}>
         ${groups ? plain(groups.firing + groups.partial) : "—"}
       <//>
       <${Fact} name="Groups pending">${groups ? plain(groups.pending) : "—"}<//>

@@ -41,6 +41,11 @@ impl Client {
         self.call(READ_TIMEOUT, |replica| replica.get(path)).await
     }
 
+    /// The same for one that the leader may have to ask the sites for.
+    pub async fn ask<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.call(CHANGE_TIMEOUT, |replica| replica.post(path)).await
+    }
+
     /// Makes a file's rules the running ones, or only compares them.
     pub async fn apply(&self, source: &str, dry_run: bool) -> Result<Applied, ClientError> {
         self.call(CHANGE_TIMEOUT, |replica| {

@@ -24,6 +24,7 @@ use crate::driver::{self, Driver, Mailbox};
 use crate::links::{Acceptor, Peer, Peers, SiteUrls};
 use crate::metrics::{Metrics, Scrape};
 use crate::replica::Replica;
+use crate::site_views::SiteViews;
 use crate::store::{Etcd, Store};
 use crate::traffic_meter::TrafficMeter;
 use crate::{Options, housekeeping};
@@ -81,7 +82,8 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     let listener = listener.up_to(options.wire.max_wire_version);
     let store = on(&runtimes.core, || open_store(options, seed.clone(), &security))?;
     let (driver, mailbox) = driver::channel();
-    let replica = Replica::new(id, options.coordinators(server.url()), store, driver);
+    let site_views = SiteViews::new(options.pages.input_stopped_after.into());
+    let replica = Replica::new(id, options.coordinators(server.url()), store, driver, site_views);
     let notifier = Notifier::new(&options.pages, &replica.me().url, &mut registry)?;
     let (charts, traffic_meter, site_urls) =
         (Charts::default(), TrafficMeter::default(), SiteUrls::default());
@@ -99,7 +101,8 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     tracing::info!(name = options.name, url = server.url(), link = %listener.local_addr(), "listening");
 
     tokio::spawn(replica.clone().keep_in_touch());
-    tokio::spawn(replica.site_views.clone().keep_fresh(replica.driver.clone()));
+    tokio::spawn(replica.site_views.clone().keep_fresh(replica.driver.clone(), replica.store.clone()));
+    tokio::spawn(replica.group_values.clone().keep_sampling(replica.clone()));
     tokio::spawn(charts.run(replica.clone()));
     tokio::spawn(traffic_meter.keep_reading(traffic.clone()));
     tokio::spawn(housekeeping::run(replica.clone(), seed));

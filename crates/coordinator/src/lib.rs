@@ -9,6 +9,7 @@ mod charts;
 pub mod client;
 mod daemon;
 mod driver;
+mod group_values;
 mod housekeeping;
 pub mod json;
 mod links;
@@ -23,6 +24,7 @@ mod served_rule;
 mod site_views;
 mod store;
 mod traffic_meter;
+mod unmatched;
 
 pub use daemon::run;
 pub use links::Peer;

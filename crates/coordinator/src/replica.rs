@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::driver::Handle;
+use crate::group_values::GroupValues;
 use crate::links::Peer;
 use crate::refused_sites::RefusedSites;
 use crate::site_views::SiteViews;
@@ -39,6 +40,7 @@ pub struct Replica {
     pub driver: Handle,
     pub refused_sites: RefusedSites,
     pub site_views: SiteViews,
+    pub group_values: GroupValues,
     /// Whether this replica had a read lease at some time in the last [`STREAM_GRACE`].
     pub in_touch: watch::Sender<bool>,
 }
@@ -50,14 +52,21 @@ pub struct Leased<'a> {
 }
 
 impl Replica {
-    pub fn new(id: CoordinatorId, peers: Vec<Peer>, store: Store, driver: Handle) -> Self {
+    pub fn new(
+        id: CoordinatorId,
+        peers: Vec<Peer>,
+        store: Store,
+        driver: Handle,
+        site_views: SiteViews,
+    ) -> Self {
         Self {
             id,
             peers: peers.into(),
             store,
             driver,
             refused_sites: RefusedSites::default(),
-            site_views: SiteViews::default(),
+            site_views,
+            group_values: GroupValues::default(),
             in_touch: watch::Sender::new(false),
         }
     }

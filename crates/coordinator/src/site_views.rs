@@ -1,37 +1,95 @@
-//! The leader's view of each site, copied out of the protocol once a second for pages and metrics.
+//! The leader's view of each site, copied out of the protocol once a second for pages and metrics, and what follows from
+//! one copy to the next about a site's input.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use safezone_protocol::{SiteView, Term};
+use safezone_protocol::{SiteId, SiteView, TICK_MS, Term};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::driver::Handle;
+use crate::json::InputState;
+use crate::store::Store;
 
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Default)]
-pub struct SiteViews(watch::Sender<Option<Snapshot>>);
+/// Any large stream has a few stragglers. Input is late if more than this share of it is.
+const LATE_SHARE_MIN: f64 = 0.01;
+
+/// A site reports at least once in a lease, so its input is called late for this many leases after a report has shown that.
+const LATE_LEASES: u32 = 2;
+
+#[derive(Clone)]
+pub struct SiteViews {
+    latest: watch::Sender<Option<Snapshot>>,
+    late: watch::Sender<HashMap<SiteId, Lateness>>,
+    input_stopped_after: Duration,
+}
 
 struct Snapshot {
     term: Term,
     sites: Arc<[SiteView]>,
 }
 
+struct Lateness {
+    /// The site's count of late records, when it was last looked at.
+    count: u64,
+    until: Option<Instant>,
+}
+
 impl SiteViews {
+    pub fn new(input_stopped_after: Duration) -> Self {
+        Self { latest: Default::default(), late: Default::default(), input_stopped_after }
+    }
+
     /// The latest views, if this coordinator leads that term.
     pub fn of_term(&self, term: Term) -> Option<Arc<[SiteView]>> {
-        self.0.borrow().as_ref().filter(|latest| latest.term == term).map(|latest| latest.sites.clone())
+        self.latest.borrow().as_ref().filter(|latest| latest.term == term).map(|latest| latest.sites.clone())
+    }
+
+    /// A site whose records are all late accepts none, but its input has not stopped.
+    pub fn input_state(&self, view: &SiteView) -> InputState {
+        let idle =
+            Duration::from_millis(view.input.map_or(0, |input| input.idle_ticks.saturating_mul(TICK_MS)));
+        if self.late.borrow().get(&view.site).is_some_and(|late| late.until > Some(Instant::now())) {
+            InputState::Late
+        } else if idle >= self.input_stopped_after {
+            InputState::Stopped
+        } else {
+            InputState::Flowing
+        }
     }
 
     /// Runs for ever. A leader that has no read lease yet has not heard from its sites, so it is not asked.
-    pub async fn keep_fresh(self, driver: Handle) {
+    pub async fn keep_fresh(self, driver: Handle, store: Store) {
         loop {
             let snapshot = driver.call(|machine, now| {
                 Some(Snapshot { term: machine.view(now)?.term, sites: machine.sites(now).ok()?.into() })
             });
-            self.0.send_replace(snapshot.await.flatten());
+            let snapshot = snapshot.await.flatten();
+            let rules = store.stored().rules.set;
+            let sites = snapshot.as_ref().map_or(&[][..], |snapshot| &snapshot.sites);
+            self.note_late(sites, Duration::from_millis(rules.lease_ms()), rules.longest_window_ticks());
+            self.latest.send_replace(snapshot);
             tokio::time::sleep(REFRESH_EVERY).await;
         }
+    }
+
+    fn note_late(&self, sites: &[SiteView], lease: Duration, window_ticks: u64) {
+        let leases_in_window = Duration::from_millis(window_ticks * TICK_MS).div_duration_f64(lease).max(1.0);
+        self.late.send_modify(|late| {
+            let before = std::mem::take(late);
+            for (view, input) in sites.iter().filter_map(|view| Some((view, view.input?))) {
+                let (count, until) =
+                    before.get(&view.site).map_or((input.late, None), |it| (it.count, it.until));
+                // A count that has fallen began again from zero, because its site restarted.
+                let rise = input.late.checked_sub(count).unwrap_or(input.late) as f64;
+                let is_late = rise > LATE_SHARE_MIN * (rise + view.records as f64 / leases_in_window);
+                let until = is_late.then(|| Instant::now() + LATE_LEASES * lease).or(until);
+                late.insert(view.site, Lateness { count: input.late, until });
+            }
+        });
     }
 }

@@ -7,26 +7,20 @@ use safezone_net::link::Traffic;
 use safezone_net::now;
 use tokio::sync::watch;
 
+use crate::json::LinkTraffic;
+
 /// One reading each second.
 const READINGS_MAX: usize = 61;
 
 #[derive(Clone, Default)]
-pub struct TrafficMeter(watch::Sender<VecDeque<Spent>>);
-
-/// Link traffic over a stretch of time.
-#[derive(Clone, Copy, Default)]
-pub struct Spent {
-    pub ms: u64,
-    pub messages: u64,
-    pub bytes: u64,
-}
+pub struct TrafficMeter(watch::Sender<VecDeque<LinkTraffic>>);
 
 impl TrafficMeter {
     /// Runs for ever.
     pub async fn keep_reading(self, traffic: Traffic) {
         loop {
             self.0.send_modify(|readings| {
-                readings.push_back(Spent {
+                readings.push_back(LinkTraffic {
                     ms: now().steady_ms,
                     messages: traffic.messages(),
                     bytes: traffic.bytes(),
@@ -37,10 +31,12 @@ impl TrafficMeter {
         }
     }
 
-    pub fn spent_lately(&self) -> Spent {
+    pub fn spent_lately(&self) -> LinkTraffic {
         let readings = self.0.borrow();
-        let (Some(first), Some(last)) = (readings.front(), readings.back()) else { return Spent::default() };
-        Spent {
+        let (Some(first), Some(last)) = (readings.front(), readings.back()) else {
+            return LinkTraffic::default();
+        };
+        LinkTraffic {
             ms: last.ms - first.ms,
             messages: last.messages - first.messages,
             bytes: last.bytes - first.bytes,

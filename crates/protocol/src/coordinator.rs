@@ -266,8 +266,8 @@ impl Coordinator {
         Ok(self.leading().ok_or(NotLeader)?.sites(now))
     }
 
-    /// The latest sums of a rule's groups of site labels, and of its keys that fire or are pending.
-    pub fn groups(&self, rule: &str) -> Result<Vec<GroupView>, NotLeader> {
+    /// For the rule with this fingerprint, the latest sums of its groups of site labels, or of its keys that fire or are pending.
+    pub fn groups(&self, rule: u64) -> Result<Vec<GroupView>, NotLeader> {
         Ok(self.leading().ok_or(NotLeader)?.groups(rule))
     }
 

@@ -54,6 +54,11 @@ impl Member {
         self.labels.get(name).or((name == "name").then_some(&self.name)).map(String::as_str)
     }
 
+    /// Whether it passes a rule's `sites`.
+    pub fn is_selected_by(&self, rule: &Rule) -> bool {
+        rule.sites.as_ref().is_none_or(|sites| sites.matches_with(|name| self.label(name)))
+    }
+
     /// Its labels of those in a rule's `by`, if it counts for that rule. A site that lacks one of them does not count,
     /// just as a record that lacks a field does not.
     pub fn group_in(&self, rule: &Rule) -> Option<Group> {
@@ -63,9 +68,8 @@ impl Member {
             }
             GroupBy::Field(_) => None,
         };
-        let is_selected = rule.sites.as_ref().is_none_or(|sites| sites.matches_with(|name| self.label(name)));
         let labels: Option<Vec<_>> = rule.by.iter().zip(&rule.by_names).filter_map(label).collect();
-        labels.filter(|_| is_selected && !self.retired).map(Group)
+        labels.filter(|_| self.is_selected_by(rule) && !self.retired).map(Group)
     }
 
     /// Its maintenance, unless that has expired by `unix_ms`.

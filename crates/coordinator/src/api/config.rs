@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 
 use super::{Answer, Api, Shared};
 use crate::json::{Applied, Author, Config, Subject};
+use crate::unmatched;
 
 /// The running configuration.
 #[utoipa::path(get, path = "/v1/config", operation_id = "running_config", responses(
@@ -88,7 +89,12 @@ async fn replace(
             |stored: &Stored| stored.rules.version == version && stored.rules.set.source() == rules.source();
         api.stored(&before, done).await?;
     }
-    Ok(Applied { version, already_running, differences })
+    Ok(Applied {
+        version,
+        already_running,
+        differences,
+        warnings: unmatched::warnings(&rules, &before.fleet),
+    })
 }
 
 fn describe(difference: &Difference) -> String {

@@ -23,6 +23,7 @@ const PAGE: &str = include_str!("../../../../web/index.html");
 const FILES: &[(&str, &str)] = files![
     "api.js",
     "app.js",
+    "coverage.js",
     "edits.js",
     "fleet/site.js",
     "fleet/state.js",
@@ -42,6 +43,7 @@ const FILES: &[(&str, &str)] = files![
     "rule/history.js",
     "rule/status.js",
     "rule/trend.js",
+    "rule/value.js",
     "rule/view.js",
     "rules.js",
     "style/base.css",

@@ -1,4 +1,4 @@
-//! "The exact value now": the one way in which a viewer can add traffic to the sites.
+//! "The exact value now" of a rule that has no groups: a cut that a viewer asks for.
 
 use std::time::Duration;
 

@@ -5,13 +5,16 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
-use safezone_protocol::{Change, Group};
+use safezone_protocol::{Change, Group, Reason};
 use safezone_rules::Rule;
+use safezone_zones::Finding;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Answer, Shared, rules};
-use crate::json::{Groups, RuleStatus};
+use crate::group_values::Line;
+use crate::json::{GroupReading, GroupValue, Groups, RuleStatus};
+use crate::render;
 use crate::served_rule::ServedRule;
 
 #[derive(Deserialize, IntoParams)]
@@ -112,6 +115,57 @@ pub async fn history(
 ) -> Answer<Vec<RuleStatus>> {
     let group = named_group(rules::find(&api.replica.store.stored(), &name)?, &values)?;
     api.past_changes(None, |past: &Change| past.group == group && past.rule == name).await.map(Json)
+}
+
+/// One group's latest value, and its chart. The sites are asked for a calm group's, from a budget that all viewers share.
+#[utoipa::path(post, path = "/v1/rules/{name}/group/value", operation_id = "group_value",
+    params(("name" = String, Path)),
+    responses(
+        (status = 200, body = GroupValue),
+        (status = 400, description = "The query does not name a group of this rule"),
+        (status = 404, description = "No such rule is running, or no site has the group's labels"),
+        (status = 503, description = "The leader cannot be asked"),
+    ),
+)]
+pub async fn value(
+    State(api): Shared,
+    Path(name): Path<String>,
+    Query(values): Query<BTreeMap<String, String>>,
+) -> Answer<GroupValue> {
+    let stored = api.replica.store.stored();
+    let rule = rules::find(&stored, &name)?;
+    let group = named_group(rule, &values)?;
+    let (key, labels) = group.split(rule);
+    if stored.fleet.sites.iter().all(|member| member.group_in(rule).as_ref() != Some(&labels)) {
+        return Err(ApiError::not_found(format!("no site counts for {name}{labels}")));
+    }
+    // The key is sent to every site, so a viewer may not choose its size.
+    let longest = rule.key_limits.max_key_bytes;
+    if key.is_some_and(|key| key.as_bytes().len() > longest) {
+        return Err(ApiError::bad_request(format!(
+            "{name} watches no key of over {longest} bytes; see max_key_bytes"
+        )));
+    }
+    let fresh = api.replica.group_values.refresh_group(&api.replica, rule, &group).await;
+    let describe = |line: &Line| {
+        let latest = line.latest();
+        let reason = match latest.finding {
+            _ if !latest.is_seen => Some("no site has a record with this key in the window".into()),
+            Finding::Undefined(why) => Some(render::explain(&Reason::Undefined(why), &[], &stored.fleet)),
+            Finding::Safe(_) | Finding::Across(_) => None,
+        };
+        let latest = GroupReading {
+            tick: latest.tick.0,
+            value: latest.value(),
+            reason,
+            records: latest.records,
+            seen: latest.is_seen,
+            partial: !latest.is_whole,
+            lacking_sites: latest.lacking.clone(),
+        };
+        GroupValue { latest: Some(latest), fresh, series: line.series() }
+    };
+    Ok(Json(api.replica.group_values.read(rule, &group, describe).unwrap_or_default()))
 }
 
 fn named_group(rule: &Rule, values: &BTreeMap<String, String>) -> Result<Group, ApiError> {

@@ -63,7 +63,7 @@ fn changing() -> ApiError {
     ApiError::unavailable("the leader is changing; ask again")
 }
 
-fn pick(headers: &HeaderMap, names: impl IntoIterator<Item = HeaderName>) -> HeaderMap {
+pub fn pick(headers: &HeaderMap, names: impl IntoIterator<Item = HeaderName>) -> HeaderMap {
     names.into_iter().filter_map(|name| headers.get(&name).map(|value| (name, value.clone()))).collect()
 }
 

@@ -1,6 +1,7 @@
 //! The HTTP API. Any replica answers any call; those that only the leader can serve are forwarded to it.
 
 mod config;
+mod coverage;
 mod cuts;
 mod dashboard;
 mod edits;
@@ -10,6 +11,7 @@ mod groups;
 mod leader;
 mod rules;
 mod sites;
+mod traffic;
 
 use std::sync::Arc;
 
@@ -54,7 +56,8 @@ type Answer<T> = Result<Json<T>, ApiError>;
     paths(
         rules::list, rules::status, rules::series, rules::history, exact::ask, events::stream, cuts::cut,
         leader::name, config::running, config::version, config::apply, sites::list, sites::change,
-        sites::traffic, rules::sparklines, sites::one, groups::list, groups::one, groups::history, edits::list,
+        traffic::traffic, rules::sparklines, sites::one, groups::list, groups::one, groups::history, edits::list,
+        groups::value, coverage::show, coverage::count, traffic::links,
     )
 )]
 struct Document;
@@ -95,6 +98,8 @@ impl Api {
             .route("/v1/rules/{name}/groups", get(groups::list))
             .route("/v1/rules/{name}/group", get(groups::one))
             .route("/v1/rules/{name}/group/history", get(groups::history))
+            .route("/v1/rules/{name}/group/value", post(groups::value).route_layer(on_leader()))
+            .route("/v1/coverage", get(coverage::show).post(coverage::count).route_layer(on_leader()))
             .route("/v1/edits", get(edits::list))
             .route("/v1/sites/{name}", get(sites::one).route_layer(on_leader()))
             .route("/v1/sparklines", get(rules::sparklines))
@@ -104,7 +109,8 @@ impl Api {
             .route("/v1/config", get(config::running))
             .route("/v1/config/{version}", get(config::version))
             .route("/v1/sites", get(sites::list).route_layer(on_leader()))
-            .route("/v1/traffic", get(sites::traffic).route_layer(on_leader()));
+            .route("/v1/traffic/links", get(traffic::links))
+            .route("/v1/traffic", get(traffic::traffic).route_layer(on_leader()));
         let admin = Router::new()
             .route("/v1/config", put(config::apply))
             .route("/v1/sites", post(sites::change))

@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
 use safezone_net::now;
 use safezone_protocol::store::{Fleet, Stored};
-use safezone_protocol::{Change, Mode, SiteId, TICK_MS, Tick};
+use safezone_protocol::{Change, Mode, TICK_MS, Tick};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 use serde::Deserialize;
@@ -159,9 +159,6 @@ pub fn find<'a>(stored: &'a Stored, name: &str) -> Result<&'a Rule, ApiError> {
 }
 
 fn describe(rule: &Rule, fleet: &Fleet, served: Option<&ServedRule>) -> json::Rule {
-    let is_selected = |site: SiteId| {
-        rule.sites.as_ref().is_none_or(|selector| selector.matches(&fleet.sites[site.index()].labels))
-    };
     let live = served.map(|served| served.live);
     let (above, below) = match rule.condition.limit {
         Limit::Above(limit) => (Some(limit), None),
@@ -173,7 +170,7 @@ fn describe(rule: &Rule, fleet: &Fleet, served: Option<&ServedRule>) -> json::Ru
         filter: rule.filter.clone(),
         by: rule.by_names.clone(),
         sites: rule.sites.as_ref().map(|selector| selector.as_str().to_owned()),
-        site_count: fleet.members().filter(|(site, _)| is_selected(*site)).count(),
+        site_count: fleet.sites.iter().filter(|member| member.group_in(rule).is_some()).count(),
         recover_at: rule.recover_at,
         for_ms: rule.for_ms,
         keep_firing_for_ms: rule.keep_firing_for_ms,

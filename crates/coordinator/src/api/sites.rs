@@ -1,4 +1,4 @@
-//! The fleet: its members, and what talking to them costs.
+//! The fleet: its members, and changes to them.
 
 use std::sync::Arc;
 
@@ -6,14 +6,11 @@ use axum::Json;
 use axum::extract::{Path, State};
 use safezone_net::http::ApiError;
 use safezone_protocol::store::{Fleet, Stored};
-use safezone_protocol::timing::Schedule;
 use safezone_protocol::{Reason, SiteId, SiteView, Status, TICK_MS};
-use safezone_rules::{Rule, RuleSet};
+use safezone_rules::Rule;
 
 use super::{Answer, Api, Shared};
-use crate::json::{
-    Author, FleetChange, FleetVersion, Input, Maintenance, Site, SiteDetail, Sites, Subject, Traffic,
-};
+use crate::json::{Author, FleetChange, FleetVersion, Input, Maintenance, Site, SiteDetail, Sites, Subject};
 use crate::{membership, render};
 
 /// Every member, as the leader sees it.
@@ -38,7 +35,7 @@ pub async fn one(State(api): Shared, Path(name): Path<String>) -> Answer<SiteDet
     let (id, site) = id.zip(sites.into_iter().find(|site| site.name == name)).ok_or_else(unknown)?;
     let changes = api.past_changes(None, |change| names_site(&change.status, id)).await?;
     let copy = api.replica.store.copy();
-    let counts = |rule: &&Rule| rule.sites.as_ref().is_none_or(|selector| selector.matches(&site.labels));
+    let counts = |rule: &&Rule| fleet.sites[id.index()].group_in(rule).is_some();
     let rules = copy.stored.rules.set.rules().iter().filter(counts).map(|rule| rule.name.clone()).collect();
     let edits = copy.edits().into_iter().filter(|edit| edit.sites.contains(&name)).cloned().collect();
     Ok(Json(SiteDetail { site, rules, changes, edits }))
@@ -84,6 +81,7 @@ impl Api {
                     late: input.late,
                     unreadable: input.unreadable,
                     idle_ms: input.idle_ticks.saturating_mul(TICK_MS),
+                    state: self.replica.site_views.input_state(view),
                 }),
             })
         };
@@ -127,34 +125,4 @@ async fn replace(
         .await?;
     }
     Ok(FleetVersion { fleet_version: fleet.version, sites: fleet.members().count() })
-}
-
-/// The leader's traffic with the sites over the last minute, beside what the alternatives would cost.
-#[utoipa::path(get, path = "/v1/traffic", responses(
-    (status = 200, body = Traffic), (status = 503, description = "The leader cannot be asked"),
-))]
-pub async fn traffic(State(api): Shared) -> Answer<Traffic> {
-    let views = api.lead(|machine, now| machine.sites(now)).await?;
-    let Stored { fleet, rules, .. } = api.replica.store.stored();
-    let sites = fleet.members().count();
-    let per_site_s = |count: u64, ms: u64| count as f64 * 1000.0 / (ms.max(1) * sites as u64) as f64;
-    let window_ticks = rules.set.longest_window_ticks();
-    let records = views.iter().map(|view| view.records).sum();
-    let spent = api.traffic_meter.spent_lately();
-    Ok(Json(Traffic {
-        sites,
-        seconds: spent.ms as f64 / 1000.0,
-        messages_per_site_s: per_site_s(spent.messages, spent.ms),
-        bytes_per_site_s: per_site_s(spent.bytes, spent.ms),
-        push_messages_per_site_s: 1000.0 / (push_interval_ticks(&rules.set) * TICK_MS) as f64,
-        raw_messages_per_site_s: per_site_s(records, window_ticks * TICK_MS),
-    }))
-}
-
-/// The slowest pace at which pushing sums keeps the same promises: each beat, or each heartbeat if every rule waits
-/// for a lease or more.
-fn push_interval_ticks(rules: &RuleSet) -> u64 {
-    let schedule = Schedule::for_lease(rules.lease_ms());
-    let are_all_slow = rules.rules().iter().all(|rule| rule.for_ms >= rules.lease_ms());
-    if are_all_slow { schedule.heartbeat_ticks } else { schedule.beat_ticks }
 }

@@ -32,6 +32,9 @@ pub struct Applied {
     /// How the file's meaning differs from what ran before.
     #[schema(value_type = Vec<Object>)]
     pub differences: Vec<Difference>,
+    /// For people, each label or selector in the file that matches no site.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 /// One change of the rules or of the fleet.

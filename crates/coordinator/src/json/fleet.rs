@@ -81,6 +81,22 @@ pub struct Input {
     pub unreadable: u64,
     /// How long the site had gone without accepting a record.
     pub idle_ms: u64,
+    /// What that comes to.
+    #[serde(default)]
+    pub state: InputState,
+}
+
+/// Whether a site's rules can see what is happening there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum InputState {
+    /// It is accepting records.
+    #[default]
+    Flowing,
+    /// It has accepted none for `--input-stopped-after`.
+    Stopped,
+    /// It has lately turned away more than one record in a hundred as too old.
+    Late,
 }
 
 /// All that the coordinators know of one site.

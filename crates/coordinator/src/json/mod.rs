@@ -1,11 +1,15 @@
 //! The bodies of the HTTP API, for the server and for its clients.
 
 mod admin;
+mod coverage;
 mod fleet;
 mod status;
 mod trend;
 
 pub use admin::{Applied, Author, Config, Edit, Leader, Subject};
-pub use fleet::{FleetChange, FleetVersion, Input, Leave, Maintenance, RefusedSite, Site, SiteDetail, Sites};
+pub use coverage::{Coverage, GroupReading, GroupSeries, GroupValue, Keys, RuleCoverage};
+pub use fleet::{
+    FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, Site, SiteDetail, Sites,
+};
 pub use status::{Category, Cut, CutSite, Groups, Mover, Partial, ReasonCode, Region, RuleStatus, State};
-pub use trend::{Exact, GroupCounts, Mode, Point, Rule, Rules, Series, Sparkline, Traffic};
+pub use trend::{Exact, GroupCounts, LinkTraffic, Mode, Point, Rule, Rules, Series, Sparkline, Traffic};

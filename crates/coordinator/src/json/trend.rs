@@ -34,7 +34,7 @@ pub struct Rule {
     pub by: Vec<String>,
     /// Its `sites`, as written.
     pub sites: Option<String>,
-    /// How many of the fleet's sites that selects, or how many there are if it has none.
+    /// How many sites count for it: those that `sites` selects, and that have the labels in `by`.
     pub site_count: usize,
     /// It fires above this value, if set.
     pub above: Option<f64>,
@@ -121,13 +121,16 @@ pub struct Exact {
     pub fresh: bool,
 }
 
-/// The traffic between the sites and the leader, both ways, over a recent stretch.
+/// The traffic between the sites and all coordinators, both ways, over a recent stretch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Traffic {
     /// How many sites there are.
     pub sites: usize,
     /// The length of the stretch.
     pub seconds: f64,
+    /// How many coordinators did not say what crossed their links.
+    #[serde(default)]
+    pub coordinators_left_out: usize,
     /// Messages spent.
     pub messages_per_site_s: f64,
     /// Their bytes as framed, without TLS and TCP/IP.
@@ -136,4 +139,15 @@ pub struct Traffic {
     pub push_messages_per_site_s: f64,
     /// The messages that shipping every record would take: the records in the window, over its length.
     pub raw_messages_per_site_s: f64,
+}
+
+/// The traffic on one coordinator's links to sites, both ways, over a recent stretch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LinkTraffic {
+    /// The length of the stretch.
+    pub ms: u64,
+    /// The messages.
+    pub messages: u64,
+    /// Their bytes as framed, without TLS and TCP/IP.
+    pub bytes: u64,
 }

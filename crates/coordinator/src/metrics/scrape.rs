@@ -1,8 +1,9 @@
 //! The figures that are read at each scrape. docs/reference/metrics.md lists them for operators.
 //!
 //! A replica with no read lease leaves out those of rules and sites, so that a stale value is a gap and not a flat line.
-//! Groups are only counted: their keys come from outside, and could make any number of series.
+//! Keys come from outside, so only a bounded number of groups get series of their own.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -20,6 +21,9 @@ use crate::charts::FRESH_TICKS;
 use crate::json::State;
 use crate::replica::{Leased, Replica};
 use crate::served_rule::ServedRule;
+
+/// The most groups of one rule that get a series.
+const GROUP_SERIES_MAX: usize = 1_000;
 
 pub struct Scrape(pub Replica);
 
@@ -41,6 +45,11 @@ impl Collector for Scrape {
         add("safezone_epoch", "The last epoch in its copy of the store", stored.epoch.0 as f64);
         add("safezone_rules_version", "The version of the running rules", stored.rules.version as f64);
         add("safezone_fleet_sites", "Sites in the fleet", stored.fleet.members().count() as f64);
+        add(
+            "safezone_lookups_total",
+            "Questions that it has put to the sites for viewers",
+            replica.group_values.lookups() as f64,
+        );
         let last_step = replica.driver.last_step.borrow().clone();
         let beat_ticks = last_step.distance.beat_ticks();
         let mut add_ms = |name, help, ms| add(name, help, Duration::from_millis(ms).as_secs_f64());
@@ -59,8 +68,8 @@ impl Collector for Scrape {
     }
 }
 
-/// The values are names of rules and sites, or fixed words, none of which needs escaping.
-type Labels = Vec<(&'static str, String)>;
+/// The values are written as they are, so any that comes from outside must be [`escaped`].
+type Labels = Vec<(Cow<'static, str>, String)>;
 
 /// Samples by the name of their metric. A name that ends in `_total` is a counter, and any other a gauge.
 #[derive(Default)]
@@ -85,7 +94,16 @@ impl Families {
             Vec::new(),
             Some(leased.view.missing.len() as f64),
         );
-        leased.rules().for_each(|served| self.add_rule(&served, now));
+        for served in leased.rules() {
+            self.add_rule(&served, now);
+            if leased.view.leader == replica.id {
+                self.add_groups(
+                    replica,
+                    &served,
+                    now.tick() - 2 * leased.copy.stored.rules.set.lease_ms() / TICK_MS,
+                );
+            }
+        }
         for view in replica.site_views.of_term(leased.view.term).iter().flat_map(|views| views.iter()) {
             if let Some(member) = leased.copy.stored.fleet.sites.get(view.site.index()) {
                 self.add_site(member, view, now);
@@ -95,9 +113,9 @@ impl Families {
 
     fn add_rule(&mut self, served: &ServedRule, now: Now) {
         let (status, exact, estimate) = (served.status(), served.live.exact, served.live.estimate);
-        let rule = ("rule", status.rule);
+        let rule = ("rule".into(), status.rule);
         for state in [State::Safe, State::Firing, State::Uncertain] {
-            let labels = vec![rule.clone(), ("status", state.to_string())];
+            let labels = vec![rule.clone(), ("status".into(), state.to_string())];
             self.add(
                 "safezone_rule_status",
                 "1 for the status that a rule has",
@@ -110,7 +128,7 @@ impl Families {
             for (state, count) in
                 [("firing", counts.firing), ("partial", counts.partial), ("pending", counts.pending)]
             {
-                let labels = vec![rule.clone(), ("state", state.into())];
+                let labels = vec![rule.clone(), ("state".into(), state.into())];
                 self.add(
                     "safezone_rule_groups",
                     "A rule's groups that fire, are across in part, or wait",
@@ -148,10 +166,27 @@ impl Families {
         );
     }
 
+    /// Those that fire come first. A value from before `since` is left out, as it would show as a flat line.
+    fn add_groups(&mut self, replica: &Replica, served: &ServedRule, since: Tick) {
+        let names = served.rule.group_label_names();
+        for group in served.groups_across().into_iter().chain(served.groups_pending()).take(GROUP_SERIES_MAX)
+        {
+            let own =
+                names.iter().zip(&group.0).map(|(name, (_, value))| (name.clone().into(), escaped(value)));
+            self.add(
+                "safezone_group_value",
+                "The value of a group that fires or is pending",
+                [("rule".into(), served.rule.name.clone())].into_iter().chain(own).collect(),
+                replica.group_values.read(served.rule, group, |line| line.value_since(since)).flatten(),
+            );
+        }
+    }
+
     fn add_site(&mut self, member: &Member, view: &SiteView, now: Now) {
         let in_maintenance = member.maintenance_at(now.unix_ms).is_some();
         let input = view.input;
-        let mut add = |name, help, value| self.add(name, help, vec![("site", member.name.clone())], value);
+        let mut add =
+            |name, help, value| self.add(name, help, vec![("site".into(), member.name.clone())], value);
         add("safezone_fleet_site_present", "Whether statuses cover a site", Some(f64::from(view.present)));
         add("safezone_fleet_site_maintenance", "Whether it may be away", Some(f64::from(in_maintenance)));
         add(
@@ -184,7 +219,10 @@ impl Families {
             if let [(labels, value)] = &samples[..]
                 && labels.is_empty()
             {
-                ConstGauge::new(*value).encode(family)?;
+                match counter {
+                    Some(_) => ConstCounter::new(*value).encode(family)?,
+                    None => ConstGauge::new(*value).encode(family)?,
+                }
                 continue;
             }
             for (labels, value) in samples {
@@ -196,5 +234,18 @@ impl Families {
             }
         }
         Ok(())
+    }
+}
+
+/// A label's value as OpenMetrics writes it.
+fn escaped(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_key_cannot_end_its_label_or_its_line() {
+        assert_eq!(super::escaped("a\\\"} 1\nup"), r#"a\\\"} 1\nup"#);
     }
 }

@@ -43,8 +43,9 @@ impl Leader {
         self.schedule
     }
 
-    pub(crate) fn groups(&self, rule: &str) -> Vec<GroupView> {
-        let Some(running) = self.running.iter().find(|running| running.rule.name == rule) else {
+    pub(crate) fn groups(&self, fingerprint: u64) -> Vec<GroupView> {
+        let Some(running) = self.running.iter().find(|running| running.rule.fingerprint == fingerprint)
+        else {
             return Vec::new();
         };
         let of_labels = running.monitored.iter().filter_map(|it| {

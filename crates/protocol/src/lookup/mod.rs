@@ -29,7 +29,7 @@ const SEALED_TICKS: u64 = 5;
 const KEEP_MS: u64 = 10_000;
 
 /// What to look up. Rules go by their fingerprints.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Subject {
     /// One group of a rule, at the latest ticks that sites still have.
     Group(u64, Group),

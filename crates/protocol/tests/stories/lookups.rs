@@ -1,7 +1,7 @@
 //! What someone who is looking can learn from the sites, and that the protocol goes on as if they were not.
 
 use safezone_protocol::lookup::{GroupReading, KeyCount, Outcome, Subject};
-use safezone_protocol::{Group, SiteId};
+use safezone_protocol::{Group, GroupView, SiteId};
 
 use crate::stage::{CALM, SKEWED, Stage, config};
 
@@ -27,6 +27,11 @@ fn readings(stage: &mut Stage, name: &str, value: &str) -> Vec<GroupReading> {
         Subject::Group(stage.rules().rules()[0].fingerprint, Group(vec![(name.into(), value.into())]));
     let Outcome::Group(readings) = look_up(stage, &subject) else { panic!("these are not a group's sums") };
     readings
+}
+
+fn held(stage: &mut Stage) -> Vec<GroupView> {
+    let rule = stage.rules().rules()[0].fingerprint;
+    stage.first().0.groups(rule).unwrap()
 }
 
 /// A customer's latest sums, how many sites know it, and which are left out.
@@ -75,8 +80,7 @@ fn every_site_has_its_name_for_a_label_and_a_group_of_labels_is_asked_only_of_it
     stage.run(5_000);
     assert_eq!(readings(&mut stage, "site.name", "site-1").pop().unwrap().sums[..2], SKEWED);
     assert_eq!(readings(&mut stage, "site.name", "site-2"), []);
-    let groups: Vec<_> =
-        stage.first().0.groups("concentration").unwrap().iter().map(|it| it.id.group.to_string()).collect();
+    let groups: Vec<_> = held(&mut stage).iter().map(|it| it.id.group.to_string()).collect();
     assert_eq!(groups, [r#"{site.name="site-0"}"#, r#"{site.name="site-1"}"#]);
 }
 
@@ -95,7 +99,7 @@ fn the_leader_holds_the_present_sums_of_a_firing_key_without_asking() {
     for errors in [900, 950] {
         stage.set(0, "bolt", [1_000, errors]);
         stage.run(5_000);
-        let groups = stage.first().0.groups("by-customer").unwrap();
+        let groups = held(&mut stage);
         assert_eq!(groups.iter().map(|it| &it.sums[..]).collect::<Vec<_>>(), [[3_000, errors]]);
     }
 }

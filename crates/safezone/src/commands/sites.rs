@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{FleetChange, Leave, Site, Sites};
+use safezone_coordinator::json::{FleetChange, InputState, Leave, Site, Sites};
 use safezone_net::ClientArgs;
 
 use crate::print::{self, or_dash};
@@ -153,7 +153,9 @@ fn remarks(site: &Site) -> Vec<String> {
         remarks.push(format!("maintenance until {until} {}", maintenance.reason).trim_end().to_owned());
     }
     let Some(input) = site.input else { return remarks };
-    if input.idle_ms >= IDLE_WORTH_A_REMARK_MS {
+    if input.state == InputState::Late {
+        remarks.push("its records are arriving too late".into());
+    } else if input.idle_ms >= IDLE_WORTH_A_REMARK_MS {
         remarks.push(format!("no input for {} s", input.idle_ms / 1000));
     }
     let counts =

@@ -1,8 +1,12 @@
 //! `safezone status`.
 
+use std::io::Write;
+
 use anyhow::{Context, ensure};
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{GroupCounts, Groups, Rule, RuleStatus, Rules, State};
+use safezone_coordinator::json::{
+    Coverage, GroupCounts, Groups, Rule, RuleCoverage, RuleStatus, Rules, State,
+};
 use safezone_net::ClientArgs;
 use safezone_protocol::{Group, Tick};
 
@@ -11,12 +15,15 @@ use crate::print;
 /// How many groups are shown under each rule, unless one rule is asked for.
 const GROUPS_SHOWN: usize = 10;
 
+/// How many sites a warning names.
+const SITES_NAMED: usize = 5;
+
 /// Show each rule's status, and the groups that fire or are pending. Give --url several coordinators, with commas, to ask whichever can answer
 #[derive(clap::Args)]
 pub struct Args {
     /// Only this rule, with all such groups
     rule: Option<String>,
-    /// Fail unless every rule that is shown is SAFE
+    /// Fail unless every rule that is shown is SAFE, and none of their sites has stopped or late input
     #[arg(long)]
     check: bool,
     /// Print JSON
@@ -37,26 +44,75 @@ async fn show(args: Args) -> anyhow::Result<()> {
         running.rules.retain(|rule| rule.name == *name);
         running.rules.first().with_context(|| format!("no rule is named {name:?}"))?;
     }
+    // Scripts ask often, so only the table has the sites count their keys.
+    let path = "/v1/coverage";
+    let coverage: Coverage =
+        if args.json || args.check { client.get(path).await? } else { client.ask(path).await? };
+    let cover = |rule: &Rule| coverage.rules.iter().find(|covered| covered.rule == rule.name);
+    let lacks_input =
+        running.rules.iter().filter_map(cover).any(|it| it.sites == 0 || it.sites_without_input > 0);
     if args.json {
-        print::json(&running)?;
+        print::json(&Document { running: &running, coverage: &coverage })?;
     } else {
         let limit = if args.rule.is_some() { usize::MAX } else { GROUPS_SHOWN };
         let mut rows = Vec::new();
         for rule in &running.rules {
-            rows.push(row(rule, running.now_unix_ms));
+            rows.push(row(rule, cover(rule), running.now_unix_ms));
             if rule.groups.is_some_and(|counts| counts != GroupCounts::default()) {
                 let path = format!("/v1/rules/{}/groups?show=active&limit={limit}", rule.name);
                 rows.extend(group_rows(rule, &client.get(&path).await?, running.now_unix_ms));
             }
         }
-        print::table(["RULE", "STATUS", "LAST EXACT", "LIMIT", "EVIDENCE", "EPOCH", ""], rows.into_iter())?;
+        print::table(
+            ["RULE", "STATUS", "LAST EXACT", "LIMIT", "WATCHES", "EVIDENCE", "EPOCH", ""],
+            rows.into_iter(),
+        )?;
+        if lacks_input {
+            warn("no records are reaching", &coverage.stopped_sites)?;
+            warn("records are arriving too late to be counted at", &coverage.late_sites)?;
+        }
     }
     let is_safe = |rule: &Rule| rule.current.as_ref().is_some_and(|current| current.status == State::Safe);
     ensure!(!args.check || running.rules.iter().all(is_safe), "not every rule is SAFE");
+    ensure!(
+        !(args.check && lacks_input),
+        "every rule is SAFE, but not all of them are getting their records"
+    );
     Ok(())
 }
 
-fn row(rule: &Rule, now_unix_ms: u64) -> [String; 7] {
+/// What `--json` prints.
+#[derive(serde::Serialize)]
+struct Document<'a> {
+    #[serde(flatten)]
+    running: &'a Rules,
+    coverage: &'a Coverage,
+}
+
+fn warn(trouble: &str, sites: &[String]) -> std::io::Result<()> {
+    let (named, others) = sites.split_at(sites.len().min(SITES_NAMED));
+    let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+    if named.is_empty() {
+        return Ok(());
+    }
+    writeln!(
+        std::io::stdout(),
+        "warning: {trouble} {}{others}, so no rule can see what happens there",
+        named.join(", ")
+    )
+}
+
+/// Such as "11 of 12 sites, about 3000 keys".
+fn watched(&RuleCoverage { sites, sites_with_input, keys, .. }: &RuleCoverage) -> String {
+    let plural = |is_one: bool| if is_one { "" } else { "s" };
+    let some = if sites_with_input < sites { format!("{sites_with_input} of ") } else { String::new() };
+    let keys = keys.map(|keys| {
+        format!(", {}{} key{}", if keys.exact { "" } else { "about " }, keys.count, plural(keys.count == 1))
+    });
+    format!("{some}{sites} site{}{}", plural(sites == 1), keys.unwrap_or_default())
+}
+
+fn row(rule: &Rule, covered: Option<&RuleCoverage>, now_unix_ms: u64) -> [String; 8] {
     let of_current = |show: &dyn Fn(&RuleStatus) -> String| print::or_dash(rule.current.as_ref().map(show));
     let age_ms = |status: &RuleStatus| now_unix_ms.saturating_sub(Tick(status.checked_through_tick).end_ms());
     let limit =
@@ -66,6 +122,7 @@ fn row(rule: &Rule, now_unix_ms: u64) -> [String; 7] {
         of_current(&|status| status.status.to_string()),
         print::or_dash(rule.exact.map(|exact| format!("{:.4}", exact.value))),
         print::or_dash(limit),
+        print::or_dash(covered.map(watched)),
         of_current(&|status| format!("{:.1} s old", age_ms(status) as f64 / 1000.0)),
         of_current(&|status| status.epoch.to_string()),
         match &rule.current {
@@ -76,7 +133,7 @@ fn row(rule: &Rule, now_unix_ms: u64) -> [String; 7] {
 }
 
 fn count_groups(GroupCounts { firing, partial, pending }: GroupCounts) -> Option<String> {
-    let counts = [(firing, "firing"), (partial, "across in the data at hand"), (pending, "pending")];
+    let counts = [(firing, "firing"), (partial, "firing on incomplete data"), (pending, "pending")];
     let counts: Vec<_> = counts
         .iter()
         .filter(|(count, _)| *count > 0)
@@ -85,12 +142,13 @@ fn count_groups(GroupCounts { firing, partial, pending }: GroupCounts) -> Option
     (!counts.is_empty()).then(|| format!("groups: {}", counts.join(", ")))
 }
 
-fn group_rows(rule: &Rule, Groups { groups, total }: &Groups, now_unix_ms: u64) -> Vec<[String; 7]> {
+fn group_rows(rule: &Rule, Groups { groups, total }: &Groups, now_unix_ms: u64) -> Vec<[String; 8]> {
     let row = |status: &RuleStatus| {
         [
             format!("  {}", group(status)),
             status.status.to_string(),
             print::or_dash(status.value.map(|value| format!("{value:.4}"))),
+            String::new(),
             String::new(),
             String::new(),
             status.epoch.to_string(),
@@ -99,9 +157,9 @@ fn group_rows(rule: &Rule, Groups { groups, total }: &Groups, now_unix_ms: u64) 
     };
     let mut rows: Vec<_> = groups.iter().map(row).collect();
     if *total > groups.len() {
-        let mut more: [String; 7] = Default::default();
+        let mut more: [String; 8] = Default::default();
         more[0] = format!("  and {} more", total - groups.len());
-        more[6] = format!("`safezone status {}` shows them all", rule.name);
+        more[7] = format!("`safezone status {}` shows them all", rule.name);
         rows.push(more);
     }
     rows
@@ -119,10 +177,10 @@ pub fn remarks(status: &RuleStatus, now_unix_ms: u64) -> Option<String> {
     let pending = pending_since
         .map(|tick| format!("pending for {} s", now_unix_ms.saturating_sub(Tick(tick).end_ms()) / 1000));
     let partial = status.partial.map(|partial| {
-        let side = if partial.across { "ACROSS" } else { "not across" };
+        let side = if partial.across { "FIRING" } else { "not firing" };
         match partial.value {
-            Some(value) => format!("the data at hand give {value:.4}, {side} the limit"),
-            None => format!("the data at hand are {side} the limit"),
+            Some(value) => format!("{side} on the incomplete data, at {value:.4}"),
+            None => format!("{side} on the incomplete data"),
         }
     });
     let excluded = &status.excluded_sites;

@@ -64,7 +64,7 @@ async fn play(
     let links = (0..).map(CoordinatorId).zip(&coordinators);
     let _links: JoinSet<()> =
         links.map(|(id, address)| keep_link(id, dialer(address), events.clone())).collect();
-    let mut outboxes = vec![None; coordinators.len()];
+    let mut outboxes: Vec<Option<mpsc::Sender<FromSite>>> = vec![None; coordinators.len()];
 
     let mut pane = vec![0; rules.pane_keys().len()];
     let mut window = Window::new(rules.clone(), LogId(rand::random()));
@@ -86,6 +86,10 @@ async fn play(
             played += 1;
         }
         match event.take() {
+            Some((CoordinatorId(from), Event::Message(ToSite::Lookup(lookup)))) => {
+                let found = FromSite::Found(site.look_up(&lookup));
+                outboxes[usize::from(from)].take_if(|link| link.try_send(found).is_err());
+            }
             Some((from, Event::Message(message))) => site.handle_message(now(), from, message),
             Some((from, Event::Link(outbox))) => {
                 clock.handle_link(from);

@@ -38,7 +38,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json { print::json(&applied) } else { show(&applied, args.dry_run) }
 }
 
-fn show(Applied { version, already_running, differences }: &Applied, dry_run: bool) -> anyhow::Result<()> {
+fn show(applied: &Applied, dry_run: bool) -> anyhow::Result<()> {
+    let Applied { version, already_running, differences, warnings } = applied;
     let mut out = std::io::stdout().lock();
     for difference in differences {
         writeln!(out, "{}", difference.to_string().trim_end())?;
@@ -50,6 +51,9 @@ fn show(Applied { version, already_running, differences }: &Applied, dry_run: bo
         (true, _) => writeln!(out, "this file is already running, as version {version}")?,
         (false, true) => writeln!(out, "nothing was changed; version {version} is running")?,
         (false, false) => writeln!(out, "version {version} is running")?,
+    }
+    for warning in warnings {
+        writeln!(std::io::stderr(), "warning: {warning}")?;
     }
     Ok(())
 }

@@ -56,7 +56,9 @@ above = 100
 async fn a_bad_day_with_800_sites_and_1000_firing_groups_can_be_read() {
     let (mut cluster, _stand_ins) = start().await;
     let browser = Browser::start(&mut cluster).await;
-    post(&cluster, 0, record("well", 10)).await;
+    for site in 0..PROCESSES {
+        post(&cluster, site, record("well", 10)).await;
+    }
     browser.open(cluster.url(COORDINATOR)).await;
     browser.sees("h1", "All 4 rules are safe").await;
 
@@ -112,6 +114,11 @@ async fn the_groups_that_fire_are_listed_and_any_other_is_found(cluster: &Cluste
     browser.sees(".groups li", "FIRING\ncustomer-987\n500.0").await;
     browser.type_in("input", "well").await;
     browser.sees(".looked-up", "SAFE\nwell").await;
+    browser.click(".looked-up a").await;
+    browser.sees(".facts", "10.00\n3 records").await;
+    assert!(!browser.text(".facts").await.contains("incomplete"), "not all 800 sites answered");
+    open(cluster, browser, "rules/customers").await;
+    browser.sees(".groups li", "FIRING").await;
 }
 
 async fn a_key_is_shown_as_text_and_leads_to_its_own_page(cluster: &Cluster, browser: &Browser) {
@@ -120,6 +127,11 @@ async fn a_key_is_shown_as_text_and_leads_to_its_own_page(cluster: &Cluster, bro
     browser.click(".groups a").await;
     browser.sees("h1", &format!("FIRING\n{HOSTILE_KEY_SHOWN}")).await;
     browser.sees(".facts", "5,000").await;
+    let metrics = cluster.http().get(format!("{}/metrics", cluster.url(COORDINATOR))).send().await.unwrap();
+    assert_eq!(
+        metrics.text().await.unwrap().matches("safezone_group_value{rule=\"customers\"").count(),
+        1_000
+    );
     assert_eq!(browser.count("#planted").await, 0);
 
     browser.become_a_phone().await;
@@ -144,8 +156,8 @@ async fn a_wait_is_pending(cluster: &Cluster, browser: &Browser) {
 
 async fn a_partial_finding_is_red_and_first_and_the_rest_look_calm(cluster: &Cluster, browser: &Browser) {
     open(cluster, browser, "").await;
-    browser.sees("h1", "1 across on partial data, 2 pending").await;
-    browser.sees("a.rule", "1,000 groups\nacross").await;
+    browser.sees("h1", "1 firing on incomplete data, 2 pending").await;
+    browser.sees("a.rule", "1,000 groups\nfiring").await;
     browser.sees("a.rule:last-child", "CALM").await;
     assert!(browser.is_red("a.rule .badge").await && !browser.is_red("a.rule:last-child .badge").await);
     browser.sees(".notice", "site-2 is missing").await;

@@ -1,6 +1,8 @@
 //! The dashboard, in Chromium.
 
+mod any_customer;
 mod browser;
+mod coverage;
 mod full_size;
 
 use std::time::{Duration, Instant};
@@ -103,7 +105,7 @@ async fn a_lost_site_is_named_once_and_heads_the_fleet_on_a_phone() {
     let (mut cluster, browser) = watch(three_sites()).await;
     browser.become_a_phone().await;
     cluster[Node::Site(2)].kill();
-    browser.sees("h1", "Calm on the sites at hand").await;
+    browser.sees("h1", "No rule is firing at the sites that can be reached").await;
     let page = browser.text("body").await;
     assert_eq!(page.matches("site-2").count(), 1, "{page}");
     assert!(page.contains("UNCERTAIN") && !page.contains("SAFE"), "{page}");

@@ -1,0 +1,78 @@
+// One group's value now, and over time. The leader asks the sites for a calm group's while its page is open.
+
+import { html } from "../vendor/preact-htm.js";
+import { call, usePoll } from "../api.js";
+import { TICK_MS, count, duration, endOfTickMs, moment, number } from "../format.js";
+import { Fact, Notice, SiteNames } from "../parts.js";
+import { valueAt } from "../rules.js";
+import { RANGES_MS, TrendCard } from "./trend.js";
+
+/** The leader keeps a group's values for an hour. */
+const RANGES = RANGES_MS.slice(0, 3);
+const KEPT_TICKS = RANGES.at(-1) / TICK_MS;
+
+function joinPoints(...lists) {
+  const points = [...new Map(lists.flat().map((point) => [point.tick, point])).values()];
+  return points.sort((a, b) => a.tick - b.tick).filter((p) => p.tick > points.at(-1).tick - KEPT_TICKS);
+}
+
+/** A new leader starts with no chart, so the page keeps the points that it has. Nobody is looking at a hidden tab. */
+export function useGroupValue(path) {
+  return usePoll(path, 2000, async (held) => {
+    if (document.hidden) return held;
+    const news = await call(path, "POST");
+    const join = ([kind, points]) => [kind, joinPoints(held?.series[kind] ?? [], points)];
+    return { ...news, series: Object.fromEntries(Object.entries(news.series).map(join)) };
+  });
+}
+
+export function ValueFact({ answer: { data, problem }, rule }) {
+  const latest = data?.latest;
+  if (!latest) {
+    const why = data ? "the sites have not answered yet" : (problem ?? "asking the sites…");
+    return html`<${Fact} name="Value" note=${why}>—<//>`;
+  }
+  const note = [
+    latest.seen && latest.reason,
+    `${count(latest.records, "record")} at ${moment(endOfTickMs(latest.tick))}`,
+    latest.partial && "incomplete data",
+    (!data.fresh || problem) && "no newer value can be had yet",
+  ];
+  return html`
+    <${Fact} name="Value" note=${note.filter(Boolean).join("; ")}>
+      ${latest.value === null ? "—" : number(latest.value, rule.limit)}
+    <//>
+  `;
+}
+
+export function ValueNotices({ latest, rule }) {
+  const lacking =
+    latest.lacking_sites.length > 0 &&
+    html`<p class="note">The value lacks the records of <${SiteNames} names=${latest.lacking_sites} />.</p>`;
+  if (latest.seen) return lacking;
+  const who = latest.partial ? "No site that answered" : "No site";
+  return html`
+    <${Notice} look="UNCERTAIN" title="${who} has seen this key in the last ${duration(rule.window_ms)}">
+      <p>Check the spelling: capitals matter.${rule.where && html` Only records where <code>${rule.where}</code> count.`}</p>
+    <//>
+    ${lacking}
+  `;
+}
+
+/** The values at its changes are in the store, so they are on the chart whoever leads. */
+export function GroupTrend({ rule, answer: { data, problem }, changes, nowMs }) {
+  const atChanges = (isPartial) =>
+    changes
+      .filter((change) => valueAt(change) !== null && Boolean(change.partial) === isPartial)
+      .map((change) => ({ tick: change.cut_tick, value: valueAt(change) }));
+  const series = data && {
+    ...data.series,
+    exact: joinPoints(atChanges(false), data.series.exact),
+    partial: joinPoints(atChanges(true), data.series.partial),
+  };
+  return html`
+    <${TrendCard} rule=${rule} series=${series} problem=${problem} ranges=${RANGES} changes=${changes} nowMs=${nowMs}>
+      ${rule.isKeyed && html`<p class="note">Values are kept while a group fires, is pending, or has this page open.</p>`}
+    <//>
+  `;
+}
