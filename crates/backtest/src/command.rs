@@ -12,10 +12,11 @@ use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use indicatif::ProgressBar;
 use safezone_rules::RuleSet;
+use safezone_simnet::Loss;
 use safezone_zones::Limit;
 
 use crate::trace::{ArrayRule, Layout, Logs, Npy, Statistic, Step, Trace};
-use crate::{Options, Protocol, RuleSettings, plot, replay, text};
+use crate::{Options, Protocol, RoundTrips, RuleSettings, plot, replay, text};
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
 /// Sites wait for the coordinator at every tick, so more threads than this mostly idle.
@@ -68,10 +69,16 @@ pub struct Replay {
     /// The range that each site's round trip is drawn from
     #[arg(long, default_value = "20ms..200ms", value_parser = parse_round_trips)]
     rtt: RangeInclusive<u64>,
-    /// How many coordinators there are
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
-    coordinators: u8,
-    /// Seeds the round trips, and the traffic if it is generated
+    /// How many coordinators there are [default: 1, or 3 with --coordinators-apart]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    coordinators: Option<u8>,
+    /// The round trip between any two coordinators, such as 70ms [default: they are side by side]
+    #[arg(long, value_name = "DURATION", value_parser = parse_round_trip)]
+    coordinators_apart: Option<u64>,
+    /// The part of the packets that is lost, each way, on every path, such as 1%
+    #[arg(long, value_name = "PERCENT", default_value_t)]
+    loss: Loss,
+    /// Seeds the round trips, the losses, and the traffic if it is generated
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
     /// How many threads to use [default: one for each core; up to 16 for one replay]
@@ -95,11 +102,14 @@ impl Replay {
     pub fn run_on(&self, trace: &mut dyn Trace) -> Result<()> {
         let options = Options {
             protocols: if self.compare { Protocol::ALL.into() } else { vec![self.protocol] },
-            round_trip_ms: self.rtt.clone(),
+            round_trips: RoundTrips::Between(self.rtt.clone()),
             seed: self.seed,
-            coordinators: self.coordinators,
+            coordinators: self.coordinators.unwrap_or(if self.coordinators_apart.is_some() { 3 } else { 1 }),
+            coordinators_apart_ms: self.coordinators_apart.unwrap_or(0),
             threads: self.threads.map_or_else(|| cores().min(DEFAULT_THREADS), usize::from),
-        };
+            ..Options::default()
+        }
+        .losing(self.loss);
         let progress = ProgressBar::new(trace.shape().ticks);
         let outcome = replay(trace, &options, |ticks| progress.inc(ticks));
         progress.finish_and_clear();
@@ -150,9 +160,13 @@ fn cannot_read(path: &Path) -> String {
 }
 
 fn parse_round_trips(text: &str) -> Result<RangeInclusive<u64>> {
-    let range = parse_range(text, |end| Ok(humantime::parse_duration(end)?.as_millis().try_into()?))?;
-    ensure!(*range.end() <= 60_000, "a round trip is at most a minute");
-    Ok(range)
+    parse_range(text, parse_round_trip)
+}
+
+fn parse_round_trip(text: &str) -> Result<u64> {
+    let round_trip_ms = humantime::parse_duration(text)?.as_millis().try_into()?;
+    ensure!(round_trip_ms <= 60_000, "a round trip is at most a minute");
+    Ok(round_trip_ms)
 }
 
 /// `A..B`, both included, or just `A`.

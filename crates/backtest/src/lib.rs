@@ -1,12 +1,14 @@
 //! Replays a trace through a protocol in simulated time, counts its traffic, and checks every answer.
 //!
-//! The network here has delays and sites that drop out, and no other fault. That is what makes it fast.
+//! The network is the simulator's, but the only faults here are sites that drop out and a leader that stops. Nothing
+//! keeps a log or a clock of its own. That is what makes it fast.
 
 pub mod cases;
 pub mod command;
 mod fleet;
 mod machine;
 mod meter;
+mod options;
 pub mod plot;
 mod product;
 mod report;
@@ -20,27 +22,25 @@ mod truth;
 mod world;
 
 use std::fmt;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use safezone_protocol::timing::BEAT_TICKS;
 use safezone_protocol::{SiteId, TICK_MS, Tick};
 use safezone_rules::{Rule, RuleSet};
+pub use safezone_simnet::{PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES};
 use serde::{Deserialize, Serialize};
 
 use self::fleet::{Block, Fleet, Source};
 use self::machine::{Edge, Hub};
-pub use self::meter::{PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES};
+pub use self::options::{Failover, Options, RoundTrips, Stop};
 use self::product::{ProductEdge, ProductHub};
 pub use self::report::{Change, Report, State, percentile};
 use self::rivals::{Classic, Fgm, Push};
 pub use self::settings::RuleSettings;
 use self::trace::{Shape, Trace};
-use self::truth::Truth;
+use self::truth::{Judgment, Truth};
 use self::world::World;
 
 /// Sites see this many ticks before they have links, as a running site would have.
@@ -77,21 +77,6 @@ impl fmt::Display for Protocol {
     }
 }
 
-/// How to replay.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// Each of these gets the same panes and the same round trips.
-    pub protocols: Vec<Protocol>,
-    /// Each site's round trip is drawn from this, once.
-    pub round_trip_ms: RangeInclusive<u64>,
-    /// Seeds that draw.
-    pub seed: u64,
-    /// How many coordinators the product runs. A rival always has one.
-    pub coordinators: u8,
-    /// How many threads to use. The result does not depend on it.
-    pub threads: usize,
-}
-
 /// What a replay found.
 #[derive(Debug)]
 pub struct Outcome {
@@ -113,7 +98,7 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
     let (rules, shape) = (trace.rules().clone(), trace.shape());
     let mut fleet = Fleet::new(&rules, shape.sites);
     let down: Vec<_> = (0..shape.ticks).map(|tick| trace.down(tick)).collect();
-    let mut truth = Truth::new(trace, &down)?;
+    let mut truth = Truth::new(trace, &down, options.paths().has_random_loss())?;
     let keyed: Vec<_> = (0..rules.rules().len()).filter(|&rule| rules.rules()[rule].is_keyed()).collect();
     let has_own_sites =
         |rule: &Rule| rule.sites.is_some() || rule.by.iter().any(|entry| entry.field().is_none());
@@ -155,14 +140,11 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
 }
 
 fn worlds(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<World> {
-    let mut rng = StdRng::seed_from_u64(options.seed);
-    let round_trips_ms: Vec<_> =
-        (0..shape.sites).map(|_| rng.random_range(options.round_trip_ms.clone())).collect();
     let start = machine::at(shape.fill_ticks * TICK_MS);
     let world = |protocol: &Protocol| {
         let (hub, edges) = match protocol {
             Protocol::Floors => {
-                let hub = ProductHub::new(start, rules.clone(), shape.sites, options.coordinators);
+                let hub = ProductHub::new(start, rules.clone(), shape.sites, options);
                 let edge = |(id, rules): (u32, &Arc<RuleSet>)| -> Box<dyn Edge> {
                     Box::new(ProductEdge::new(SiteId(id), rules.clone(), options.coordinators))
                 };
@@ -172,7 +154,7 @@ fn worlds(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) 
             Protocol::Fgm => rivals::fleet::<Fgm>(start, rules, shape.sites),
             Protocol::Push => rivals::fleet::<Push>(start, rules, shape.sites),
         };
-        World::new(hub, edges, &round_trips_ms, start.unix_ms)
+        World::new(hub, edges, options, start.unix_ms)
     };
     options.protocols.iter().map(world).collect()
 }
@@ -202,12 +184,12 @@ fn play(world: &mut World, block: &Block, shape: Shape, down: &[Vec<u32>]) {
 impl Outcome {
     /// What these changes would have got wrong, had a protocol made them in this replay.
     pub fn broken_promises(&mut self, changes: &[Change]) -> Vec<String> {
-        self.truth.judge(changes).0
+        self.truth.judge(changes).broken_promises
     }
 
     fn report(&mut self, protocol: Protocol, World { meter, changes, .. }: World) -> Report {
         let Shape { sites, fill_ticks, ticks } = self.shape;
-        let (broken_promises, alert_delays_ms) = self.truth.judge(&changes);
+        let Judgment { broken_promises, late_under_loss, alert_delays_ms } = self.truth.judge(&changes);
         Report {
             protocol,
             sites,
@@ -217,8 +199,10 @@ impl Outcome {
             wire_bytes: meter.wire_bytes,
             alert_delays_ms,
             broken_promises,
+            late_under_loss,
             changes,
             messages_per_tick: meter.messages_per_tick,
+            packets_per_tick: meter.packets_per_tick,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId};
 
+use super::options::{Failover, Stop};
 use super::report::Change;
 
 /// One site's state machine, with its end of every link.
@@ -24,15 +25,33 @@ pub(crate) trait Hub: Send {
     /// Called every millisecond, after that millisecond's messages.
     fn advance(&mut self, now: Now);
     fn poll_output(&mut self) -> Option<HubOutput>;
+
+    /// Its coordinators as separate processes. A rival has only one, which never fails.
+    fn replicas(&mut self) -> Option<&mut dyn Replicas> {
+        None
+    }
+}
+
+/// Coordinators that talk to each other, and can be stopped.
+pub(crate) trait Replicas {
+    /// There is a new link on which one sends to another.
+    fn handle_peer_link(&mut self, from: CoordinatorId, to: CoordinatorId);
+    fn handle_peer_bytes(&mut self, now: Now, to: CoordinatorId, from: CoordinatorId, bytes: &[u8]);
+    /// Stops the leader, and says which that is.
+    fn stop_leader(&mut self, now: Now, failover: &Failover) -> CoordinatorId;
+    /// Lets it go on, or starts it afresh if it was killed.
+    fn start(&mut self, now: Now, id: CoordinatorId, stop: Stop);
 }
 
 pub(crate) enum HubOutput {
     Send(CoordinatorId, SiteId, Vec<u8>),
+    /// From, to and what.
+    SendToPeer(CoordinatorId, CoordinatorId, Vec<u8>),
     /// A change is in the store, where clients can see it.
     Publish(Change),
 }
 
-/// How long a write to the store takes.
+/// How long a write to the store takes in one building.
 pub(crate) const COMMIT_MS: u64 = 5;
 
 /// In simulated time every clock is right, and starts at 0.

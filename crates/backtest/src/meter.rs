@@ -1,23 +1,23 @@
 //! Messages and bytes, as the network would carry them.
 
 use safezone_protocol::TICK_MS;
+use safezone_simnet::{PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, SiteTraffic, frame_bytes};
 
-/// What TLS, TCP/IP and the acknowledgement add to a packet.
-pub const PACKET_OVERHEAD_BYTES: usize = 126;
-/// The most that one packet carries.
-pub const PACKET_PAYLOAD_BYTES: usize = 1_400;
 const WORST_SPAN_TICKS: usize = 100;
 
 #[derive(Debug)]
 pub(super) struct Meter {
     start_ms: u64,
     pub messages_per_tick: Vec<u64>,
+    pub packets_per_tick: Vec<u64>,
     pub wire_bytes: u64,
+    counted: SiteTraffic,
 }
 
 impl Meter {
     pub fn new(start_ms: u64) -> Self {
-        Self { start_ms, messages_per_tick: Vec::new(), wire_bytes: 0 }
+        let (messages_per_tick, packets_per_tick, wire_bytes, counted) = Default::default();
+        Self { start_ms, messages_per_tick, packets_per_tick, wire_bytes, counted }
     }
 
     /// Counts one message at the instant it is sent.
@@ -28,15 +28,21 @@ impl Meter {
         self.wire_bytes += wire_bytes(payload_bytes) as u64;
     }
 
+    /// Counts a tick's packets, and the bytes that TCP sent again in it, from the network's totals at its end.
+    pub fn end_tick(&mut self, total: SiteTraffic) {
+        let before = std::mem::replace(&mut self.counted, total);
+        self.packets_per_tick.push(total.packets - before.packets);
+        self.wire_bytes += total.resent_bytes - before.resent_bytes;
+    }
+
     pub fn worst_10s_messages(&self) -> u64 {
         let span = WORST_SPAN_TICKS.min(self.messages_per_tick.len()).max(1);
         self.messages_per_tick.windows(span).map(|ticks| ticks.iter().sum()).max().unwrap_or(0)
     }
 }
 
-/// A frame is the payload's length, seven bits to the byte, and then the payload.
 fn wire_bytes(payload_bytes: usize) -> usize {
-    let frame_bytes = payload_bytes.max(1).ilog2() as usize / 7 + 1 + payload_bytes;
+    let frame_bytes = frame_bytes(payload_bytes);
     frame_bytes + frame_bytes.div_ceil(PACKET_PAYLOAD_BYTES) * PACKET_OVERHEAD_BYTES
 }
 

@@ -1,8 +1,10 @@
-//! The product's own state machines and wire format, with a store that never fails.
+//! The product's own state machines and wire format, with a store that loses nothing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use safezone_protocol::clock::{Clock, SiteClock};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
@@ -11,8 +13,10 @@ use safezone_protocol::store::{Commit, Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{CoordinatorId, Epoch, Now, SealedTick, SiteId, Status, Term, Tick};
 use safezone_rules::RuleSet;
+use safezone_simnet::Paths;
 
-use super::machine::{COMMIT_MS, Edge, Hub, HubOutput};
+use super::machine::{COMMIT_MS, Edge, Hub, HubOutput, Replicas};
+use super::options::{Failover, Options, Stop};
 use super::report::{Change, State};
 
 /// One end of one link.
@@ -111,37 +115,55 @@ impl Edge for ProductEdge {
 struct Replica {
     coordinator: Coordinator,
     ends: Vec<End<ToSite, FromSite>>,
+    /// Its ends of the link to each other coordinator, and of the link from it.
+    peers: Vec<End<PeerMessage, PeerMessage>>,
     /// The store request under way, and when it will be done.
     request: Option<(u64, Request)>,
+    /// How many writes the store had taken when that was asked, and when this coordinator last heard from it.
+    writes_at_request: u64,
+    writes_known: u64,
+    is_stopped: bool,
+}
+
+impl Replica {
+    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored) -> Self {
+        Self {
+            coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone())
+                .trusting_its_clock(),
+            ends: stored.fleet.sites.iter().map(|_| End::new()).collect(),
+            peers: (0..coordinators).map(|_| End::new()).collect(),
+            request: None,
+            writes_at_request: 0,
+            writes_known: 0,
+            is_stopped: false,
+        }
+    }
 }
 
 pub(super) struct ProductHub {
     replicas: Vec<Replica>,
     stored: Stored,
-    /// From, to and what. Coordinators are a millisecond apart.
-    between_peers: Vec<(CoordinatorId, CoordinatorId, PeerMessage)>,
+    writes: u64,
+    /// The store takes no write until it has a leader again.
+    store_resumes_ms: u64,
+    paths: Paths,
+    rng: SmallRng,
     outputs: VecDeque<HubOutput>,
 }
 
 impl ProductHub {
-    pub fn new(now: Now, rules: Arc<RuleSet>, sites: usize, coordinators: u8) -> Self {
-        let stored = Stored {
-            term: Term(0),
-            leader: None,
-            epoch: Epoch(0),
-            rules: Rules { version: 1, set: rules },
-            fleet: Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}")))),
-            marks: Arc::default(),
-            alerts: Arc::default(),
-        };
-        let replica = |id| Replica {
-            coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone())
-                .trusting_its_clock(),
-            ends: (0..sites).map(|_| End::new()).collect(),
-            request: None,
-        };
-        let replicas = (0..coordinators).map(replica).collect();
-        Self { replicas, stored, between_peers: Vec::new(), outputs: VecDeque::new() }
+    pub fn new(now: Now, rules: Arc<RuleSet>, sites: usize, options: &Options) -> Self {
+        let fleet = Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}"))));
+        let (stored, coordinators) = (Stored::new(Rules { version: 1, set: rules }, fleet), options.coordinators);
+        Self {
+            replicas: (0..coordinators).map(|id| Replica::new(now, id, coordinators, &stored)).collect(),
+            stored,
+            writes: 0,
+            store_resumes_ms: 0,
+            paths: options.paths(),
+            rng: SmallRng::seed_from_u64(!options.seed),
+            outputs: VecDeque::new(),
+        }
     }
 
     /// Gives a coordinator one input, and carries out what it asks for.
@@ -154,19 +176,28 @@ impl ProductHub {
                     let bytes = replica.ends[site.0 as usize].encode(&message);
                     self.outputs.push_back(HubOutput::Send(id, site, bytes));
                 }
-                coordinator::Output::Peer(to, message) => self.between_peers.push((id, to, message)),
+                coordinator::Output::Peer(to, message) => {
+                    let bytes = replica.peers[usize::from(to.0)].encode(&message);
+                    self.outputs.push_back(HubOutput::SendToPeer(id, to, bytes));
+                }
                 coordinator::Output::Event(_) => {}
                 coordinator::Output::Store(request) => {
-                    replica.request = Some((now.steady_ms + COMMIT_MS, request))
+                    let away_ms =
+                        self.paths.store_write_ms(&mut self.rng) + self.paths.store_news_ms(&mut self.rng);
+                    let done_ms = now.steady_ms.max(self.store_resumes_ms) + COMMIT_MS + away_ms;
+                    (replica.request, replica.writes_at_request) = (Some((done_ms, request)), self.writes);
                 }
             }
         }
     }
 
     fn serve(&mut self, now: Now, id: CoordinatorId, request: Request) {
+        let is_idle = self.replicas[usize::from(id.0)].writes_at_request == self.writes;
         let reply = match request {
             Request::Abandon => return,
-            Request::Claim { expected, term, .. } if expected == self.stored.term => {
+            Request::Claim { expected, term, only_if_idle }
+                if expected == self.stored.term && (is_idle || !only_if_idle) =>
+            {
                 (self.stored.term, self.stored.leader) = (term, Some(id));
                 Reply::Claimed(self.stored.clone())
             }
@@ -176,11 +207,22 @@ impl ProductHub {
             }
             _ => Reply::Refused(self.stored.clone()),
         };
-        let claimed = matches!(reply, Reply::Claimed(_));
+        self.writes += u64::from(!matches!(reply, Reply::Refused(_)));
+        self.replicas[usize::from(id.0)].writes_known = self.writes;
         self.drive(now, id, |replica| replica.coordinator.handle_reply(now, reply));
-        for other in (0..self.coordinators()).map(CoordinatorId).filter(|&other| claimed && other != id) {
+    }
+
+    /// Lets a running coordinator hear from the store, and take its step if one is due.
+    fn advance_one(&mut self, now: Now, id: CoordinatorId) {
+        let replica = &mut self.replicas[usize::from(id.0)];
+        if let Some((_, request)) = replica.request.take_if(|(done_ms, _)| *done_ms <= now.steady_ms) {
+            self.serve(now, id, request);
+        } else if std::mem::replace(&mut replica.writes_known, self.writes) < self.writes {
             let stored = self.stored.clone();
-            self.drive(now, other, |replica| replica.coordinator.handle_stored(now, stored));
+            self.drive(now, id, |replica| replica.coordinator.handle_stored(now, stored));
+        }
+        if now.steady_ms.is_multiple_of(STEP_MS) {
+            self.drive(now, id, |replica| replica.coordinator.handle_step(now));
         }
     }
 
@@ -239,21 +281,50 @@ impl Hub for ProductHub {
     }
 
     fn advance(&mut self, now: Now) {
-        for (from, to, message) in std::mem::take(&mut self.between_peers) {
-            self.drive(now, to, |replica| replica.coordinator.handle_peer(now, from, message));
-        }
-        for id in (0..self.coordinators()).map(CoordinatorId) {
-            let request = &mut self.replicas[usize::from(id.0)].request;
-            if let Some((_, request)) = request.take_if(|(done_ms, _)| *done_ms <= now.steady_ms) {
-                self.serve(now, id, request);
-            }
-            if now.steady_ms.is_multiple_of(STEP_MS) {
-                self.drive(now, id, |replica| replica.coordinator.handle_step(now));
+        for id in 0..self.coordinators() {
+            if !self.replicas[usize::from(id)].is_stopped {
+                self.advance_one(now, CoordinatorId(id));
             }
         }
     }
 
     fn poll_output(&mut self) -> Option<HubOutput> {
         self.outputs.pop_front()
+    }
+
+    fn replicas(&mut self) -> Option<&mut dyn Replicas> {
+        Some(self)
+    }
+}
+
+impl Replicas for ProductHub {
+    fn handle_peer_link(&mut self, from: CoordinatorId, to: CoordinatorId) {
+        self.replicas[usize::from(from.0)].peers[usize::from(to.0)].0 = Codec::default();
+        self.replicas[usize::from(to.0)].peers[usize::from(from.0)].1 = Codec::default();
+    }
+
+    fn handle_peer_bytes(&mut self, now: Now, to: CoordinatorId, from: CoordinatorId, bytes: &[u8]) {
+        self.drive(now, to, |replica| {
+            let message = replica.peers[usize::from(from.0)].decode(bytes);
+            replica.coordinator.handle_peer(now, from, message);
+        });
+    }
+
+    fn stop_leader(&mut self, now: Now, failover: &Failover) -> CoordinatorId {
+        let leader = self.stored.leader.unwrap_or(CoordinatorId(0));
+        self.replicas[usize::from(leader.0)].is_stopped = true;
+        if let Some(timeout_ms) = failover.store_timeout_ms {
+            self.store_resumes_ms = now.steady_ms + timeout_ms + self.paths.store_election_ms();
+        }
+        leader
+    }
+
+    fn start(&mut self, now: Now, id: CoordinatorId, stop: Stop) {
+        let coordinators = self.coordinators();
+        let replica = &mut self.replicas[usize::from(id.0)];
+        match stop {
+            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.stored),
+            Stop::Pause => replica.is_stopped = false,
+        }
     }
 }

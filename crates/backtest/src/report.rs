@@ -45,17 +45,22 @@ pub struct Report {
     pub messages: u64,
     /// The most in any 10 s.
     pub worst_10s_messages: u64,
-    /// Their size, with what packets add.
+    /// Their size, with what packets add and what TCP sent again.
     pub wire_bytes: u64,
     /// For each crossing that made an alert fire, the time until it did. That includes the rule's `for`.
     pub alert_delays_ms: Vec<u64>,
     /// What the answers got wrong.
     pub broken_promises: Vec<String>,
+    /// The deadlines that they missed, if packets were lost at random. No deadline is certain then.
+    pub late_under_loss: Vec<String>,
     /// The status in force when counting starts, and every change after it.
     pub changes: Vec<Change>,
     /// The messages of each tick since counting started.
     #[serde(skip)]
     pub messages_per_tick: Vec<u64>,
+    /// The same for packets with data, those that TCP sent again included.
+    #[serde(skip)]
+    pub packets_per_tick: Vec<u64>,
 }
 
 impl Report {

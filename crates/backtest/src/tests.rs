@@ -7,7 +7,7 @@ use super::trace::{ArrayRule, Logs, Npy, Statistic, Step};
 use super::*;
 
 fn options(protocols: &[Protocol]) -> Options {
-    Options { protocols: protocols.into(), round_trip_ms: 20..=200, seed: 1, coordinators: 1, threads: 2 }
+    Options { protocols: protocols.into(), ..Options::default() }
 }
 
 fn statuses(report: &Report) -> Vec<State> {

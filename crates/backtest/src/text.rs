@@ -39,6 +39,12 @@ pub fn describe(outcome: &Outcome) -> String {
                 .map(|why| format!("{protocol} broke a promise: {why}")),
         );
     }
+    for Report { protocol, late_under_loss, .. } in &outcome.reports {
+        if let [first, ..] = &late_under_loss[..] {
+            let count = late_under_loss.len();
+            lines.push(format!("Under loss, {count} of the answers of {protocol} were late. The first: {first}"));
+        }
+    }
     lines.join("\n")
 }
 

@@ -40,15 +40,23 @@ pub(super) struct Truth {
     pub fallible: BTreeSet<u32>,
 }
 
+/// What one protocol's changes were worth.
+pub(super) struct Judgment {
+    pub broken_promises: Vec<String>,
+    pub late_under_loss: Vec<String>,
+    pub alert_delays_ms: Vec<u64>,
+}
+
 impl Truth {
     /// `down` has the sites that are down after each tick.
-    pub fn new(trace: &dyn Trace, down: &[Vec<u32>]) -> Result<Self> {
+    pub fn new(trace: &dyn Trace, down: &[Vec<u32>], has_random_loss: bool) -> Result<Self> {
         let Shape { sites, fill_ticks, ticks } = trace.shape();
+        let lossy = FaultSpan { from_ms: 0, until_ms: u64::MAX, kind: FaultKind::Lossy };
         let record = Record {
             from_ms: (fill_ticks - 1) * TICK_MS,
             until_ms: ticks * TICK_MS,
-            faults: outages(down),
-            // No coordinator is ever lost, and all are close together.
+            faults: outages(down).into_iter().chain(has_random_loss.then_some(lossy)).collect(),
+            // The loss of a leader excuses nothing, so the checker need not know of the standbys.
             ..Record::new(sites, 1, Ledger::new(&[trace.rules().source()])?)
         };
         let fallible = down.iter().flatten().copied().collect();
@@ -94,14 +102,14 @@ impl Truth {
         Oracle::of_config(&self.record.ledger, 0).nth(rule)
     }
 
-    /// Judges one protocol's changes. Gives what they got wrong, and the delay of each alert.
-    pub fn judge(&mut self, changes: &[Change]) -> (Vec<String>, Vec<u64>) {
+    /// Judges one protocol's changes.
+    pub fn judge(&mut self, changes: &[Change]) -> Judgment {
         let streamed =
             changes.iter().map(|change| sighting(change, 0, Channel::Stream { resumed: true }, change.at_ms));
         self.record.sightings = streamed.chain(self.polls(changes)).collect();
         let left_out: BTreeMap<_, _> =
             changes.iter().map(|change| (change.epoch, &change.left_out[..])).collect();
-        let Verdict { broken, mut alert_delays_ms, partial_delays_ms, waited_delays_ms, .. } =
+        let Verdict { broken, late_under_loss, mut alert_delays_ms, partial_delays_ms, waited_delays_ms, .. } =
             promises::check_replay(&self.record, &left_out);
         alert_delays_ms.extend(partial_delays_ms.into_iter().chain(waited_delays_ms));
         let dropped = changes.iter().filter_map(|change| {
@@ -112,13 +120,22 @@ impl Truth {
                 .then(|| format!("epoch {} leaves out site {site}, which was never down", change.epoch))
         });
         // The checker gives a fleet 3 s to come up. Here every site is up from the start.
-        let first_outage_ms = self.record.faults.first().map_or(u64::MAX, |fault| fault.from_ms);
+        let first_outage_ms = self.outages().next().map_or(u64::MAX, |fault| fault.from_ms);
         let doubts = changes
             .iter()
             .filter(|it| it.status == State::Uncertain && it.across.is_some() && it.at_ms < first_outage_ms);
         let doubts = doubts
             .map(|change| format!("UncertainOnlyWithCause: epoch {} is before any outage", change.epoch));
-        (broken.iter().map(ToString::to_string).chain(dropped).chain(doubts).collect(), alert_delays_ms)
+        let [mut broken_promises, mut late_under_loss] =
+            [broken, late_under_loss].map(|all| all.iter().map(ToString::to_string).collect::<Vec<_>>());
+        // Under loss a healthy site can miss a cut's deadline. To say so is late, and not wrong.
+        let is_lossy = self.record.faults.iter().any(|fault| fault.kind == FaultKind::Lossy);
+        if is_lossy { &mut late_under_loss } else { &mut broken_promises }.extend(dropped.chain(doubts));
+        Judgment { broken_promises, late_under_loss, alert_delays_ms }
+    }
+
+    fn outages(&self) -> impl Iterator<Item = &FaultSpan> {
+        self.record.faults.iter().filter(|fault| fault.kind.site().is_some())
     }
 
     fn oracles(&self) -> impl Iterator<Item = Oracle<'_>> {
@@ -128,7 +145,7 @@ impl Truth {
     /// What a client would get who asked for each rule just as each lease ran out, and at each of its changes.
     fn polls(&self, changes: &[Change]) -> Vec<Sighting> {
         let lease_ends_ms =
-            self.record.faults.iter().map(|fault| fault.from_ms + self.lease_ms + promises::SLACK_MS + 1);
+            self.outages().map(|fault| fault.from_ms + self.lease_ms + promises::SLACK_MS + 1);
         let lease_ends_ms: BTreeSet<u64> = lease_ends_ms.filter(|ms| *ms < self.record.until_ms).collect();
         let mut polls = Vec::new();
         for oracle in self.oracles() {

@@ -37,7 +37,7 @@ fn play(
         step: Step::of_ticks(10),
     };
     let options =
-        Options { protocols: vec![protocol], round_trip_ms: 20..=200, seed: 1, coordinators: 3, threads: 2 };
+        Options { protocols: vec![protocol], coordinators: 3, ..Options::default() };
     let outcome = replay(&mut Npy::open(Cursor::new(bytes), &rule).unwrap(), &options, |_| {}).unwrap();
     assert_eq!(outcome.reports[0].broken_promises, [""; 0], "{protocol}");
     outcome

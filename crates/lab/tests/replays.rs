@@ -8,7 +8,7 @@ use safezone_backtest::{Change, Options, Outcome, Protocol, State, replay};
 use safezone_lab::scenario::{self, Scenario, Story};
 
 fn options(protocols: &[Protocol]) -> Options {
-    Options { protocols: protocols.into(), round_trip_ms: 20..=200, seed: 1, coordinators: 1, threads: 2 }
+    Options { protocols: protocols.into(), ..Options::default() }
 }
 
 fn play(scenario: &str, options: &Options) -> Outcome {

@@ -32,7 +32,7 @@ pub struct Args {
 
     /// Measure the traffic and delay targets: all of them, or the named rows. Fails on a miss
     #[arg(long, value_name = "ROW", num_args = 0.., group = "input")]
-    #[arg(conflicts_with_all = ["statistic", "config", "RuleSettings", "step", "protocol", "lease", "rtt", "coordinators", "seed", "plot", "json"])]
+    #[arg(conflicts_with_all = ["statistic", "config", "RuleSettings", "step", "protocol", "lease", "rtt", "coordinators", "coordinators_apart", "loss", "seed", "plot", "json"])]
     suite: Option<Vec<String>>,
     /// The seeds that the suite plays each scenario with, both ends included
     #[arg(long, value_name = "A..B", default_value = "1..5", conflicts_with_all = ["panes", "scenario", "records"])]

@@ -7,7 +7,7 @@ use safezone_protocol::TICK_MS;
 
 use super::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 use super::world::BOOT_MS;
-use super::{Input, Lie, Regions};
+use super::{Input, Lie};
 use crate::oracle::Truth;
 use crate::scenario::{Options, Traffic};
 
@@ -15,8 +15,6 @@ use crate::scenario::{Options, Traffic};
 const FULL_SIZE_EVERY: u64 = 200;
 /// Keeps the dice of quiet seeds apart from the others'.
 const QUIET_SEEDS: u64 = FULL_SIZE_EVERY << 40;
-/// Lower seeds keep their coordinators close together, since tests and the journal name them for their stories.
-const DISTANT_FROM: u64 = 1_000_000;
 const CONFIG: &str = include_str!("../../../../scenarios/rules/faults.toml");
 const STORY_RULES: [&str; 2] = ["origin-concentration", "latency-follows-size"];
 
@@ -33,7 +31,7 @@ impl Plan {
     /// Even seeds have restless traffic, under which the protocol is mostly pushing or taking cuts. Odd seeds have
     /// quiet traffic, under which it is mostly silent, so that one lost message is all that stands for a crossing.
     pub fn draw_without_options(seed: u64) -> Self {
-        let regions = (seed >= DISTANT_FROM).then(|| regions_of(seed));
+        let network_seed = seed;
         let (seed, is_quiet) =
             if seed.is_multiple_of(2) { (seed / 2, false) } else { (seed / 2 + QUIET_SEEDS, true) };
         let mut dice =
@@ -97,17 +95,9 @@ impl Plan {
         // These have dice of their own, so that a seed keeps the story that it had before they were added.
         Dice { rng: SmallRng::seed_from_u64(seed ^ 0x7157), ..dice }
             .add_time_and_lies(&mut plan, &crossings_ms);
-        plan.regions = regions.filter(|_| plan.coordinators > 1).unwrap_or_default();
+        plan.draw_network(network_seed);
         plan
     }
-}
-
-/// One seed in four has distant coordinators, half of them with lost packets.
-fn regions_of(seed: u64) -> Regions {
-    let mut rng = SmallRng::seed_from_u64(seed ^ 0xd157);
-    let regions =
-        Regions { round_trip_ms: rng.random_range(5..=70), loss_percent: 2 * rng.random_range(0..2) };
-    if rng.random_ratio(1, 4) { regions } else { Regions::default() }
 }
 
 fn seconds(seconds: u64) -> std::time::Duration {

@@ -84,7 +84,7 @@ impl World<'_> {
                 self.outside.store.stalls -= 1;
                 self.outside.store.elections += 1;
                 self.outside.store.resumes_ms =
-                    self.outside.agenda.now_ms + self.outside.plan.regions.election_ms();
+                    self.outside.agenda.now_ms + self.outside.network.paths().store_election_ms();
             }
             _ => {}
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use safezone_protocol::store::Member;
 use safezone_rules::RuleSet;
-use safezone_simnet::Paths;
+use safezone_simnet::Links;
 use serde::{Deserialize, Serialize};
 
 use super::{Input, Lie, Policy, Regions, text};
@@ -38,6 +38,9 @@ pub struct Plan {
     /// How far apart the coordinators are.
     #[serde(default, skip_serializing_if = "is_default")]
     pub regions: Regions,
+    /// The loss on the sites' paths, the speed of lines, and TCP's settings.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub links: Links,
     /// The most that two sound clocks differ by.
     pub skew_ms: u64,
     /// The configuration that [`Fault::ApplyRules`] applies.
@@ -66,6 +69,7 @@ impl Plan {
             boot_ms: 0,
             round_trip_ms: 20..=200,
             regions: Regions::default(),
+            links: Links::default(),
             skew_ms: 100,
             next_config: None,
             policy: Policy::Shipped,
@@ -77,15 +81,6 @@ impl Plan {
     /// The same plan under other dice for its messages, writes and clocks. Timing 0 is its own.
     pub fn with_timing(&self, timing: u64) -> Self {
         Self { seed: self.seed + timing, ..self.clone() }
-    }
-
-    pub(super) fn paths(&self) -> Paths {
-        Paths {
-            site_round_trip_ms: self.round_trip_ms.clone(),
-            peer_round_trip_ms: self.regions.round_trip_ms,
-            peer_loss_percent: self.regions.loss_percent,
-            has_jitter: true,
-        }
     }
 
     /// A site as it joins the fleet.

@@ -230,7 +230,7 @@ impl Replica {
                 let next = Arc::new(process.copy.after(&commit, id, number));
                 (process.request, process.sent) = (Some((serial, request)), (expected, next.stamp));
                 let (coordinator, expires_ms) = (self.index, outside.agenda.now_ms + APPEND_PATIENCE_MS);
-                let write_ms = outside.plan.regions.write_ms(&mut outside.agenda);
+                let write_ms = outside.store_write_ms();
                 outside.agenda.after(
                     write_ms,
                     Event::Append(Append { coordinator, serial, expected, next, expires_ms }),

@@ -121,12 +121,12 @@ impl Outside<'_> {
             self.tell_of(node, &append.next);
             self.store.chain.push(append.next);
             for coordinator in 0..self.plan.coordinators {
-                let news_ms = self.plan.regions.news_ms(&mut self.agenda);
+                let news_ms = self.store_news_ms();
                 self.wake(Node::Coordinator(coordinator), news_ms, Input::Replica(ReplicaTimer::Follow));
             }
         }
         let head = self.read_store(append.coordinator).cloned();
-        let news_ms = self.plan.regions.news_ms(&mut self.agenda);
+        let news_ms = self.store_news_ms();
         self.wake(node, news_ms, Input::Replica(ReplicaTimer::Appended(serial, head)));
     }
 

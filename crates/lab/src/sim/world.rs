@@ -188,6 +188,7 @@ impl<'a> World<'a> {
         self.prolong_doubts();
         self.settle_losses();
         self.excuse_total_isolation();
+        self.note_network();
     }
 
     fn handle(&mut self, event: Event) {

@@ -16,12 +16,11 @@ use safezone_backtest::{Options, Protocol, Report, RuleSettings, replay};
 use serde::{Deserialize, Serialize};
 
 pub use self::results::Results;
-use self::rows::{Case, Row};
+use self::rows::{APART_MS, Case, LOSS, Row};
 use crate::scenario::{self, Scenario, Story};
 
 /// Standbys' traffic counts too.
 const COORDINATORS: u8 = 3;
-const ROUND_TRIP_MS: RangeInclusive<u64> = 20..=200;
 /// A replay with more sums than this in one tick needs gigabytes…
 const HEAVY_TICK_SUMS: usize = 100_000;
 /// …so it gets this many threads, and fewer run at once.
@@ -125,16 +124,16 @@ impl Suite {
         Ok(rows)
     }
 
-    /// Rows that share a case share its runs.
+    /// Rows that share a case share its runs. Each case is played again on a lossy network.
     fn jobs(&self, rows: &[Row]) -> Vec<Job> {
-        let mut cases = BTreeMap::<&Case, Vec<Protocol>>::new();
+        let mut cases = BTreeMap::<Case, Vec<Protocol>>::new();
         for row in rows {
             let needed = |&protocol: &Protocol| {
                 self.compare
                     || protocol == Protocol::default()
                     || row.targets.iter().any(|target| target.rival() == Some(protocol))
             };
-            for case in &row.cases {
+            for case in row.cases.iter().flat_map(|case| [case.clone(), case.lossy()]) {
                 let known = cases.entry(case).or_default();
                 *known = Protocol::ALL.into_iter().filter(|it| needed(it) || known.contains(it)).collect();
             }
@@ -166,13 +165,11 @@ impl Suite {
         let next = || jobs.lock().expect("no thread panics with the lock").pop();
         let work = || {
             while let Some((mut story, Job { case, seed, protocols })) = next() {
-                let options = Options {
-                    protocols,
-                    round_trip_ms: ROUND_TRIP_MS,
-                    seed,
-                    coordinators: COORDINATORS,
-                    threads,
-                };
+                let mut options =
+                    Options { protocols, seed, coordinators: COORDINATORS, threads, ..Options::default() };
+                if case.is_lossy {
+                    options = Options { coordinators_apart_ms: APART_MS, ..options }.losing(LOSS);
+                }
                 let mut reports = replay(&mut story, &options, |_| {})?.reports;
                 reports.iter_mut().for_each(|report| report.changes.clear());
                 done(Run { case, seed, reports });

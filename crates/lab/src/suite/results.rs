@@ -1,7 +1,7 @@
 //! The suite's runs, held against its targets.
 
 use super::Run;
-use super::rows::{Measure, Row};
+use super::rows::{APART_MS, Case, LOSS, Measure, Row};
 use safezone_backtest::percentile;
 use safezone_backtest::text::seconds;
 use safezone_backtest::{Protocol, Report};
@@ -15,37 +15,47 @@ pub struct Results {
 }
 
 impl Results {
-    /// Whether every target was met, with no promise broken.
+    /// Whether every target was met, with no promise broken. The lossy network has no targets of its own.
     pub fn passed(&self) -> bool {
-        self.measures().iter().all(|(_, measure)| measure.met)
+        self.promises().met && self.measures(Case::clone).iter().all(|(_, measure)| measure.met)
     }
 
-    /// Two Markdown tables: each scenario over all seeds, then each target against its worst run.
+    /// Markdown tables: each scenario over all seeds on each network, then each target against its worst run.
     pub fn describe(&self) -> String {
+        let mut lines = self.scenarios(false);
+        lines.push(format!("\nWith {LOSS} of packets lost, and the coordinators {APART_MS} ms apart:\n"));
+        lines.extend(self.scenarios(true));
+        lines.push("\n| Row | Target | Measured, at worst | | With loss, not judged |".into());
+        lines.push("|---|---|---|---|---|".into());
+        let line = |row: &str, Measure { target, measured, met }, lossy: String| {
+            format!("| {row} | {target} | {measured} | {} | {lossy} |", if met { "pass" } else { "**miss**" })
+        };
+        let measures = self.measures(Case::clone).into_iter().zip(self.measures(Case::lossy));
+        lines.extend(measures.map(|((row, measure), (_, lossy))| line(row, measure, lossy.measured)));
+        let late: usize = self.runs.iter().map(|run| run.shipped().late_under_loss.len()).sum();
+        lines.push(line("every run", self.promises(), format!("{late} answers were late")));
+        lines.join("\n")
+    }
+
+    fn scenarios(&self, is_lossy: bool) -> Vec<String> {
         let mut lines = vec![
             "| Scenario | Sites | Lease | Protocol | Messages | Worst 10 s | Wire bytes | Alerts | Median delay | p99 |".into(),
             "|---|--:|--:|---|--:|--:|--:|--:|--:|--:|".to_owned(),
         ];
-        for runs in self.runs.chunk_by(|a, b| a.case == b.case) {
+        for runs in self.runs.chunk_by(|a, b| a.case == b.case).filter(|runs| runs[0].case.is_lossy == is_lossy) {
             lines.extend(Protocol::ALL.into_iter().filter_map(|protocol| summary(runs, protocol)));
         }
-        lines.push("\n| Row | Target | Measured, at worst | |\n|---|---|---|---|".into());
-        for (row, Measure { target, measured, met }) in self.measures() {
-            lines.push(format!(
-                "| {row} | {target} | {measured} | {} |",
-                if met { "pass" } else { "**miss**" }
-            ));
-        }
-        lines.join("\n")
+        lines
     }
 
-    fn measures(&self) -> Vec<(&str, Measure)> {
+    /// Each row's targets, against the runs of its cases as `variant` changes them.
+    fn measures(&self, variant: fn(&Case) -> Case) -> Vec<(&str, Measure)> {
         let mut measures = Vec::new();
         for row in &self.rows {
-            let runs: Vec<_> = self.runs.iter().filter(|run| row.cases.contains(&run.case)).collect();
+            let cases: Vec<_> = row.cases.iter().map(variant).collect();
+            let runs: Vec<_> = self.runs.iter().filter(|run| cases.contains(&run.case)).collect();
             measures.extend(row.targets.iter().map(|target| (row.name.as_str(), target.measure(&runs))));
         }
-        measures.push(("every run", self.promises()));
         measures
     }
 
@@ -53,8 +63,10 @@ impl Results {
         let broken =
             self.runs.iter().flat_map(|run| run.shipped().broken_promises.iter().map(move |why| (run, why)));
         let broken: Vec<_> = broken.collect();
-        let first =
-            broken.first().map(|(run, why)| format!(" ({}, seed {}: {why})", run.case.name(), run.seed));
+        let first = broken.first().map(|(run, why)| {
+            let network = if run.case.is_lossy { " with loss" } else { "" };
+            format!(" ({}{network}, seed {}: {why})", run.case.name(), run.seed)
+        });
         let measured = format!("{} in {} runs{}", broken.len(), self.runs.len(), first.unwrap_or_default());
         Measure { target: "no promise broken".into(), measured, met: broken.is_empty() }
     }

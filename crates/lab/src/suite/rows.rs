@@ -6,16 +6,22 @@ use super::Run;
 use safezone_backtest::percentile;
 use safezone_backtest::text::seconds;
 use safezone_backtest::{Protocol, Report};
+use safezone_simnet::Loss;
 
 const CALM: &[&str] = &["calm", "drain"];
 const CROSSING: &[&str] = &["slow", "surge"];
 const STORMS: &[&str] = &["hover", "square-wave", "opposing", "pinned", "step", "waves", "median", "shallow"];
+/// The lossy network has this loss on every path, and the coordinators this far apart.
+pub(super) const LOSS: Loss = Loss::percent(1);
+pub(super) const APART_MS: u64 = 70;
 const USUAL_LEASE_S: u64 = 10;
 const LARGE_FLEET_SITES: usize = 10_000;
 
 /// One way to play one scenario.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Case {
+    /// Whether it is played under [`LOSS`], with the coordinators [`APART_MS`] apart.
+    pub is_lossy: bool,
     /// `None` is the suite's own number.
     pub sites: Option<usize>,
     pub lease_s: u64,
@@ -27,6 +33,11 @@ pub(super) struct Case {
 }
 
 impl Case {
+    /// The same traffic on the lossy network.
+    pub fn lossy(&self) -> Self {
+        Self { is_lossy: true, ..self.clone() }
+    }
+
     /// The scenario, and what is changed in it.
     pub fn name(&self) -> String {
         let wait = self.for_s.map(|for_s| format!(", for {for_s} s")).unwrap_or_default();
@@ -66,6 +77,7 @@ impl Row {
     /// A row over scenarios as they are written.
     fn of(name: &str, scenarios: &[&str], targets: &[Target]) -> Self {
         let case = |scenario: &&str| Case {
+            is_lossy: false,
             sites: None,
             lease_s: USUAL_LEASE_S,
             for_s: None,
