@@ -57,10 +57,19 @@ impl Options {
 
     pub(super) fn paths(&self) -> Paths {
         // A lone coordinator keeps its store in a file.
-        let (peer_round_trip_ms, peer_loss) =
-            if self.coordinators > 1 { (self.coordinators_apart_ms, self.peer_loss) } else { (0, Loss::NONE) };
+        let (peer_round_trip_ms, peer_loss) = if self.coordinators > 1 {
+            (self.coordinators_apart_ms, self.peer_loss)
+        } else {
+            (0, Loss::NONE)
+        };
         // No site dials here, since each keeps the round trip that it was given.
-        Paths { site_round_trip_ms: 0..=0, peer_round_trip_ms, peer_loss, links: self.links, has_jitter: false }
+        Paths {
+            site_round_trip_ms: 0..=0,
+            peer_round_trip_ms,
+            peer_loss,
+            links: self.links,
+            has_jitter: false,
+        }
     }
 
     pub(super) fn round_trips_ms(&self, sites: usize) -> Vec<u64> {

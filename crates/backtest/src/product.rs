@@ -11,7 +11,7 @@ use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Commit, Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
-use safezone_protocol::{CoordinatorId, Epoch, Now, SealedTick, SiteId, Status, Term, Tick};
+use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId, Status, Term, Tick};
 use safezone_rules::RuleSet;
 use safezone_simnet::Paths;
 
@@ -154,7 +154,8 @@ pub(super) struct ProductHub {
 impl ProductHub {
     pub fn new(now: Now, rules: Arc<RuleSet>, sites: usize, options: &Options) -> Self {
         let fleet = Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}"))));
-        let (stored, coordinators) = (Stored::new(Rules { version: 1, set: rules }, fleet), options.coordinators);
+        let (stored, coordinators) =
+            (Stored::new(Rules { version: 1, set: rules }, fleet), options.coordinators);
         Self {
             replicas: (0..coordinators).map(|id| Replica::new(now, id, coordinators, &stored)).collect(),
             stored,

@@ -42,7 +42,9 @@ pub fn describe(outcome: &Outcome) -> String {
     for Report { protocol, late_under_loss, .. } in &outcome.reports {
         if let [first, ..] = &late_under_loss[..] {
             let count = late_under_loss.len();
-            lines.push(format!("Under loss, {count} of the answers of {protocol} were late. The first: {first}"));
+            lines.push(format!(
+                "Under loss, {count} of the answers of {protocol} were late. The first: {first}"
+            ));
         }
     }
     lines.join("\n")

@@ -109,8 +109,9 @@ impl Truth {
         self.record.sightings = streamed.chain(self.polls(changes)).collect();
         let left_out: BTreeMap<_, _> =
             changes.iter().map(|change| (change.epoch, &change.left_out[..])).collect();
-        let Verdict { broken, late_under_loss, mut alert_delays_ms, partial_delays_ms, waited_delays_ms, .. } =
-            promises::check_replay(&self.record, &left_out);
+        let Verdict {
+            broken, late_under_loss, mut alert_delays_ms, partial_delays_ms, waited_delays_ms, ..
+        } = promises::check_replay(&self.record, &left_out);
         alert_delays_ms.extend(partial_delays_ms.into_iter().chain(waited_delays_ms));
         let dropped = changes.iter().filter_map(|change| {
             let site = change.left_out.iter().find(|site| !self.fallible.contains(site))?;

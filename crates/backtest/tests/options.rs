@@ -36,8 +36,7 @@ fn play(
         lease: Duration::from_secs(10),
         step: Step::of_ticks(10),
     };
-    let options =
-        Options { protocols: vec![protocol], coordinators: 3, ..Options::default() };
+    let options = Options { protocols: vec![protocol], coordinators: 3, ..Options::default() };
     let outcome = replay(&mut Npy::open(Cursor::new(bytes), &rule).unwrap(), &options, |_| {}).unwrap();
     assert_eq!(outcome.reports[0].broken_promises, [""; 0], "{protocol}");
     outcome

@@ -234,7 +234,8 @@ impl Network {
 
     /// Whether one packet that a socket sends now gets past the walls and the dice.
     fn carries(&self, agenda: &mut impl Agenda, socket: Socket) -> bool {
-        let loss = if self.is_between_peers(socket) { self.paths.peer_loss } else { self.paths.links.site_loss };
+        let loss =
+            if self.is_between_peers(socket) { self.paths.peer_loss } else { self.paths.links.site_loss };
         self.passes(self.ends[socket.0].node, self.far_node(socket)) && !loss.strikes(agenda.rng())
     }
 

@@ -49,8 +49,13 @@ struct Bench {
 impl Bench {
     fn new(links: Links) -> Self {
         let (site_round_trip_ms, peer_loss) = (60..=60, Loss::NONE);
-        let mut network =
-            Network::new(Paths { site_round_trip_ms, peer_round_trip_ms: 0, peer_loss, links, has_jitter: false });
+        let mut network = Network::new(Paths {
+            site_round_trip_ms,
+            peer_round_trip_ms: 0,
+            peer_loss,
+            links,
+            has_jitter: false,
+        });
         let (now_ms, events, wakes, delivered) = Default::default();
         let clock = Clock { now_ms, rng: SmallRng::seed_from_u64(1), events, wakes, delivered };
         Self { socket: network.connect(SITE, COORDINATOR, 30), network, clock }
@@ -201,7 +206,8 @@ fn every_message_comes_out_once_and_in_order_under_heavy_loss() {
         let mut bench = Bench::new(Links { site_loss: Loss::percent(5), congestion, ..Links::default() });
         let mut sizes = Vec::new();
         for _ in 0..2000 {
-            let (scale, pause_ms) = (bench.clock.rng.random_range(0..15), bench.clock.rng.random_range(0..300));
+            let (scale, pause_ms) =
+                (bench.clock.rng.random_range(0..15), bench.clock.rng.random_range(0..300));
             sizes.push(Some(1 << scale));
             bench.send(1 << scale);
             bench.run_until(bench.clock.now_ms + pause_ms);

@@ -152,7 +152,8 @@ impl World {
     fn receive(&mut self, to: Node, socket: Socket, segment: Segment) {
         let (now, from) = (at(self.agenda.now_ms), self.network.far_node(socket));
         let is_link = |dialer, listener, socket| {
-            matches!(listener, Node::Coordinator(_)) && self.links.get(&(dialer, id_of(listener))) == Some(&socket)
+            matches!(listener, Node::Coordinator(_))
+                && self.links.get(&(dialer, id_of(listener))) == Some(&socket)
         };
         let is_dialer = is_link(to, from, socket);
         if !is_dialer && !is_link(from, to, socket.other()) {
@@ -234,14 +235,17 @@ impl World {
     }
 
     fn start_again(&mut self) {
-        let (Some(Stopped { id, stop, backlog }), Some(replicas)) = (self.stopped.take(), self.hub.replicas())
+        let (Some(Stopped { id, stop, backlog }), Some(replicas)) =
+            (self.stopped.take(), self.hub.replicas())
         else {
             return;
         };
         replicas.start(at(self.agenda.now_ms), id, stop);
         match stop {
             Stop::Pause => backlog.into_iter().for_each(|event| self.handle(event)),
-            Stop::Kill => self.coordinators().filter(|to| *to != id).for_each(|to| self.connect(node_of(id), to)),
+            Stop::Kill => {
+                self.coordinators().filter(|to| *to != id).for_each(|to| self.connect(node_of(id), to))
+            }
         }
     }
 
@@ -268,7 +272,11 @@ impl World {
                     self.send_counted(socket.map(|socket| socket.other()), bytes);
                 }
                 HubOutput::SendToPeer(from, to, bytes) => {
-                    self.network.send(&mut self.agenda, self.links[&(node_of(from), to)], Segment::Data(bytes));
+                    self.network.send(
+                        &mut self.agenda,
+                        self.links[&(node_of(from), to)],
+                        Segment::Data(bytes),
+                    );
                 }
             }
         }

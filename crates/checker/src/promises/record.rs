@@ -30,6 +30,9 @@ pub struct Record {
     pub cuts: Vec<Cut>,
     /// What was done to the system.
     pub faults: Vec<FaultSpan>,
+    /// When the line into some coordinator was full. That excuses nothing, since the product's own traffic fills it.
+    #[serde(default)]
+    pub full_lines: Vec<std::ops::Range<u64>>,
     /// Each site's labels at the start. A site beyond the end has none.
     pub labels: Vec<BTreeMap<String, String>>,
     /// The edits of those labels, in order.
@@ -64,6 +67,7 @@ impl Record {
             sightings: Vec::new(),
             cuts: Vec::new(),
             faults: Vec::new(),
+            full_lines: Vec::new(),
             labels: Vec::new(),
             relabels: Vec::new(),
             maintenance: Vec::new(),

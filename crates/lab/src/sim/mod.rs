@@ -9,12 +9,12 @@ mod draw;
 mod faults;
 mod input;
 mod lies;
+mod network;
 mod operator;
 mod options;
 mod plan;
 mod policies;
 mod reach;
-mod network;
 mod replica;
 mod saved;
 mod shrink;
@@ -31,9 +31,9 @@ pub use self::agenda::Detail;
 use self::agenda::Trace;
 pub use self::input::{Input, Recipe};
 pub use self::lies::Lie;
+pub use self::network::Regions;
 pub use self::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 pub use self::policies::Policy;
-pub use self::network::Regions;
 pub use self::saved::{Failure, KnownFailure, Saved};
 pub use self::shrink::shrink;
 use self::world::World;
@@ -64,6 +64,7 @@ fn judge(mut world: World) -> Outcome {
     world.run();
     let (record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
     let mut verdict = promises::check(&record);
+    network::name_full_lines(&record, &mut verdict);
     // Under bad advice a status may be late, as long as the old one is not served.
     verdict.broken.retain(|broken| !record.has_bad_advice || broken.severity == Severity::Wrong);
     Outcome { verdict, record, start_ms }

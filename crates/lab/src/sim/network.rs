@@ -1,16 +1,17 @@
 //! The network of a run: how it is drawn, and what the store and the checker see of it.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use safezone_protocol::timing::PROMISE_MS;
 use safezone_simnet::{Congestion, Links, Loss, Paths};
 use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
 use super::store::LATENCY_MS;
 use super::world::{Outside, World};
-use crate::promises::{FaultKind, FaultSpan};
+use crate::promises::{FaultKind, FaultSpan, Record, Verdict};
 
 /// On the test bed, 800 sites with 10,000 keys shared 500 Mbit/s into a coordinator. Seeds have fewer keys, so a
 /// narrow line gives each site from a sixteenth of this to all of it.
@@ -48,11 +49,13 @@ impl Plan {
         let round_trip_ms = if rng.random_ratio(1, 4) { rng.random_range(5..=70) } else { 0 };
         let loss_percent = if rng.random_ratio(1, 4) { rng.random_range(1..=2) } else { 0 };
         let share_kbit_s = rng.random_ratio(1, 6).then(|| SITE_SHARE_KBIT_S >> rng.random_range(0..5));
-        self.regions = if self.coordinators > 1 { Regions { round_trip_ms, loss_percent } } else { Regions::default() };
+        self.regions =
+            if self.coordinators > 1 { Regions { round_trip_ms, loss_percent } } else { Regions::default() };
         let peers_kbit_s = PEER_KBIT_S * (self.coordinators as u32 - 1);
         self.links = Links {
             site_loss: Loss::percent(loss_percent),
-            intake_kbit_s: share_kbit_s.map(|share| peers_kbit_s + share * self.traffic.sites().max(8) as u32),
+            intake_kbit_s: share_kbit_s
+                .map(|share| peers_kbit_s + share * self.traffic.sites().max(8) as u32),
             congestion: if rng.random() { Congestion::Cubic } else { Congestion::Bbr },
             ..Links::default()
         };
@@ -78,6 +81,17 @@ impl World<'_> {
         let lossy = FaultSpan { from_ms: 0, until_ms: u64::MAX, kind: FaultKind::Lossy };
         record.faults.extend(network.paths().has_random_loss().then_some(lossy));
         record.full_lines = network.full_spells();
+    }
+}
+
+/// Names a full line in the evidence of each promise that was broken during it, or within 3 s of its end.
+pub(super) fn name_full_lines(record: &Record, verdict: &mut Verdict) {
+    for broken in verdict.broken.iter_mut().chain(&mut verdict.late_under_loss) {
+        let is_near = |full: &&Range<u64>| (full.start..full.end + PROMISE_MS).contains(&broken.at_ms);
+        if let Some(full) = record.full_lines.iter().find(is_near) {
+            let full_ms = full.end - full.start;
+            broken.evidence += &format!("; the line into a coordinator was full for {full_ms} ms");
+        }
     }
 }
 

@@ -42,7 +42,9 @@ impl Results {
             "| Scenario | Sites | Lease | Protocol | Messages | Worst 10 s | Wire bytes | Alerts | Median delay | p99 |".into(),
             "|---|--:|--:|---|--:|--:|--:|--:|--:|--:|".to_owned(),
         ];
-        for runs in self.runs.chunk_by(|a, b| a.case == b.case).filter(|runs| runs[0].case.is_lossy == is_lossy) {
+        for runs in
+            self.runs.chunk_by(|a, b| a.case == b.case).filter(|runs| runs[0].case.is_lossy == is_lossy)
+        {
             lines.extend(Protocol::ALL.into_iter().filter_map(|protocol| summary(runs, protocol)));
         }
         lines

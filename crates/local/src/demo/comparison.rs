@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use safezone_backtest::trace::{Shape, Trace};
-use safezone_backtest::{Options, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, Protocol, RoundTrips, Report, replay};
+use safezone_backtest::{
+    Options, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, Protocol, Report, RoundTrips, replay,
+};
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{Batch, GroupKey, RuleSet};
 
@@ -102,8 +104,12 @@ fn replay_push(recording: &Recording, ticks: Range<Tick>) -> anyhow::Result<Repo
     let keys = (0..CUSTOMERS).map(|rank| GroupKey::new([customer_name(rank)])).collect();
     let mut trace = Replay { recording, fill_ticks: rules.longest_window_ticks(), rules, keys, ticks };
     let threads = safezone_backtest::command::cores();
-    let options =
-        Options { protocols: vec![Protocol::Push], round_trips: RoundTrips::Between(1..=1), threads, ..Options::default() };
+    let options = Options {
+        protocols: vec![Protocol::Push],
+        round_trips: RoundTrips::Between(1..=1),
+        threads,
+        ..Options::default()
+    };
     let report = replay(&mut trace, &options, drop)?.reports.pop().context("the replay gave no report")?;
     ensure!(report.broken_promises.is_empty(), "push is no fair rival: {:?}", report.broken_promises);
     Ok(report)
