@@ -9,6 +9,7 @@ export PATH="$PWD/target/venv/bin:$PATH:/usr/sbin"
 
 cargo fmt --all --check
 scripts/check-links.py
+scripts/plant-bugs.py --check
 cargo deny --locked check --hide-inclusion-graph licenses bans sources
 cargo clippy --workspace --all-targets --locked -- -D warnings
 if command -v cargo-nextest >/dev/null; then

@@ -17,7 +17,7 @@ use std::fmt::{self, Write};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
 use self::fault::{Fault, Node};
 use self::rule::Rule;
@@ -154,9 +154,10 @@ fn check(scope: Scope) {
     );
     let checker = scope.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_dfs().join();
     println!("{} states of {name}", checker.unique_state_count());
-    if let Some((property, path)) = checker.discoveries().into_iter().next() {
-        panic!("broke \"{property}\" after {:?}", path.into_actions());
-    }
+    let describe =
+        |(property, path): (_, Path<_, _>)| format!("broke \"{property}\" after {:?}", path.into_actions());
+    let broken: Vec<_> = checker.discoveries().into_iter().map(describe).collect();
+    assert!(broken.is_empty(), "{}", broken.join("\n"));
 }
 
 #[test]

@@ -115,3 +115,25 @@ fn no_sums_or_floors_that_a_site_can_send_stop_the_leader() {
         assert!(stage.is_serving() && matches!(stage.last_change.unwrap().status, Status::Firing(_)));
     }
 }
+
+/// The leader replaces a reference that is a thousand times the fleet's sums. Under the old one, the crossing that
+/// follows would be too small a drift for any site to report.
+#[test]
+fn floors_under_an_old_reference_do_not_hide_a_crossing() {
+    let mut stage = Stage::new(1).without_policy();
+    for (seconds, requests) in [(1.0, 150_000_000), (4.0, 150_000)] {
+        stage.run_to(seconds);
+        stage.advise(Advice::Resync {
+            tick: Stage::tick_ending(seconds + 0.6),
+            sums: vec![requests, requests, 0],
+            aims: vec![Aim { goal: Goal { recovery: false, side: Side::Safe }, slack: 0.0 }],
+            shares: (0..3).map(|site| (SiteId(site), Share(1 << 29))).collect(),
+            why: Why::Start,
+        });
+    }
+    let calm = stage.run_to(8.0);
+    assert!(!calm.contains("send sums at 7.6"), "the floors do not prove the beats: {calm}");
+    // The next heartbeat, which would bring the sums along, is at 13.6 s.
+    stage.windows[1] = SKEWED;
+    assert_first(&stage.run_to(11.0), "FIRING", 8.0..=11.0);
+}

@@ -1,0 +1,24 @@
+# Planted bugs
+
+**The problem.** A test that cannot fail is worth nothing, so `scripts/plant-bugs.py` puts 18 bugs into a copy of the source and expects each to be caught. It compiled
+the copy afresh for each bug, which took so long that it was seldom run. When we ran it, 17 were caught. The miss was the worst kind of bug: a leader that trusts floors
+stated under an old reference, and so serves SAFE during a crossing.
+
+**Why it escaped.** Its test was "the first 200 seeds". One of them had shown the bug once, and what a seed plays changes whenever the generator does.
+So no entry names a seed now. That bug has a story, `floors_under_an_old_reference_do_not_hide_a_crossing`, which takes 10 ms.
+
+Three drafts of that story were no good, and they show why seeds seldom meet this bug:
+
+| Draft | What happened |
+|---|---|
+| Traffic falls to a thousandth, under the shipped policy | The policy has the sites push for a while, which makes them drop the old reference |
+| The same with no policy | The sites take the fall for a trend, and their floors prove nothing even without the bug |
+| A reference that is too large, and a crossing 1.6 s before a heartbeat | The heartbeat brought the sums along in time |
+
+**One build.** Each edit is now a whole expression, and goes in behind a switch that an environment variable turns on. The copy is compiled once, and the bugs that a story or
+the simulator catches then take seconds each. The price is that a bug cannot change a type or remove a statement. None of the 18 needed to.
+
+That made a stricter check cheap: a test must also pass with its bug switched off. Before, a test that failed anyway would have counted as a catch.
+
+**The leader that trusts its wall clock** breaks several properties of the model check, and the threads race to find one, so its entry had been loosened to accept any. It now has the
+check go on until it finds the wrong SAFE.
