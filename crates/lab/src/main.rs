@@ -7,6 +7,11 @@ use std::process::ExitCode;
 use clap::Parser;
 use safezone_cli::{exit, files, print, runtime};
 
+/// The simulator spends a fifth of its time in the system's allocator. What the benchmarks measure runs in the
+/// product's own processes, so this does not flatter it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Tests and measures safezone: the simulator, benchmarks, test bed, scenarios and load.
 #[derive(Parser)]
 #[command(name = "safezone-lab", version, after_help = exit::HELP)]

@@ -1,12 +1,16 @@
 //! From records to sums.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use safezone_rules::sums::{Arithmetic, Node, Pattern, Tally};
 use safezone_rules::{Batch, Decimal, FieldKind, GroupBy, Rule, RuleSet};
 
 use super::Key;
+
+/// How many records are evaluated together. Their values then fit in the processor's cache.
+const SLICE: usize = 128;
 
 /// A batch, reduced to its sums.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -60,28 +64,35 @@ impl Summarizer {
 pub fn pane_of(rules: &RuleSet, batch: &Batch) -> Vec<i128> {
     let (nodes, tallies) = rules.definitions();
     let mut pane = vec![0; rules.pane_keys().len()];
-    let mut values = vec![0; nodes.len()];
-    for record in 0..batch.records {
-        evaluate_all(nodes, &mut values, batch, record);
-        tallies.iter().for_each(|(tally, start)| count(*tally, &values, &mut pane[*start..]));
-    }
+    for_each_slice(nodes, batch, |_, values| {
+        tallies.iter().for_each(|(tally, start)| count(*tally, values, &mut pane, |_| *start));
+    });
     pane
 }
 
 /// A batch's sums for each key of a keyed rule.
 fn groups_of(rules: &RuleSet, rule: &Rule, batch: &Batch) -> Vec<(Key, Vec<i128>)> {
-    let (nodes, tallies) = rule.definition();
+    let ((nodes, tallies), dims) = (rule.definition(), rule.windows.len());
     let fields: Vec<usize> = rule.by.iter().filter_map(GroupBy::field).collect();
-    let (mut values, mut groups) = (vec![0; nodes.len()], BTreeMap::<Vec<i64>, Vec<i128>>::new());
-    for record in 0..batch.records {
-        evaluate_all(nodes, &mut values, batch, record);
-        let key = fields.iter().map(|field| batch.columns[*field][record]).collect();
-        let mut sums = &mut groups.entry(key).or_insert_with(|| vec![0; rule.windows.len()])[..];
+    // Each key has a row of sums, and each record is told where the row of its key begins.
+    let (mut starts, mut sums, mut key) = (BTreeMap::<Vec<i64>, usize>::new(), Vec::new(), Vec::new());
+    for_each_slice(nodes, batch, |records, values| {
+        let row_of = |record: usize| {
+            key.clear();
+            key.extend(fields.iter().map(|field| batch.columns[*field][record]));
+            starts.get(&key).copied().unwrap_or_else(|| {
+                let start = starts.len() * dims;
+                starts.insert(key.clone(), start);
+                start
+            })
+        };
+        let (rows, mut first): (Vec<usize>, _) = (records.map(row_of).collect(), 0);
+        sums.resize(starts.len() * dims, 0);
         for tally in tallies {
-            count(*tally, &values, sums);
-            sums = &mut sums[tally.sums()..];
+            count(*tally, values, &mut sums, |record| rows[record] + first);
+            first += tally.sums();
         }
-    }
+    });
     let text = |(&field, &value): (&usize, &i64)| match &rules.fields()[field].kind {
         FieldKind::String => batch.dictionary(field).get(value).unwrap_or_default().to_owned(),
         FieldKind::Category { values } => usize::try_from(value)
@@ -91,51 +102,103 @@ fn groups_of(rules: &RuleSet, rule: &Rule, batch: &Batch) -> Vec<(Key, Vec<i128>
             .to_owned(),
         FieldKind::Number { decimals } => Decimal { units: value, decimals: *decimals }.to_string(),
     };
-    let counted = groups.into_iter().filter(|(_, sums)| sums.iter().any(|sum| *sum != 0));
-    counted.map(|(key, sums)| (fields.iter().zip(&key).map(text).collect(), sums)).collect()
+    let groups = starts.into_iter().map(|(key, start)| (key, &sums[start..][..dims]));
+    let counted = groups.filter(|(_, sums)| sums.iter().any(|sum| *sum != 0));
+    counted.map(|(key, sums)| (fields.iter().zip(&key).map(text).collect(), sums.to_vec())).collect()
 }
 
-/// Adds one record, given its nodes' values, to the sums that begin with a tally's own.
-fn count(tally: Tally, values: &[i128], sums: &mut [i128]) {
+/// The values of some nodes for a slice of a batch's records: one column after another.
+struct Values {
+    records: usize,
+    columns: Vec<i128>,
+}
+
+impl Values {
+    fn of(&self, node: usize) -> &[i128] {
+        &self.columns[node * self.records..][..self.records]
+    }
+}
+
+/// Evaluates every node for a few records at a time. A node at a time is several times faster than a record at a time.
+fn for_each_slice(nodes: &[Node], batch: &Batch, mut visit: impl FnMut(Range<usize>, &Values)) {
+    let mut values =
+        Values { records: 0, columns: Vec::with_capacity(nodes.len() * SLICE.min(batch.records)) };
+    let mut column = Vec::with_capacity(SLICE.min(batch.records));
+    for first in (0..batch.records).step_by(SLICE) {
+        let records = first..batch.records.min(first + SLICE);
+        values.records = records.len();
+        values.columns.clear();
+        for node in nodes {
+            evaluate(node, &values, batch, records.clone(), &mut column);
+            values.columns.append(&mut column);
+        }
+        visit(records, &values);
+    }
+}
+
+/// Adds records to a tally. `start_of` says where, for each record, the tally's sums begin.
+fn count(tally: Tally, values: &Values, sums: &mut [i128], start_of: impl Fn(usize) -> usize) {
+    let (Tally::Count(test) | Tally::Total(test, _) | Tally::Histogram(test, ..)) = tally;
+    let tests = values.of(test.id()).iter().enumerate();
     match tally {
-        Tally::Count(test) => sums[0] += values[test.id()],
-        Tally::Total(test, term) => sums[0] += values[test.id()] * values[term.id()],
-        Tally::Histogram(test, term, _) => {
-            sums[usize::try_from(values[term.id()]).expect("a bucket is an index")] += values[test.id()]
+        Tally::Count(_) => tests.for_each(|(record, test)| sums[start_of(record)] += test),
+        Tally::Total(_, term) => {
+            let counted = tests.zip(values.of(term.id())).filter(|((_, test), _)| **test == 1);
+            counted.for_each(|((record, _), term)| sums[start_of(record)] += term);
+        }
+        Tally::Histogram(_, term, _) => {
+            for ((record, test), bucket) in tests.zip(values.of(term.id())) {
+                sums[start_of(record) + usize::try_from(*bucket).expect("a bucket is an index")] += test;
+            }
         }
     }
 }
 
-fn evaluate_all(nodes: &[Node], values: &mut [i128], batch: &Batch, record: usize) {
-    for (id, node) in nodes.iter().enumerate() {
-        values[id] = evaluate(node, values, batch, record);
-    }
-}
-
-/// One node's value for one record, given those of the nodes before it. A test is 1 or 0.
+/// One node's value for each of some records, given those of the nodes before it. A test is 1 or 0.
 /// Arithmetic saturates only for a record that is too large to count.
-fn evaluate(node: &Node, values: &[i128], batch: &Batch, record: usize) -> i128 {
-    let field = |index: usize| batch.columns[index][record];
+fn evaluate(node: &Node, values: &Values, batch: &Batch, records: Range<usize>, out: &mut Vec<i128>) {
+    let field = |index: usize| batch.columns[index][records.clone()].iter().copied();
+    let each = |node: usize| values.of(node).iter().copied();
+    let pairs = |a: usize, b: usize| each(a).zip(each(b));
     match *node {
-        Node::Field(index) if field(index) == Batch::ABSENT => 0,
-        Node::Field(index) => field(index).into(),
-        Node::Constant(constant) => constant,
-        Node::Arithmetic(Arithmetic::Add, a, b) => values[a].saturating_add(values[b]),
-        Node::Arithmetic(Arithmetic::Subtract, a, b) => values[a].saturating_sub(values[b]),
-        Node::Arithmetic(Arithmetic::Multiply, a, b) => values[a].saturating_mul(values[b]),
-        Node::Arithmetic(Arithmetic::Min, a, b) | Node::And(a, b) => values[a].min(values[b]),
-        Node::Arithmetic(Arithmetic::Max, a, b) | Node::Or(a, b) => values[a].max(values[b]),
-        Node::Indicator(test) => values[test],
+        Node::Field(index) => {
+            out.extend(field(index).map(|it| if it == Batch::ABSENT { 0 } else { i128::from(it) }))
+        }
+        Node::Constant(constant) => out.resize(records.len(), constant),
+        Node::Arithmetic(Arithmetic::Add, a, b) => out.extend(pairs(a, b).map(|(a, b)| a.saturating_add(b))),
+        Node::Arithmetic(Arithmetic::Subtract, a, b) => {
+            out.extend(pairs(a, b).map(|(a, b)| a.saturating_sub(b)))
+        }
+        Node::Arithmetic(Arithmetic::Multiply, a, b) => out.extend(pairs(a, b).map(|(a, b)| product(a, b))),
+        Node::Arithmetic(Arithmetic::Min, a, b) | Node::And(a, b) => {
+            out.extend(pairs(a, b).map(|(a, b)| a.min(b)))
+        }
+        Node::Arithmetic(Arithmetic::Max, a, b) | Node::Or(a, b) => {
+            out.extend(pairs(a, b).map(|(a, b)| a.max(b)))
+        }
+        Node::Indicator(test) => out.extend(each(test)),
         Node::Bucket(term, ref bounds) => {
-            bounds.iter().filter(|bound| **bound < values[term]).count() as i128
+            out.extend(each(term).map(|term| bounds.iter().filter(|bound| **bound < term).count() as i128));
         }
-        Node::Always => 1,
-        Node::Present(index) => (field(index) != Batch::ABSENT).into(),
-        Node::Within(term, least, most) => (least..=most).contains(&values[term]).into(),
+        Node::Always => out.resize(records.len(), 1),
+        Node::Present(index) => out.extend(field(index).map(|it| i128::from(it != Batch::ABSENT))),
+        Node::Within(term, least, most) => {
+            out.extend(each(term).map(|it| i128::from((least..=most).contains(&it))))
+        }
         Node::Matches(index, ref pattern) => {
-            batch.dictionary(index).get(field(index)).is_some_and(|text| passes(pattern, text)).into()
+            let matches =
+                |value| batch.dictionary(index).get(value).is_some_and(|text| passes(pattern, text));
+            out.extend(field(index).map(|it| i128::from(matches(it))));
         }
-        Node::Not(test) => 1 - values[test],
+        Node::Not(test) => out.extend(each(test).map(|test| 1 - test)),
+    }
+}
+
+/// Looking for an overflow is slow, and the product of two 64-bit numbers has none.
+fn product(a: i128, b: i128) -> i128 {
+    match (i64::try_from(a), i64::try_from(b)) {
+        (Ok(a), Ok(b)) => i128::from(a) * i128::from(b),
+        _ => a.saturating_mul(b),
     }
 }
 
