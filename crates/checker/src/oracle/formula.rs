@@ -2,10 +2,11 @@
 //!
 //! In `f64`, the variance of a large constant comes out as a small number and not as 0. So every step is on
 //! exact fractions. Only roots, logarithms and exponentials round, and to far more digits than a result needs.
+//! Fractions are not reduced, since finding common divisors would take most of the time.
 
 use dashu_float::FBig;
 use dashu_float::round::mode::HalfEven;
-use dashu_ratio::RBig;
+use dashu_ratio::Relaxed;
 use safezone_zones::{Binary, Expr, Unary};
 
 const PRECISION_BITS: usize = 512;
@@ -13,13 +14,13 @@ const PRECISION_BITS: usize = 512;
 const MAX_EXPONENT: f64 = 1e5;
 
 /// A formula's value, given its means or totals.
-pub fn value(formula: &Expr, mean: &impl Fn(usize) -> RBig) -> Option<f64> {
+pub fn value(formula: &Expr, mean: &impl Fn(usize) -> Relaxed) -> Option<f64> {
     evaluate(formula, mean).map(|value| value.to_f64().value())
 }
 
-fn evaluate(formula: &Expr, mean: &impl Fn(usize) -> RBig) -> Option<RBig> {
+fn evaluate(formula: &Expr, mean: &impl Fn(usize) -> Relaxed) -> Option<Relaxed> {
     match formula {
-        Expr::Constant(constant) => RBig::try_from(*constant).ok(),
+        Expr::Constant(constant) => Relaxed::try_from(*constant).ok(),
         Expr::Mean(term) | Expr::Total(term) => Some(mean(*term)),
         Expr::Unary(function, x) => {
             let x = evaluate(x, mean)?;
@@ -51,32 +52,32 @@ fn evaluate(formula: &Expr, mean: &impl Fn(usize) -> RBig) -> Option<RBig> {
     clippy::cast_sign_loss,
     reason = "the exponent is whole, and not negative"
 )]
-fn power(x: RBig, exponent: f64) -> Option<RBig> {
+fn power(x: Relaxed, exponent: f64) -> Option<Relaxed> {
     if exponent < 0.0 {
-        return power(x, -exponent).filter(|power| !power.is_zero()).map(|power| RBig::ONE / power);
+        return power(x, -exponent).filter(|power| !power.is_zero()).map(|power| Relaxed::ONE / power);
     }
     match exponent {
         _ if exponent.fract() == 0.0 => {
-            Some((0..exponent as usize).fold(RBig::ONE, |product, _| product * &x))
+            Some((0..exponent as usize).fold(Relaxed::ONE, |product, _| product * &x))
         }
-        _ if x <= RBig::ZERO => x.is_zero().then_some(x),
-        0.5 => RBig::try_from(dashu_int::ops::SquareRoot::sqrt(&rounded(&x))).ok(),
-        _ => exponential(&(logarithm(&x)? * RBig::try_from(exponent).ok()?)),
+        _ if x <= Relaxed::ZERO => x.is_zero().then_some(x),
+        0.5 => Relaxed::try_from(dashu_int::ops::SquareRoot::sqrt(&rounded(&x))).ok(),
+        _ => exponential(&(logarithm(&x)? * Relaxed::try_from(exponent).ok()?)),
     }
 }
 
-fn logarithm(x: &RBig) -> Option<RBig> {
-    (*x > RBig::ZERO).then(|| RBig::try_from(rounded(x).ln()).ok())?
+fn logarithm(x: &Relaxed) -> Option<Relaxed> {
+    (*x > Relaxed::ZERO).then(|| Relaxed::try_from(rounded(x).ln()).ok())?
 }
 
-fn exponential(x: &RBig) -> Option<RBig> {
+fn exponential(x: &Relaxed) -> Option<Relaxed> {
     match x.to_f64().value() {
-        power if power < -MAX_EXPONENT => Some(RBig::ZERO),
+        power if power < -MAX_EXPONENT => Some(Relaxed::ZERO),
         MAX_EXPONENT.. => None,
-        _ => RBig::try_from(rounded(x).exp()).ok(),
+        _ => Relaxed::try_from(rounded(x).exp()).ok(),
     }
 }
 
-fn rounded(x: &RBig) -> FBig<HalfEven> {
+fn rounded(x: &Relaxed) -> FBig<HalfEven> {
     x.to_float(PRECISION_BITS).value()
 }

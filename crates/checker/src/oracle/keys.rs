@@ -92,11 +92,11 @@ impl Series {
     /// Gives `visit` each of a tick's rows. A key may come more than once.
     pub fn read(&self, tick: u64, mut visit: impl FnMut(u32, &[i128])) {
         for mut bytes in self.packed.get(&tick).into_iter().flatten().map(Vec::as_slice) {
-            let (mut key, mut sums) = (0_u32, vec![0; self.dims]);
+            let (mut key, mut sums) = (0, vec![0; self.dims]);
             while !bytes.is_empty() {
-                key = key.wrapping_add(take(&mut bytes));
+                key += take(&mut bytes);
                 sums.fill_with(|| take(&mut bytes));
-                visit(key, &sums);
+                visit(u32::try_from(key).expect("`pack` wrote a key"), &sums);
             }
         }
         if let Some(table) = self.open.get(&tick) {
@@ -112,19 +112,47 @@ fn dense_rows(table: &[i128], dims: usize) -> impl Iterator<Item = (u32, &[i128]
 fn pack<'a>(rows: impl Iterator<Item = (u32, &'a [i128])>) -> Vec<u8> {
     let (mut bytes, mut last) = (Vec::new(), 0);
     for (key, sums) in rows {
-        put(&mut bytes, &key.wrapping_sub(std::mem::replace(&mut last, key)));
-        sums.iter().for_each(|sum| put(&mut bytes, sum));
+        put(&mut bytes, i128::from(key) - i128::from(std::mem::replace(&mut last, key)));
+        sums.iter().for_each(|sum| put(&mut bytes, *sum));
     }
     bytes.shrink_to_fit();
     bytes
 }
 
-fn put(bytes: &mut Vec<u8>, number: &impl Serialize) {
-    postcard::to_io(number, bytes).expect("writing to memory cannot fail");
+/// Writes a number seven bits to a byte, with its sign in the lowest bit.
+pub(super) fn put(bytes: &mut Vec<u8>, number: i128) {
+    let mut rest = ((number << 1) ^ (number >> 127)).cast_unsigned();
+    while rest >= 0x80 {
+        bytes.push(rest.to_le_bytes()[0] | 0x80);
+        rest >>= 7;
+    }
+    bytes.push(rest.to_le_bytes()[0]);
 }
 
-fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
-    let (number, rest) = postcard::take_from_bytes(bytes).expect("`pack` wrote this");
+/// Reads what [`put`] wrote. Most sums of one tick take one byte.
+#[inline]
+pub(super) fn take(bytes: &mut &[u8]) -> i128 {
+    if let [byte @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return i128::from(byte >> 1) ^ -i128::from(byte & 1);
+    }
+    let length = 1 + bytes.iter().position(|byte| *byte < 0x80).expect("`put` wrote this");
+    let (digits, rest) = bytes.split_at(length);
     *bytes = rest;
-    number
+    let number = digits.iter().rfold(0, |number, byte| number << 7 | u128::from(byte & 0x7f));
+    (number >> 1).cast_signed() ^ -(number & 1).cast_signed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_size_are_read_back() {
+        let numbers = [0, 1, -1, 63, 64, -64, -65, 1 << 70, i128::MAX, i128::MIN];
+        let mut bytes = Vec::new();
+        numbers.iter().for_each(|number| put(&mut bytes, *number));
+        let mut bytes = &bytes[..];
+        assert_eq!(numbers.map(|_| take(&mut bytes)), numbers);
+    }
 }

@@ -6,7 +6,7 @@ use safezone_protocol::{LogId, Tick};
 use safezone_rules::Batch;
 use serde::{Deserialize, Serialize};
 
-use super::keys::{Numbering, Series};
+use super::keys::{Numbering, Series, put, take};
 use super::{Key, Rows, Summarizer, Summary};
 
 /// A site's answer to a batch.
@@ -125,7 +125,8 @@ impl Ledger {
         let site = self.entries.sites.entry(ack.site).or_default();
         let offset = u32::try_from(site.packed.len()).expect("one site's sums take less than 4 GiB");
         if is_detailed {
-            postcard::to_io(panes, &mut site.packed).expect("writing to memory cannot fail");
+            put(&mut site.packed, panes.len() as i128);
+            panes.iter().for_each(|sum| put(&mut site.packed, *sum));
             site.keyed.resize_with(site.keyed.len().max(groups.len()), Series::default);
             site.keyed.iter_mut().zip(groups).for_each(|(series, rows)| series.append(ack.tick.0, rows));
         }
@@ -145,8 +146,10 @@ impl Ledger {
 
     /// The panes of one batch of a site whose sums are kept.
     pub(super) fn sums(&self, site: usize, row: &Row) -> Vec<i128> {
-        postcard::from_bytes(&self.entries.sites[&site].packed[row.offset as usize..])
-            .expect("they were kept")
+        let mut bytes = &self.entries.sites[&site].packed[row.offset as usize..];
+        let mut sums = vec![0; usize::try_from(take(&mut bytes)).expect("they were kept")];
+        sums.fill_with(|| take(&mut bytes));
+        sums
     }
 }
 

@@ -1,7 +1,7 @@
 //! Each statistic, straight from its definition.
 
 use dashu_int::UBig;
-use dashu_ratio::RBig;
+use dashu_ratio::Relaxed;
 use safezone_zones::Statistic;
 
 /// The value at a statistic's sums, if it has one.
@@ -21,7 +21,7 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
     let mean = |index: usize, decimals: u32| sums[index] as f64 / n as f64 / unit(decimals);
     let covariance = |x: usize, y: usize, xy: usize| covariance(n, sums[x], sums[y], sums[xy]);
     let exact = |index: usize, decimals: u32| {
-        RBig::from_parts(sums[index].into(), UBig::from(10_u8).pow(decimals as usize))
+        Relaxed::from_parts(sums[index].into(), UBig::from(10_u8).pow(decimals as usize))
     };
     let parts = || sums.iter().map(|count| *count as f64 / n as f64);
     let value = match statistic {
@@ -43,7 +43,7 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
         }
         Statistic::Quantile { fraction, bounds } => quantile(fraction * n as f64, bounds, sums),
         Statistic::Expression { decimals, formula } => {
-            super::formula::value(formula, &|term| exact(term + 1, decimals[term]) / RBig::from(n))?
+            super::formula::value(formula, &|term| exact(term + 1, decimals[term]) / Relaxed::from(n))?
         }
         Statistic::Totals { decimals, formula, .. } => {
             super::formula::value(formula, &|index| exact(index, decimals[index]))?

@@ -166,8 +166,19 @@ fn pay_evenly(records: u32, owed: &mut [f64], counts: &mut [u32]) {
         left -= *count;
     }
     for _ in 0..left {
-        let kind = (1..owed.len()).fold(0, |most, kind| if owed[kind] > owed[most] { kind } else { most });
+        let most = largest(owed);
+        let kind = owed.iter().position(|owed| *owed == most).unwrap_or(0);
         owed[kind] -= 1.0;
         counts[kind] += 1;
     }
+}
+
+/// Eight are compared at a time, which the processor does at once.
+fn largest(numbers: &[f64]) -> f64 {
+    let larger = |a: f64, b: &f64| if *b > a { *b } else { a };
+    let (eights, rest) = numbers.as_chunks::<8>();
+    let lanes = eights
+        .iter()
+        .fold([f64::MIN; 8], |lanes, eight| std::array::from_fn(|at| larger(lanes[at], &eight[at])));
+    lanes.iter().chain(rest).fold(f64::MIN, larger)
 }

@@ -13,6 +13,7 @@ use super::STEP_TICKS;
 use super::demand::{Demand, Stage};
 use super::file::{PushKind, Steer};
 use super::noise::{Wander, rng_for};
+use crate::oracle::Truth;
 
 /// Values do not depend on the rate, so the survey takes one at which rounding does not matter.
 const RECORDS_PER_STEP: f64 = 1e7;
@@ -144,7 +145,7 @@ impl<'a> Survey<'a> {
                 let sums = window.iter().zip(&rule.pane_indexes);
                 sums.map(|(sum, index)| sum + badness * (bad_pane[*index] - pane[*index])).collect()
             };
-            let overshoots = |badness| toward_limit(rule) * (value(rule, &turned_by(badness)) - goal) > 0.0;
+            let overshoots = |badness| is_past(rule, &turned_by(badness), *goal);
             let badness = solve(0.0..1.0, overshoots);
             window = turned_by(badness);
             indexes.iter().for_each(|index| pane[*index] += badness * (bad_pane[*index] - pane[*index]));
@@ -187,10 +188,22 @@ fn pane_of(stage: &Stage, rules: &RuleSet, counts_by_task: &[Vec<f64>]) -> Vec<f
 
 /// NaN where the value is undefined.
 fn value(rule: &Rule, sums: &[f64]) -> f64 {
-    match rule.condition.judge(&sums.iter().map(|sum| *sum as i128).collect::<Vec<_>>()) {
+    match rule.condition.judge(&whole(sums)) {
         Finding::Safe(value) | Finding::Across(value) => value,
         Finding::Undefined(_) => f64::NAN,
     }
+}
+
+/// Whether the value is beyond a goal. Plain floating point settles it many times sooner, unless the two are close.
+fn is_past(rule: &Rule, sums: &[f64], goal: f64) -> bool {
+    let rough = Truth::at(&rule.condition, &whole(sums))
+        .value
+        .filter(|rough| (rough - goal).abs() > 1e-12 * goal.abs().max(1.0));
+    toward_limit(rule) * (rough.unwrap_or_else(|| value(rule, sums)) - goal) > 0.0
+}
+
+fn whole(sums: &[f64]) -> Vec<i128> {
+    sums.iter().map(|sum| *sum as i128).collect()
 }
 
 fn written_limit(rule: &Rule) -> f64 {

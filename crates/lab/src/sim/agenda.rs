@@ -1,6 +1,6 @@
 //! Simulated time: what is to happen, the dice that decide when, and the trace of what did.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::io::Write;
 use std::ops::RangeInclusive;
@@ -24,6 +24,9 @@ pub enum Detail {
     Messages,
 }
 
+/// Nearly every event is due within this long, so those are kept where they are found without a search.
+const SOON_MS: u64 = 256;
+
 pub struct Trace {
     pub detail: Detail,
     pub out: Box<dyn Write>,
@@ -34,9 +37,10 @@ pub struct Agenda {
     pub now_ms: u64,
     pub start_ms: u64,
     pub rng: SmallRng,
-    /// By time, and then in the order in which they were put here.
-    events: BTreeMap<(u64, u64), Event>,
-    scheduled: u64,
+    /// What is due in each of the coming milliseconds, from now, in the order in which it was put here.
+    soon: VecDeque<VecDeque<Event>>,
+    /// The same for what is further off.
+    later: BTreeMap<u64, VecDeque<Event>>,
     trace: Option<Trace>,
 }
 
@@ -44,12 +48,15 @@ impl Agenda {
     pub fn new(seed: u64, trace: Option<Trace>) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let start_ms = EARLIEST_START_MS + 1000 * rng.random_range(0..90);
-        Self { now_ms: start_ms, start_ms, rng, events: BTreeMap::new(), scheduled: 0, trace }
+        let soon = (0..SOON_MS).map(|_| VecDeque::new()).collect();
+        Self { now_ms: start_ms, start_ms, rng, soon, later: BTreeMap::new(), trace }
     }
 
     pub fn at(&mut self, ms: u64, event: Event) {
-        self.scheduled += 1;
-        self.events.insert((ms.max(self.now_ms), self.scheduled), event);
+        match self.soon.get_mut(ms.saturating_sub(self.now_ms) as usize) {
+            Some(events) => events.push_back(event),
+            None => self.later.entry(ms).or_default().push_back(event),
+        }
     }
 
     /// Schedules an event after a random wait.
@@ -60,9 +67,17 @@ impl Agenda {
 
     /// Moves time on to the next event.
     pub fn advance(&mut self) -> Event {
-        let ((ms, _), event) = self.events.pop_first().expect("clients never stop asking");
-        self.now_ms = ms;
-        event
+        // This ends, because clients never stop asking.
+        loop {
+            if let Some(event) = self.soon[0].pop_front() {
+                return event;
+            }
+            if let Some(due) = self.later.first_entry().filter(|due| *due.key() == self.now_ms + SOON_MS) {
+                self.soon[0] = due.remove();
+            }
+            self.soon.rotate_left(1);
+            self.now_ms += 1;
+        }
     }
 
     pub fn tell(&mut self, detail: Detail, who: impl fmt::Display, what: fmt::Arguments) {

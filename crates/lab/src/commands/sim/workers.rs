@@ -80,6 +80,8 @@ impl Worker {
             if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
         let mut process = Command::new(program)
             .args(["sim", "--worker"])
+            // Memory that one run frees is kept for the next, and not handed back to be cleared again.
+            .env("MIMALLOC_PURGE_DELAY", "5000")
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()?;
