@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use safezone_protocol::TICK_MS;
+use safezone_protocol::SiteId;
 use safezone_simnet::{Node, Wall};
 
 use super::agenda::Detail;
 use super::operator::Edit;
 use super::plan::{Disk, Episode, Fault, Target, Way};
 use super::site::SiteHost;
+use super::sometimes::Sometimes;
 use super::world::{Event, World};
 use crate::promises::FaultKind;
 
@@ -43,7 +44,8 @@ impl World<'_> {
             who,
             format_args!("BEGIN {} for {for_ms} ms", describe(fault)),
         );
-        let when = now_ms..now_ms + for_ms;
+        let is_for_good = *for_ms == Episode::FOR_GOOD_MS;
+        let when = now_ms..if is_for_good { u64::MAX } else { now_ms + for_ms };
         let lost = node.filter(|_| self.unfits_coordinator(fault, node));
         if let Some(Node::Coordinator(coordinator)) = lost {
             self.note_fault(when.clone(), FaultKind::CoordinatorLost(coordinator));
@@ -55,8 +57,13 @@ impl World<'_> {
         let halted =
             node.filter(|_| matches!(fault, Fault::Kill(..) | Fault::Pause(_))).map(|node| (node, now_ms));
         self.active.insert(index, Active { node, lost, halted });
-        self.outside.agenda.at(when.end, Event::End(index));
-        self.survey_reach();
+        if is_for_good {
+            self.outside.reached.note(Sometimes::EndsWithMajority, true);
+            self.count_as_over();
+        } else {
+            self.outside.agenda.at(when.end, Event::End(index));
+            self.survey_reach();
+        }
     }
 
     pub fn end(&mut self, index: usize) {
@@ -68,7 +75,7 @@ impl World<'_> {
         match (fault, node) {
             (Fault::Kill(..) | Fault::PowerLoss(..), Some(node)) => self.start(node),
             (Fault::Pause(_), Some(node)) => self.resume(node),
-            (Fault::Duplicate(_), Some(node)) => self.stop(node),
+            (Fault::Duplicate(_) | Fault::Clone(_), Some(node)) => self.stop(node),
             (Fault::Jam(..), Some(node)) => drop(self.outside.network.jams_ms.remove(&node)),
             (Fault::ClockStep(_, by_ms), Some(node)) => self.clock_of(node).offset_ms -= by_ms,
             (Fault::FullDisk(site), _) => self.sites[*site].is_disk_full = false,
@@ -88,6 +95,11 @@ impl World<'_> {
             }
             _ => {}
         }
+        self.count_as_over();
+    }
+
+    /// The run need not wait for one more episode.
+    fn count_as_over(&mut self) {
         self.episodes_left -= 1;
         self.last_end_ms = self.outside.agenda.now_ms;
         self.healed_ms = self.healed_ms.max(self.last_end_ms);
@@ -181,7 +193,15 @@ impl World<'_> {
             }
             Fault::FullDisk(site) => self.sites[*site].is_disk_full = true,
             Fault::Hostile(site, lie) => self.sites[*site].lie = Some(*lie),
-            Fault::Duplicate(site) => return Some(self.start_duplicate(*site, when)),
+            Fault::Duplicate(site) => {
+                let host = SiteHost::new(&mut self.outside, Node::Site(self.sites.len()), *site);
+                return Some(self.start_duplicate(host, when));
+            }
+            Fault::Clone(site) => {
+                let host = self.sites[*site].cloned(&mut self.outside, Node::Site(self.sites.len()));
+                self.outside.reached.cloned.insert(SiteId(*site as u32));
+                return Some(self.start_duplicate(host, when));
+            }
             Fault::Drought(sites) => sites.iter().for_each(|site| self.droughts[*site] += 1),
             Fault::StoreStall => self.stall_store(when),
             Fault::StoreRollback(transactions) => {
@@ -190,7 +210,8 @@ impl World<'_> {
                 self.excuse_gaps();
                 self.note_fault(when, FaultKind::OutsideModel);
             }
-            Fault::ApplyRules => self.begin_edit(Edit::ApplyRules),
+            Fault::ApplyRules(_) => self.begin_edit(Edit::ApplyRules),
+            Fault::Relabel(site, labels) => self.begin_edit(Edit::Relabel(*site, labels.clone())),
             Fault::AddSite => {
                 self.begin_edit(Edit::Add(self.outside.plan.members + self.operator.added));
                 self.operator.added += 1;
@@ -242,13 +263,13 @@ impl World<'_> {
         }
     }
 
-    fn start_duplicate(&mut self, site: usize, when: Range<u64>) -> Node {
-        let node = Node::Site(self.sites.len());
-        self.sites.push(SiteHost::new(&mut self.outside, node, site));
+    fn start_duplicate(&mut self, host: SiteHost, when: Range<u64>) -> Node {
+        let (node, site) = (Node::Site(self.sites.len()), host.site);
+        self.sites.push(host);
         self.outside.site_of_host.push(site);
         self.start(node);
         // Only a lease of silence shows that it is gone.
-        let doubt_ms = self.outside.plan.traffic.rules().lease_ms();
+        let doubt_ms = self.outside.configs.longest_lease_ms();
         self.healed_ms = self.healed_ms.max(when.end + self.longest_window_ms());
         self.doubts.push((self.outside.record.faults.len(), when.end));
         self.note_fault(when.start..when.end + doubt_ms, FaultKind::Duplicate(site));
@@ -256,7 +277,7 @@ impl World<'_> {
     }
 
     pub fn longest_window_ms(&self) -> u64 {
-        self.outside.plan.rules.longest_window_ticks() * TICK_MS
+        self.outside.configs.longest_window_ms()
     }
 }
 

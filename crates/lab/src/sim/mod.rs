@@ -7,11 +7,11 @@ mod agenda;
 mod clients;
 mod draw;
 mod faults;
+mod flows;
 mod input;
 mod lies;
 mod network;
 mod operator;
-mod options;
 mod plan;
 mod policies;
 mod reach;
@@ -19,6 +19,7 @@ mod replica;
 mod saved;
 mod shrink;
 mod site;
+mod sometimes;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,8 @@ use std::io::Write;
 
 pub use self::agenda::Detail;
 use self::agenda::Trace;
+pub use self::draw::{Feature, Generator};
+pub use self::flows::Flow;
 pub use self::input::{Input, Recipe};
 pub use self::lies::Lie;
 pub use self::network::Regions;
@@ -36,6 +39,7 @@ pub use self::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 pub use self::policies::Policy;
 pub use self::saved::{Failure, KnownFailure, Saved};
 pub use self::shrink::shrink;
+pub use self::sometimes::{Coverage, Reached, Sometimes};
 use self::world::World;
 use crate::promises::{self, Record, Severity, Verdict};
 
@@ -46,6 +50,8 @@ pub struct Outcome {
     pub record: Record,
     /// What the checker makes of that.
     pub verdict: Verdict,
+    /// Which of the states that should sometimes occur did.
+    pub reached: Reached,
     /// The instant from which the plan's times count.
     pub start_ms: u64,
 }
@@ -67,5 +73,8 @@ fn judge(mut world: World) -> Outcome {
     network::name_full_lines(&record, &mut verdict);
     // Under bad advice a status may be late, as long as the old one is not served.
     verdict.broken.retain(|broken| !record.has_bad_advice || broken.severity == Severity::Wrong);
-    Outcome { verdict, record, start_ms }
+    let mut reached = world.outside.reached;
+    reached.note(Sometimes::AlertOwedInFailover, verdict.counts.alerts_in_failover > 0);
+    reached.note(Sometimes::LineFull, !record.full_lines.is_empty());
+    Outcome { verdict, record, reached, start_ms }
 }

@@ -1,22 +1,24 @@
 //! Changes of rules and fleet, made one at a time and asked for again until the store holds them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use safezone_protocol::Term;
 use safezone_protocol::store::{Maintenance, Stored};
-use safezone_rules::RuleSet;
 use safezone_simnet::Node;
 
+use super::agenda::Detail;
 use super::world::{Event, World};
 use crate::promises::{self, Applied, FaultKind};
 
 /// How long sites get to hear of new rules and fill their windows, on top of the 3 s.
 const FILL_MS: u64 = 1000;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Edit {
+    /// Applies the first of the run's configurations that is not yet in the record.
     ApplyRules,
+    Relabel(usize, BTreeMap<String, String>),
     Add(usize),
     Retire(usize),
     /// Gives a site leave to be away until this instant.
@@ -47,10 +49,13 @@ impl World<'_> {
     }
 
     pub fn handle_operator(&mut self) {
-        let Some(&(edit, asked_ms)) = self.operator.edits.front() else { return };
+        let Some((edit, asked_ms)) = self.operator.edits.front().cloned() else { return };
         let stored = self.outside.store.head().stored.clone();
         let is_done = match edit {
-            Edit::ApplyRules => stored.rules.version > 1,
+            Edit::ApplyRules => {
+                self.outside.record.configs.last().is_some_and(|last| stored.rules.version > last.version)
+            }
+            Edit::Relabel(site, ref labels) => stored.fleet.sites[site].labels == *labels,
             Edit::Add(site) => site < stored.fleet.sites.len(),
             Edit::Retire(site) => stored.fleet.sites[site].retired,
             Edit::Excuse(site, _) => stored.fleet.sites[site].maintenance.is_some(),
@@ -75,9 +80,10 @@ impl World<'_> {
         fleet.version += 1;
         match edit {
             Edit::ApplyRules => {
-                let rules = RuleSet::parse(self.outside.plan.next_config.as_ref()?).ok()?;
-                return process.machine.apply_rules(now, Arc::new(rules)).ok().map(drop);
+                let rules = self.outside.configs.0[self.outside.record.configs.len()].clone();
+                return process.machine.apply_rules(now, rules).ok().map(drop);
             }
+            Edit::Relabel(site, labels) => fleet.sites[site].labels = labels,
             Edit::Add(site) => fleet.sites.push(self.outside.plan.member(site)),
             Edit::Retire(site) => fleet.sites[site].retired = true,
             Edit::Excuse(site, until_unix_ms) => {
@@ -92,10 +98,23 @@ impl World<'_> {
         let now_ms = self.outside.agenda.now_ms;
         match edit {
             Edit::ApplyRules => {
+                let (configs, index) = (&self.outside.configs.0, self.outside.record.configs.len());
+                for difference in configs[index - 1].diff(&configs[index]) {
+                    self.outside.agenda.tell(Detail::Story, "operator", format_args!("{difference}"));
+                }
                 let applied =
                     Applied { version: stored.rules.version, asked_ms, settled_ms: now_ms + FILL_MS };
                 self.outside.record.configs.push(applied);
                 self.healed_ms = self.healed_ms.max(applied.settled_ms);
+            }
+            Edit::Relabel(site, labels) => {
+                self.outside.record.relabels.push(promises::Relabel {
+                    site,
+                    labels,
+                    asked_ms,
+                    stored_ms: now_ms,
+                });
+                self.healed_ms = self.healed_ms.max(now_ms);
             }
             Edit::Add(site) => {
                 let mut faults = self.outside.record.faults.iter_mut();

@@ -7,11 +7,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use safezone_protocol::store::Member;
+use safezone_protocol::{Bounds, TICK_MS};
 use safezone_rules::RuleSet;
 use safezone_simnet::Links;
 use serde::{Deserialize, Serialize};
 
-use super::{Input, Lie, Policy, Regions, text};
+use super::{Flow, Input, Lie, Policy, Regions, text};
 
 /// One run. Times count from its start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +22,10 @@ pub struct Plan {
     pub seed: u64,
     /// The sites and their input.
     pub traffic: Input,
-    /// The first rules, which have the same fields and lease as the traffic's own.
+    /// Customers' requests, on top of that input.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub flows: Vec<Flow>,
+    /// The first rules. They have the traffic's fields, and those of requests if there are flows.
     #[serde(with = "text::rules")]
     pub rules: Arc<RuleSet>,
     /// Each site's labels. A site beyond the end has none.
@@ -43,9 +47,12 @@ pub struct Plan {
     pub links: Links,
     /// The most that two sound clocks differ by.
     pub skew_ms: u64,
-    /// The configuration that [`Fault::ApplyRules`] applies.
-    #[serde(default, skip_serializing_if = "is_default", with = "text::config")]
-    pub next_config: Option<String>,
+    /// The leader's bounds on keyed rules.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bounds: Bounds,
+    /// The configurations that [`Fault::ApplyRules`] can apply.
+    #[serde(default, skip_serializing_if = "is_default", with = "text::configs")]
+    pub next_configs: Vec<String>,
     /// Who advises the kernel.
     #[serde(default, skip_serializing_if = "is_default")]
     pub policy: Policy,
@@ -65,13 +72,15 @@ impl Plan {
             rules: traffic.rules().clone(),
             labels: Vec::new(),
             traffic,
+            flows: Vec::new(),
             coordinators: 3,
             boot_ms: 0,
             round_trip_ms: 20..=200,
             regions: Regions::default(),
             links: Links::default(),
             skew_ms: 100,
-            next_config: None,
+            bounds: Bounds::default(),
+            next_configs: Vec::new(),
             policy: Policy::Shipped,
             episodes: Vec::new(),
             acks_before_fsync: false,
@@ -83,12 +92,44 @@ impl Plan {
         Self { seed: self.seed + timing, ..self.clone() }
     }
 
+    /// The configurations of the run, in the order in which they come into force.
+    pub(super) fn configs(&self) -> Configs {
+        let mut episodes: Vec<&Episode> = self.episodes.iter().collect();
+        episodes.sort_by_key(|episode| episode.at_ms);
+        let applied = episodes.into_iter().filter_map(|episode| match episode.fault {
+            Fault::ApplyRules(index) => Some(RuleSet::parse(&self.next_configs[index])),
+            _ => None,
+        });
+        let applied = applied.map(|rules| Arc::new(rules.expect("a plan's configurations are valid")));
+        Configs([self.rules.clone()].into_iter().chain(applied).collect())
+    }
+
     /// A site as it joins the fleet.
     pub(super) fn member(&self, site: usize) -> Member {
         Member {
             labels: self.labels.get(site).cloned().unwrap_or_default(),
             ..Member::new(format!("site-{site}"))
         }
+    }
+}
+
+/// All the configurations of one run.
+pub struct Configs(pub Vec<Arc<RuleSet>>);
+
+impl Configs {
+    pub fn longest_lease_ms(&self) -> u64 {
+        self.0.iter().map(|rules| rules.lease_ms()).max().unwrap_or(0)
+    }
+
+    pub fn longest_window_ms(&self) -> u64 {
+        self.0.iter().map(|rules| rules.longest_window_ticks()).max().unwrap_or(0) * TICK_MS
+    }
+
+    /// How many keys of any one rule a leader has room for under these bounds, if they are not the product's own.
+    pub fn room(&self, bounds: Bounds, sites: usize) -> Option<usize> {
+        let keyed = self.0.iter().flat_map(|rules| rules.rules()).filter(|rule| rule.is_keyed());
+        let dims = keyed.map(|rule| rule.condition.dims()).max().filter(|_| bounds != Bounds::default())?;
+        Some((bounds.sums / (dims + 1)).min(bounds.key_numbers) / sites)
     }
 }
 
@@ -108,6 +149,11 @@ pub struct Episode {
     pub for_ms: u64,
     /// What it is.
     pub fault: Fault,
+}
+
+impl Episode {
+    /// The length of a coordinator's loss that is never put right. The run ends without waiting for it.
+    pub const FOR_GOOD_MS: u64 = 1_000_000_000;
 }
 
 /// A step of the protocol at which to strike. The leader is stopped in the middle of whatever it is sending.
@@ -192,14 +238,18 @@ pub enum Fault {
     FullDisk(usize),
     /// A second process takes a site's name, on an empty disk.
     Duplicate(usize),
+    /// A second process starts on a copy of a site's disk, and gets no input.
+    Clone(usize),
     /// These sites get no input.
     Drought(Vec<usize>),
     /// The store answers nobody.
     StoreStall,
     /// The store forgets its last few transactions.
     StoreRollback(usize),
-    /// The operator applies the plan's next configuration.
-    ApplyRules,
+    /// The operator applies this one of the plan's next configurations.
+    ApplyRules(usize),
+    /// The operator replaces a site's labels.
+    Relabel(usize, BTreeMap<String, String>),
     /// The operator adds the next site to the fleet.
     AddSite,
     /// The operator retires a site.

@@ -64,7 +64,7 @@ impl World<'_> {
     }
 
     fn is_recovering(&self) -> bool {
-        self.outside.agenda.now_ms < self.last_end_ms + self.outside.plan.traffic.rules().lease_ms()
+        self.outside.agenda.now_ms < self.last_end_ms + self.outside.configs.longest_lease_ms()
     }
 
     fn reach_of(&self, site: usize) -> Option<FaultKind> {
@@ -94,7 +94,7 @@ impl World<'_> {
         ways.all(is_dead_end).then_some(FaultKind::Impaired(site))
     }
 
-    /// With every site unreachable and no two coordinators sound, none can learn that it still leads. They answer 503.
+    /// With every site unreachable and no majority of the coordinators sound, none can learn that it still leads. They answer 503.
     pub fn excuse_total_isolation(&mut self) {
         let faults = self.outside.record.faults.clone();
         let turns_ms: BTreeSet<u64> =
@@ -108,7 +108,7 @@ impl World<'_> {
             let lost =
                 (0..self.replicas.len()).filter(|index| holds(FaultKind::CoordinatorLost(*index))).count();
             let is_gone = |site| holds(FaultKind::Unreachable(site)) || holds(FaultKind::NotInFleet(site));
-            if lost >= 2 && (0..self.reach.len()).all(is_gone) {
+            if lost >= (self.replicas.len() / 2 + 1).max(2) && (0..self.reach.len()).all(is_gone) {
                 self.outside.record.faults.push(FaultSpan {
                     from_ms,
                     until_ms,
@@ -164,7 +164,7 @@ impl World<'_> {
     /// They are bound to once the site has had a lease in which to report the input, and either that leader
     /// stayed or it had time to store the mark.
     pub fn settle_losses(&mut self) {
-        let lease_ms = self.outside.plan.traffic.rules().lease_ms();
+        let lease_ms = self.outside.configs.longest_lease_ms();
         let faults = self.outside.record.faults.clone();
         for fault in &mut self.outside.record.faults {
             let FaultKind::InputLost { site, ticks, noticeable } = &mut fault.kind else { continue };

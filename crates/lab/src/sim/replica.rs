@@ -6,11 +6,13 @@ use std::sync::Arc;
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
 use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
 use safezone_protocol::store::{Commit, Reply, Request, Stored};
+use safezone_protocol::wire::max_report_bytes;
 use safezone_protocol::{CoordinatorId, Now, SiteId, Term, View};
 use safezone_simnet::{Link, Node, Segment, Socket};
 
 use super::agenda::{Clock, Detail};
 use super::plan::Cue;
+use super::sometimes::Sometimes;
 use super::store::{Append, RETRY_MS, Stamp, State};
 use super::world::{Event, Input, Outside};
 
@@ -59,6 +61,8 @@ pub struct Process {
     sent: (Stamp, Stamp),
     claimed: Option<Term>,
     sites: BTreeMap<SiteId, Link<ToSite, FromSite>>,
+    /// The largest message that it takes from a site. As in the daemon, that never falls.
+    max_report_bytes: usize,
     /// Which site is at the other end of each socket.
     sockets: BTreeMap<Socket, SiteId>,
     dialed: BTreeMap<usize, (Link<PeerMessage, PeerMessage>, bool)>,
@@ -85,6 +89,7 @@ impl Replica {
         };
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
         let mut machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
+        machine.set_bounds(outside.plan.bounds);
         if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {
             machine.set_adviser(adviser);
         }
@@ -92,6 +97,7 @@ impl Replica {
         let told = copy.stamp;
         self.process = Some(Process {
             machine,
+            max_report_bytes: max_report_bytes(&copy.stored.rules.set, outside.plan.bounds),
             copy,
             view,
             leased_ms,
@@ -162,6 +168,7 @@ impl Replica {
             let is_cue = self.cue.take_if(|cue| counts_down(cue, &output)).is_some();
             match output {
                 Output::Site(site, message) => {
+                    outside.reached.see_order(&message);
                     if let Some(link) = process.sites.get_mut(&site) {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
                     }
@@ -275,6 +282,8 @@ impl Process {
             matches!(self.request, Some((_, Request::Claim { .. }))) && stored.leader == Some(id);
         if is_news && !is_own_claim {
             self.told = self.copy.stamp;
+            self.max_report_bytes =
+                self.max_report_bytes.max(max_report_bytes(&stored.rules.set, outside.plan.bounds));
             let strangers: Vec<SiteId> =
                 self.sites.keys().copied().filter(|site| !self.is_member(*site)).collect();
             strangers.into_iter().for_each(|site| self.hang_up(outside, now, site));
@@ -318,9 +327,19 @@ impl Process {
                 outside.network.send(&mut outside.agenda, socket, Segment::Welcome);
                 self.machine.handle_link(now, site, true);
             }
+            (Segment::Data(bytes), true) if bytes.len() > self.max_report_bytes => {
+                outside.agenda.tell(
+                    Detail::Story,
+                    node,
+                    format_args!("site-{site} has sent {} bytes, which is too many", bytes.len()),
+                );
+                outside.reached.note(Sometimes::ReportTooLarge, true);
+                self.hang_up(outside, now, site);
+            }
             (Segment::Data(bytes), true) => {
                 let Some(report) = self.sites.get_mut(&site).map(|link| link.read(&bytes)) else { return };
                 outside.agenda.tell(Detail::Messages, node, format_args!("from site-{site}: {report:?}"));
+                outside.reached.see_report(site, &report);
                 self.machine.handle_message(now, site, report);
             }
             (_, true) => {

@@ -97,7 +97,8 @@ impl Saved {
 
     /// The text of its file.
     pub fn text(&self) -> anyhow::Result<String> {
-        let first = ["about", "known_failure", "timings", "seed", "episodes", "rules", "next_config"];
+        let first =
+            ["about", "known_failure", "timings", "seed", "episodes", "flows", "rules", "next_configs"];
         Ok(text::layout(&Table::try_from(self)?, &first))
     }
 

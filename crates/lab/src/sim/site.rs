@@ -56,6 +56,7 @@ pub struct SiteHost {
 }
 
 /// What is on the disk.
+#[derive(Clone)]
 struct Log {
     id: LogId,
     entries: Vec<Entry>,
@@ -99,6 +100,19 @@ impl SiteHost {
             links: BTreeMap::new(),
             process: None,
         }
+    }
+
+    /// Another machine, with a copy of this one's disk.
+    pub fn cloned(&self, outside: &mut Outside, node: Node) -> Self {
+        Self { log: self.log.clone(), ..Self::new(outside, node, self.site) }
+    }
+
+    /// Before the run: puts a batch into the log, as if the site had taken it at `tick`.
+    pub fn backdate(&mut self, outside: &mut Outside, tick: Tick, batch: Batch) {
+        let entry = Entry { tick, position: self.log.entries.len() as u64 + 1, batch: Arc::new(batch) };
+        entry.acknowledge(outside, self.site, self.log.id);
+        self.log.entries.push(entry);
+        self.log.sealed = tick;
     }
 
     /// Starts the daemon, which first finds out the time.

@@ -132,10 +132,12 @@ impl Outside<'_> {
 
     fn tell_of(&mut self, node: Node, next: &State) {
         let (head, Stored { term, fleet, .. }) = (self.store.head(), &next.stored);
+        self.reached.see_commit(&head.stored, &next.stored, self.plan.coordinators);
         if *term != head.stored.term {
             self.agenda.tell(Detail::Story, node, format_args!("claims term {term}"));
         }
         for change in next.history.iter().filter(|change| change.epoch > head.stored.epoch) {
+            self.reached.see_change(change, &next.stored);
             let status = safezone_coordinator::render::change(change, fleet);
             let start_ms = self.agenda.start_ms;
             let finding = change.status.decision().map_or(String::new(), |decision| {

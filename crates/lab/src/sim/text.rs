@@ -18,6 +18,12 @@ pub fn layout(table: &Table, first: &[&str]) -> String {
                 let _ = writeln!(sections, "\n[{}]", quoted(key));
                 section.iter().for_each(|(key, value)| write_entry(&mut sections, &quoted(key), value));
             }
+            Value::Array(configs) if configs.iter().any(|config| config.get("rule").is_some()) => {
+                for section in configs.iter().filter_map(Value::as_table) {
+                    let _ = writeln!(sections, "\n[[{}]]", quoted(key));
+                    section.iter().for_each(|(key, value)| write_entry(&mut sections, &quoted(key), value));
+                }
+            }
             _ => write_entry(&mut text, &quoted(key), value),
         }
     }
@@ -62,16 +68,17 @@ pub mod rules {
     }
 }
 
-/// The same for the text of a configuration, if there is one.
-pub mod config {
+/// The same for the texts of some configurations.
+pub mod configs {
     use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
     use toml::Table;
 
-    pub fn serialize<S: Serializer>(text: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
-        text.as_deref().map(str::parse::<Table>).transpose().map_err(ser::Error::custom)?.serialize(to)
+    pub fn serialize<S: Serializer>(texts: &[String], to: S) -> Result<S::Ok, S::Error> {
+        let tables: Result<Vec<Table>, _> = texts.iter().map(|text| text.parse()).collect();
+        tables.map_err(ser::Error::custom)?.serialize(to)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
-        Ok(Some(Table::deserialize(from)?.to_string()))
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+        Ok(Vec::<Table>::deserialize(from)?.iter().map(Table::to_string).collect())
     }
 }

@@ -3,18 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use safezone_protocol::TICK_MS;
 use safezone_protocol::store::{Fleet, Rules};
+use safezone_protocol::{TICK_MS, Tick};
 use safezone_simnet::{Network, NetworkEvent, Node, Segment, Socket};
 
 use super::agenda::{Agenda, Clock, Trace};
 use super::clients::{CLIENTS, Clients};
 use super::faults::Active;
+use super::flows::Requests;
 use super::operator::Operator;
-use super::plan::Plan;
+use super::plan::{Configs, Plan};
 use super::policies::Policy;
 use super::replica::{Replica, ReplicaTimer};
 use super::site::{SiteHost, SiteTimer};
+use super::sometimes::Reached;
 use super::store::{Append, State, Store};
 use crate::oracle::Ledger;
 use crate::promises::{FaultKind, Record};
@@ -22,10 +24,12 @@ use crate::scenario::SiteTraffic;
 
 /// The fleet has this long to come up before the promises apply.
 pub const BOOT_MS: u64 = 3000;
-/// A run goes on for this long after everything has healed, which is time enough for the status to be due.
-const SETTLE_MS: u64 = 6000;
+/// A run goes on for a lease and this long after everything has healed, by when a status that is still late is wrong.
+const SETTLE_MS: u64 = 4000;
 /// Or for up to this long while a change of rules or fleet is not stored.
 const MAX_SETTLE_MS: u64 = 70_000;
+/// A run does not wait longer than this after its last episode for lost input to leave a long window.
+const MAX_HEALING_MS: u64 = 60_000;
 /// An episode begins without its cue if that has not come after this long.
 const CUE_PATIENCE_MS: u64 = 10_000;
 
@@ -58,10 +62,12 @@ pub enum Input {
 /// All that a process can touch.
 pub struct Outside<'a> {
     pub plan: &'a Plan,
+    pub configs: Configs,
     pub agenda: Agenda,
     pub network: Network,
     pub store: Store,
     pub record: Record,
+    pub reached: Reached,
     /// The name that each site's machine uses.
     pub site_of_host: Vec<usize>,
     /// How many processes have stopped on each node.
@@ -75,6 +81,10 @@ impl Outside<'_> {
     /// Sets a timer for a node's current process.
     pub fn wake(&mut self, node: Node, wait_ms: RangeInclusive<u64>, input: Input) {
         self.agenda.after(wait_ms, Event::Wake(node, self.deaths_of(node), input));
+    }
+
+    fn settle_ms(&self) -> u64 {
+        self.configs.longest_lease_ms() + SETTLE_MS
     }
 
     fn deaths_of(&self, node: Node) -> u32 {
@@ -104,6 +114,7 @@ pub struct World<'a> {
     pub doubts: Vec<(usize, u64)>,
     pub has_rolled_back: bool,
     feeds: Vec<SiteTraffic>,
+    requests: Requests,
     /// The episodes that wait for a cue, and the coordinator that is to give it.
     cued: Option<(Vec<usize>, usize)>,
 }
@@ -111,11 +122,12 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub fn new(plan: &'a Plan, trace: Option<Trace>) -> Self {
         let (agenda, traffic, sites) = (Agenda::new(plan.seed, trace), &plan.traffic, plan.traffic.sites());
-        let sources: Vec<&str> =
-            [plan.rules.source()].into_iter().chain(plan.next_config.as_deref()).collect();
+        let configs = plan.configs();
+        let sources: Vec<&str> = configs.0.iter().map(|rules| rules.source()).collect();
         let record = Record {
             from_ms: agenda.start_ms + plan.boot_ms + BOOT_MS,
             labels: plan.labels.clone(),
+            room: configs.room(plan.bounds, sites),
             has_bad_advice: plan.policy != Policy::Shipped,
             ..Record::new(
                 sites,
@@ -132,10 +144,12 @@ impl<'a> World<'a> {
         let (network, site_of_host) = (Network::new(plan.paths()), (0..sites).collect());
         let mut outside = Outside {
             plan,
+            configs,
             agenda,
             network,
             store,
             record,
+            reached: Reached::default(),
             site_of_host,
             deaths: BTreeMap::new(),
             #[cfg(test)]
@@ -152,11 +166,12 @@ impl<'a> World<'a> {
             episodes_left: plan.episodes.len(),
             reach: vec![None; sites],
             droughts: vec![0; sites],
-            healed_ms: outside.agenda.start_ms + traffic.ticks() * TICK_MS - SETTLE_MS,
+            healed_ms: outside.agenda.start_ms + traffic.ticks() * TICK_MS - outside.settle_ms(),
             last_end_ms: 0,
             doubts: Vec::new(),
             has_rolled_back: false,
             feeds: (0..sites).map(|site| traffic.site(site)).collect(),
+            requests: Requests::of(&plan.flows),
             cued: None,
             outside,
         }
@@ -166,6 +181,10 @@ impl<'a> World<'a> {
         let (plan, start_ms) = (self.outside.plan, self.outside.agenda.start_ms);
         for node in (0..plan.coordinators).map(Node::Coordinator) {
             self.outside.wake(node, plan.boot_ms..=plan.boot_ms, Input::Replica(ReplicaTimer::Boot));
+        }
+        for (tick, site) in self.requests.arrivals().take_while(|(tick, _)| *tick < 0) {
+            let batch = self.requests.batch((tick, site), plan.rules.fields());
+            self.sites[site].backdate(&mut self.outside, Tick::at(start_ms) - tick.unsigned_abs(), batch);
         }
         for site in 0..self.sites.len() {
             self.start(Node::Site(site));
@@ -235,7 +254,13 @@ impl<'a> World<'a> {
         let tick = (agenda.now_ms - agenda.start_ms) / TICK_MS;
         let wait_ms = TICK_MS - agenda.now_ms % TICK_MS;
         agenda.after(wait_ms..=wait_ms + TICK_MS - 1, Event::Feed(site));
-        let batch = self.feeds[site].batch(tick);
+        let (story, plan) = (self.feeds[site].batch(tick), self.outside.plan);
+        let batch = self.requests.join(
+            (tick.cast_signed(), site),
+            plan.rules.fields(),
+            story,
+            plan.traffic.rules().fields(),
+        );
         if batch.records > 0 && self.droughts[site] == 0 && !self.stopped.contains(&Node::Site(site)) {
             self.sites[site].ingest(&mut self.outside, batch);
         }
@@ -264,10 +289,12 @@ impl<'a> World<'a> {
     fn review(&mut self) {
         self.watch_reach();
         let now_ms = self.outside.agenda.now_ms;
-        let settle_ms = if self.operator.is_idle() { SETTLE_MS } else { MAX_SETTLE_MS };
+        let settle_ms = if self.operator.is_idle() { self.outside.settle_ms() } else { MAX_SETTLE_MS };
+        let story_end_ms = self.outside.agenda.start_ms + self.outside.plan.traffic.ticks() * TICK_MS;
+        let latest_ms = story_end_ms.max(self.last_end_ms + MAX_HEALING_MS);
         if self.episodes_left == 0
             && self.reach.iter().all(Option::is_none)
-            && now_ms >= self.healed_ms + settle_ms
+            && now_ms >= self.healed_ms.min(latest_ms) + settle_ms
         {
             assert!(self.operator.is_idle(), "a healed fleet did not store a change of rules or fleet");
             // The last batches may still be waiting for their fsync.

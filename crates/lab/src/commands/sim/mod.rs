@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use safezone_lab::sim::{self, Detail, Plan, Policy, Saved};
+use safezone_lab::sim::{self, Detail, Feature, Plan, Policy, Saved};
 use serde::{Deserialize, Serialize};
 
 use self::summary::{Summary, describe};
@@ -65,15 +65,21 @@ struct Generator {
     /// Who advises the kernel. Under any but the shipped policy, a status may be late but never wrong
     #[arg(long, value_enum, default_value_t)]
     policy: Policy,
-    /// Draw only rules that watch the whole fleet and keep the 3 s, and no maintenance
+    /// What not to draw
+    #[arg(long, value_enum, value_name = "FEATURE,...", value_delimiter = ',')]
+    without: Vec<Feature>,
+    /// Draw fleets of 800 sites
     #[arg(long)]
-    without_options: bool,
+    large: bool,
 }
 
 impl Generator {
     fn draw(&self, seed: u64) -> Plan {
-        let draw = if self.without_options { Plan::draw_without_options } else { Plan::draw };
-        Plan { policy: self.policy, ..draw(seed) }
+        Plan { policy: self.policy, ..self.plans().draw(seed) }
+    }
+
+    fn plans(&self) -> sim::Generator {
+        sim::Generator { is_large: self.large, without: self.without.clone() }
     }
 
     /// A name for a seed's file, which differs from that of the same seed under other arguments.
@@ -83,7 +89,10 @@ impl Generator {
             Policy::None => "-no-advice",
             Policy::Random => "-random-advice",
         };
-        format!("{seed}{policy}{}", if self.without_options { "-plain" } else { "" })
+        let features: String =
+            self.without.iter().map(|feature| format!("-{feature:?}").to_lowercase()).collect();
+        let without = if features.is_empty() { "" } else { "-without" };
+        format!("{seed}{}{policy}{without}{features}", if self.large { "-large" } else { "" })
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, mem};
 
 use safezone_lab::promises::{Broken, Promise, Severity, Verdict};
+use safezone_lab::sim::Coverage;
 
 use super::workers::{Crash, Run};
 
@@ -23,13 +24,17 @@ pub struct Summary {
     delays: [Delays; DELAYS.len()],
     /// The verdicts' counts, without the lists that the fields above stand for.
     total: Verdict,
+    pub coverage: Coverage,
 }
 
 impl Summary {
     pub fn add(&mut self, seed: u64, answer: Result<Run, Crash>) {
         self.runs += 1;
         let mut verdict = match answer {
-            Ok(run) => run.verdict,
+            Ok(run) => {
+                self.coverage.add(&run.reached);
+                run.verdict
+            }
             Err(crash) => return self.crashes.entry(crash.place).or_default().add(seed, 0),
         };
         if let Some(worst) = verdict.worst() {
@@ -186,7 +191,7 @@ mod tests {
             alert_delays_ms: vec![alert_ms],
             ..Verdict::default()
         };
-        Ok(Run { verdict, start_ms: 0 })
+        Ok(Run { verdict, reached: Default::default(), start_ms: 0 })
     }
 
     #[test]

@@ -45,7 +45,8 @@ pub fn run(
     })?;
     progress.finish_and_clear();
     let summary = summary.into_inner()?;
-    println!("{summary}");
+    println!("{summary}\n{}", summary.coverage);
+    summary.coverage.check(&generator.plans())?;
     summary.judge(generator.policy == Policy::Shipped)
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use safezone_lab::promises::Verdict;
-use safezone_lab::sim::{self, Outcome, Saved};
+use safezone_lab::sim::{self, Outcome, Reached, Saved};
 use serde::{Deserialize, Serialize};
 
 use super::Generator;
@@ -26,12 +26,13 @@ pub enum Job {
 #[derive(Serialize, Deserialize)]
 pub struct Run {
     pub verdict: Verdict,
+    pub reached: Reached,
     pub start_ms: u64,
 }
 
 impl From<Outcome> for Run {
     fn from(outcome: Outcome) -> Self {
-        Self { verdict: outcome.verdict, start_ms: outcome.start_ms }
+        Self { verdict: outcome.verdict, reached: outcome.reached, start_ms: outcome.start_ms }
     }
 }
 

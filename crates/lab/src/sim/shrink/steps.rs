@@ -3,20 +3,39 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use safezone_protocol::TICK_MS;
+use safezone_protocol::{Bounds, TICK_MS};
 use safezone_rules::RuleSet;
 use toml::{Table, Value};
 
 use crate::sim::world::BOOT_MS;
-use crate::sim::{Disk, Fault, Plan, Regions, Target};
+use crate::sim::{Disk, Episode, Fault, Plan, Regions, Target};
 
 /// Each lists the steps of one kind that a plan allows. Those that make runs quicker, or tell the most, come first.
-pub const KINDS: [fn(&Plan) -> Vec<Step>; 7] =
-    [fewer_faults, fewer_rules, fewer_sites, plainer_rules, plainer_world, shorter_story, plainer_faults];
+pub const KINDS: [fn(&Plan) -> Vec<Step>; 9] = [
+    fewer_faults,
+    fewer_rules,
+    fewer_flows,
+    fewer_sites,
+    fewer_customers,
+    plainer_rules,
+    plainer_world,
+    shorter_story,
+    plainer_faults,
+];
 
 /// What a rule can do without.
-const RULE_OPTIONS: [&str; 7] =
-    ["by", "sites", "for", "keep_firing_for", "recover_at", "where", "min_records"];
+const RULE_OPTIONS: [&str; 10] = [
+    "max_groups",
+    "max_key_bytes",
+    "forget_after",
+    "by",
+    "sites",
+    "for",
+    "keep_firing_for",
+    "recover_at",
+    "where",
+    "min_records",
+];
 
 /// One change. It gives nothing if the plan cannot take it.
 pub struct Step(Box<Change>);
@@ -52,6 +71,21 @@ fn fewer_faults(plan: &Plan) -> Vec<Step> {
     parts(plan.episodes.len()).map(without).collect()
 }
 
+fn fewer_flows(plan: &Plan) -> Vec<Step> {
+    let without = |part: Range<usize>| Step::new(move |plan| drop(plan.flows.drain(part.clone())));
+    parts(plan.flows.len()).map(without).collect()
+}
+
+/// A flow keeps one half of its customers.
+fn fewer_customers(plan: &Plan) -> Vec<Step> {
+    let flows = plan.flows.iter().enumerate().filter(|(_, flow)| flow.customers.len() > 1);
+    let halves = flows.flat_map(|(index, flow)| {
+        let Range { start, end } = flow.customers;
+        [start..start.midpoint(end), start.midpoint(end)..end].map(|half| (index, half))
+    });
+    halves.map(|(index, half)| Step::new(move |plan| plan.flows[index].customers = half.clone())).collect()
+}
+
 /// Every rule in any of the plan's configurations.
 fn all_rules(plan: &Plan) -> Vec<Table> {
     let mut all = Vec::new();
@@ -66,7 +100,7 @@ fn edit_rules(plan: &mut Plan, mut edit: impl FnMut(&mut Vec<Value>)) -> Option<
         RuleSet::parse(&config.to_string()).ok().filter(|rules| !rules.rules().is_empty())
     };
     plan.rules = edited(plan.rules.source())?.into();
-    for source in plan.next_config.iter_mut() {
+    for source in &mut plan.next_configs {
         *source = edited(source)?.source().into();
     }
     Some(())
@@ -124,6 +158,8 @@ fn sites_of(fault: &mut Fault) -> &mut [usize] {
         | SlowDisk(site)
         | FullDisk(site)
         | Duplicate(site)
+        | Clone(site)
+        | Relabel(site, _)
         | RetireSite(site)
         | Maintenance(site) => std::slice::from_mut(site),
         _ => list_of(fault).map_or(&mut [], Vec::as_mut_slice),
@@ -150,6 +186,9 @@ fn fewer_sites(plan: &Plan) -> Vec<Step> {
             recipe.options.rate = recipe.options.rate.map(|rate| rate * sites as f64 / left as f64);
             (plan.traffic, plan.members) = (recipe.try_into().ok()?, fewer);
             plan.labels.truncate(left);
+            for flow in &mut plan.flows {
+                flow.sites = distinct(flow.sites.iter().map(|site| site % fewer));
+            }
             for episode in &mut plan.episodes {
                 for site in sites_of(&mut episode.fault) {
                     *site = if *site < members { *site % fewer } else { *site - members + fewer };
@@ -164,15 +203,18 @@ fn fewer_sites(plan: &Plan) -> Vec<Step> {
 }
 
 fn plainer_world(plan: &Plan) -> Vec<Step> {
-    let applies_rules = plan.episodes.iter().any(|episode| episode.fault == Fault::ApplyRules);
+    let applies_rules = plan.episodes.iter().any(|episode| matches!(episode.fault, Fault::ApplyRules(_)));
+    let lasting_losses =
+        plan.episodes.iter().filter(|episode| episode.for_ms == Episode::FOR_GOOD_MS).count();
     let uses_labels = all_rules(plan).iter().any(|rule| {
         rule.contains_key("sites") || rule.get("by").is_some_and(|by| by.to_string().contains("site."))
     });
     let steps = [
-        (plan.next_config.is_some() && !applies_rules, Step::new(|plan| plan.next_config = None)),
+        (!plan.next_configs.is_empty() && !applies_rules, Step::new(|plan| plan.next_configs.clear())),
+        (plan.bounds != Bounds::default(), Step::new(|plan| plan.bounds = Bounds::default())),
         (!plan.labels.is_empty() && !uses_labels, Step::new(|plan| plan.labels.clear())),
         (plan.regions != Regions::default(), Step::new(|plan| plan.regions = Regions::default())),
-        (plan.coordinators > 3, Step::new(|plan| plan.coordinators = 3)),
+        (plan.coordinators > 3 && lasting_losses < 2, Step::new(|plan| plan.coordinators = 3)),
         (plan.skew_ms > 0, Step::new(|plan| plan.skew_ms = 0)),
         (*plan.round_trip_ms.end() > 10, Step::new(|plan| plan.round_trip_ms = 2..=10)),
         (
@@ -196,7 +238,8 @@ fn shorter_story(plan: &Plan) -> Vec<Step> {
         }
         Some(())
     });
-    (story_ms >= 30_000).then_some(halve).into_iter().collect()
+    // Flows keep their own times, so the faults would no longer meet them.
+    (story_ms >= 30_000 && plan.flows.is_empty()).then_some(halve).into_iter().collect()
 }
 
 fn plainer_faults(plan: &Plan) -> Vec<Step> {
@@ -207,7 +250,9 @@ fn plainer_faults(plan: &Plan) -> Vec<Step> {
         if episode.cue.is_some() {
             steps.push(Step::new(move |plan| plan.episodes[index].cue = None));
         }
-        if episode.for_ms >= 1000 {
+        if episode.for_ms == Episode::FOR_GOOD_MS {
+            steps.push(Step::new(move |plan| plan.episodes[index].for_ms = 30_000));
+        } else if episode.for_ms >= 1000 {
             steps.push(Step::new(move |plan| plan.episodes[index].for_ms /= 2));
         }
     }

@@ -34,12 +34,19 @@ fn plan(seed: u64, sites: usize, story: &str) -> (Plan, u64) {
     let (rate, [fill, duration]) = (Some(200.0), [30, 50].map(|seconds| Some(Duration::from_secs(seconds))));
     let options = Options { seed, sites: Some(sites), rate, fill, duration, ..Options::default() };
     let traffic = Input::new(&format!("{story}\n{QUIET}"), CONFIG, &options).unwrap();
-    let crossing_ms = draw::scout(&traffic).0[0];
+    let crossing_ms = draw::scout(&traffic).0[0].when_ms.start;
     (Plan { boot_ms: 30_000, ..Plan::new(seed, traffic) }, crossing_ms)
 }
 
 fn episode(at_ms: u64, for_ms: u64, fault: Fault) -> Episode {
     Episode { at_ms, cue: None, for_ms, fault }
+}
+
+const WITHOUT: &str = "-without-bounds-edits-clones";
+
+/// A seed's plan, without the features that the checker cannot judge yet.
+fn draw_judged(seed: u64) -> Plan {
+    Generator { is_large: false, without: vec![Feature::Bounds, Feature::Edits, Feature::Clones] }.draw(seed)
 }
 
 /// A drawn plan may break a promise only if that very plan is saved as a known failure, under the name of its seed.
@@ -61,13 +68,11 @@ fn assert_keeps_the_promises_or_is_known(plan: &Plan, name: &str, arguments: &st
 #[test]
 fn the_first_200_seeds_break_no_promise() {
     (0..200).into_par_iter().for_each(|seed| {
-        let (plain, plan) = (Plan::draw_without_options(seed), Plan::draw(seed));
-        let arguments = format!("--seed {seed}");
-        assert_keeps_the_promises_or_is_known(&plan, &seed.to_string(), &arguments);
-        if !plan.labels.is_empty() {
-            let arguments = format!("{arguments} --without-options");
-            assert_keeps_the_promises_or_is_known(&plain, &format!("{seed}-plain"), &arguments);
-        }
+        assert_keeps_the_promises_or_is_known(
+            &draw_judged(seed),
+            &format!("{seed}{WITHOUT}"),
+            &format!("--seed {seed} --without bounds,edits,clones"),
+        );
     });
 }
 
@@ -76,9 +81,9 @@ fn no_advice_and_random_advice_cause_no_wrong_status() {
     (0..60).into_par_iter().for_each(|seed| {
         for (policy, name, argument) in [(Policy::None, "no", "none"), (Policy::Random, "random", "random")] {
             assert_keeps_the_promises_or_is_known(
-                &Plan { policy, ..Plan::draw(seed) },
-                &format!("{seed}-{name}-advice"),
-                &format!("--seed {seed} --policy {argument}"),
+                &Plan { policy, ..draw_judged(seed) },
+                &format!("{seed}-{name}-advice{WITHOUT}"),
+                &format!("--seed {seed} --policy {argument} --without bounds,edits,clones"),
             );
         }
     });

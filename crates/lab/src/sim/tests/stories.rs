@@ -42,7 +42,8 @@ fn tear_before_crossing(ramp_at: f64) -> Option<Outcome> {
     let is_same_leader = terms.iter().filter(|term| term.0 > 0).count() == 1;
     let newest = references.values().max()?;
     let on_newest = references.values().filter(|reference| *reference == newest).count();
-    let outcome = Outcome { verdict: promises::check(&record), record, start_ms };
+    let outcome =
+        Outcome { verdict: promises::check(&record), record, reached: Reached::default(), start_ms };
     assert_one_timely_alert(&outcome);
     (torn_ms <= crossing_ms
         && on_newest == 400
@@ -108,7 +109,7 @@ fn a_deposed_leader_that_hears_no_peer_starts_no_duel_and_takes_over_when_it_is_
         episode(crossing_ms, 10_000, Fault::Kill(Target::Leader, Disk::Intact)),
     ];
     // With every coordinator harmed, the checker asks for no deadline.
-    let Outcome { record, verdict, start_ms } = run(&plan);
+    let Outcome { record, verdict, start_ms, .. } = run(&plan);
     assert_eq!(verdict.broken, []);
     let alert = record.sightings.iter().find(|seen| seen.status.status == State::Firing).unwrap();
     assert!(alert.at_ms <= start_ms + crossing_ms + 3000);
@@ -152,7 +153,7 @@ fn a_site_remembers_its_loss_when_the_store_forgets() {
         episode(43_100, 1, Fault::StoreRollback(100)),
         episode(43_200, 100, Fault::Kill(Target::Site(0), Disk::Intact)),
     ];
-    let Outcome { record, verdict, start_ms } = run(&plan);
+    let Outcome { record, verdict, start_ms, .. } = run(&plan);
     assert_eq!(verdict.broken, []);
     let later = record.sightings.iter().filter(|seen| (43_500..49_500).contains(&(seen.at_ms - start_ms)));
     assert_eq!(later.map(|seen| seen.status.status == State::Uncertain).min(), Some(true));
@@ -177,7 +178,7 @@ fn a_wait_goes_on_through_a_spell_of_uncertain() {
         16_000,
         Fault::Isolate(Target::Site(bystander), Way::Both),
     ));
-    let Outcome { record, verdict, start_ms } = run(&plan);
+    let Outcome { record, verdict, start_ms, .. } = run(&plan);
     assert_eq!(verdict.broken, []);
     let fired = record
         .sightings

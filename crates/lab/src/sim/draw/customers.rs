@@ -1,0 +1,248 @@
+//! Rules about customers, and requests that take them to their edges with few records.
+//!
+//! Rates and limits are counted in records to a window, so a window of an hour costs as little as one of a second.
+
+use std::ops::Range;
+
+use safezone_protocol::{Bounds, TICK_MS};
+use toml::{Table, toml};
+
+use super::config::{Config, duration};
+use super::options::{self, REGION};
+use super::{Dice, Plan};
+use crate::sim::flows::{CUSTOMER, Flow};
+
+/// The names of the rules that read only customers' requests begin with this.
+pub const RULE_PREFIX: &str = "customer-";
+/// Flows go on for this long after the story, which is about as long as a run does.
+const AFTERMATH_MS: i64 = 60_000;
+const CROWD: u32 = 1000;
+const OK: i64 = 200;
+const FAILED: i64 = 502;
+
+/// Adds rules about customers to `config`, and their requests to the plan.
+pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bool) {
+    let window_ms = 1000 * dice.pick(&[1, 3, 5, 10, 10, 20, 20, 30, 60, 600, 900, 3600]);
+    let mut market = Market {
+        sites: plan.members,
+        window_ms,
+        story_ms: plan.boot_ms.cast_signed()..(plan.traffic.ticks() * TICK_MS).cast_signed(),
+        regulars: dice.pick(&[1, 2, 3, 6, 12, 40]),
+        usual: dice.pick(&[4, 4, 10, 20]).min(window_ms / 250) as u32,
+        quiet: if window_ms >= 10_000 { dice.pick(&[0, 10, 40]) } else { 0 },
+        flows: Vec::new(),
+        dice,
+    };
+    market.add_regulars();
+    market.add_quiet_customers();
+    for _ in 0..market.dice.pick(&[1, 2, 4]) {
+        market.add_incident();
+    }
+    if !has_bounds && (8..=24).contains(&plan.members) && window_ms >= 60_000 {
+        market.add_crowd();
+    }
+    let max_groups = has_bounds.then(|| market.max_groups());
+    if let Some(max_groups) = max_groups {
+        for _ in 0..market.dice.pick(&[0, 1, 1, 3]) {
+            market.add_flood(max_groups);
+        }
+    }
+    for nth in 0..market.dice.pick(&[1, 1, 2]) {
+        let mut rule = market.rule(max_groups);
+        rule.insert("name".into(), format!("{RULE_PREFIX}{nth}").into());
+        options::vary(market.dice, &mut rule, plan.rules.lease_ms());
+        config.rules.push(rule);
+    }
+    plan.flows = market.flows;
+    let fields = config.settings["fields"].as_table_mut().expect("the story has fields");
+    fields.extend(toml! {
+        customer = { type = "string" }
+        status = { type = "number" }
+    });
+}
+
+/// Bounds under which the leader has room for a few keys of each rule, and a report for a few long ones.
+pub fn bounds(dice: &mut Dice, plan: &Plan) -> Bounds {
+    let dims = plan.rules.rules().iter().map(|rule| rule.condition.dims()).max().unwrap_or(1);
+    let keys = plan.traffic.sites() * dice.pick(&[2, 4, 8, 32]);
+    Bounds {
+        sums: keys * (dims + 1),
+        key_numbers: keys * dice.pick(&[2, 100]),
+        report_bytes: dice.pick(&[2048, 1 << 20]),
+    }
+}
+
+/// One seed's customers.
+struct Market<'a> {
+    dice: &'a mut Dice,
+    sites: usize,
+    window_ms: u64,
+    /// When the coordinators are watching.
+    story_ms: Range<i64>,
+    /// How many customers have steady traffic, and how many records each has in a window.
+    regulars: u32,
+    usual: u32,
+    /// How many have a record only now and then.
+    quiet: u32,
+    flows: Vec<Flow>,
+}
+
+impl Market<'_> {
+    /// Good requests at the usual rate, from before the longest window to the end, at some of the sites.
+    fn flow(&mut self, prefix: &str, customers: Range<u32>) -> Flow {
+        let every_ms = self.window_ms / u64::from(self.usual);
+        let from_ms =
+            self.story_ms.start - (2 * self.window_ms + self.dice.within(0..every_ms)).cast_signed();
+        Flow {
+            seed: self.dice.within(0..u32::MAX),
+            prefix: prefix.into(),
+            customers,
+            sites: if self.dice.one_in(2) {
+                (0..self.sites).collect()
+            } else {
+                self.dice.some_of(self.sites)
+            },
+            when_ms: from_ms..self.story_ms.end + AFTERMATH_MS,
+            every_ms,
+            is_random: false,
+            records: 1,
+            status: OK,
+        }
+    }
+
+    /// An instant of the story, or now and then one whose records leave the window during the story.
+    fn instant(&mut self) -> i64 {
+        self.dice.within(self.story_ms.clone()) - self.dice.pick(&[0, 0, self.window_ms.cast_signed()])
+    }
+
+    /// Up to three cohorts, each of which is steady, or new, or falls silent, or sends all of its records at once.
+    fn add_regulars(&mut self) {
+        let mut cuts =
+            [0, self.dice.within(0..self.regulars), self.dice.within(0..self.regulars), self.regulars];
+        cuts.sort_unstable();
+        for cohort in cuts.windows(2).map(|pair| pair[0]..pair[1]).filter(|cohort| !cohort.is_empty()) {
+            let mut flow = Flow { is_random: self.dice.one_in(3), ..self.flow("regular-", cohort) };
+            let (at_ms, pause_ms) = (self.instant(), self.dice.span(300, 40_000));
+            match self.dice.within(0..6) {
+                0 => flow.when_ms.start = at_ms,
+                1 => flow.when_ms.end = at_ms,
+                2 => {
+                    self.flows.push(Flow { when_ms: flow.when_ms.start..at_ms, ..flow.clone() });
+                    flow.when_ms.start = at_ms + (self.window_ms + pause_ms).cast_signed();
+                }
+                3 => {
+                    (flow.every_ms, flow.records, flow.is_random) =
+                        (self.window_ms + pause_ms, self.usual, false);
+                    flow.when_ms.start = at_ms - flow.every_ms.cast_signed();
+                }
+                _ => {}
+            }
+            self.flows.push(flow);
+        }
+    }
+
+    /// Customers with a record or two in a window. Their sums stand still for many beats, and one record decides a side.
+    fn add_quiet_customers(&mut self) {
+        for status in [OK, FAILED].into_iter().filter(|_| self.quiet > 0).collect::<Vec<_>>() {
+            let every_ms = self.window_ms / self.dice.pick(&[1, 2]);
+            let flow = Flow { every_ms, is_random: true, status, ..self.flow("quiet-", 0..self.quiet) };
+            self.flows.push(flow);
+        }
+    }
+
+    /// So many customers that a new leader has much to take in. Every site has seen each once, and at one they failed.
+    fn add_crowd(&mut self) {
+        let at_ms = self.story_ms.start - 1000;
+        for site in 0..self.sites {
+            let (sites, status) = (vec![site], if site == 0 { FAILED } else { OK });
+            let flow = Flow { sites, status, when_ms: at_ms..at_ms + 1, ..self.flow("crowd-", 0..CROWD) };
+            self.flows.push(flow);
+        }
+    }
+
+    /// One customer fails, or a few, or all at once. It comes in one burst or lasts, and may come back after a dip.
+    fn add_incident(&mut self) {
+        let count = self.dice.pick(&[1, 1, self.regulars.div_ceil(4), self.regulars]);
+        let first = self.dice.within(0..self.regulars - count + 1);
+        let flow = Flow { status: FAILED, ..self.flow("regular-", first..first + count) };
+        let mut at_ms = self.instant();
+        for _ in 0..self.dice.pick(&[1, 1, 2, 4]) {
+            let (for_ms, records) = match self.dice.one_in(2) && flow.every_ms < 5000 {
+                true => (self.dice.span(1000, 40_000).cast_signed(), 2),
+                false => (1, self.usual),
+            };
+            self.flows.push(Flow { when_ms: at_ms..at_ms + for_ms, records, ..flow.clone() });
+            at_ms += for_ms + (self.window_ms + self.dice.span(100, 20_000)).cast_signed();
+        }
+    }
+
+    /// Too few for the honest customers, or just enough, or with some to spare.
+    fn max_groups(&mut self) -> u32 {
+        let honest = self.regulars + self.quiet;
+        self.dice.pick(&[honest.div_ceil(2), honest, honest + 2, 2 * honest + 4])
+    }
+
+    /// Requests for made-up names, which are many, or long, or both.
+    fn add_flood(&mut self, max_groups: u32) {
+        let padding = "x".repeat(self.dice.pick(&[0, 0, 0, 200, 300]));
+        let count = self.dice.pick(&[1, max_groups.div_ceil(2), max_groups, 3 * max_groups]).min(150);
+        let flow = self.flow(&format!("junk-{}{padding}-", self.flows.len()), 0..count);
+        let (at_ms, for_ms) = (self.instant(), self.dice.span(100, 20_000));
+        self.flows.push(Flow {
+            when_ms: at_ms..at_ms + for_ms.cast_signed(),
+            every_ms: for_ms,
+            is_random: self.dice.one_in(2),
+            status: self.dice.pick(&[OK, FAILED, FAILED]),
+            ..flow
+        });
+    }
+
+    /// A rule with no name and no waits. Most are grouped by customer.
+    fn rule(&mut self, max_groups: Option<u32>) -> Table {
+        let by = self.dice.pick(&[
+            &[CUSTOMER][..],
+            &[CUSTOMER],
+            &[CUSTOMER],
+            &[CUSTOMER],
+            &[CUSTOMER, REGION],
+            &[REGION],
+            &[],
+        ]);
+        let is_keyed = by.contains(&CUSTOMER);
+        let usual = f64::from(self.usual * if is_keyed { 1 } else { self.regulars + self.quiet / 4 });
+        let (window_ms, errors) = (self.window_ms, if is_keyed { 0.35 } else { 0.15 });
+        let (few, short_ms) = ((0.4 * usual).floor() + 0.5, (window_ms / 4).next_multiple_of(TICK_MS));
+        let (value, side, limit) = match self.dice.within(0..9) {
+            0 | 1 => ("mean(status >= 500)".into(), "above", errors),
+            2..5 => ("sum(status >= 500)".into(), "above", self.dice.pick(&[1.5, 2.5, few])),
+            5 => ("count()".into(), "below", few),
+            6 => ("rate()".into(), "below", few * 1000.0 / window_ms as f64),
+            7 => (format!("min(mean(status >= 500), mean(status >= 500)[{short_ms}ms])"), "above", errors),
+            _ => {
+                let (side, limit) = self.dice.pick(&[("below", 0.45), ("above", 1.7)]);
+                (format!("count() / count() offset {window_ms}ms"), side, limit)
+            }
+        };
+        let mut rule = Table::new();
+        if is_keyed && side == "below" && !value.contains("offset") && self.dice.one_in(2) {
+            rule.insert("forget_after".into(), duration(self.dice.pick(&[10_000, 30_000])));
+        }
+        if value.starts_with("mean") {
+            rule.insert("min_records".into(), self.dice.pick(&[1, 3]).into());
+        }
+        if let Some(max_groups) = max_groups.filter(|_| is_keyed) {
+            rule.insert("max_groups".into(), max_groups.into());
+            rule.insert("max_key_bytes".into(), self.dice.pick(&[16, 256]).into());
+        }
+        // The story's records have no status, and do not count.
+        let settings = [
+            ("value", value.into()),
+            ("where", "status > 0".into()),
+            ("by", by.to_vec().into()),
+            ("window", duration(window_ms)),
+            (side, limit.into()),
+        ];
+        rule.extend(settings.map(|(name, value)| (name.into(), value)));
+        rule
+    }
+}

@@ -1,0 +1,131 @@
+//! From a seed to a plan: a fleet, its rules and their traffic, and then edits and faults that are aimed at the crossings.
+//!
+//! Each seed leaves out most of what can be drawn, so that the rest meet each other more often.
+
+mod config;
+mod customers;
+mod dice;
+mod edits;
+mod options;
+mod scout;
+mod stories;
+mod troubles;
+
+use std::time::Duration;
+
+use safezone_protocol::TICK_MS;
+use serde::{Deserialize, Serialize};
+
+use self::config::Config;
+use self::dice::Dice;
+pub(super) use self::scout::scout;
+use self::troubles::Troubles;
+use super::Plan;
+use crate::scenario::Options;
+
+/// A part of what seeds draw that can be left out of a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Feature {
+    /// `for`, `keep_firing_for`, `recover_at`, `sites`, groups by a category or a region, and maintenance
+    Options,
+    /// Rules about customers, whose keys are strings, with windows of up to an hour
+    Customers,
+    /// Tiny bounds on customers' keys and on queries, and floods of keys
+    Bounds,
+    /// Edits of rules, leases and labels
+    Edits,
+    /// A second process on a copy of a site's disk
+    Clones,
+}
+
+/// Which plans seeds stand for.
+#[derive(Clone, Debug, Default)]
+pub struct Generator {
+    /// Whether fleets have 800 sites, and not 1 to 24.
+    pub is_large: bool,
+    /// What is never drawn.
+    pub without: Vec<Feature>,
+}
+
+impl Plan {
+    /// The plan of a seed, with a small fleet and any feature.
+    pub fn draw(seed: u64) -> Self {
+        Generator::default().draw(seed)
+    }
+}
+
+impl Generator {
+    /// The plan of a seed.
+    pub fn draw(&self, seed: u64) -> Plan {
+        let mut dice = Dice::new(seed);
+        let [has_options, has_customers, has_bounds, has_edits, has_clones] = [
+            (Feature::Options, 2),
+            (Feature::Customers, 2),
+            (Feature::Bounds, 2),
+            (Feature::Edits, 3),
+            (Feature::Clones, 2),
+        ]
+        .map(|(feature, times)| dice.one_in(times) && !self.without.contains(&feature));
+        let mut plan = self.fleet(&mut dice.fork(), seed, has_customers);
+
+        let (mut config, mut rolls) = (Config::of(&plan.rules), dice.fork());
+        if has_options || has_customers {
+            plan.labels = options::labels(&mut rolls, plan.traffic.sites());
+        }
+        if has_options {
+            options::vary_story_rules(&mut rolls, &plan, &mut config);
+        }
+        if has_customers {
+            customers::add(&mut rolls, &mut plan, &mut config, has_bounds);
+        }
+        plan.rules = config.parse().expect("the drawn rules are valid");
+        if has_customers && has_bounds && rolls.one_in(2) {
+            plan.bounds = customers::bounds(&mut rolls, &plan);
+        }
+
+        let (mut crossings, culprit) = scout(&plan.traffic);
+        crossings.extend(scout::customers(&plan));
+        let mut troubles = Troubles::new(dice.fork(), &plan, &crossings, culprit);
+        troubles.add_failover();
+        troubles.add_faults(has_clones);
+        troubles.add_membership();
+        if has_options {
+            troubles.add_maintenance();
+        }
+        let next_configs =
+            if has_edits { edits::add(&mut dice.fork(), &plan, &mut troubles) } else { Vec::new() };
+        troubles.add_lasting_losses();
+        Plan { episodes: troubles.into_episodes(), next_configs, ..plan }
+    }
+
+    /// A fleet with its network and its story, and no faults.
+    fn fleet(&self, dice: &mut Dice, seed: u64, has_customers: bool) -> Plan {
+        let seconds = |choices: &[u64], dice: &mut Dice| Some(Duration::from_secs(dice.pick(choices)));
+        let sites = if self.is_large { 800 } else { dice.pick(&[1, 2, 3, 3, 4, 5, 5, 8, 12, 24]) };
+        // Beside customers, the story is there to show that no key can harm another rule. It needs few records for that.
+        let rate = if has_customers { 300.0 } else { dice.pick(&[600.0, 600.0, 3000.0]) };
+        let mut options = Options {
+            seed,
+            sites: Some(sites),
+            rate: Some(if self.is_large { 20.0 } else { rate / sites as f64 }),
+            duration: seconds(if self.is_large { &[40] } else { &[40, 60, 90] }, dice),
+            window: seconds(&[5, 10, 20], dice),
+            lease: seconds(&[3, 5, 10, 10], dice),
+            ..Options::default()
+        };
+        // Under restless traffic the protocol is mostly pushing or taking cuts. Under quiet traffic it is mostly
+        // silent, so that one lost message is all that stands for a crossing. Sites forecast from their past, so they
+        // are quiet only once most of that has had a full window.
+        let is_quiet = dice.one_in(2);
+        options.fill = options.window.filter(|_| is_quiet).map(|window| 3 * window);
+        let mut plan = Plan::new(seed, stories::traffic(dice, &options, is_quiet));
+        plan.boot_ms = if is_quiet { plan.traffic.fill_ticks() * TICK_MS } else { 0 };
+        plan.members = sites - usize::from(sites > 2 && dice.one_in(6));
+        plan.coordinators = dice.pick(&[1, 3, 3, 3, 3, 3, 5]);
+        plan.round_trip_ms = dice.pick(&[2..=10, 20..=200, 20..=200, 180..=200]);
+        plan.skew_ms = dice.pick(&[0, 100, 100]);
+        plan.draw_network(seed);
+        plan
+    }
+}

@@ -1,0 +1,131 @@
+//! Customers' requests, which come on top of a plan's traffic and have string keys.
+//!
+//! They are few and placed one by one, so a plan can say that a key is quiet, silent, new, or one of a flood.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use safezone_protocol::TICK_MS;
+use safezone_rules::{Batch, Dictionary, Field};
+use serde::{Deserialize, Serialize};
+
+/// The string field that holds a request's key.
+pub const CUSTOMER: &str = "customer";
+/// The number field that holds its HTTP status.
+pub const STATUS: &str = "status";
+
+/// Requests that each of some customers makes again and again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Flow {
+    /// Decides the sites and the random gaps, so that taking a flow or a customer away leaves the others as they were.
+    pub seed: u32,
+    /// A customer's name is this and its number.
+    pub prefix: String,
+    /// The customers' numbers.
+    pub customers: Range<u32>,
+    /// Each request goes to one of these.
+    pub sites: Vec<usize>,
+    /// When it runs. What comes before 0 is in the sites' logs when they start.
+    pub when_ms: Range<i64>,
+    /// The time from one of a customer's requests to the next.
+    pub every_ms: u64,
+    /// Whether that is only the mean. Otherwise all of the customers ask at once.
+    pub is_random: bool,
+    /// How many records each request makes.
+    pub records: u32,
+    /// Their status.
+    pub status: i64,
+}
+
+#[derive(Debug)]
+struct Request {
+    customer: Arc<str>,
+    records: usize,
+    status: i64,
+}
+
+/// The requests of some flows, by tick and site. Ticks count from the start of the run.
+#[derive(Debug, Default)]
+pub struct Requests(BTreeMap<(i64, usize), Vec<Request>>);
+
+impl Requests {
+    pub fn of(flows: &[Flow]) -> Self {
+        let mut requests = Self::default();
+        for flow in flows {
+            for number in flow.customers.clone() {
+                let mut rng = SmallRng::seed_from_u64(u64::from(flow.seed) << 32 | u64::from(number));
+                requests.add(flow, &format!("{}{number}", flow.prefix).into(), &mut rng);
+            }
+        }
+        requests
+    }
+
+    fn add(&mut self, flow: &Flow, customer: &Arc<str>, rng: &mut SmallRng) {
+        let gap_ms = |rng: &mut SmallRng| match flow.is_random {
+            true => (flow.every_ms as f64 * rng.sample::<f64, _>(rand_distr::Exp1)) as i64,
+            false => flow.every_ms.cast_signed(),
+        };
+        let mut at_ms = flow.when_ms.start + if flow.is_random { gap_ms(rng) } else { 0 };
+        // The gaps are drawn apart from the sites, so that they stay the same in a smaller fleet.
+        let mut site_rng = SmallRng::from_rng(rng);
+        while at_ms < flow.when_ms.end
+            && let Some(&site) = flow.sites.choose(&mut site_rng)
+        {
+            let request =
+                Request { customer: customer.clone(), records: flow.records as usize, status: flow.status };
+            self.0.entry((at_ms.div_euclid(TICK_MS.cast_signed()), site)).or_default().push(request);
+            at_ms += gap_ms(rng).max(1);
+        }
+    }
+
+    /// Each tick and site that has requests, in order.
+    pub fn arrivals(&self) -> impl Iterator<Item = (i64, usize)> {
+        self.0.keys().copied()
+    }
+
+    /// A site's requests of one tick, as records with `fields`.
+    pub fn batch(&self, arrival: (i64, usize), fields: &[Field]) -> Batch {
+        self.join(arrival, fields, Batch::default(), &[])
+    }
+
+    /// The same, after the records of `other`, which has only `other_fields`.
+    pub fn join(
+        &self,
+        arrival: (i64, usize),
+        fields: &[Field],
+        mut other: Batch,
+        other_fields: &[Field],
+    ) -> Batch {
+        if fields.len() == other_fields.len() {
+            return other;
+        }
+        let requests = self.0.get(&arrival).map_or(&[][..], Vec::as_slice);
+        let mut batch = Batch {
+            records: other.records + requests.iter().map(|request| request.records).sum::<usize>(),
+            ..Batch::default()
+        };
+        for field in fields {
+            let mut column = match other_fields.iter().position(|known| known.name == field.name) {
+                Some(index) => std::mem::take(&mut other.columns[index]),
+                None => vec![Batch::ABSENT; other.records],
+            };
+            let mut dictionary = Dictionary::default();
+            for request in requests {
+                let value = match field.name.as_str() {
+                    CUSTOMER => dictionary.push(&request.customer),
+                    STATUS => request.status,
+                    _ => Batch::ABSENT,
+                };
+                column.resize(column.len() + request.records, value);
+            }
+            batch.columns.push(column);
+            batch.dictionaries.push(dictionary);
+        }
+        batch
+    }
+}
