@@ -55,7 +55,13 @@ impl Evidence<'_> {
                 if (&cut.rule, &cut.group, cut.tick) != (&status.rule, &status.group, tick.0) {
                     return Err((Promise::ConsistentCut, "its cut is of another alert or tick".into()));
                 }
-                Ok(Some((tick, cut.value, gaps_of(case, seen, cut)?)))
+                let gaps = gaps_of(case, seen, cut)?;
+                // A group whose last site has left the fleet resolves with no value, although a count of nothing is 0.
+                let has_no_site =
+                    !cut.group.is_empty() && cut.sites.is_empty() && cut.excluded_sites.is_empty();
+                let is_gone =
+                    has_no_site && status.status == State::Safe && status.value.or(cut.value).is_none();
+                Ok((!is_gone).then_some((tick, cut.value, gaps)))
             }
             Self::LeftOut(_) if tick.end_ms() > seen.at_ms => {
                 Err((Promise::ConsistentCut, format!("it names tick {tick}, which was not over")))
