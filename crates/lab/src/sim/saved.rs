@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use toml::Table;
 
 use super::{Plan, run, text};
-use crate::promises::{Broken, Promise};
+use crate::promises::{Broken, Promise, Severity};
 
 /// A plan, and what is expected of it.
 #[derive(Clone, Debug, Serialize)]
@@ -30,8 +30,12 @@ pub struct Saved {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KnownFailure {
-    /// The promises that the plan may break. It must keep all others.
+    /// The promises that the plan may break in any way.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub breaks: BTreeSet<Promise>,
+    /// Those for which it may be late, but never wrong. It must keep all that are in neither set.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub late_for: BTreeSet<Promise>,
     /// What is known of the cause.
     pub reason: String,
 }
@@ -116,7 +120,11 @@ impl Saved {
     pub fn mark<'a>(&mut self, broken: impl IntoIterator<Item = &'a Broken>, reason: &str) {
         for broken in broken {
             let known = self.known_failure.get_or_insert_default();
-            known.breaks.insert(broken.promise);
+            match broken.severity {
+                Severity::Wrong => known.breaks.insert(broken.promise),
+                Severity::Late => known.late_for.insert(broken.promise),
+            };
+            known.late_for.retain(|promise| !known.breaks.contains(promise));
             if !known.reason.contains(reason) {
                 known.reason = format!("{} {reason}", known.reason).trim().into();
             }
@@ -125,6 +133,9 @@ impl Saved {
 
     /// Whether the plan is known to break this promise.
     pub fn expects(&self, broken: &Broken) -> bool {
-        self.known_failure.as_ref().is_some_and(|known| known.breaks.contains(&broken.promise))
+        self.known_failure.as_ref().is_some_and(|known| {
+            known.breaks.contains(&broken.promise)
+                || broken.severity == Severity::Late && known.late_for.contains(&broken.promise)
+        })
     }
 }

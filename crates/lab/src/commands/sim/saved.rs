@@ -49,10 +49,14 @@ fn review_one(path: &Path, mark: Option<&str>, unmark: bool) -> anyhow::Result<S
         println!("marked      {what}");
         return Ok(Standing::FailsAsKnown);
     }
-    let Some(known) = &saved.known_failure else { return Ok(Standing::Passes) };
+    if saved.known_failure.is_none() {
+        return Ok(Standing::Passes);
+    }
     if !failures.is_empty() {
         let failed = failures.iter().map(|it| it.timing).collect::<BTreeSet<_>>();
-        println!("known       {name}: {:?} under timings {failed:?} of {}", known.breaks, saved.timings);
+        let ways = failures.iter().map(|it| format!("{} {:?}", it.broken.severity, it.broken.promise));
+        let ways = Vec::from_iter(ways.collect::<BTreeSet<_>>()).join(", ");
+        println!("known       {name}: {ways} under timings {failed:?} of {}", saved.timings);
         return Ok(Standing::FailsAsKnown);
     }
     if !unmark {

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use super::*;
+use crate::promises::{Broken, Promise, Severity};
 
 pub fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("plans")
@@ -36,4 +37,16 @@ fn a_misspelt_field_is_refused() {
     let text = Saved::new(String::new(), plan(1, 3, FLOOD).0).text().unwrap();
     let error = Saved::parse(&format!("polcy = 'none'\n{text}")).unwrap_err();
     assert!(error.to_string().contains("polcy"), "{error}");
+}
+
+#[test]
+fn a_known_failure_excuses_no_other_promise_and_known_lateness_no_wrong_answer() {
+    let broken =
+        |promise, severity| Broken { promise, severity, at_ms: 0, lasted_ms: 0, evidence: "".into() };
+    let mut saved = Saved::new(String::new(), plan(1, 3, FLOOD).0);
+    saved.mark([&broken(Promise::AlertInTime, Severity::Late)], "It is slow.");
+    let saved = Saved::parse(&saved.text().unwrap()).unwrap();
+    assert!(saved.expects(&broken(Promise::AlertInTime, Severity::Late)));
+    assert!(!saved.expects(&broken(Promise::AlertInTime, Severity::Wrong)));
+    assert!(!saved.expects(&broken(Promise::RecoveryInTime, Severity::Late)));
 }
