@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use safezone_protocol::{Bounds, TICK_MS};
 use safezone_rules::RuleSet;
+use safezone_simnet::Links;
 use toml::{Table, Value};
 
 use crate::sim::world::BOOT_MS;
@@ -214,6 +215,11 @@ fn plainer_world(plan: &Plan) -> Vec<Step> {
         (plan.bounds != Bounds::default(), Step::new(|plan| plan.bounds = Bounds::default())),
         (!plan.labels.is_empty() && !uses_labels, Step::new(|plan| plan.labels.clear())),
         (plan.regions != Regions::default(), Step::new(|plan| plan.regions = Regions::default())),
+        (plan.links != Links::default(), Step::new(|plan| plan.links = Links::default())),
+        (
+            plan.links.site_loss != Links::default().site_loss,
+            Step::new(|plan| plan.links.site_loss = Links::default().site_loss),
+        ),
         (plan.coordinators > 3 && lasting_losses < 2, Step::new(|plan| plan.coordinators = 3)),
         (plan.skew_ms > 0, Step::new(|plan| plan.skew_ms = 0)),
         (*plan.round_trip_ms.end() > 10, Step::new(|plan| plan.round_trip_ms = 2..=10)),
