@@ -5,6 +5,7 @@
 
 pub mod cases;
 pub mod command;
+pub mod estimate;
 mod fleet;
 mod machine;
 mod meter;

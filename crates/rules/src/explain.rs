@@ -146,13 +146,6 @@ impl fmt::Display for Explanation {
             [first, second, .., last] if self.sums.len() > 6 => format!("{first}, {second}, …, {last}"),
             sums => sums.join(", "),
         };
-        let cost = format!(
-            "{} sums ({} shared) kept for {} ticks; {} passes over each batch",
-            self.sums.len(),
-            self.shared_sums,
-            self.window_ticks,
-            self.passes
-        );
         let lines = [
             ("fires", self.fires.as_str()),
             ("recovers", self.recovers.as_deref().unwrap_or_default()),
@@ -162,7 +155,6 @@ impl fmt::Display for Explanation {
             ("accepts", &self.accepts.join(", ")),
             ("sums", &sums),
             ("zone", self.zone),
-            ("cost", &cost),
         ];
         f.write_str(&self.rule)?;
         let mut lines = lines.iter().filter(|(_, text)| !text.is_empty());

@@ -55,3 +55,21 @@ fn a_check_explains_a_good_file_and_points_into_a_bad_one() {
     let (passed, said) = on_text("check", "\nwindwo = '1m'");
     assert!(!passed && said.contains("line 2") && said.contains("did you mean `window`?"), "{said}");
 }
+
+/// The figures are from journal/estimates.md and docs/performance.md, for 10,000 customers at 100,000 records a second or more.
+#[test]
+fn a_check_estimates_memory_and_traffic_near_what_was_measured() {
+    let file = "window = '3m'
+        fields = { status = { type = 'number' }, customer = { type = 'string' } }
+        rule = [{ name = 'errors', value = 'mean(status >= 500)', above = 0.05, by = ['customer'], for = '1m' }]";
+    let (passed, said) = on_text("check", file);
+    assert!(passed, "{said}");
+    let number_before = |unit: &str| -> f64 {
+        said.split_once(unit).and_then(|(before, _)| before.rsplit(' ').next()?.parse().ok()).expect(&said)
+    };
+    for (unit, measured) in
+        [(" MB at each site", 13.2), (" MB, with the", 34.4), (" B/s", 59.0), (" kB/s", 1.4)]
+    {
+        assert!((0.67..1.5).contains(&(number_before(unit) / measured)), "{measured}{unit}: {said}");
+    }
+}

@@ -3,13 +3,24 @@
 use std::io::Write;
 use std::path::PathBuf;
 
+use safezone_backtest::estimate::{Estimate, Load};
+use serde_json::json;
+
 use crate::print;
 
-/// Check a file, and explain each rule: its sums, its kind of zone and its cost at a site
+const SECONDS_A_DAY: f64 = 86_400.0;
+
+/// Check a file, explain each rule, and estimate its memory and traffic at a site
 #[derive(clap::Args)]
 pub struct Args {
     /// The configuration
     file: PathBuf,
+    /// For the estimates: how many records a site takes each second
+    #[arg(long, value_name = "N", default_value_t = 150_000)]
+    rate: u32,
+    /// For the estimates: how many keys, such as customers, a site sees for a rule that has a field in `by`
+    #[arg(long, value_name = "N", default_value_t = 10_000)]
+    keys: u32,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -17,18 +28,63 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let rules = super::read(&args.file)?;
+    let load = Load { records_per_s: args.rate, keys: args.keys };
+    let estimates = rules.rules().iter().map(|rule| load.of_rule(&rules, rule));
+    let explained = rules.explain().into_iter().zip(estimates);
     if args.json {
-        return print::json(&rules.explain());
+        let with_estimate = |(explanation, estimate)| {
+            let mut entry = json!(explanation);
+            entry["estimate"] = json!(estimate);
+            entry
+        };
+        return print::json(&explained.map(with_estimate).collect::<Vec<_>>());
     }
     let mut out = std::io::stdout().lock();
-    for explanation in rules.explain() {
-        writeln!(out, "{explanation}\n")?;
+    for (explanation, estimate) in explained {
+        writeln!(out, "{explanation}")?;
+        writeln!(out, "  memory   about {} at each site", size(estimate.memory_bytes))?;
+        writeln!(out, "  traffic  {}\n", traffic(estimate))?;
     }
-    let (count, sums) = (rules.rules().len(), rules.pane_keys().len());
-    write!(out, "{} is valid. Rules: {count}. Distinct sums at each site: {sums}", args.file.display())?;
-    let keyed = rules.rules().iter().filter(|rule| rule.is_keyed());
-    match keyed.map(|rule| rule.condition.dims()).sum() {
-        0 => Ok(writeln!(out, ".")?),
-        for_each_key => Ok(writeln!(out, ", and up to {for_each_key} for each key.")?),
+    let (count, total) = (rules.rules().len(), load.of_file(&rules));
+    let rule_or_rules = if count == 1 { "rule" } else { "rules" };
+    writeln!(
+        out,
+        "{} is valid, and has {count} {rule_or_rules}. Each site needs in all:",
+        args.file.display()
+    )?;
+    writeln!(out, "  memory   about {}, with the program itself", size(total.memory_bytes))?;
+    writeln!(out, "  traffic  {}", traffic(total))?;
+    write!(out, "These are rough estimates for a site with {} records a second (--rate)", args.rate)?;
+    if rules.rules().iter().any(|rule| rule.is_keyed()) {
+        write!(out, " and {} keys (--keys)", args.keys)?;
+    }
+    Ok(writeln!(out, ".\n`safezone backtest` measures the traffic on your own logs.")?)
+}
+
+fn traffic(estimate: Estimate) -> String {
+    let rate = |per_s| format!("{}/s ({} a day)", size(per_s), size(per_s * SECONDS_A_DAY));
+    let (calm, busy) = (rate(estimate.calm_bytes_per_s), rate(estimate.busy_bytes_per_s));
+    if calm == busy {
+        format!("about {calm}, whether it is calm or not")
+    } else {
+        format!("about {calm} while calm, and {busy} at its busiest")
+    }
+}
+
+/// A number of bytes with two significant digits, since an estimate has no more.
+fn size(bytes: f64) -> String {
+    let unit = 10f64.powf(bytes.max(10.0).log10().floor() - 1.0);
+    let rounded = (bytes / unit).round() * unit;
+    let prefixes = [(1e9, "GB"), (1e6, "MB"), (1e3, "kB")];
+    let (scale, name) = prefixes.into_iter().find(|(scale, _)| rounded >= *scale).unwrap_or((1.0, "B"));
+    format!("{} {name}", rounded / scale)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_size_has_two_significant_digits() {
+        let sizes = [0.0, 16.7, 999.0, 1_449.0, 123e6, 2.55e12].map(super::size);
+        assert_eq!(sizes, ["0 B", "17 B", "1 kB", "1.4 kB", "120 MB", "2600 GB"]);
     }
 }

@@ -1,0 +1,182 @@
+//! What rules will cost a site, worked out from the rule file alone, for `safezone rules check`.
+//!
+//! The constants were fitted to measurements, which journal/estimates.md has. `scripts/check-estimates.py` repeats them.
+
+use std::collections::HashSet;
+
+use safezone_protocol::TICK_MS;
+use safezone_protocol::timing::Schedule;
+use safezone_rules::sums::Tally;
+use safezone_rules::{FieldKind, GroupBy, Rule, RuleSet, Window};
+use serde::Serialize;
+
+/// The program itself, and its buffers for requests.
+const PROGRAM_BYTES: f64 = 20e6;
+/// A key's name, of about 20 bytes, and its places in the site's tables.
+const KEY_BYTES: f64 = 540.0;
+/// A site keeps copies of each key's 16-byte sums for the ticks that the leader may still ask about. A slow rule is
+/// asked about more of them.
+const KEY_SUM_BYTES: f64 = 165.0;
+const SLOW_KEY_SUM_BYTES: f64 = 235.0;
+/// A keyed rule's window moves in steps of at least this many ticks.
+const KEYED_STEP_TICKS: u64 = 5;
+
+/// A message with no sums in it, with the headers of TLS and TCP/IP and its acknowledgement.
+const MESSAGE_BYTES: f64 = 150.0;
+/// While a plain rule is calm, about this part of the heartbeats carry its sums.
+const CALM_SUMS_PART: f64 = 0.2;
+/// While keys are calm, a site sends about this part of what their sums would take.
+const CALM_KEYS_PART: f64 = 0.02;
+/// With this many keys, some key has news at every beat even while all are calm.
+const KEYS_WITH_CONSTANT_NEWS: f64 = 4000.0;
+
+/// The bytes that one sum takes, by its kind. Counts are small numbers, and totals such as `sum(bytes)` are large.
+struct Sizes {
+    count: f64,
+    total: f64,
+}
+
+const PLAIN_IN_WINDOW: Sizes = Sizes { count: 2.0, total: 5.0 };
+const KEYED_IN_WINDOW: Sizes = Sizes { count: 1.0, total: 4.0 };
+const PLAIN_ON_WIRE: Sizes = Sizes { count: 1.5, total: 3.0 };
+const KEYED_ON_WIRE: Sizes = Sizes { count: 0.6, total: 2.5 };
+
+/// The input of one site.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// How many records it takes each second.
+    pub records_per_s: u32,
+    /// How many different keys those have, for each rule that is grouped by a string.
+    pub keys: u32,
+}
+
+/// The cost of one rule, or of a whole file, at one site. Traffic counts both directions, with all headers.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Estimate {
+    /// Memory, once the window is full.
+    pub memory_bytes: f64,
+    /// Traffic while every value is far from its limit.
+    pub calm_bytes_per_s: f64,
+    /// Traffic while every value stays near its limit, so that the site sends all its sums.
+    pub busy_bytes_per_s: f64,
+}
+
+/// A stream of messages. Rules share messages, so their rates do not add up, and their contents do.
+#[derive(Clone, Copy, Default)]
+struct Flow {
+    messages_per_s: f64,
+    content_bytes_per_s: f64,
+}
+
+impl Flow {
+    fn join(self, other: Self) -> Self {
+        Self {
+            messages_per_s: self.messages_per_s.max(other.messages_per_s),
+            content_bytes_per_s: self.content_bytes_per_s + other.content_bytes_per_s,
+        }
+    }
+
+    fn bytes_per_s(self) -> f64 {
+        self.messages_per_s * MESSAGE_BYTES + self.content_bytes_per_s
+    }
+}
+
+impl Load {
+    /// The memory that a rule adds, and the traffic of a site that has no other rule.
+    pub fn of_rule(self, rules: &RuleSet, rule: &Rule) -> Estimate {
+        let [calm, busy] = self.flows(rules, rule).map(Flow::bytes_per_s);
+        Estimate { memory_bytes: self.memory(rules, rule), calm_bytes_per_s: calm, busy_bytes_per_s: busy }
+    }
+
+    /// The cost of a site that runs all of them, with the program's own memory.
+    pub fn of_file(self, rules: &RuleSet) -> Estimate {
+        let (mut memory_bytes, mut calm, mut busy) = (PROGRAM_BYTES, Flow::default(), Flow::default());
+        let mut kept = HashSet::new();
+        for rule in rules.rules() {
+            // Rules that differ only in their limits share their sums.
+            if kept.insert((rule.sum_keys(), &rule.windows)) {
+                memory_bytes += self.memory(rules, rule);
+            }
+            let [rule_calm, rule_busy] = self.flows(rules, rule);
+            (calm, busy) = (calm.join(rule_calm), busy.join(rule_busy));
+        }
+        Estimate { memory_bytes, calm_bytes_per_s: calm.bytes_per_s(), busy_bytes_per_s: busy.bytes_per_s() }
+    }
+
+    fn memory(self, rules: &RuleSet, rule: &Rule) -> f64 {
+        let keys = self.keys_of(rules, rule);
+        let (sizes, least_step) =
+            if rule.is_keyed() { (KEYED_IN_WINDOW, KEYED_STEP_TICKS) } else { (PLAIN_IN_WINDOW, 1) };
+        let window_bytes = tallies(rule).map(|(tally, window)| {
+            let step_ticks = window.step_ticks.max(least_step);
+            (window.span_ticks() / step_ticks) as f64 * self.changed_bytes(tally, keys, step_ticks, &sizes)
+        });
+        let sum_bytes = if is_slow(rules, rule) { SLOW_KEY_SUM_BYTES } else { KEY_SUM_BYTES };
+        window_bytes.sum::<f64>() + keys * (KEY_BYTES + rule.windows.len() as f64 * sum_bytes)
+    }
+
+    /// The messages while the rule is calm, and while it is busy.
+    fn flows(self, rules: &RuleSet, rule: &Rule) -> [Flow; 2] {
+        let Schedule { beat_ticks, heartbeat_ticks, .. } = Schedule::for_lease(rules.lease_ms());
+        let (keys, sizes) =
+            (self.keys_of(rules, rule), if rule.is_keyed() { KEYED_ON_WIRE } else { PLAIN_ON_WIRE });
+        let all_sums_every = |ticks: u64| {
+            // A sum changes when a record enters the window, and when one leaves it.
+            let bytes = tallies(rule).map(|(tally, _)| self.changed_bytes(tally, keys, 2 * ticks, &sizes));
+            let messages_per_s = 1.0 / seconds(ticks);
+            Flow { messages_per_s, content_bytes_per_s: messages_per_s * bytes.sum::<f64>() }
+        };
+        let heartbeats = all_sums_every(heartbeat_ticks);
+        let busy = if is_slow(rules, rule) { heartbeats } else { all_sums_every(beat_ticks) };
+        let calm = match (rule.is_keyed(), rule.condition.default_zone()) {
+            (false, _) => {
+                Flow { content_bytes_per_s: heartbeats.content_bytes_per_s * CALM_SUMS_PART, ..heartbeats }
+            }
+            (true, None) => busy,
+            (true, Some(_)) => {
+                let news_per_s = busy.messages_per_s * keys / KEYS_WITH_CONSTANT_NEWS;
+                Flow {
+                    messages_per_s: busy.messages_per_s.min(heartbeats.messages_per_s + news_per_s),
+                    content_bytes_per_s: busy.content_bytes_per_s * CALM_KEYS_PART,
+                }
+            }
+        };
+        [calm, busy]
+    }
+
+    /// How many keys a site holds for a rule. A plain rule counts as one key.
+    fn keys_of(self, rules: &RuleSet, rule: &Rule) -> f64 {
+        let values = |field: usize| match &rules.fields()[field].kind {
+            // One more for `other`.
+            FieldKind::Category { values } => values.len() as f64 + 1.0,
+            _ => f64::from(self.keys),
+        };
+        let keys: f64 = rule.by.iter().filter_map(GroupBy::field).map(values).product();
+        keys.min(f64::from(self.keys)).min(rule.key_limits.max_groups as f64).max(1.0)
+    }
+
+    /// The size of those sums of a tally that get a record within some ticks. Records are taken to be spread evenly
+    /// over keys and bins, which touches the most sums.
+    fn changed_bytes(self, tally: Tally, keys: f64, ticks: u64, sizes: &Sizes) -> f64 {
+        let (records, sums) = (f64::from(self.records_per_s) * seconds(ticks), keys * tally.sums() as f64);
+        let size = if matches!(tally, Tally::Total(..)) { sizes.total } else { sizes.count };
+        size * sums * (1.0 - (-records / sums).exp())
+    }
+}
+
+/// Each thing that a rule adds up, with its window.
+fn tallies(rule: &Rule) -> impl Iterator<Item = (Tally, Window)> {
+    rule.definition().1.iter().scan(0, |next_sum, &tally| {
+        let window = rule.windows[*next_sum];
+        *next_sum += tally.sums();
+        Some((tally, window))
+    })
+}
+
+fn is_slow(rules: &RuleSet, rule: &Rule) -> bool {
+    rule.for_ms >= rules.lease_ms()
+}
+
+fn seconds(ticks: u64) -> f64 {
+    (ticks * TICK_MS) as f64 / 1e3
+}
