@@ -1,4 +1,4 @@
-# NOT RUN. From the repository's root:
+# UNTRIED: this image has never been built or run. From the repository's root:
 #
 #   docker build -f deploy/Dockerfile -t safezone .
 #   docker run -v /etc/safezone:/etc/safezone:ro -v safezone:/data -p 9100:9100 safezone site \

@@ -35,7 +35,7 @@ Older entries use the names that the code had then:
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
 | [groups](site-groups.md), [checkpoints](site-checkpoints.md) | Sums for keys that nobody declared, long windows, and a quick start |
 | [bad input](bad-input.md), [tail](tail.md) | Records that are flawed, late, refused or sent twice |
-| [costs](site-costs.md) | Processor, memory and disk |
+| [costs](site-costs.md), [estimates](estimates.md) | Processor, memory and disk, and how well `rules check` foresees a rule's cost |
 
 | Trusting the sites | |
 |---|---|
@@ -57,7 +57,7 @@ Older entries use the names that the code had then:
 | [planted bugs](planted-bugs.md) | Showing that the tests can fail, and the bug that only a lucky seed had caught |
 | [one checker](one-checker.md) | Judging waits and 10,000 groups, and push with groups |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
-| [packaging](packaging.md) | A static binary and a Debian package, and what CI tests of them |
+| [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
 | [a fair push](fair-push.md) | The rival gets a range coder, and our lead in bytes shrinks by more than half |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |
 | [a host's record](test-bed-record.md), [full scale](full-scale.md) | 120 million records a second, and 10,000 sites, on 204 machines: what held and what did not |

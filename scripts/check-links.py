@@ -2,6 +2,9 @@
 """Checks that every relative link in the documents leads to a file, and to a heading if it names one.
 
 A link whose text is a name in the code, such as [`Site::send`](site.rs), must lead to a file that has that name in it.
+
+    scripts/check-links.py           the repository's documents
+    scripts/check-links.py FOLDER    every document in that folder, such as the root of a package
 """
 
 import re
@@ -22,10 +25,10 @@ def anchors(path):
     return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-def problem(document, text, target):
+def problem(root, document, text, target):
     name, _, anchor = target.partition("#")
     path = document.parent / name if name else document
-    if not path.exists():
+    if not path.exists() or not path.resolve().is_relative_to(root):
         return "there is no such file"
     if anchor and path.suffix == ".md" and anchor not in anchors(path):
         return "there is no such heading"
@@ -37,14 +40,15 @@ def problem(document, text, target):
 
 
 def main():
-    documents = [*ROOT.glob("*.md"), *(path for folder in FOLDERS for path in (ROOT / folder).rglob("*.md"))]
+    root, folders = (Path(sys.argv[1]).resolve(), ["."]) if sys.argv[1:] else (ROOT, FOLDERS)
+    documents = {*root.glob("*.md"), *(path for folder in folders for path in (root / folder).rglob("*.md"))}
     broken = []
     for document in sorted(documents):
         text = prose(document)
         for link in re.finditer(r"\[([^\]]*)\]\((?!\w+:)([^)\s]+)\)", text):
-            if why := problem(document, link[1], link[2]):
+            if why := problem(root, document, link[1], link[2]):
                 line = text.count("\n", 0, link.start()) + 1
-                broken.append(f"{document.relative_to(ROOT)}:{line}: {link[2]}: {why}")
+                broken.append(f"{document.relative_to(root)}:{line}: {link[2]}: {why}")
     return "\n".join(broken) or None
 
 

@@ -19,6 +19,7 @@ tools=(
     nft:nftables
     ss:iproute2
     curl:curl
+    jq:jq
     useradd:passwd
     dpkg-deb:dpkg
     python3:python3

@@ -4,7 +4,7 @@
 #   scripts/package.sh                  into target/packages
 #   scripts/package.sh BINARY FOLDER    packages a binary that is already built, as the tests do
 #
-# Needs Rust, a C compiler with a static libc (Debian's libc6-dev), and dpkg-deb.
+# Needs Rust, a C compiler with a static libc (Debian's libc6-dev), Python 3 and dpkg-deb.
 set -euo pipefail
 umask 022
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -26,7 +26,8 @@ case $# in
     compression=xz
     ;;
 2)
-    binary=$1 out=$2 compression=none
+    binary=$(realpath "$1") out=$2 compression=none
+    mkdir -p "$out"
     ;;
 *)
     echo "usage: $0 [BINARY FOLDER]" >&2
@@ -42,12 +43,9 @@ deploy=$root/deploy
 install -D --strip "$binary" "$stage/usr/bin/safezone"
 install -D -m 644 -t "$stage/lib/systemd/system" "$deploy"/systemd/*.service
 install -D -m 644 -t "$stage/etc/safezone" "$deploy"/systemd/*.env "$deploy/safezone.toml"
-install -D -m 644 -t "$stage/usr/share/doc/safezone" "$root/CHANGELOG.md" "$deploy/debian/copyright"
-cp -r "$root/docs" "$stage/usr/share/doc/safezone/"
-install -D -m 644 -t "$stage/usr/share/safezone/examples" "$root"/examples/*.toml
-for example in "$deploy"/*/; do
-    case $example in */debian/ | */systemd/) ;; *) cp -r "$example" "$stage/usr/share/safezone/" ;; esac
-done
+install -D -m 644 -t "$stage/usr/share/doc/safezone" "$deploy/debian/copyright"
+"$root/scripts/package-documents.py" "$stage"
+"$root/scripts/check-links.py" "$stage"
 "$binary" completions bash | install -D -m 644 /dev/stdin "$stage/usr/share/bash-completion/completions/safezone"
 
 version=$("$binary" --version | cut -d' ' -f2)

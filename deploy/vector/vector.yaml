@@ -1,4 +1,5 @@
-# NOT RUN: written from Vector's reference. It sends no idempotency key, so ?key=body makes its retries safe.
+# UNTRIED: this was written from Vector's reference, and Vector has never read it.
+# It sends no idempotency key, so ?key=body makes its retries safe.
 # Copy ca.pem from the site's credentials, and set SAFEZONE_TOKEN to the text of its ingest.token.
 sources:
   nginx:

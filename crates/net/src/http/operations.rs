@@ -6,6 +6,7 @@ use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::ApiError;
@@ -29,7 +30,10 @@ pub fn operations(
 
 fn metrics(registry: &Registry, security: &Security) -> impl IntoResponse + use<> {
     let mut text = String::new();
-    for registry in [registry, &security.metrics()] {
+    let mut common = security.metrics();
+    let build = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+    common.register("safezone_build", "The version of the program that is running", build);
+    for registry in [registry, &common] {
         prometheus_client::encoding::text::encode_registry(&mut text, registry)
             .expect("a string takes any write");
     }

@@ -28,24 +28,34 @@ above = 100
 "#;
 
 /// Two sites and their coordinators, each with credentials.
-struct Secured {
-    cluster: Cluster,
+pub struct Secured {
+    pub cluster: Cluster,
     pki: PathBuf,
 }
 
 impl Secured {
     async fn start(coordinators: usize) -> Result<Self> {
+        let mut fleet = Self::lay_out(coordinators, &[])?;
+        for role in [Role::Etcd, Role::Coordinator, Role::Site] {
+            for node in fleet.cluster.nodes(role) {
+                fleet.cluster.spawn(node)?;
+            }
+        }
+        fleet.until_missing(&[]).await?;
+        Ok(fleet)
+    }
+
+    /// Issues the credentials with these flags, and starts nothing.
+    pub fn lay_out(coordinators: usize, flags: &[&str]) -> Result<Self> {
         let cluster = Cluster::lay_out(Spec { coordinators, ..Spec::new(BINARY, CONFIG, 2) })?;
         let mut fleet = Self { pki: cluster.dir().join("pki"), cluster };
         fleet.certs(&["init"]);
         for (role, kind) in [(Role::Etcd, "etcd"), (Role::Coordinator, "coordinator"), (Role::Site, "site")] {
             for node in fleet.cluster.nodes(role) {
-                fleet.certs(&["issue", kind, &fleet.cluster[node].entry.name]);
+                fleet.certs(&[&["issue", kind, &fleet.cluster[node].entry.name], flags].concat());
                 fleet.secure(node);
-                fleet.cluster.spawn(node)?;
             }
         }
-        fleet.until_missing(&[]).await?;
         Ok(fleet)
     }
 
@@ -70,7 +80,7 @@ impl Secured {
     }
 
     /// The status code, which is 0 if there was no answer, and the body. Paths are relative to the authority's.
-    fn curl(&self, node: Node, path: &str, token_file: Option<&str>, args: &[&str]) -> (u16, String) {
+    pub fn curl(&self, node: Node, path: &str, token_file: Option<&str>, args: &[&str]) -> (u16, String) {
         let mut curl = Command::new("curl");
         curl.current_dir(&self.pki).args(["-s", "-m", "20", "--noproxy", "*", "-w", "%{http_code}"]);
         if let Some(file) = token_file {
@@ -82,12 +92,12 @@ impl Secured {
         (body.split_off(body.len() - 3).parse().unwrap(), body)
     }
 
-    fn ingest(&self, token_file: Option<&str>, args: &[&str]) -> u16 {
+    pub fn ingest(&self, token_file: Option<&str>, args: &[&str]) -> u16 {
         let args = [&["-H", "Content-Type: application/x-ndjson"], args].concat();
         self.curl(Node::Site(0), "/v1/records", token_file, &args).0
     }
 
-    async fn until(&self, key: &str, expected: Value) -> Result<()> {
+    pub async fn until(&self, key: &str, expected: Value) -> Result<()> {
         wait_until(&format!("{key} is {expected}"), PATIENCE, async || {
             let (_, body) = self.curl(COORDINATOR, "/v1/rules/slow", Some("read.token"), &[]);
             (serde_json::from_str::<Value>(&body).ok()?[key] == expected).then_some(())
@@ -95,7 +105,7 @@ impl Secured {
         .await
     }
 
-    async fn until_missing(&self, sites: &[&str]) -> Result<()> {
+    pub async fn until_missing(&self, sites: &[&str]) -> Result<()> {
         self.until("missing_sites", json!(sites)).await
     }
 

@@ -4,6 +4,8 @@
 //! `scripts/package.sh` has built, name it in `SAFEZONE_PACKAGE`.
 #![cfg(target_os = "linux")]
 
+mod runbook;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -20,12 +22,34 @@ fn run(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8(output.stdout)?)
 }
 
+fn script(name: &str) -> Command {
+    Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts").join(name))
+}
+
+/// Puts the package that is to be tested into a folder, which need not exist.
 fn package(folder: &Path) -> Result<PathBuf> {
-    if let Some(built) = env::var_os("SAFEZONE_PACKAGE") {
-        return Ok(built.into());
+    let Some(built) = env::var_os("SAFEZONE_PACKAGE").map(PathBuf::from) else {
+        return package_of(Path::new(BINARY), folder);
+    };
+    let copy = folder.join(built.file_name().context("SAFEZONE_PACKAGE names no file")?);
+    fs::create_dir_all(folder)?;
+    fs::copy(built, &copy)?;
+    Ok(copy)
+}
+
+fn package_of(binary: &Path, folder: &Path) -> Result<PathBuf> {
+    Ok(run(script("package.sh").arg(binary).arg(folder))?.trim().into())
+}
+
+/// Makes the little that dpkg and `useradd` need.
+fn make_empty_root(root: &Path) -> Result<()> {
+    for dir in ["etc", "var/lib/dpkg/info", "var/lib/dpkg/updates"] {
+        fs::create_dir_all(root.join(dir))?;
     }
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/package.sh");
-    Ok(run(Command::new(script).arg(BINARY).arg(folder))?.trim().into())
+    for file in ["etc/passwd", "etc/group", "var/lib/dpkg/status"] {
+        fs::write(root.join(file), "")?;
+    }
+    Ok(())
 }
 
 /// The root has no other package, so the one that has `useradd` is the running system's.
@@ -39,14 +63,11 @@ fn dpkg(root: &Path) -> Command {
 #[tokio::test]
 async fn the_package_installs_fires_its_own_rule_from_an_access_log_and_can_be_removed() -> Result<()> {
     let folder = tempfile::tempdir()?;
-    let (package, root) = (package(folder.path())?, folder.path().join("root"));
-    for dir in ["etc", "var/lib/dpkg/info", "var/lib/dpkg/updates"] {
-        fs::create_dir_all(root.join(dir))?;
-    }
-    for file in ["etc/passwd", "etc/group", "var/lib/dpkg/status"] {
-        fs::write(root.join(file), "")?;
-    }
+    let (package, root) = (package(&folder.path().join("new"))?, folder.path().join("root"));
+    make_empty_root(&root)?;
     run(dpkg(&root).arg("--install").arg(&package))?;
+    assert!(root.join("usr/share/doc/safezone/docs/guides/deploy.md").exists());
+    run(script("check-links.py").arg(&root))?;
     assert!(fs::read_to_string(root.join("etc/passwd"))?.starts_with("safezone:"));
     for role in ["site", "coordinator", "tail"] {
         let unit = fs::read_to_string(root.join(format!("lib/systemd/system/safezone-{role}.service")))?;
