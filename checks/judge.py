@@ -312,11 +312,20 @@ def each_change_of_side_is_paged(record, truth):
                 yield verdict(start, holds, f"{rule} is {side}, but its last page said {state}")
 
 
+def side_paged_at(alert, status, truth):
+    """After an outage, an open alert is paged again at its next finding that is across, which may be a partial one."""
+    at = status["changed_at_unix_ms"]
+    follows_outage = any(truth.outages(role, at - FINDS_OUT_MS, at) for role in ("coordinator", "etcd"))
+    is_repaged = follows_outage and partial_is_across(status) and alert.was_firing_before(status["epoch"])
+    return "FIRING" if is_repaged else status["status"]
+
+
 def no_page_is_lost_or_made_up(record, truth):
     """However short the spell, and however long the receiver refused. Only a lost store excuses anything."""
     for rule in workload.RULES:
         decided = [event for event in truth.alert(rule, ()).events if event["status"]["status"] != "UNCERTAIN"]
-        sides = {each["status"]["epoch"]: each["status"]["status"] for each in sightings(record) if each["status"]["rule"] == rule}
+        statuses = {each["status"]["epoch"]: each["status"] for each in sightings(record) if each["status"]["rule"] == rule}
+        sides = {epoch: side_paged_at(truth.alert(rule, ()), status, truth) for epoch, status in statuses.items()}
         paged = {page["page"]["alert"]["evidence"]["epoch"] for page in pages_of(record, rule)}
         for before, event in zip(decided, decided[1:]):
             is_turn = before["status"]["status"] != event["status"]["status"]
@@ -327,11 +336,15 @@ def no_page_is_lost_or_made_up(record, truth):
             side, due = sides.get(page["page"]["alert"]["evidence"]["epoch"]), {"firing": "FIRING", "resolved": "SAFE"}[page["page"]["state"]]
             if page["at"] < truth.ended and (side or not truth.lost_store(page["at"], page["at"] + PROMISE_MS)):
                 yield verdict(page["at"], side == due, f"a page rests on a change to {side}: {page['page']}")
-    last_seen = {}
+    last_seen, last_of_alert = {}, {}
     for nth, page in enumerate(record["page"]):
-        before, at = last_seen.get(page["page"]["id"], (nth - 1, None))
-        yield verdict(page["at"], before == nth - 1 or truth.lost_store(at, page["at"]), f"{page['page']['id']} came again after other pages")
-        last_seen[page["page"]["id"]] = (nth, page["at"])
+        name, labels = page["page"]["id"], frozenset(page["page"]["alert"]["labels"].items())
+        before, at = last_seen.get(name, (nth - 1, None))
+        # A new leader repeats the pages whose delivery was not recorded, each of which is the last of its alert.
+        is_handed_over = at and last_of_alert[labels] == name
+        is_handed_over = is_handed_over and any(truth.outages(role, at, page["at"]) for role in ("coordinator", "etcd"))
+        yield verdict(page["at"], before == nth - 1 or is_handed_over or truth.lost_store(at, page["at"]), f"{name} came again after other pages")
+        last_seen[name], last_of_alert[labels] = (nth, page["at"]), name
 
 
 def alertmanager_is_told_within_3_s(record, truth):

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 import options
 from alerts import group_of, partial_is_across
-from judge import FINDS_OUT_MS, answered_polls, sightings, verdict
+from judge import FINDS_OUT_MS, answered_polls, side_paged_at, sightings, verdict
 from record import PROMISE_MS, TICK_MS
 from truth import SKEW_MS
 
@@ -175,21 +175,50 @@ def told(record):
     return words
 
 
+def open_partial_alerts(alert, cuts):
+    """Whether the partial finding's alert is open after each change, by its epoch. One incident is one page.
+
+    It is None from a cut that could not be fetched until the next SAFE, since a turn depends on that cut's sites.
+    """
+    is_open, is_over, is_known, last_across = False, False, True, None
+    for event in alert.events:
+        status, partial = event["status"], event["status"].get("partial")
+        if status["status"] == "SAFE":
+            is_open, is_over, is_known, last_across = False, False, True, None
+        elif partial or status["status"] == "FIRING":
+            cut = cuts.get(status["epoch"])
+            is_known &= bool(cut or not partial)
+            covers = partial and cut and (status["reason_code"], {(site["site"], site["log"]) for site in cut["sites"]})
+            own_is_open = alert.was_firing_before(status["epoch"])
+            if partial and not partial["across"]:
+                if covers == last_across:
+                    is_open, is_over = False, own_is_open
+                last_across = None
+            else:
+                # `keep_firing_for` holds an alert across after its value is back.
+                is_held = getattr(alert.rule, "keep_s", 0) and not options.is_beyond(alert.rule, (partial or status)["value"], is_firing=True)
+                is_open |= bool(partial and not own_is_open or is_over and not is_held)
+                is_over, last_across = (is_over, None) if is_held else (False, covers)
+        yield status["epoch"], is_open if is_known else None
+
+
 def each_group_and_partial_finding_is_paged(record, truth):
     """Whatever clients held for 3 s. Only SAFE resolves an alert, and a partial finding is an alert of its own."""
     words = told(record)
+    cuts = {cut["epoch"]: cut["cut"] for cut in record["cut"] if cut["code"] == 200}
     for alert in truth.plain_alerts + truth.option_alerts:
+        partial_is_open = dict(open_partial_alerts(alert, cuts))
         # A receiver may hear of the next change before a stream does.
         for event, until in zip(alert.events, [*(event["status"]["changed_at_unix_ms"] for event in alert.events[1:]), truth.ended]):
             status, start, deadline = event["status"], event["at"], event["at"] + PROMISE_MS
             if deadline > min(until, truth.ended) or not truth.coordinators_can_work(start, deadline) or truth.lost_store(0, deadline):
                 continue
             fires = alert.was_firing_before(status["epoch"] + 1)
-            for name, due in (alert.name, fires), ("SafezonePartialFinding", partial_is_across(status)):
+            for name, due in (alert.name, fires), ("SafezonePartialFinding", partial_is_open[status["epoch"]]):
                 for receiver in ["Alertmanager"] + ([] if truth.webhook_is_held_up(start, deadline) else ["the webhook"]):
                     said = words[receiver, name, alert.name, alert.group]
                     last = bisect.bisect(said, (deadline,))
-                    holds = (last > 0 and said[last - 1][1]) == due
+                    holds = due is None or (last > 0 and said[last - 1][1]) == due
                     yield verdict(start, holds, f"{receiver} was not told that {name} {'fires' if due else 'is over'} for {alert}: {status}")
 
 
@@ -201,7 +230,7 @@ def no_page_of_a_group_is_lost_or_made_up(record, truth):
             pages[identity(said["labels"])[1:]].append(page)
     for alert in truth.option_alerts:
         own = pages.pop((alert.name, alert.group), [])
-        sides = {event["status"]["epoch"]: event["status"]["status"] for event in alert.events}
+        sides = {event["status"]["epoch"]: side_paged_at(alert, event["status"], truth) for event in alert.events}
         paged = {page["page"]["alert"]["evidence"]["epoch"] for page in own}
         for event in alert.events:
             epoch, side = event["status"]["epoch"], event["status"]["status"]

@@ -332,6 +332,24 @@ def a_partial_finding_is_not_paged(record, _):
     record["alertmanager_turn"][:] = [turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] != "SafezonePartialFinding"]
 
 
+def a_partial_finding_joins_an_open_alert(record, truth):
+    events = ((alert, event) for alert in truth.plain_alerts + truth.option_alerts for event in alert.events)
+    joined = [(alert, event) for alert, event in events if partial_is_across(event["status"]) and alert.was_firing_before(event["status"]["epoch"])]
+    judged = {at for at, _ in judge_options.each_group_and_partial_finding_is_paged(record, truth)}
+    middle(event for _, event in joined if event["at"] in judged)
+    for alert, event in joined:
+        labels = {"alertname": "SafezonePartialFinding", "rule": alert.name} | {name.replace(".", "_"): value for name, value in alert.group}
+        record["alertmanager_turn"].append({"at": event["at"], "labels": labels, "fires": True})
+    record["alertmanager_turn"].sort(key=lambda turn: turn["at"])
+
+
+def a_page_comes_again_after_its_resolution(record, truth):
+    middle([] if truth.lost_store(0, truth.ended) else [True])
+    pages = judge.pages_of(record, workload.STEERED)
+    first = middle(page for page in pages[:-1] if page["page"]["id"] != pages[-1]["page"]["id"])
+    record["page"].append(first | {"at": record["page"][-1]["at"]})
+
+
 def the_page_of_a_group_lacks_its_label(record, _):
     middle(turn for turn in record["alertmanager_turn"] if "customer" in turn["labels"])
     for turn in record["alertmanager_turn"]:
@@ -403,6 +421,8 @@ MUTATIONS = {
     maintenance_outlasts_its_time: judge.a_site_past_its_lease_means_uncertain,
     a_duplicate_site_goes_unnoticed: judge_options.a_duplicate_site_means_uncertain,
     a_partial_finding_is_not_paged: judge_options.each_group_and_partial_finding_is_paged,
+    a_partial_finding_joins_an_open_alert: judge_options.each_group_and_partial_finding_is_paged,
+    a_page_comes_again_after_its_resolution: judge.no_page_is_lost_or_made_up,
     the_page_of_a_group_lacks_its_label: judge_options.each_group_and_partial_finding_is_paged,
     one_page_of_a_group_is_lost: judge_options.no_page_of_a_group_is_lost_or_made_up,
     a_missing_site_is_not_paged: judge_options.a_missing_site_is_one_alert,

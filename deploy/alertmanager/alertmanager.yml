@@ -10,6 +10,9 @@ route:
       receiver: dead-mans-switch
       group_interval: 30s
       repeat_interval: 30s
+    # This incident has paged already, as a partial finding, and that alert stays open until it is over.
+    - matchers: [paged_as = SafezonePartialFinding]
+      receiver: nobody
     # In a large fleet some site is often away. That is work for the morning, with one ticket for each site.
     - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain)"]
       receiver: tickets
@@ -22,6 +25,7 @@ receivers:
   - name: on-call
     webhook_configs:
       - url: http://pager.example.com/on-call
+  - name: nobody
   - name: tickets
     webhook_configs:
       - url: http://pager.example.com/tickets

@@ -17,6 +17,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
   const status = rule.current && !problem ? data : null;
   const history = useAnswer(`${path}/history?${query}`, status?.epoch);
   const value = useGroupValue(`${path}/value?${query}`);
+  const silence = useAnswer(`${path}/silence?${query}`).data?.url;
   const latest = value.data?.latest;
   const look = status ? lookOf(status, rule) : "UNKNOWN";
   // A name that was mistyped is SAFE too, and must not look like a healthy customer.
@@ -31,6 +32,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
         <h1><span role="status">${badge}</span><span><${GroupName} group=${group} by=${rule.by} /></span></h1>
         <${Definition} rule=${rule} />
       </div>
+      ${silence && html`<a class="silence" href=${silence} target="_blank" rel="noreferrer">Silence</a>`}
     </div>
   `;
   if (!status) {

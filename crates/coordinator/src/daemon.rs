@@ -84,7 +84,7 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     let (driver, mailbox) = driver::channel();
     let site_views = SiteViews::new(options.pages.input_stopped_after.into());
     let replica = Replica::new(id, options.coordinators(server.url()), store, driver, site_views);
-    let notifier = Notifier::new(&options.pages, &replica.me().url, &mut registry)?;
+    let notifier = Notifier::new(&options.pages, &mut registry)?;
     let (charts, traffic_meter, site_urls) =
         (Charts::default(), TrafficMeter::default(), SiteUrls::default());
     let to_leader = security.peer_client().build()?;
@@ -95,7 +95,7 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
         site_urls.clone(),
         metrics.clone(),
         to_leader,
-        options.user_header.clone(),
+        options,
     );
     let routes = api.router(&security).merge(operations_of(replica.clone(), &security, registry));
     tracing::info!(name = options.name, url = server.url(), link = %listener.local_addr(), "listening");
@@ -167,7 +167,7 @@ impl Protocol {
         let dialer = |peer: &Peer| {
             Dialer::new(&security, &peer.link, hello.clone(), &traffic).up_to(listener.newest())
         };
-        let peers = Peers::dial(replica.others().map(|(id, peer)| (id, dialer(peer))));
+        let peers = Peers::dial(replica.others().map(|(id, peer)| (id, dialer(peer))), &replica.linked);
         runtimes.sites.spawn(Acceptor::new(&replica, site_urls, runtimes.core.clone()).run(listener));
         Driver::new(replica.id, peers, &replica.store, mailbox, metrics).run().await;
     }

@@ -1,10 +1,14 @@
 //! What the sender of pages may know of this coordinator.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use safezone_notify::{Health, News, Source};
-use safezone_protocol::{Epoch, Reason, SiteId, Term};
+use safezone_protocol::{Change, Cut, Epoch, Reason, SiteId, Status, Term};
 
 use crate::render;
 use crate::replica::Replica;
+use crate::store::Published;
 
 impl Source for Replica {
     fn leading(&self) -> Option<Term> {
@@ -20,9 +24,19 @@ impl Source for Replica {
     }
 
     fn news(&self, after: Epoch) -> News {
-        let copy = self.store.copy();
-        let changes = copy.retained_after(after).into_iter().map(|published| published.change.clone());
-        News { stored: copy.stored.clone(), changes: changes.collect() }
+        let (stored, published): (_, Vec<_>) = {
+            let copy = self.store.copy();
+            (copy.stored.clone(), copy.retained_after(after).into_iter().cloned().collect())
+        };
+        let mut cuts = HashMap::new();
+        News { stored, changes: published.iter().map(|it| with_partial_inputs(it, &mut cuts)).collect() }
+    }
+
+    fn urls(&self) -> Vec<String> {
+        let linked = self.linked.borrow();
+        let (near, far): (Vec<_>, Vec<_>) = self.others().partition(|(id, _)| linked.contains(id));
+        let peers = near.into_iter().chain([(self.id, self.me())]).chain(far);
+        peers.map(|(_, peer)| peer.url.clone()).collect()
     }
 
     fn health(&self) -> Option<Health> {
@@ -41,4 +55,17 @@ impl Source for Replica {
     async fn save(&self, term: Term, name: &str, bytes: Vec<u8>) -> bool {
         self.store.set_note(term, name, bytes).await
     }
+}
+
+/// The copy keeps a cut's inputs packed. The groups of a storm share one cut, so `cuts` has those already unpacked.
+fn with_partial_inputs(published: &Published, cuts: &mut HashMap<*const Cut, Arc<Cut>>) -> Arc<Change> {
+    let mut change = published.change.clone();
+    if matches!(change.status, Status::Uncertain { .. })
+        && let Status::Uncertain { partial: Some(found), .. } = &mut Arc::make_mut(&mut change).status
+    {
+        let unpack =
+            || Arc::new(Cut { inputs: published.inputs().unwrap_or_default(), ..Cut::clone(&found.cut) });
+        found.cut = cuts.entry(Arc::as_ptr(&found.cut)).or_insert_with(unpack).clone();
+    }
+    change
 }

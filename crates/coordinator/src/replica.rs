@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::driver::Handle;
 use crate::group_values::GroupValues;
-use crate::links::Peer;
+use crate::links::{Linked, Peer};
 use crate::refused_sites::RefusedSites;
 use crate::site_views::SiteViews;
 use crate::store::{LocalCopy, Store};
@@ -36,6 +36,7 @@ pub struct Replica {
     pub id: CoordinatorId,
     /// All coordinators, by id.
     pub peers: Arc<[Peer]>,
+    pub linked: Linked,
     pub store: Store,
     pub driver: Handle,
     pub refused_sites: RefusedSites,
@@ -62,6 +63,7 @@ impl Replica {
         Self {
             id,
             peers: peers.into(),
+            linked: Linked::default(),
             store,
             driver,
             refused_sites: RefusedSites::default(),

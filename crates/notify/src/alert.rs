@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use safezone_protocol::{Group, Status};
+use safezone_protocol::{Change, Group};
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use crate::Evidence;
 use crate::labels::{self, Labels};
+use crate::{Counts, Evidence};
 
 /// What an alert is about. Alerts of different kinds fire and resolve apart from each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     /// A rule or a group is FIRING.
@@ -52,19 +52,15 @@ impl Kind {
             Self::RecordsRejected => Some("SafezoneRecordsRejected"),
         }
     }
+}
 
-    /// Whether a status calls for an alert of this kind. `None` if it cannot tell, and then the alert stays as it is:
-    /// that is why losing a site never resolves anything.
-    pub(crate) fn is_called_for(self, status: &Status) -> Option<bool> {
-        match (self, status) {
-            (Self::Crossing, Status::Firing(_)) => Some(true),
-            (Self::Crossing, Status::Safe(_)) => Some(false),
-            (Self::PartialFinding, Status::Safe(_) | Status::Firing(_)) => Some(false),
-            (Self::PartialFinding, Status::Uncertain { partial, .. }) => {
-                partial.as_ref().map(|found| found.across)
-            }
-            _ => None,
-        }
+/// The rule or group that a finding is about. Unlike an alert's labels, it outlasts an edit of the rule.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Subject(String, BTreeMap<String, String>);
+
+impl Subject {
+    pub fn of(change: &Change) -> Self {
+        Self(change.rule.clone(), change.group.0.iter().cloned().collect())
     }
 }
 
@@ -125,27 +121,23 @@ impl Alert {
         self.ends_at_unix_ms.is_none()
     }
 
-    /// When it last fired or resolved.
-    pub(crate) fn turned_at_ms(&self) -> u64 {
-        self.ends_at_unix_ms.unwrap_or(self.starts_at_unix_ms)
+    /// What it is about, if it is a finding.
+    pub(crate) fn subject(&self) -> Option<Subject> {
+        self.kind.is_finding().then(|| Subject(self.labels["rule"].clone(), self.group.clone()))
+    }
+
+    /// This alert with the words and evidence of a newer one. It keeps its labels, or receivers would take it for another.
+    pub(crate) fn continued_as(&self, newer: Self) -> Self {
+        Self { labels: self.labels.clone(), starts_at_unix_ms: self.starts_at_unix_ms, ..newer }
+    }
+
+    /// What a storm's groups are ranked by.
+    pub(crate) fn damage(&self) -> u64 {
+        self.evidence.counts.as_ref().map_or(0, Counts::damage)
     }
 
     pub(crate) fn resolved(&self, now_ms: u64, evidence: Evidence) -> Self {
         // Alertmanager refuses an alert that ends before it starts, and the last leader's clock may have been ahead.
         Self { ends_at_unix_ms: Some(now_ms.max(self.starts_at_unix_ms)), evidence, ..self.clone() }
-    }
-
-    /// The dashboard's page for its rule, group or site, on the coordinator at `base_url`.
-    pub(crate) fn page_url(&self, base_url: &str) -> String {
-        match (self.labels.get("rule"), self.labels.get("site")) {
-            (Some(rule), _) if self.group.is_empty() => format!("{base_url}/#/rules/{rule}"),
-            (Some(rule), _) => {
-                let query =
-                    form_urlencoded::Serializer::new(String::new()).extend_pairs(&self.group).finish();
-                format!("{base_url}/#/rules/{rule}?{query}")
-            }
-            (None, Some(site)) => format!("{base_url}/#/sites/{site}"),
-            (None, None) => base_url.to_owned(),
-        }
     }
 }

@@ -1,4 +1,7 @@
-//! Alertmanager's v2 API. It knows no epochs and the last request wins, so it is sent every alert again and again.
+//! Alertmanager's v2 API. It knows no epochs and the last request wins, so what it believes must be corrected.
+//!
+//! An alert that fires is sent again and again, which notifies nobody. One that has resolved would notify again, so it is
+//! sent once, and after that only if Alertmanager lists it as firing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -10,12 +13,15 @@ use safezone_net::now;
 use safezone_protocol::Epoch;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::destination::Destination;
 use crate::evidence::short;
+use crate::links::Links;
 use crate::notifier::Session;
 use crate::paging::ALERT_LIFETIME_MS;
+use crate::storm::Storms;
 use crate::{Alert, CategoryShare, OwnValue, PagingState, Source};
 
 /// Up to one request's worth of alerts, what a stale leader said or a restart made Alertmanager forget is wrong for
@@ -28,10 +34,15 @@ const RETRY: Duration = Duration::from_millis(250);
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
+const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A long list is costly for Alertmanager, so it rests for this many times as long as the last one took.
+const LISTING_REST: u32 = 10;
+
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
 
-/// An alert that Alertmanager held when this leader began.
+/// An alert that Alertmanager lists as firing.
 #[derive(Deserialize)]
 struct Held {
     labels: BTreeMap<String, String>,
@@ -39,114 +50,154 @@ struct Held {
     starts_at: String,
 }
 
+/// All of those, and when they were asked for.
+type Listing = (Instant, Vec<Held>);
+
 /// Keeps one Alertmanager's picture fresh. It never returns.
 pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl Source>) {
-    tokio::join!(resolve_forgotten(to, session), keep_sending(to, session));
+    let (sender, listings) = mpsc::channel(1);
+    tokio::join!(keep_listing(to, sender), keep_sending(to, session, listings));
 }
 
-/// A store that came back old or empty has forgotten alerts, which would go on firing until they lapse.
-async fn resolve_forgotten(to: &Destination, session: &Session<'_, impl Source>) {
-    let mut held: Vec<Held> = loop {
-        match to.get(TIMEOUT).await {
-            Some(answer) => break serde_json::from_slice(&answer).unwrap_or_default(),
-            None => sleep(RESEND).await,
+async fn keep_listing(to: &Destination, listings: mpsc::Sender<Listing>) {
+    while let Ok(slot) = listings.reserve().await {
+        let asked = Instant::now();
+        if let Some(answer) = to.get(LISTING_TIMEOUT).await {
+            slot.send((asked, serde_json::from_slice(&answer).unwrap_or_default()));
         }
-    };
-    held.retain(|alert| alert.labels.contains_key("rule") || alert.labels.contains_key("site"));
-    while !held.is_empty() {
-        let stored = session.source.news(Epoch(u64::MAX)).stored;
-        held.retain(|held| !session.paging.borrow().knows(&held.labels));
-        let is_over = |held: &mut Held| session.paging.borrow().is_at_rest(&held.labels, &stored);
-        let over: Vec<_> = held.extract_if(.., is_over).take(ALERTS_PER_REQUEST).collect();
-        let ends_at = timestamp(now().unix_ms);
-        let resolved =
-            |held: &Held| json!({"labels": held.labels, "startsAt": held.starts_at, "endsAt": ends_at});
-        if !over.is_empty() && !post(to, over.iter().map(resolved).collect(), session).await {
-            held.extend(over);
-        }
-        sleep(RESEND).await;
+        sleep(RESEND.max(asked.elapsed() * LISTING_REST)).await;
     }
 }
 
-async fn keep_sending(to: &Destination, session: &Session<'_, impl Source>) {
-    let (mut paging, mut sent) = (session.paging.subscribe(), Sent::default());
+async fn keep_sending(
+    to: &Destination,
+    session: &Session<'_, impl Source>,
+    mut listings: mpsc::Receiver<Listing>,
+) {
+    let (mut paging, mut sent, mut forgotten) = (session.paging.subscribe(), Sent::default(), Vec::new());
+    sent.note(session.resolved_earlier.clone(), &Storms::default());
     loop {
-        let (alerts, has_more_news) = sent.most_urgent(&paging.borrow_and_update());
+        let storms = Storms::among(paging.borrow_and_update().alerts());
+        let (alerts, has_more_news) = sent.most_urgent(&paging.borrow(), &storms);
         let mut resend = Instant::now() + RESEND;
-        if post(to, body(now().unix_ms, &alerts, session.url), session).await {
-            sent.note(alerts);
+        let body = body(&alerts, &std::mem::take(&mut forgotten), &storms, &session.links());
+        if to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence).await {
+            sent.note(alerts, &storms);
             if has_more_news {
                 continue;
             }
         } else {
             resend = Instant::now() + RETRY;
         }
-        let _ = timeout_at(resend, paging.changed()).await;
+        loop {
+            let (asked, held) = tokio::select! {
+                _ = timeout_at(resend, paging.changed()) => break,
+                Some(listing) = listings.recv() => listing,
+            };
+            let (stored, paging) = (session.source.news(Epoch(u64::MAX)).stored, paging.borrow());
+            let mut is_wrong = false;
+            for held in held {
+                match paging.alert(&held.labels) {
+                    Some(alert) => is_wrong |= !alert.is_firing() && sent.take_back(alert, asked),
+                    // A store that came back old has forgotten it, and it would go on firing until it lapsed.
+                    None if paging.is_at_rest(&held.labels, &stored) => forgotten.push(held),
+                    None => {}
+                }
+            }
+            forgotten.truncate(ALERTS_PER_REQUEST);
+            if is_wrong || !forgotten.is_empty() {
+                break;
+            }
+        }
     }
 }
 
-async fn post(to: &Destination, body: Value, session: &Session<'_, impl Source>) -> bool {
-    to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence).await
+/// What one Alertmanager was last sent of each alert. An alert that changes is a new `Arc`, so they go by address.
+#[derive(Default)]
+struct Sent(HashMap<usize, LastSent>);
+
+struct LastSent {
+    at: Instant,
+    storm: Option<Arc<str>>,
+    /// Keeps the address from being reused.
+    _alert: Arc<Alert>,
 }
 
-/// When one Alertmanager was last sent each alert. An alert that changes is a new `Arc`, so they go by address,
-/// and holding the `Arc` keeps its address from being reused.
-#[derive(Default)]
-struct Sent(HashMap<usize, (Instant, Arc<Alert>)>);
-
 impl Sent {
-    /// What to send next: the news, latest first, and then whatever has gone longest without being repeated.
-    /// It also says whether there is more news than that.
-    fn most_urgent(&mut self, paging: &PagingState) -> (Vec<Arc<Alert>>, bool) {
+    /// What to send next: the news, worst first; then the alerts whose storm has changed; and then whatever has gone
+    /// longest without being repeated. It also says whether more is out of date than fits.
+    fn most_urgent(&mut self, paging: &PagingState, storms: &Storms) -> (Vec<Arc<Alert>>, bool) {
         let mut known = std::mem::take(&mut self.0);
         let mut queue = Vec::new();
         for alert in paging.alerts() {
             let entry = known.remove_entry(&Arc::as_ptr(alert).addr());
-            queue.push((entry.as_ref().map(|(_, (at, _))| *at), alert));
+            let last = entry.as_ref().map(|(_, last)| (last.storm.as_ref() == storms.of(alert), last.at));
+            queue.extend((alert.is_firing() || last.is_none()).then_some((last, alert)));
             self.0.extend(entry);
         }
-        queue.sort_by_key(|(sent_at, alert)| (*sent_at, Reverse(alert.turned_at_ms())));
-        let has_more_news = queue.get(ALERTS_PER_REQUEST).is_some_and(|(sent_at, _)| sent_at.is_none());
-        (queue.into_iter().take(ALERTS_PER_REQUEST).map(|(_, alert)| alert.clone()).collect(), has_more_news)
+        queue.sort_by_key(|(last, alert)| (*last, Reverse((alert.is_firing(), alert.damage()))));
+        let has_more =
+            queue.get(ALERTS_PER_REQUEST).is_some_and(|(last, _)| !matches!(last, Some((true, _))));
+        (queue.into_iter().take(ALERTS_PER_REQUEST).map(|(_, alert)| alert.clone()).collect(), has_more)
     }
 
-    fn note(&mut self, alerts: Vec<Arc<Alert>>) {
-        let now = Instant::now();
-        self.0.extend(alerts.into_iter().map(|alert| (Arc::as_ptr(&alert).addr(), (now, alert))));
+    fn note(&mut self, alerts: Vec<Arc<Alert>>, storms: &Storms) {
+        let at = Instant::now();
+        for alert in alerts {
+            let storm = storms.of(&alert).cloned();
+            self.0.insert(Arc::as_ptr(&alert).addr(), LastSent { at, storm, _alert: alert });
+        }
+    }
+
+    /// Makes an alert news again, unless it was sent after the listing that disagrees was `asked` for. True if it did.
+    fn take_back(&mut self, alert: &Arc<Alert>, asked: Instant) -> bool {
+        let address = Arc::as_ptr(alert).addr();
+        self.0.get(&address).is_some_and(|last| last.at <= asked) && self.0.remove(&address).is_some()
     }
 }
 
-fn body(now_ms: u64, alerts: &[Arc<Alert>], url: &str) -> Value {
+fn body(alerts: &[Arc<Alert>], forgotten: &[Held], storms: &Storms, links: &Links) -> Value {
+    let now_ms = now().unix_ms;
     let watchdog = json!({
         "labels": {"alertname": "SafezoneWatchdog"},
         "annotations": {"summary": "This fires for as long as safezone can page. Be paged when it stops."},
         "startsAt": timestamp(now_ms),
         "endsAt": timestamp(now_ms + WATCHDOG_LIFETIME_MS),
-        "generatorURL": url,
+        "generatorURL": links.home(),
     });
     let alerts = alerts.iter().map(|alert| {
         json!({
             "labels": alert.labels,
-            "annotations": annotations(alert, url),
+            "annotations": annotations(alert, storms, links),
             "startsAt": timestamp(alert.starts_at_unix_ms),
             "endsAt": timestamp(alert.ends_at_unix_ms.unwrap_or(now_ms + ALERT_LIFETIME_MS)),
-            "generatorURL": alert.page_url(url),
+            "generatorURL": links.dashboard(alert),
         })
     });
-    alerts.chain([watchdog]).collect()
+    let resolved =
+        |held: &Held| json!({"labels": held.labels, "startsAt": held.starts_at, "endsAt": timestamp(now_ms)});
+    alerts.chain(forgotten.iter().map(resolved)).chain([watchdog]).collect()
 }
 
 /// Labels are identity, so all that changes while an alert fires goes here. A rule may word its own summary.
-fn annotations(alert: &Alert, url: &str) -> BTreeMap<String, String> {
+fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String, String> {
     let evidence = &alert.evidence;
+    let counts = evidence.counts.as_ref();
     let facts = [
+        ("storm", storms.of(alert).map(|storm| storm.to_string())),
+        ("waiting", evidence.waiting.clone()),
         ("epoch", Some(evidence.epoch.to_string())),
         ("status", evidence.status.clone()),
         ("value", evidence.value.map(|value| value.to_string())),
+        ("records", counts.map(|counts| counts.records.to_string())),
+        ("failures", counts.and_then(|counts| counts.failures).map(|failures| failures.to_string())),
         ("where", evidence.filter.clone()),
-        ("dashboard", Some(alert.page_url(url))),
-        ("cut", evidence.cut_url(url)),
+        ("dashboard", Some(links.dashboard(alert))),
+        ("mirrors", Some(links.mirrors(alert).join(" ")).filter(|mirrors| !mirrors.is_empty())),
+        ("silence", links.silence(alert)),
+        ("cut", links.cut(alert)),
         ("cut_tick", evidence.cut_tick.map(|tick| tick.to_string())),
+        ("blame", evidence.blame.clone()),
         ("movers", list(&evidence.movers, String::clone)),
         ("sites", list(&evidence.sites, own_value)),
         ("regions", list(&evidence.regions, own_value)),

@@ -1,12 +1,13 @@
 //! What a page says about why it was sent.
 
 use safezone_protocol::store::Fleet;
-use safezone_protocol::{Change, Decision, Epoch, SiteId, Status, Tick};
+use safezone_protocol::{Change, Decision, Epoch, Mover, RegionMover, SiteId, Status, Tick};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
-use crate::{CategoryShare, category_shares};
+use crate::blame::{Blame, Suspect};
+use crate::{CategoryShare, Counts, category_shares};
 
 /// A page is read on a phone. The cut has the full lists.
 const NAMED_SITES_MAX: usize = 5;
@@ -28,11 +29,15 @@ pub struct Evidence {
     pub cut_tick: Option<Tick>,
     /// The value at that cut.
     pub value: Option<f64>,
-    /// The first few of the sites that moved the value most.
+    /// How many records it is over, and how many of them failed.
+    pub counts: Option<Counts>,
+    /// Where it is across: `everywhere`, `at oslo, lima` or `in region eu`. Null if the sites were not compared.
+    pub blame: Option<String>,
+    /// The first few of the sites that are clearly worse than the rest.
     pub movers: Vec<String>,
     /// The same sites, each with its own value.
     pub sites: Vec<OwnValue>,
-    /// The regions that moved the value most.
+    /// The regions that are clearly worse than the rest.
     pub regions: Vec<OwnValue>,
     /// The categories whose shares moved most.
     pub categories: Vec<CategoryShare>,
@@ -40,6 +45,8 @@ pub struct Evidence {
     pub missing_sites: Vec<String>,
     /// The first few of the sites that were away for maintenance.
     pub excluded_sites: Vec<String>,
+    /// Why the alert stays open although the data at hand are back, and what can be done about that.
+    pub waiting: Option<String>,
 }
 
 /// A rule's value over the records of one site or one region alone.
@@ -60,7 +67,7 @@ impl Evidence {
             Status::Firing(_) => ("FIRING", &[][..]),
             Status::Uncertain { missing, .. } => ("UNCERTAIN", &missing[..]),
         };
-        let detail = match (reason, decision.and_then(|decision| finding(rule, decision))) {
+        let detail = match (reason.clone(), decision.and_then(|decision| finding(rule, decision))) {
             (Some(reason), Some(finding)) => format!(": {reason}; over the data at hand, {finding}"),
             (Some(detail), None) | (None, Some(detail)) => format!(": {detail}"),
             (None, None) => String::new(),
@@ -74,29 +81,59 @@ impl Evidence {
             ..Self::default()
         };
         let Some(decision) = decision else { return evidence };
-        let movers = decision.movers.iter().take(NAMED_SITES_MAX);
-        let sites: Vec<_> = movers
-            .filter_map(|mover| Some(OwnValue { name: name(fleet, mover.site)?, value: mover.own_value }))
-            .collect();
-        let regions = decision.regions.iter();
-        Self {
+        let counts = Counts::of(rule, decision);
+        let mut evidence = Self {
             cut_tick: Some(decision.cut.tick),
             value: decision.value,
-            movers: sites.iter().map(|site| site.name.clone()).collect(),
-            sites,
-            regions: regions
-                .map(|mover| OwnValue { name: mover.region.clone(), value: mover.own_value })
-                .collect(),
             categories: category_shares(rule, decision),
             excluded_sites: names(fleet, &decision.cut.excluded),
+            waiting: reason
+                .filter(|_| !decision.across)
+                .map(|reason| waiting(&reason, &evidence.missing_sites)),
             ..evidence
+        };
+        if let Some(counts) = counts.filter(|_| decision.value.is_some()) {
+            evidence.place_blame(rule, decision, &counts, fleet);
+            let blame = evidence.blame.as_ref().map_or(String::new(), |blame| format!(", {blame}"));
+            evidence.summary += &format!(". {counts}{blame}");
+            evidence.counts = Some(counts);
         }
+        evidence
     }
 
-    /// Where the cut can be fetched, from the coordinator at `base_url`.
-    pub(crate) fn cut_url(&self, base_url: &str) -> Option<String> {
-        self.cut_tick.map(|_| format!("{base_url}/v1/cuts/{}", self.epoch))
+    fn place_blame(&mut self, rule: &Rule, decision: &Decision, counts: &Counts, fleet: &Fleet) {
+        let Some(blame) = Blame::new(rule, decision, counts, fleet.members().count()) else { return };
+        let site = |&Mover { site, moved_by, own_value, rest_value, records }: &Mover| {
+            let is_only_site = records == counts.records && rule.condition.statistic.is_per_record();
+            let is_blamed =
+                is_only_site || blame.falls_on(Suspect { moved_by, own_value, rest_value, records });
+            Some(OwnValue { name: name(fleet, site).filter(|_| is_blamed)?, value: own_value })
+        };
+        let region = |&RegionMover { ref region, moved_by, own_value, rest_value, records }: &RegionMover| {
+            let is_blamed = blame.falls_on(Suspect { moved_by, own_value, rest_value, records });
+            is_blamed.then(|| OwnValue { name: region.clone(), value: own_value })
+        };
+        self.sites = decision.movers.iter().filter_map(site).collect();
+        self.regions = decision.regions.iter().filter_map(region).collect();
+        let others = if self.sites.len() > NAMED_SITES_MAX { " and others" } else { "" };
+        self.sites.truncate(NAMED_SITES_MAX);
+        self.movers = self.sites.iter().map(|site| site.name.clone()).collect();
+        let regions: Vec<_> = self.regions.iter().map(|region| region.name.as_str()).collect();
+        self.blame = Some(match (regions.join(", "), self.movers.join(", ")) {
+            (regions, sites) if regions.is_empty() && sites.is_empty() => "everywhere".into(),
+            (regions, sites) if regions.is_empty() => format!("at {sites}{others}"),
+            (regions, sites) if sites.is_empty() => format!("in region {regions}"),
+            (regions, sites) => format!("in region {regions}, at {sites}{others}"),
+        });
     }
+}
+
+fn waiting(reason: &str, missing: &[String]) -> String {
+    let remedy = missing.first().map(|site| {
+        format!(" To go on without a site, excuse it: safezone sites maintenance {site} --for 2h")
+    });
+    let remedy = remedy.unwrap_or_default();
+    format!("The data at hand are no longer across the limit, but this stays open while {reason}.{remedy}")
 }
 
 fn finding(rule: &Rule, decision: &Decision) -> Option<String> {

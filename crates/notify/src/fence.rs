@@ -4,6 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -22,10 +23,12 @@ pub(crate) struct Fence(Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>)
 
 impl Fence {
     pub fn new(source: Arc<impl Source>, term: Term) -> Self {
-        Self(Box::new(move || still_leads(source.clone(), term).boxed()))
+        let fresh_until_ms = Arc::new(AtomicU64::new(0));
+        Self(Box::new(move || still_leads(source.clone(), term, fresh_until_ms.clone()).boxed()))
     }
 
-    /// A body that asks the store as it is about to be written, once the slow work of connecting is done.
+    /// A body that needs a fresh answer from the store as it is about to be written, once the slow work of connecting
+    /// is done. The requests of a storm share one answer.
     pub fn guard(&self, bytes: Vec<u8>) -> Body {
         let allowed =
             |leads| if leads { Ok(bytes) } else { Err(io::Error::other("this coordinator no longer leads")) };
@@ -34,15 +37,16 @@ impl Fence {
 }
 
 /// Waits while no leader is known. The request's timeout bounds that.
-async fn still_leads(source: Arc<impl Source>, term: Term) -> bool {
+async fn still_leads(source: Arc<impl Source>, term: Term, fresh_until_ms: Arc<AtomicU64>) -> bool {
     loop {
-        let asked_ms = now().steady_ms;
-        source.confirm().await;
-        let is_fresh = now().steady_ms - asked_ms <= FRESH_MS;
-        match source.leading() {
-            Some(current) if is_fresh => return current == term,
-            Some(_) => {}
-            None => tokio::time::sleep(STEP).await,
+        let now_ms = now().steady_ms;
+        if now_ms >= fresh_until_ms.load(Ordering::Relaxed) {
+            source.confirm().await;
+            fresh_until_ms.fetch_max(now_ms + FRESH_MS, Ordering::Relaxed);
+        } else if let Some(current) = source.leading() {
+            return current == term;
+        } else {
+            tokio::time::sleep(STEP).await;
         }
     }
 }

@@ -6,14 +6,18 @@
 
 mod alert;
 mod alertmanager;
+mod blame;
 mod categories;
+mod counts;
 mod destination;
 mod evidence;
 mod fence;
 mod labels;
+mod links;
 mod notifier;
 mod options;
 mod paging;
+mod storm;
 mod troubles;
 mod webhook;
 
@@ -21,6 +25,7 @@ use std::sync::Arc;
 
 pub use alert::{Alert, Kind};
 pub use categories::{CategoryShare, category_shares};
+pub use counts::Counts;
 pub use evidence::{Evidence, OwnValue};
 pub use notifier::Notifier;
 pub use options::NotifyArgs;
@@ -45,6 +50,9 @@ pub trait Source: Send + Sync + 'static {
     /// How the sites and the rules are faring now, if it knows.
     fn health(&self) -> Option<Health>;
 
+    /// The coordinators' URLs, for links: the standbys that it can reach, its own, and the rest. It is never empty.
+    fn urls(&self) -> Vec<String>;
+
     /// Why a status is UNCERTAIN, for people.
     fn explain(&self, reason: &Reason, missing: &[SiteId]) -> String;
 
@@ -60,7 +68,8 @@ pub trait Source: Send + Sync + 'static {
 pub struct News {
     /// The rules, the fleet and the alerts' states, as they are after `changes`.
     pub stored: Stored,
-    /// The changes, in order. If some are no longer retained, at least those that are still in force.
+    /// The changes, in order. If some are no longer retained, at least those that are still in force. The cut of a
+    /// partial finding must have its inputs.
     pub changes: Vec<Arc<Change>>,
 }
 

@@ -13,10 +13,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::destination::{Destination, Metrics};
 use crate::fence::Fence;
+use crate::links::Links;
 use crate::paging::Saved;
 use crate::troubles::Inspector;
 use crate::webhook::{Webhook, fingerprint};
-use crate::{NotifyArgs, PagingState, Source, alertmanager};
+use crate::{Alert, NotifyArgs, PagingState, Source, alertmanager};
 
 /// How often it looks for new changes, and for a new leader.
 pub(crate) const STEP: Duration = Duration::from_millis(10);
@@ -37,7 +38,6 @@ pub struct Notifier {
     args: NotifyArgs,
     alertmanagers: Vec<Destination>,
     webhooks: Vec<Webhook>,
-    url: String,
 }
 
 /// What the loops of one term share.
@@ -45,16 +45,17 @@ pub(crate) struct Session<'a, S> {
     pub source: &'a S,
     pub term: Term,
     pub fence: Fence,
-    /// What links in pages begin with.
-    pub url: &'a str,
+    args: &'a NotifyArgs,
+    /// The alerts that an earlier leader resolved.
+    pub resolved_earlier: Vec<Arc<Alert>>,
     pub paging: watch::Sender<PagingState>,
     /// The number of the last page that is in the saved paging state.
     pub saved_page: watch::Sender<u64>,
 }
 
 impl Notifier {
-    /// A notifier whose pages link to the coordinator at `url`, unless the flags name another place.
-    pub fn new(args: &NotifyArgs, url: &str, registry: &mut Registry) -> anyhow::Result<Self> {
+    /// Fails if the flags name a destination or a file that cannot be used.
+    pub fn new(args: &NotifyArgs, registry: &mut Registry) -> anyhow::Result<Self> {
         let (http, secret, metrics) = (args.client()?, args.secret()?, Metrics::register(registry));
         let alertmanager = |url: &Url| {
             let mut url = url.clone();
@@ -70,7 +71,6 @@ impl Notifier {
             args: args.clone(),
             alertmanagers: args.alertmanager.iter().map(alertmanager).collect(),
             webhooks: args.webhook.iter().map(webhook).collect(),
-            url: args.external_url.as_ref().map_or(url, Url::as_str).trim_end_matches('/').to_owned(),
         })
     }
 
@@ -100,6 +100,7 @@ impl Notifier {
 
     async fn lead(&self, source: &Arc<impl Source>, term: Term, after_outage: bool) {
         let mut paging = self.load(&**source).await;
+        let resolved_earlier = paging.alerts().filter(|alert| !alert.is_firing()).cloned().collect();
         if after_outage {
             paging.doubt_before(Epoch::start_of(term));
         }
@@ -109,7 +110,8 @@ impl Notifier {
             source: &**source,
             term,
             fence: Fence::new(source.clone(), term),
-            url: &self.url,
+            args: &self.args,
+            resolved_earlier,
             paging: watch::Sender::new(paging),
             saved_page: watch::Sender::new(0),
         };
@@ -133,6 +135,7 @@ impl Notifier {
         for (webhook, number) in self.webhooks.iter().zip(deliveries) {
             paging.delivered(&webhook.receiver, number);
         }
+        paging.expect_repeats();
         paging
     }
 }
@@ -170,6 +173,10 @@ async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 's
 }
 
 impl<S: Source> Session<'_, S> {
+    pub fn links(&self) -> Links {
+        self.args.links(self.source.urls())
+    }
+
     /// Tries until the value is saved. If the term is over, the session is about to be dropped.
     pub async fn save(&self, name: &str, bytes: &[u8]) {
         while !self.source.save(self.term, name, bytes.to_vec()).await {

@@ -5,8 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use reqwest::{Certificate, Url, redirect};
+use safezone_protocol::Group;
+use safezone_rules::Rule;
 
+use crate::links::Links;
 use crate::webhook::Secret;
+use crate::{Alert, Evidence, Kind};
 
 /// Where pages go. Every coordinator must be given the same.
 #[derive(Clone, Debug, clap::Args)]
@@ -24,9 +28,12 @@ pub struct NotifyArgs {
     /// An authority to trust for Alertmanagers and webhooks, besides the public ones
     #[arg(long, value_name = "FILE")]
     pub pages_ca: Option<PathBuf>,
-    /// Where people reach the dashboard, for the links in pages. By default it is the leader's own URL
+    /// Where people reach the dashboard, for the links in pages. By default it is a standby's URL
     #[arg(long, value_name = "URL")]
     pub external_url: Option<Url>,
+    /// Where people reach Alertmanager, for the links that silence an alert. By default it is the first --alertmanager
+    #[arg(long, value_name = "URL")]
+    pub alertmanager_external_url: Option<Url>,
     /// How long a site may be missing, beyond its lease, before that is an alert
     #[arg(long, value_name = "DURATION", default_value_t = NotifyArgs::default().site_missing_after)]
     pub site_missing_after: humantime::Duration,
@@ -43,6 +50,7 @@ impl Default for NotifyArgs {
             webhook_secret_file: None,
             pages_ca: None,
             external_url: None,
+            alertmanager_external_url: None,
             site_missing_after: Duration::from_secs(5).into(),
             input_stopped_after: Duration::from_secs(30).into(),
         }
@@ -50,6 +58,20 @@ impl Default for NotifyArgs {
 }
 
 impl NotifyArgs {
+    /// Alertmanager's form for a silence of a rule's group, if there is an Alertmanager.
+    pub fn silence_url(&self, rule: &Rule, group: &Group) -> Option<String> {
+        let alert = Alert::of_rule(Kind::Crossing, rule, group, 0, Evidence::default());
+        self.links(Vec::new()).silence(&alert)
+    }
+
+    /// The links to these coordinators, unless the flags name another place.
+    pub(crate) fn links(&self, coordinators: Vec<String>) -> Links {
+        let external =
+            self.external_url.as_ref().map(|url| vec![url.as_str().trim_end_matches('/').to_owned()]);
+        let alertmanager = self.alertmanager_external_url.as_ref().or(self.alertmanager.first()).cloned();
+        Links { coordinators: external.unwrap_or(coordinators), alertmanager }
+    }
+
     /// The secret that signs webhooks, if they need one or have one.
     pub(crate) fn secret(&self) -> anyhow::Result<Option<Secret>> {
         let secret = self.webhook_secret_file.as_deref().map(read_secret).transpose()?;

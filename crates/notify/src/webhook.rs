@@ -1,8 +1,10 @@
 //! Webhooks, signed as the Standard Webhooks specification says.
 //!
-//! A page leaves only once it is in the saved paging state, and the next only once its delivery is. So a new leader loses
-//! none, and repeats at most the last one: a receiver never sees the epoch go backward.
+//! A page leaves only once it is in the saved paging state, so a new leader loses none. Deliveries are recorded while
+//! later pages leave, and a new leader repeats those that were not. A page waits until its alert's last one is recorded,
+//! so a repeat never undoes a later page.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,10 +14,12 @@ use reqwest::header::{HeaderMap, HeaderValue};
 use ring::{digest, hmac};
 use safezone_net::now;
 use serde_json::json;
+use tokio::sync::watch;
 
 use crate::destination::Destination;
-use crate::fence::Fence;
 use crate::notifier::Session;
+use crate::paging::UNRECORDED_MAX;
+use crate::storm::Storms;
 use crate::{Page, Source};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -62,21 +66,52 @@ impl Webhook {
 
     /// Delivers pages in order, each until it is taken. It never returns.
     pub async fn keep_delivering(&self, session: &Session<'_, impl Source>) {
-        let mut pause = FIRST_RETRY;
+        let (delivered, recorded) = (watch::Sender::new(0), watch::Sender::new(0));
+        let record = async {
+            let mut delivered = delivered.subscribe();
+            while delivered.changed().await.is_ok() {
+                let number: u64 = *delivered.borrow_and_update();
+                // Saving the whole paging state after each of a thousand pages would be quadratic.
+                session.save(&self.delivered_name(), number.to_string().as_bytes()).await;
+                recorded.send_replace(number);
+            }
+        };
+        tokio::join!(record, self.keep_posting(session, &delivered, recorded.subscribe()));
+    }
+
+    async fn keep_posting(
+        &self,
+        session: &Session<'_, impl Source>,
+        delivered: &watch::Sender<u64>,
+        mut recorded: watch::Receiver<u64>,
+    ) {
+        let mut unrecorded: VecDeque<Page> = VecDeque::new();
+        let (mut storms, mut storms_page, mut pause) = (Storms::default(), 0, FIRST_RETRY);
         loop {
             let page = self.next_page(session).await;
-            if !self.post(&page, session.url, &session.fence).await {
+            let may_leave = |recorded: &u64| {
+                while unrecorded.pop_front_if(|earlier| earlier.number <= *recorded).is_some() {}
+                unrecorded.len() < UNRECORDED_MAX
+                    && unrecorded.iter().all(|it| it.alert.labels != page.alert.labels)
+            };
+            // This fails only once the sender is gone, and the caller holds that.
+            let _ = recorded.wait_for(may_leave).await.map(drop);
+            if page.number > storms_page {
+                storms_page = *session.saved_page.borrow();
+                storms = Storms::among(session.paging.borrow().alerts());
+            }
+            if !self.post(&page, &storms, session).await {
                 tokio::time::sleep(pause).await;
                 pause = SLOWEST_RETRY.min(2 * pause);
                 continue;
             }
             pause = FIRST_RETRY;
-            // Only this number is saved. Saving the whole paging state after each of a thousand pages would be quadratic.
             session.paging.send_if_modified(|paging| {
                 paging.delivered(&self.receiver, page.number);
                 false
             });
-            session.save(&self.delivered_name(), page.number.to_string().as_bytes()).await;
+            delivered.send_replace(page.number);
+            unrecorded.push_back(page);
         }
     }
 
@@ -99,14 +134,18 @@ impl Webhook {
         }
     }
 
-    async fn post(&self, page: &Page, url: &str, fence: &Fence) -> bool {
+    async fn post(&self, page: &Page, storms: &Storms, session: &Session<'_, impl Source>) -> bool {
+        let links = session.links();
         let id = fingerprint(&json!(page.alert).to_string());
         let body = json!({
             "id": id,
             "state": if page.alert.ends_at_unix_ms.is_some() { "resolved" } else { "firing" },
             "epoch": page.epoch,
-            "cut": page.alert.evidence.cut_url(url),
-            "url": page.alert.page_url(url),
+            "cut": links.cut(&page.alert),
+            "url": links.dashboard(&page.alert),
+            "mirrors": links.mirrors(&page.alert),
+            "silence": links.silence(&page.alert),
+            "storm": storms.of(&page.alert).map(|storm| &**storm),
             "alert": page.alert,
         });
         let (body, unix_s) = (body.to_string(), now().unix_ms / 1000);
@@ -117,7 +156,7 @@ impl Webhook {
         if let Some(secret) = &self.secret {
             headers.insert("webhook-signature", header(&secret.sign(&id, unix_s, &body)));
         }
-        self.destination.post(body.into_bytes(), headers, TIMEOUT, fence).await
+        self.destination.post(body.into_bytes(), headers, TIMEOUT, &session.fence).await
     }
 }
 

@@ -14,15 +14,18 @@ use prometheus_client::registry::Registry;
 use reqwest::Url;
 use safezone_notify::{Health, News, Notifier, NotifyArgs, Source};
 use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Change, Cut, Decision, Epoch, Reason, SiteId, Status, Term, Tick};
+use safezone_protocol::{Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status, Term, Tick};
 use safezone_rules::RuleSet;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-const CONFIG: &str =
-    "[fields]\nms = { type = \"number\" }\n[[rule]]\nname = \"slow\"\nvalue = \"mean(ms)\"\nabove = 5";
+const CONFIG: &str = "fields = { ms = { type = 'number' }, key = { type = 'string' } }
+rule = [
+    { name = 'slow', value = 'mean(ms)', above = 5 },
+    { name = 'keyed', value = 'mean(ms)', above = 5, by = ['key'] },
+]";
 
 /// Shorter than any request's timeout, so that waiting behind a hung receiver fails a test.
 const PATIENCE: Duration = Duration::from_millis(1900);
@@ -31,6 +34,8 @@ const PATIENCE: Duration = Duration::from_millis(1900);
 struct Store {
     term: AtomicU64,
     down: AtomicBool,
+    /// Whether it refuses to record deliveries.
+    loses_deliveries: AtomicBool,
     changes: Mutex<Vec<Arc<Change>>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
 }
@@ -38,16 +43,20 @@ struct Store {
 impl Store {
     /// Commits the next change. Odd epochs are FIRING, and even ones SAFE.
     fn flip(&self) {
+        let across = self.changes.lock().unwrap().len().is_multiple_of(2);
+        self.commit("slow", None, across);
+    }
+
+    fn commit(&self, rule: &str, key: Option<u32>, across: bool) {
         let mut changes = self.changes.lock().unwrap();
-        let across = changes.len().is_multiple_of(2);
         let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, ..Cut::default() });
         let decision = Decision { value: Some(9.0), across, cut, ..Decision::default() };
         let status = if across { Status::Firing(decision) } else { Status::Safe(decision) };
         let (epoch, at_unix_ms) = (Epoch(changes.len() as u64 + 1), safezone_net::now().unix_ms);
         changes.push(Arc::new(Change {
             epoch,
-            rule: "slow".into(),
-            group: Default::default(),
+            rule: rule.into(),
+            group: Group(key.map(|key| ("key".into(), key.to_string())).into_iter().collect()),
             rules_version: 1,
             at_unix_ms,
             status,
@@ -58,8 +67,7 @@ impl Store {
     fn elect(self: &Arc<Self>, args: &NotifyArgs) {
         let term = Term(self.term.fetch_add(1, SeqCst) + 1);
         let leader = Leader { store: self.clone(), term, rules: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
-        let notifier =
-            Notifier::new(args, &format!("http://leader-{term}"), &mut Registry::default()).unwrap();
+        let notifier = Notifier::new(args, &mut Registry::default()).unwrap();
         tokio::spawn(notifier.run(Arc::new(leader)));
     }
 }
@@ -98,6 +106,10 @@ impl Source for Leader {
         None
     }
 
+    fn urls(&self) -> Vec<String> {
+        vec![format!("http://leader-{}", self.term)]
+    }
+
     fn explain(&self, _: &Reason, _: &[SiteId]) -> String {
         String::new()
     }
@@ -107,6 +119,9 @@ impl Source for Leader {
     }
 
     async fn save(&self, term: Term, name: &str, bytes: Vec<u8>) -> bool {
+        if name.starts_with("delivered") && self.store.loses_deliveries.load(SeqCst) {
+            return false;
+        }
         let may_save = self.leading() == Some(term) && !self.store.down.load(SeqCst);
         if may_save {
             self.store.saved.lock().unwrap().insert(name.into(), bytes);
@@ -211,16 +226,71 @@ async fn only_the_last_page_can_come_twice() {
     assert_eq!(webhook.next().await["epoch"], 2);
 }
 
+/// Whether each of the next requests to Alertmanager says that the alert has resolved.
+async fn resolutions(alertmanager: &mut Receiver, requests: usize) -> Vec<bool> {
+    let mut told = Vec::new();
+    while told.len() < requests {
+        let request = alertmanager.next().await;
+        assert_eq!(request.as_array().unwrap().last().unwrap()["labels"]["alertname"], "SafezoneWatchdog");
+        told.push(request[0]["annotations"]["status"] == "SAFE");
+    }
+    told
+}
+
 #[tokio::test]
-async fn alertmanager_is_told_of_a_resolved_alert_again_and_again() {
-    let (store, mut alertmanager) = (Arc::new(Store::default()), Receiver::start().await);
+async fn a_resolved_alert_is_sent_once_by_any_leader_and_again_only_if_alertmanager_has_it_firing() {
+    let held = Arc::new(Mutex::new(json!([])));
+    let listed = held.clone();
+    let mut alertmanager =
+        Receiver::also_serving(get(async move || Json(listed.lock().unwrap().clone()))).await;
+    let (store, args) = (
+        Arc::new(Store::default()),
+        NotifyArgs { alertmanager: vec![alertmanager.url.clone()], ..NotifyArgs::default() },
+    );
     (0..2).for_each(|_| store.flip());
-    store.elect(&NotifyArgs { alertmanager: vec![alertmanager.url.clone()], ..NotifyArgs::default() });
-    let (first, second) = (alertmanager.next().await, alertmanager.next().await);
-    assert_eq!(first[0]["annotations"]["status"], "SAFE");
-    assert_eq!(first[0], second[0]);
-    assert_eq!(second[1]["labels"]["alertname"], "SafezoneWatchdog");
-    assert!(first[1]["endsAt"].as_str() < second[1]["endsAt"].as_str());
+    store.elect(&args);
+    assert_eq!(resolutions(&mut alertmanager, 3).await, [true, false, false]);
+    store.elect(&args);
+    assert_eq!(resolutions(&mut alertmanager, 2).await, [false, false]);
+
+    *held.lock().unwrap() =
+        json!([{"labels": {"alertname": "slow", "rule": "slow"}, "startsAt": "2020-01-01T00:00:00Z"}]);
+    assert!(resolutions(&mut alertmanager, 3).await.contains(&true));
+}
+
+#[tokio::test]
+async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_takes_the_epoch_back() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };
+    store.loses_deliveries.store(true, SeqCst);
+    store.commit("keyed", Some(0), true);
+    let mut until_it_waits = async || {
+        let mut pages = vec![webhook.next().await];
+        while let Ok(page) = timeout(Duration::from_millis(500), webhook.bodies.recv()).await {
+            pages.extend(page);
+        }
+        pages
+    };
+    let ids = |pages: &[Value]| pages.iter().map(|page| page["id"].clone()).collect::<Vec<_>>();
+
+    store.elect(&args);
+    let mut first = until_it_waits().await;
+    store.commit("keyed", Some(1), true);
+    store.commit("keyed", Some(0), false);
+    first.extend(until_it_waits().await);
+    assert_eq!(first.len(), 2, "a resolution left before its alert's first page was recorded");
+    store.loses_deliveries.store(false, SeqCst);
+    assert_eq!(until_it_waits().await[0]["state"], "resolved");
+
+    store.loses_deliveries.store(true, SeqCst);
+    // The SAFE groups between them give each of these pages an epoch of its own.
+    (2..602).for_each(|key| store.commit("keyed", Some(key), key % 2 == 0));
+    let second = until_it_waits().await;
+    store.elect(&args);
+    store.loses_deliveries.store(false, SeqCst);
+    let third = until_it_waits().await;
+    assert_eq!((second.len(), third.len(), ids(&third[..250])), (250, 300, ids(&second)));
+    assert!([first, second, third].concat().is_sorted_by_key(|page| page["epoch"].as_u64()));
 }
 
 #[tokio::test]

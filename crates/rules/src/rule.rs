@@ -57,6 +57,8 @@ pub struct Rule {
     pub keep_firing_for_ms: u64,
     /// `uncertain_for`: how long it must be uncertain before that pages.
     pub uncertain_for_ms: u64,
+    /// `resolve_on_partial`: whether its page resolves when the sites at hand recover, though others are missing.
+    pub resolve_on_partial: bool,
     pub(crate) recipe: Arc<Recipe>,
 }
 
@@ -68,7 +70,7 @@ impl Rule {
         let mut names: Vec<String> = Vec::new();
         for written in &self.by_names {
             let mut name = written.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
-            while ["alertname", "rule"].contains(&name.as_str())
+            while ["alertname", "rule", "paged_as"].contains(&name.as_str())
                 || self.labels.contains_key(&name)
                 || names.contains(&name)
             {
@@ -77,6 +79,16 @@ impl Rule {
             names.push(name);
         }
         names
+    }
+
+    /// The test, as written, if all that it adds up is its records and how many of them pass that test.
+    pub fn counted_test(&self) -> Option<&str> {
+        let ([Tally::Count(_), Tally::Count(_)], [_, name]) = (&self.recipe.tallies[..], &self.sum_names[..])
+        else {
+            return None;
+        };
+        let (test, _window) = name.strip_prefix("sum(")?.rsplit_once(')')?;
+        (self.windows[0] == self.windows[1]).then_some(test)
     }
 
     /// Whether it has a `by`.

@@ -8,7 +8,7 @@ use safezone_net::http::ApiError;
 use safezone_protocol::{Change, Group, Reason};
 use safezone_rules::Rule;
 use safezone_zones::Finding;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Answer, Shared, rules};
@@ -166,6 +166,32 @@ pub async fn value(
         GroupValue { latest: Some(latest), fresh, series: line.series() }
     };
     Ok(Json(api.replica.group_values.read(rule, &group, describe).unwrap_or_default()))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct SilenceForm {
+    /// Alertmanager's form, with the group's matchers filled in. It is null if there is no Alertmanager.
+    url: Option<String>,
+}
+
+/// Where one group can be silenced. The query names the group: `?customer=acme`.
+#[utoipa::path(get, path = "/v1/rules/{name}/group/silence", operation_id = "group_silence",
+    params(("name" = String, Path)),
+    responses(
+        (status = 200, body = SilenceForm),
+        (status = 400, description = "The query does not name a group of this rule"),
+        (status = 404, description = "No such rule is running"),
+    ),
+)]
+pub async fn silence(
+    State(api): Shared,
+    Path(name): Path<String>,
+    Query(values): Query<BTreeMap<String, String>>,
+) -> Answer<SilenceForm> {
+    let stored = api.replica.store.stored();
+    let rule = rules::find(&stored, &name)?;
+    let url = api.pages.silence_url(rule, &named_group(rule, &values)?);
+    Ok(Json(SilenceForm { url }))
 }
 
 fn named_group(rule: &Rule, values: &BTreeMap<String, String>) -> Result<Group, ApiError> {

@@ -22,9 +22,11 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router, middleware};
 use safezone_net::http::ApiError;
 use safezone_net::{Scope, Security};
+use safezone_notify::NotifyArgs;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
+use crate::Options;
 use crate::charts::Charts;
 use crate::links::SiteUrls;
 use crate::metrics::Metrics;
@@ -44,6 +46,7 @@ pub struct Api {
     /// Held from the check of a change of rules or fleet until its outcome is known.
     administering: tokio::sync::Mutex<()>,
     last_ask: tokio::sync::Mutex<Option<exact::Ask>>,
+    pages: NotifyArgs,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -57,7 +60,7 @@ type Answer<T> = Result<Json<T>, ApiError>;
         rules::list, rules::status, rules::series, rules::history, exact::ask, events::stream, cuts::cut,
         leader::name, config::running, config::version, config::apply, sites::list, sites::change,
         traffic::traffic, rules::sparklines, sites::one, groups::list, groups::one, groups::history, edits::list,
-        groups::value, coverage::show, coverage::count, traffic::links,
+        groups::value, groups::silence, coverage::show, coverage::count, traffic::links,
     )
 )]
 struct Document;
@@ -70,7 +73,7 @@ impl Api {
         site_urls: SiteUrls,
         metrics: Metrics,
         to_leader: reqwest::Client,
-        user_header: Option<HeaderName>,
+        options: &Options,
     ) -> Self {
         let (administering, last_ask) = Default::default();
         Self {
@@ -80,7 +83,8 @@ impl Api {
             site_urls,
             metrics,
             to_leader,
-            user_header,
+            user_header: options.user_header.clone(),
+            pages: options.pages.clone(),
             administering,
             last_ask,
         }
@@ -98,6 +102,7 @@ impl Api {
             .route("/v1/rules/{name}/groups", get(groups::list))
             .route("/v1/rules/{name}/group", get(groups::one))
             .route("/v1/rules/{name}/group/history", get(groups::history))
+            .route("/v1/rules/{name}/group/silence", get(groups::silence))
             .route("/v1/rules/{name}/group/value", post(groups::value).route_layer(on_leader()))
             .route("/v1/coverage", get(coverage::show).post(coverage::count).route_layer(on_leader()))
             .route("/v1/edits", get(edits::list))

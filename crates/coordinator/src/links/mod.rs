@@ -6,5 +6,5 @@ mod peers;
 mod site;
 
 pub use accept::Acceptor;
-pub use peers::{Peer, Peers};
+pub use peers::{Linked, Peer, Peers};
 pub use site::{LinkId, SiteLink, SiteUrls};

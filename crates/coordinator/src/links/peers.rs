@@ -1,13 +1,13 @@
 //! The other coordinators. Each dials every other, and sends only on the links that it dialed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::str::FromStr;
 
 use anyhow::Context;
 use safezone_net::link::{Dialer, Incoming};
 use safezone_protocol::CoordinatorId;
 use safezone_protocol::message::PeerMessage;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::driver::Input;
 
@@ -39,6 +39,9 @@ impl FromStr for Peer {
     }
 }
 
+/// The other coordinators to which a link is up.
+pub type Linked = watch::Sender<BTreeSet<CoordinatorId>>;
+
 /// The queues to the other coordinators.
 pub struct Peers(HashMap<CoordinatorId, Lanes<mpsc::Sender<PeerMessage>>>);
 
@@ -60,10 +63,10 @@ impl Lanes<mpsc::Receiver<PeerMessage>> {
 
 impl Peers {
     /// Starts to dial each of them.
-    pub fn dial(dialers: impl Iterator<Item = (CoordinatorId, Dialer)>) -> Self {
+    pub fn dial(dialers: impl Iterator<Item = (CoordinatorId, Dialer)>, linked: &Linked) -> Self {
         let start = |(peer, dialer)| {
             let (own, relays) = (mpsc::channel(OWN_MAX), mpsc::channel(RELAYS_MAX));
-            tokio::spawn(send_to(dialer, Lanes { own: own.1, relays: relays.1 }));
+            tokio::spawn(send_to(peer, dialer, Lanes { own: own.1, relays: relays.1 }, linked.clone()));
             (peer, Lanes { own: own.0, relays: relays.0 })
         };
         Self(dialers.map(start).collect())
@@ -87,13 +90,19 @@ impl Peers {
     }
 }
 
-async fn send_to(mut dialer: Dialer, mut queued: Lanes<mpsc::Receiver<PeerMessage>>) {
+async fn send_to(
+    peer: CoordinatorId,
+    mut dialer: Dialer,
+    mut queued: Lanes<mpsc::Receiver<PeerMessage>>,
+    linked: Linked,
+) {
     loop {
         let (mut sender, mut receiver) = tokio::select! {
             link = dialer.connect::<PeerMessage, PeerMessage>() => link.split(),
             // What is said while the link is down would be stale by the time it came up.
             () = async { while queued.next().await.is_some() {} } => return,
         };
+        linked.send_modify(|linked| _ = linked.insert(peer));
         let sending = async {
             while let Some(message) = queued.next().await {
                 sender.send(&message).await?;
@@ -105,6 +114,7 @@ async fn send_to(mut dialer: Dialer, mut queued: Lanes<mpsc::Receiver<PeerMessag
             // Nothing comes back. Reading is only how a closed link is noticed at once.
             outcome = receiver.recv() => outcome.map(drop),
         };
+        linked.send_modify(|linked| _ = linked.remove(&peer));
         tracing::debug!(?outcome, "a link to a coordinator ended");
     }
 }

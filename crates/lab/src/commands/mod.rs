@@ -3,6 +3,7 @@
 mod backtest;
 mod bench;
 mod bench_leader;
+mod bench_pages;
 mod bench_site;
 mod load;
 mod scenario;
@@ -19,6 +20,7 @@ safezone_cli::commands! {
     Load => load,
     Bench => bench,
     BenchLeader => bench_leader,
+    BenchPages => bench_pages,
     BenchSite => bench_site,
     Testbed => testbed,
 }

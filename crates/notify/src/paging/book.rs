@@ -1,13 +1,15 @@
 //! The alerts, and the pages that their firing and resolving makes.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_protocol::Epoch;
 
 use super::outbox::{Outbox, Page};
+use crate::alert::Subject;
 use crate::labels::Labels;
-use crate::{Alert, Evidence};
+use crate::{Alert, Evidence, Kind};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Book {
@@ -15,12 +17,32 @@ pub(super) struct Book {
     pub epoch: Epoch,
     /// The alerts that fire, and those that resolved lately.
     pub alerts: BTreeMap<Labels, Arc<Alert>>,
+    /// The labels of the findings that fire.
+    findings: BTreeMap<Subject, BTreeMap<Kind, Labels>>,
     pub last_page: u64,
     /// By receiver.
     pub outboxes: BTreeMap<String, Outbox>,
 }
 
 impl Book {
+    pub fn new(
+        epoch: Epoch,
+        alerts: Vec<Arc<Alert>>,
+        last_page: u64,
+        outboxes: BTreeMap<String, Outbox>,
+    ) -> Self {
+        let mut book = Self { epoch, last_page, outboxes, ..Self::default() };
+        // An alert that has resolved must not hide a later one of the same subject, which has other labels.
+        let (firing, resolved): (Vec<_>, Vec<_>) = alerts.into_iter().partition(|alert| alert.is_firing());
+        resolved.into_iter().chain(firing).for_each(|alert| book.record(alert));
+        book
+    }
+
+    /// A subject's own alert and its partial finding, each if it fires.
+    pub fn open(&self, subject: &Subject) -> [Option<Arc<Alert>>; 2] {
+        Kind::FINDINGS.map(|kind| self.firing_with(self.findings.get(subject)?.get(&kind)?))
+    }
+
     pub fn firing(&self) -> impl Iterator<Item = &Arc<Alert>> {
         self.alerts.values().filter(|alert| alert.is_firing())
     }
@@ -40,10 +62,7 @@ impl Book {
     /// Fires an alert. One that fires already gets the new evidence, keeps its start, and makes no page.
     pub fn fire(&mut self, alert: Alert) {
         match self.firing_with(&alert.labels) {
-            Some(known) => {
-                let alert = Alert { starts_at_unix_ms: known.starts_at_unix_ms, ..alert };
-                self.alerts.insert(alert.labels.clone(), Arc::new(alert));
-            }
+            Some(known) => self.record(Arc::new(known.continued_as(alert))),
             None => self.announce(Arc::new(alert)),
         }
     }
@@ -67,6 +86,21 @@ impl Book {
     pub fn announce(&mut self, alert: Arc<Alert>) {
         let page = self.page(&alert);
         self.outboxes.values_mut().for_each(|outbox| outbox.push(page.clone()));
+        self.record(alert);
+    }
+
+    fn record(&mut self, alert: Arc<Alert>) {
+        if let Some(subject) = alert.subject() {
+            let open = self.findings.entry(subject.clone()).or_default();
+            if alert.is_firing() {
+                open.insert(alert.kind, alert.labels.clone());
+            } else {
+                open.remove(&alert.kind);
+            }
+            if open.is_empty() {
+                self.findings.remove(&subject);
+            }
+        }
         self.alerts.insert(alert.labels.clone(), alert);
     }
 
@@ -74,7 +108,9 @@ impl Book {
         let mut known = std::mem::take(&mut self.outboxes);
         for receiver in receivers {
             let outbox = known.remove(receiver).unwrap_or_else(|| {
-                let (mut outbox, firing) = (Outbox::default(), self.firing().cloned().collect::<Vec<_>>());
+                let (mut outbox, mut firing) =
+                    (Outbox::default(), self.firing().cloned().collect::<Vec<_>>());
+                firing.sort_by_key(|alert| Reverse(alert.damage()));
                 firing.iter().for_each(|alert| outbox.push(self.page(alert)));
                 outbox
             });

@@ -1,18 +1,26 @@
 //! The alerts that follow the changes of status: crossings and partial findings, of rules and of groups.
 //!
+//! One incident is one page. An incident begins with a finding that is across, whole or partial. It goes on until it is
+//! SAFE, or until a partial finding turns back over the same sites.
+//!
 //! A status already has `for`, `keep_firing_for` and `recover_at` applied, so there are no timers here. Replaying the
 //! same changes therefore makes the same pages, which is what lets a new leader carry on.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use safezone_protocol::store::Stored;
-use safezone_protocol::{AlertId, Change, Epoch, Group, Reason, SiteId, Status};
+use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status};
 use safezone_rules::{Rule, RuleSet};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::book::Book;
-use crate::labels::{self, Labels};
-use crate::{Alert, Evidence, Kind, News};
+use crate::alert::Subject;
+use crate::labels::{self, Labels, PAGED_AS};
+use crate::{Alert, Counts, Evidence, Kind, News};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Findings {
@@ -20,8 +28,19 @@ pub(super) struct Findings {
     rules: Option<(Arc<RuleSet>, HashMap<String, usize>)>,
     /// Each rule's own last change that this leader has seen.
     last_changes: HashMap<String, Arc<Change>>,
+    /// What the partial findings have shown, of subjects that have an open alert.
+    pub partials: BTreeMap<Subject, Partial>,
     /// What receivers were told before this epoch is not known for sure.
     pub doubted_before: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Partial {
+    /// The last finding was across, over the sites with this [`coverage`].
+    Across(u64),
+    /// The incident is over, though its own alert must stay open until it is SAFE.
+    TurnedBack,
 }
 
 impl Findings {
@@ -30,11 +49,12 @@ impl Findings {
         set.rules().get(*indexes.get(name)?)
     }
 
-    /// Whether these are the labels of one of this rule's findings, which is known not to hold.
+    /// Whether these are the labels of one of this rule's findings, whose subject is known to be SAFE.
     pub fn is_at_rest(&self, rule: &Rule, labels: &Labels, stored: &Stored) -> bool {
-        let group = labels::group_in(labels, rule);
-        let kind = Kind::FINDINGS.into_iter().find(|&kind| *labels == labels::of_rule(kind, rule, &group));
-        kind.is_some_and(|kind| self.ruled_out_by(kind, rule, group, stored).is_some())
+        let (group, mut labels) = (labels::group_in(labels, rule), labels.clone());
+        labels.remove(PAGED_AS);
+        Kind::FINDINGS.into_iter().any(|kind| labels == labels::of_rule(kind, rule, &group))
+            && self.found_safe_by(rule, group, stored).is_some()
     }
 
     /// True if anything has changed.
@@ -51,57 +71,132 @@ impl Findings {
             self.follow_rules(book, now_ms, set);
         }
         let (before, mut has_grouped_rule_changed) = (book.epoch, false);
-        for change in news.changes.iter().filter(|change| change.epoch > before) {
-            book.advance_to(change.epoch);
-            let Some(rule) = self.rule(&change.rule) else { continue };
-            // A grouped rule's own status only sums up its groups, each of which pages by itself.
-            if change.group.0.iter().map(|(name, _)| name).eq(&rule.by_names) {
-                let reason = match &change.status {
-                    Status::Uncertain { reason, missing, .. } => Some(explain(reason, missing)),
-                    Status::Safe(_) | Status::Firing(_) => None,
-                };
-                self.take(book, change, rule, &Evidence::of(change, rule, &news.stored.fleet, reason));
-            }
-            if change.group.is_empty() {
-                has_grouped_rule_changed |= rule.is_grouped();
-                self.last_changes.insert(change.rule.clone(), change.clone());
+        let mut changes: Vec<_> = news.changes.iter().filter(|change| change.epoch > before).collect();
+        for together in changes.chunk_by_mut(|one, next| fire_together(one, next)) {
+            book.advance_to(together[together.len() - 1].epoch);
+            let index = self.rules.as_ref().and_then(|(_, indexes)| indexes.get(&together[0].rule));
+            let Some(rule) = index.map(|index| &set.rules()[*index]) else { continue };
+            together.sort_by_cached_key(|change| {
+                Reverse(
+                    change.status.decision().and_then(|found| Counts::of(rule, found)).map(|it| it.damage()),
+                )
+            });
+            for change in together {
+                // A grouped rule's own status only sums up its groups, each of which pages by itself.
+                if change.group.0.iter().map(|(name, _)| name).eq(&rule.by_names) {
+                    let reason = match &change.status {
+                        Status::Uncertain { reason, missing, .. } => Some(explain(reason, missing)),
+                        Status::Safe(_) | Status::Firing(_) => None,
+                    };
+                    let evidence = Evidence::of(change, rule, &news.stored.fleet, reason);
+                    self.take(book, change, rule, evidence);
+                }
+                if change.group.is_empty() {
+                    has_grouped_rule_changed |= rule.is_grouped();
+                    self.last_changes.insert(change.rule.clone(), change.clone());
+                }
             }
         }
         if has_grouped_rule_changed {
             self.resolve_unmentioned(book, &news.stored);
         }
+        if has_new_rules || has_grouped_rule_changed {
+            self.partials.retain(|subject, _| book.open(subject).iter().any(Option::is_some));
+        }
         has_new_rules || book.epoch > before
     }
 
-    fn take(&self, book: &mut Book, change: &Change, rule: &Rule, evidence: &Evidence) {
-        for kind in Kind::FINDINGS {
-            let labels = labels::of_rule(kind, rule, &change.group);
-            match (kind.is_called_for(&change.status), book.firing_with(&labels)) {
-                (Some(true), known) => {
-                    book.fire(Alert::of_rule(kind, rule, &change.group, change.at_unix_ms, evidence.clone()));
-                    let was_doubted = known.is_some_and(|known| known.evidence.epoch < self.doubted_before);
-                    if was_doubted && change.epoch >= self.doubted_before {
-                        book.announce(book.alerts[&labels].clone());
+    fn take(&mut self, book: &mut Book, change: &Change, rule: &Rule, evidence: Evidence) {
+        // A cut whose sites are all away on maintenance is no finding.
+        let has_sites = |found: &&Decision| {
+            let is_partial =
+                matches!(&change.status, Status::Uncertain { missing, .. } if missing.is_empty());
+            !(is_partial && found.cut.inputs.is_empty() && !found.cut.excluded.is_empty())
+        };
+        let Some(found) = change.status.decision().filter(has_sites) else { return };
+        let subject = Subject::of(change);
+        let last = self.partials.remove(&subject);
+        let next = match &change.status {
+            Status::Safe(_) => {
+                let open = book.open(&subject).into_iter().flatten();
+                open.for_each(|alert| book.resolve(&alert, change.at_unix_ms, evidence.clone()));
+                None
+            }
+            Status::Uncertain { reason, .. } if !found.across => {
+                let has_turned = [Partial::TurnedBack, Partial::Across(coverage(reason, &found.cut))]
+                    .into_iter()
+                    .any(|state| last == Some(state));
+                for alert in book.open(&subject).into_iter().flatten() {
+                    if has_turned && (alert.kind == Kind::PartialFinding || rule.resolve_on_partial) {
+                        book.resolve(
+                            &alert,
+                            change.at_unix_ms,
+                            Evidence { waiting: None, ..evidence.clone() },
+                        );
+                    } else {
+                        let evidence =
+                            Evidence { waiting: evidence.waiting.clone(), ..alert.evidence.clone() };
+                        book.fire(Alert { evidence, ..Alert::clone(&alert) });
                     }
                 }
-                (Some(false), Some(known)) => book.resolve(&known, change.at_unix_ms, evidence.clone()),
-                (Some(false), None) | (None, _) => {}
+                has_turned.then_some(Partial::TurnedBack)
             }
+            // Only `keep_firing_for` holds it across, so it is neither a new incident nor a finding to turn back from.
+            _ if !found.value.is_some_and(|value| rule.recovery().limit.is_across(value)) => {
+                self.page(book, change, rule, &evidence, false);
+                last.filter(|last| *last == Partial::TurnedBack)
+            }
+            Status::Firing(_) => {
+                self.page(book, change, rule, &evidence, last == Some(Partial::TurnedBack));
+                None
+            }
+            Status::Uncertain { reason, .. } => {
+                self.page(book, change, rule, &evidence, last == Some(Partial::TurnedBack));
+                Some(Partial::Across(coverage(reason, &found.cut)))
+            }
+        };
+        let is_open = book.open(&subject).iter().any(Option::is_some);
+        self.partials.extend(next.filter(|_| is_open).map(|next| (subject, next)));
+    }
+
+    /// Takes in a finding that is across. `is_new` says that an alert which is still open is of an earlier incident.
+    fn page(&self, book: &mut Book, change: &Change, rule: &Rule, evidence: &Evidence, is_new: bool) {
+        let [crossing, partial] = book.open(&Subject::of(change));
+        let is_whole = matches!(change.status, Status::Firing(_));
+        let alert = |kind| Alert::of_rule(kind, rule, &change.group, change.at_unix_ms, evidence.clone());
+        for known in crossing.iter().chain(&partial) {
+            let is_doubted =
+                known.evidence.epoch < self.doubted_before && change.epoch >= self.doubted_before;
+            if is_doubted {
+                book.announce(Arc::new(known.continued_as(alert(known.kind))));
+            } else if is_whole || known.kind == Kind::PartialFinding {
+                book.fire(known.continued_as(alert(known.kind)));
+            } else if known.evidence.waiting.is_some() {
+                let evidence = Evidence { waiting: None, ..known.evidence.clone() };
+                book.fire(Alert { evidence, ..Alert::clone(known) });
+            }
+        }
+        if is_whole && crossing.is_none() {
+            let mut own = alert(Kind::Crossing);
+            own.labels.extend(partial.map(|partial| (PAGED_AS.into(), partial.labels["alertname"].clone())));
+            book.fire(own);
+        } else if partial.is_none() && (crossing.is_none() || is_new) {
+            book.fire(alert(Kind::PartialFinding));
         }
     }
 
-    /// A leader speaks only of the groups that it has a state for. When a rule is redefined, or the store comes back
-    /// old, a group can lose its state while its alert fires, and then no change of its own would ever resolve that.
+    /// A leader speaks only of the groups that it has a state for. When the store comes back old, a group can lose its
+    /// state while its alert fires, and then no change of its own would ever resolve that.
     /// See `a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain`.
     fn resolve_unmentioned(&self, book: &mut Book, stored: &Stored) {
         let of_groups = book.firing().filter(|alert| alert.kind.is_finding() && !alert.group.is_empty());
         for alert in of_groups.cloned().collect::<Vec<_>>() {
             let Some(rule) = self.rule(&alert.labels["rule"]) else { continue };
-            let group = labels::group_in(&alert.labels, rule);
-            let last = self.ruled_out_by(alert.kind, rule, group.clone(), stored);
+            let Some(group) = group_of(rule, &alert.group) else { continue };
+            let last = self.found_safe_by(rule, group.clone(), stored);
             if let Some(last) = last.filter(|last| last.epoch > alert.evidence.epoch) {
                 let summary = format!("{}{group} is no longer across its limit", rule.name);
-                let status = (alert.kind == Kind::Crossing).then(|| "SAFE".into());
+                let status = Some("SAFE".into());
                 book.resolve(
                     &alert,
                     last.at_unix_ms,
@@ -111,44 +206,72 @@ impl Findings {
         }
     }
 
-    /// The rule's last change, if that and the stored states together show that an alert should not fire.
-    fn ruled_out_by(&self, kind: Kind, rule: &Rule, group: Group, stored: &Stored) -> Option<&Change> {
+    /// The rule's last change, if that and the stored states together show that the rule or group is SAFE.
+    fn found_safe_by(&self, rule: &Rule, group: Group, stored: &Stored) -> Option<&Change> {
         let last = self.last_changes.get(&rule.name)?;
-        let is_rule_called_for = kind.is_called_for(&last.status)?;
+        // A state from before an edit counts too: the leader has yet to say what has become of that group.
         let state = stored.alerts.get(&AlertId { rule: rule.name.clone(), group });
-        let state = state.filter(|state| state.fingerprint == rule.fingerprint).copied().unwrap_or_default();
-        let may_fire = match (rule.is_grouped(), kind) {
-            (false, _) => is_rule_called_for,
-            (true, Kind::Crossing) => state.whole.firing,
-            (true, _) => state.partial.firing,
+        let fires = state.is_some_and(|state| state.whole.firing || state.partial.firing);
+        let is_safe = match last.status {
+            Status::Safe(_) | Status::Firing(_) if rule.is_grouped() => !fires,
+            Status::Safe(_) => true,
+            Status::Firing(_) | Status::Uncertain { .. } => false,
         };
-        (!may_fire).then_some(last)
+        is_safe.then_some(last)
     }
 
-    /// Resolves the alerts of rules that are gone. Labels are identity, so new labels make a new alert.
+    /// Resolves the alerts that the new rules cannot have, and gives the others their new annotations.
     fn follow_rules(&mut self, book: &mut Book, now_ms: u64, set: &Arc<RuleSet>) {
         let indexes: HashMap<_, _> = set.rules().iter().map(|rule| rule.name.clone()).zip(0..).collect();
         self.last_changes.retain(|name, _| indexes.contains_key(name));
         self.rules = Some((set.clone(), indexes));
         for alert in book.firing().filter(|alert| alert.kind.is_finding()).cloned().collect::<Vec<_>>() {
             let name = &alert.labels["rule"];
-            let successor = self.rule(name).and_then(|rule| {
-                let group = group_of(rule, &alert.group)?;
-                Some(Alert::of_rule(alert.kind, rule, &group, now_ms, alert.evidence.clone()))
-            });
-            let goes_on = successor.as_ref().is_some_and(|successor| successor.labels == alert.labels);
-            if let Some(successor) = successor {
-                book.fire(successor);
-            }
-            if !goes_on {
-                let summary = format!(
-                    "{name} {}",
-                    if self.rule(name).is_some() { "has new labels" } else { "was removed" }
-                );
-                book.resolve(&alert, now_ms, Evidence { summary, ..alert.evidence.clone() });
-            }
+            let has_turned =
+                alert.subject().and_then(|it| self.partials.get(&it)) == Some(&Partial::TurnedBack);
+            let why = match self.rule(name).map(|rule| (rule, group_of(rule, &alert.group))) {
+                None => "was removed",
+                Some((_, None)) => "is now grouped by something else",
+                Some((rule, _)) if has_turned && rule.resolve_on_partial => "is back over the sites at hand",
+                Some((rule, Some(group))) => {
+                    let edited = Alert::of_rule(alert.kind, rule, &group, now_ms, alert.evidence.clone());
+                    book.fire(alert.continued_as(edited));
+                    continue;
+                }
+            };
+            let summary = format!("{name} {why}");
+            book.resolve(&alert, now_ms, Evidence { summary, waiting: None, ..alert.evidence.clone() });
         }
     }
+}
+
+/// Whether two changes in a row are of one storm, whose groups are paged worst first.
+fn fire_together(one: &Change, next: &Change) -> bool {
+    let fires =
+        |change: &Change| !change.group.is_empty() && change.status.decision().is_some_and(|it| it.across);
+    (&one.rule, one.at_unix_ms, discriminant(&one.status))
+        == (&next.rule, next.at_unix_ms, discriminant(&next.status))
+        && one.group != next.group
+        && fires(one)
+        && fires(next)
+}
+
+/// A digest of what a partial finding covers: its sites, their logs, and why it is not whole.
+///
+/// A site that has gone missing, is refilling its window or has lost its disk may take the failures with it. The
+/// finding then comes back although nothing has recovered.
+fn coverage(reason: &Reason, cut: &Cut) -> u64 {
+    let mut digest = Xxh3::new();
+    let kind = match reason {
+        Reason::Incomplete(_, caveat) => format!("{caveat:?}"),
+        other => format!("{other:?}"),
+    };
+    digest.update(kind.as_bytes());
+    for inputs in &cut.inputs {
+        digest.update(&inputs.site.0.to_le_bytes());
+        digest.update(&inputs.log.0.to_le_bytes());
+    }
+    digest.digest()
 }
 
 /// The group with these values, unless the rule is now grouped by something else.

@@ -16,14 +16,16 @@ use safezone_protocol::{Epoch, Group, Reason, SiteId};
 use serde::{Deserialize, Serialize};
 
 use self::book::Book;
-use self::findings::Findings;
+use self::findings::{Findings, Partial};
 use self::outbox::Outbox;
 pub use self::outbox::Page;
+pub(crate) use self::outbox::UNRECORDED_MAX;
+use crate::alert::Subject;
 use crate::labels::{self, Labels};
 use crate::troubles::Trouble;
 use crate::{Alert, Evidence, Kind, News};
 
-/// How long Alertmanager is told to believe in a firing alert, and so how long a resolved one is worth repeating.
+/// How long Alertmanager is told to believe in a firing alert, and so how long a resolved one is worth remembering.
 pub(crate) const ALERT_LIFETIME_MS: u64 = 15 * 60 * 1000;
 
 /// A resolved alert is saved for this long. A new leader finds older ones by asking Alertmanager what it holds.
@@ -56,14 +58,16 @@ pub(crate) struct Saved {
     pub last_page: u64,
     outboxes: BTreeMap<String, Outbox>,
     waits: Vec<(Labels, u64)>,
+    partials: Vec<(Subject, Partial)>,
 }
 
 impl PagingState {
     pub(crate) fn restore(saved: Saved) -> Self {
-        let Saved { epoch, alerts, last_page, outboxes, waits } = saved;
-        let alerts = alerts.into_iter().map(|alert| (alert.labels.clone(), alert)).collect();
-        let book = Book { epoch, alerts, last_page, outboxes };
-        Self { book, inherited_waits: waits.into_iter().collect(), ..Self::default() }
+        let Saved { epoch, alerts, last_page, outboxes, waits, partials } = saved;
+        let book = Book::new(epoch, alerts, last_page, outboxes);
+        let mut paging = Self { book, inherited_waits: waits.into_iter().collect(), ..Self::default() };
+        paging.findings.partials = partials.into_iter().collect();
+        paging
     }
 
     pub(crate) fn save(&self, now_ms: u64) -> Saved {
@@ -76,6 +80,7 @@ impl PagingState {
             last_page: self.book.last_page,
             outboxes: self.book.outboxes.clone(),
             waits: waits.chain(self.inherited_waits.clone()).collect(),
+            partials: self.findings.partials.clone().into_iter().collect(),
         }
     }
 
@@ -89,8 +94,8 @@ impl PagingState {
         self.book.alerts.values()
     }
 
-    pub(crate) fn knows(&self, labels: &Labels) -> bool {
-        self.book.alerts.contains_key(labels)
+    pub(crate) fn alert(&self, labels: &Labels) -> Option<&Arc<Alert>> {
+        self.book.alerts.get(labels)
     }
 
     /// Whether these would be the labels of one of our alerts, and nothing calls for that alert now.
@@ -156,6 +161,11 @@ impl PagingState {
     /// that fires is paged again, at the first change from `epoch` on that calls for it.
     pub fn doubt_before(&mut self, epoch: Epoch) {
         self.findings.doubted_before = epoch;
+    }
+
+    /// The last leader may have delivered the first pages without recording that. None may take the epoch back.
+    pub(crate) fn expect_repeats(&mut self) {
+        self.book.outboxes.values_mut().for_each(Outbox::expect_repeats);
     }
 
     /// The pages that a receiver has yet to get, oldest first.

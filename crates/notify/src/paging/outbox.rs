@@ -12,6 +12,10 @@ use crate::Alert;
 /// fire and resolve twice over before the receiver has taken any.
 pub(super) const PAGES_MAX: usize = 50_000;
 
+/// The most pages that may have been delivered and not yet recorded. With coordinators 120 ms apart, a write takes up
+/// to 240 ms, and a delivery may wait for two.
+pub(crate) const UNRECORDED_MAX: usize = 250;
+
 /// The news that an alert has fired or resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Page {
@@ -45,6 +49,16 @@ impl Outbox {
 
     pub fn raise_to(&mut self, epoch: Epoch) {
         self.pages.iter_mut().for_each(|page| page.epoch = page.epoch.max(epoch));
+    }
+
+    /// Gives the pages that may be repeats the epoch of the last of them. No two of those are of the same alert.
+    pub fn expect_repeats(&mut self) {
+        let mut alerts = HashSet::new();
+        let repeats =
+            self.pages.iter().take(UNRECORDED_MAX).take_while(|page| alerts.insert(&page.alert.labels));
+        if let Some(epoch) = repeats.last().map(|page| page.epoch) {
+            self.raise_to(epoch);
+        }
     }
 
     /// The receiver has taken every page up to this number.

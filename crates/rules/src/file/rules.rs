@@ -49,6 +49,8 @@ pub(super) struct RuleEntry {
     r#for: Option<Text>,
     keep_firing_for: Option<Text>,
     uncertain_for: Option<Text>,
+    #[serde(default)]
+    resolve_on_partial: bool,
 }
 
 /// Compiles a file's rules one after another.
@@ -109,6 +111,7 @@ impl<'a> Rules<'a> {
             for_ms: delay_ms(&entry.r#for)?,
             keep_firing_for_ms: delay_ms(&entry.keep_firing_for)?,
             uncertain_for_ms: delay_ms(&entry.uncertain_for)?,
+            resolve_on_partial: entry.resolve_on_partial,
             recipe: Arc::new(recipe),
         };
         self.check_annotations(entry, &rule)?;

@@ -11,6 +11,7 @@ use crate::pages::chain::{PATIENCE, Received, start_alertmanager, start_receiver
 
 pub struct SmallFleet {
     pub cluster: Cluster,
+    alertmanager: String,
     received: Received,
 }
 
@@ -29,7 +30,7 @@ impl SmallFleet {
             }
         }
         cluster.launch().await?;
-        let fleet = Self { cluster, received };
+        let fleet = Self { cluster, alertmanager, received };
         wait_until("Alertmanager is up", PATIENCE, async || fleet.received("/still-alive").pop()).await?;
         Ok(fleet)
     }
@@ -59,6 +60,17 @@ impl SmallFleet {
     /// Runs the command line against the coordinators, and gives what it printed.
     pub fn command(&self, arguments: &[&str]) -> String {
         safezone(&[arguments, &["--url", &any_coordinator(&self.cluster)]].concat())
+    }
+
+    /// The alerts that Alertmanager has firing, if it answers.
+    pub async fn alerts(&self) -> Option<Vec<Value>> {
+        let url = format!("{}/api/v2/alerts", self.alertmanager);
+        self.cluster.http().get(url).send().await.ok()?.json().await.ok()
+    }
+
+    /// How many requests the receiver has had at a path.
+    pub fn count(&self, path: &str) -> usize {
+        self.received.lock().unwrap().iter().filter(|(at, _)| at == path).count()
     }
 
     /// The bodies that the receiver has had at a path.

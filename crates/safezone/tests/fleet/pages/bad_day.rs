@@ -66,13 +66,44 @@ async fn an_alert_that_cannot_resolve_while_a_site_is_down_does_not_mute_the_nex
     swing(&fleet, 0).await?;
     assert_eq!(fleet.notifications("/on-call", 1).await?, ["firing high high"]);
     fleet.cluster[Node::Site(2)].kill();
+    fleet.until("/v1/rules/high", |status| status["partial"]["across"] == true).await?;
+    swing(&fleet, 1).await?;
+    let waiting =
+        async || fleet.alerts().await?.into_iter().find(|alert| alert["annotations"]["waiting"].is_string());
+    let waiting = wait_until("the open page says what it waits for", PATIENCE, waiting).await?;
+    assert!(
+        waiting["annotations"]["waiting"].as_str().unwrap().contains("safezone sites maintenance site-2")
+    );
+    swing(&fleet, 2).await?;
     fleet.notifications("/on-call", 2).await?;
-    for nth in 1..3 {
-        swing(&fleet, nth).await?;
-        fleet.notifications("/on-call", nth as usize + 2).await?;
-    }
-    let partial = |status| format!("{status} SafezonePartialFinding high");
-    assert_eq!(fleet.notifications("/on-call", 4).await?[1..], ["firing", "resolved", "firing"].map(partial));
+    let_alertmanager_settle().await;
+    assert_eq!(fleet.notifications("/on-call", 2).await?[1..], ["firing SafezonePartialFinding high"]);
+
+    fleet.command(&["sites", "maintenance", "site-2", "--for", "2h"]);
+    swing(&fleet, 3).await?;
+    let resolved = BTreeSet::from_iter(fleet.notifications("/on-call", 4).await?.split_off(2));
+    assert_eq!(
+        resolved,
+        ["resolved high high", "resolved SafezonePartialFinding high"].map(String::from).into()
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_incident_that_paged_while_a_site_was_down_does_not_page_again_when_it_returns() -> Result<()> {
+    let mut fleet = three_sites_and_many_rules().await?;
+    fleet.cluster[Node::Site(2)].kill();
+    swing(&fleet, 0).await?;
+    fleet.notifications("/on-call", 1).await?;
+    fleet.cluster.restart(Node::Site(2)).await?;
+    let own = async || fleet.alerts().await?.into_iter().find(|alert| alert["labels"]["alertname"] == "high");
+    wait_until("the rule's own alert fires", PATIENCE, own).await?;
+    let_alertmanager_settle().await;
+    swing(&fleet, 1).await?;
+    fleet.notifications("/on-call", 2).await?;
+    let_alertmanager_settle().await;
+    let incident = |status| format!("{status} SafezonePartialFinding high");
+    assert_eq!(fleet.notifications("/on-call", 2).await?, ["firing", "resolved"].map(incident));
     Ok(())
 }
 
@@ -209,22 +240,27 @@ async fn a_thousand_groups_are_paged_in_time_through_the_loss_of_the_leader_and_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_leader_that_dies_half_way_through_a_thousand_pages_loses_none_and_repeats_one_at_most()
+async fn a_leader_that_dies_half_way_through_a_thousand_pages_loses_none_and_repeats_only_its_last_few()
 -> Result<()> {
     let mut fleet = a_thousand_customers().await?;
     let leader = Node::Coordinator(fleet.cluster.leader().await?);
     fleet.send(0, one_for_each_customer(100)).await?;
     let has = |fleet: &SmallFleet, pages| (paged(fleet, "customer")[1].len() >= pages).then_some(());
-    wait_until("the pages have begun", PATIENCE, async || has(&fleet, 100)).await?;
+    // The rest take a fraction of a second, which is less than a poll may.
+    tokio::task::block_in_place(|| {
+        let began = Instant::now();
+        while fleet.count("/webhook") < 100 && began.elapsed() < PATIENCE {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    });
     fleet.cluster[leader].kill();
     assert!(has(&fleet, 1000).is_none(), "the leader had finished");
     wait_until("the new leader has sent the rest", PATIENCE, async || has(&fleet, 1000)).await?;
     let_alertmanager_settle().await;
     let pages = fleet.received("/webhook");
-    assert!(
-        pages.len() <= 1001 && pages.iter().all(|page| page["state"] == "firing"),
-        "{} pages",
-        pages.len()
-    );
+    let ids = BTreeSet::from_iter(pages.iter().map(|page| page["id"].as_str()));
+    assert!(pages.len() <= 1250 && ids.len() == 1000, "{} pages with {} ids", pages.len(), ids.len());
+    assert!(pages.iter().all(|page| page["state"] == "firing"));
+    assert!(pages.is_sorted_by_key(|page| page["epoch"].as_u64()));
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod bad_day;
 pub mod chain;
 mod hover;
+mod whole_day;
 
 use std::time::{Duration, Instant};
 
@@ -40,6 +41,9 @@ async fn a_crossing_in_nginxs_log_pages_with_its_cut_and_a_killed_leader_resolve
     let leader = Node::Coordinator(chain.cluster.leader().await?);
     chain.cluster[leader].kill();
     assert_eq!(last_wrong(&chain, true).await?, None);
+    for link in ["cut", "dashboard"] {
+        chain.cluster.http().get(text(&page, link)).send().await?.error_for_status()?;
+    }
     let restated = chain.alert(RULE).await?.unwrap();
     assert!(text(&restated, "epoch") > text(&page, "epoch"), "the new leader has not spoken");
     assert!(chain.received("/on-call")[earlier..].iter().all(|page| page["status"] == "firing"));

@@ -1,9 +1,12 @@
+mod incidents;
+mod wording;
+
 use std::time::Duration;
 
 use proptest::prelude::*;
 use safezone_protocol::store::{AlertState, Fleet, Maintenance, Rules, Track};
 use safezone_protocol::{
-    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, InputHealth, Mode, Mover, RegionMover, RuleView,
+    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, InputHealth, Inputs, LogId, Mode, RuleView,
     SiteView, Status, Term, Tick, View,
 };
 use safezone_rules::RuleSet;
@@ -22,8 +25,15 @@ fn rules(rule_tail: &str) -> Arc<RuleSet> {
 }
 
 fn decision(across: bool) -> Decision {
-    let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, ..Cut::default() });
+    let inputs = [1, 2].map(|site| Inputs { site: SiteId(site), log: LogId(9), span: None }).into();
+    let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, inputs, ..Cut::default() });
     Decision { value: Some(if across { 0.25 } else { 1.0 }), across, cut, ..Decision::default() }
+}
+
+fn at_other_sites(across: bool) -> Decision {
+    let mut decision = decision(across);
+    Arc::make_mut(&mut decision.cut).inputs.pop();
+    decision
 }
 
 fn status(status_name: &str) -> Status {
@@ -35,6 +45,11 @@ fn status(status_name: &str) -> Status {
         "uncertain" => uncertain(None),
         "partly-safe" => uncertain(Some(decision(false))),
         "partly-across" => uncertain(Some(decision(true))),
+        "safe-at-fewer-sites" => uncertain(Some(at_other_sites(false))),
+        "across-at-fewer-sites" => uncertain(Some(at_other_sites(true))),
+        // The value is back, and `keep_firing_for` is not over.
+        "partly-held" => uncertain(Some(Decision { across: true, ..decision(false) })),
+        "held" => Status::Firing(Decision { across: true, ..decision(false) }),
         _ => panic!("no such status: {status_name}"),
     }
 }
@@ -195,55 +210,13 @@ fn a_status_has_its_waits_applied_so_a_page_does_not_wait_again() {
 }
 
 #[test]
-fn only_safe_resolves_a_crossing_while_a_partial_finding_comes_and_goes_by_itself() {
-    let mut story = Story::new("");
-    story.expect(0, "firing", &["+narrow"]);
-    story.expect(1, "partly-safe", &[]);
-    story.expect(2, "partly-across", &["+SafezonePartialFinding"]);
-    story.expect(3, "partly-safe", &["-SafezonePartialFinding"]);
-    story.expect(4, "partly-across", &["+SafezonePartialFinding"]);
-    story.expect(5, "uncertain", &[]);
-    story.expect(9000, "", &[]);
-    story.expect(9001, "safe", &["-narrow", "-SafezonePartialFinding"]);
-}
-
-#[test]
-fn a_page_says_what_broke() {
-    let mut story = Story::new(
-        "where = \"key != 'test'\"\nannotations = { note = '{{ $labels.rule }} is at {{ $value }}' }",
-    );
-    let decision = Decision {
-        movers: vec![Mover { site: SiteId(0), moved_by: -0.5, own_value: Some(0.125), ..Mover::default() }],
-        regions: vec![RegionMover {
-            region: "eu".into(),
-            moved_by: -0.5,
-            own_value: Some(0.2),
-            ..RegionMover::default()
-        }],
-        sums: vec![90, 10, 0],
-        earlier_sums: Some(vec![40, 50, 10]),
-        ..decision(true)
-    };
-    story.store_change(0, Group::default(), Status::Firing(decision));
-    story.catch_up(0);
-    let Alert { evidence, annotations, .. } = story.first_alert();
-    assert_eq!(annotations["note"], "narrow is at 0.25");
-    assert_eq!(evidence.summary, "narrow is FIRING: entropy(origin) = 0.25, below 0.5 (where key != 'test')");
-    assert_eq!((&*evidence.sites[0].name, evidence.sites[0].value), ("oslo", Some(0.125)));
-    assert_eq!((&*evidence.regions[0].name, evidence.regions[0].value), ("eu", Some(0.2)));
-    let shares: Vec<_> =
-        evidence.categories.iter().map(|it| (&*it.name, it.earlier_share, it.share)).collect();
-    assert_eq!(shares, [("east", Some(0.4), 0.9), ("west", Some(0.5), 0.1), ("other", Some(0.1), 0.0)]);
-}
-
-#[test]
 fn each_group_pages_with_its_labels_and_its_rule_does_not() {
     let mut story = Story::new("by = ['key']");
     ["acme", "bolt"].into_iter().for_each(|key| story.store_group(0, key, "firing"));
     story.expect(0, "firing", &["+narrow acme", "+narrow bolt"]);
     story.store_group(1, "acme", "safe");
-    story.store_change(1, key("bolt"), status("partly-across"));
-    story.expect(1, "partly-across", &["-narrow acme", "+SafezonePartialFinding bolt"]);
+    ["bolt", "cork"].into_iter().for_each(|key| story.store_group(1, key, "partly-across"));
+    story.expect(1, "partly-across", &["-narrow acme", "+SafezonePartialFinding cork"]);
 }
 
 #[test]
@@ -264,8 +237,11 @@ fn a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain() {
     story.expect(0, "firing", &["+narrow acme"]);
     story.expect(1, "firing", &[]);
     story.news.stored.rules.set = rules("by = ['key']\nmin_records = 7");
-    story.expect(2, "uncertain", &[]);
-    story.expect(3, "safe", &["-narrow acme"]);
+    story.expect(2, "firing", &[]);
+    story.news.stored.alerts = Arc::default();
+    story.expect(3, "uncertain", &[]);
+    story.expect(4, "partly-safe", &[]);
+    story.expect(5, "safe", &["-narrow acme"]);
 }
 
 #[test]
@@ -362,14 +338,23 @@ fn after_an_outage_an_alert_is_paged_once_more_when_it_is_found_to_hold() {
 }
 
 #[test]
-fn a_removed_rule_resolves_and_new_labels_make_a_new_alert() {
+fn an_alert_keeps_its_labels_through_an_edit_and_resolves_if_its_rule_is_removed() {
     let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);
-    story.news.stored.rules.set = rules("labels = { team = \"edge\" }");
-    story.expect(1, "", &["+narrow", "-narrow"]);
+    story.news.stored.rules.set = rules("labels = { team = 'edge' }\nannotations = { note = 'new' }");
+    story = story.successor(1);
+    story.expect(1, "firing", &[]);
+    assert_eq!(
+        (story.first_alert().labels.get("team"), &*story.first_alert().annotations["note"]),
+        (None, "new")
+    );
+    story.expect(2, "safe", &["-narrow"]);
+    story.expect(3, "firing", &["+narrow"]);
+    assert!(story.paging.alerts().any(|alert| alert.is_firing() && alert.labels["team"] == "edge"));
+    story = story.successor(4);
     story.news.stored.rules.set =
         Arc::new(RuleSet::parse(&rules("").source().replace("narrow", "other")).unwrap());
-    story.expect(2, "", &["-narrow"]);
+    story.expect(4, "", &["-narrow"]);
 }
 
 #[test]
@@ -413,7 +398,7 @@ fn ten_thousand_groups_that_fire_and_resolve_before_any_page_leaves_lose_none() 
 fn a_dead_receivers_pages_are_bounded_and_still_end_right() {
     let mut story = Story::new("");
     story.store(0, "firing");
-    (0..outbox::PAGES_MAX + 1).for_each(|nth| story.store(1, ["partly-across", "partly-safe"][nth % 2]));
+    (0..outbox::PAGES_MAX + 3).for_each(|nth| story.store(1, ["partly-across", "partly-safe"][nth % 2]));
     assert_eq!(story.at(1, None), ["+narrow", "-SafezonePartialFinding", "+SafezonePartialFinding"]);
 }
 
@@ -421,7 +406,7 @@ proptest! {
     #[test]
     fn a_new_leader_that_replays_from_any_saved_state_pages_as_the_old_one_would_have(
         status_names in prop::collection::vec(
-            prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across"][..]),
+            prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across", "safe-at-fewer-sites", "held"][..]),
             1..40,
         ),
         saved_after in any::<prop::sample::Index>(),

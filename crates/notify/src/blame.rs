@@ -1,0 +1,105 @@
+//! Whether the sites that moved a value most are any different from the rest.
+//!
+//! Some site always moves a value most, if only because it is the busiest. Naming it for a failure that is the same
+//! everywhere sends on-call to the wrong place. journal/one-incident-one-page.md has the measurements.
+
+use safezone_protocol::Decision;
+use safezone_rules::Rule;
+use safezone_zones::{Limit, Statistic};
+
+use crate::Counts;
+
+/// Two values are alike if they differ by no more than this part of the larger.
+const ALIKE: f64 = 0.25;
+
+/// The chance that a failure rate which is the same everywhere gets some site blamed is at most about one in this many.
+const ODDS: f64 = 100.0;
+
+/// For any other statistic, a site with fewer records than this is too small a sample to be blamed.
+const RECORDS_MIN: u64 = 30;
+
+/// One site or region, beside all the others.
+#[derive(Clone, Copy)]
+pub(crate) struct Suspect {
+    pub moved_by: f64,
+    pub own_value: Option<f64>,
+    pub rest_value: Option<f64>,
+    pub records: u64,
+}
+
+/// What a suspect's value is compared by.
+enum Measure {
+    /// Its share of failures.
+    Failures { failures: f64, records: f64 },
+    /// The value itself, which does not grow with the site. All sites together have this many records.
+    Value(u64),
+    /// A total is larger at a larger site, so what counts is how it has changed from this earlier total.
+    Growth(f64),
+}
+
+pub(crate) struct Blame<'a> {
+    rule: &'a Rule,
+    value: f64,
+    sites: usize,
+    measure: Measure,
+}
+
+impl<'a> Blame<'a> {
+    /// None if the decision gives no way to compare its `sites` sites.
+    pub fn new(rule: &'a Rule, decision: &Decision, counts: &Counts, sites: usize) -> Option<Self> {
+        let value = decision.value.filter(|_| decision.across && decision.compares_sites && sites > 1)?;
+        let is_total =
+            matches!(&rule.condition.statistic, Statistic::Totals { divisors, .. } if divisors.is_empty());
+        let is_above = matches!(rule.condition.limit, Limit::Above(_));
+        let measure = match counts.failures {
+            Some(failures) if is_above || !is_total => {
+                Measure::Failures { failures: failures as f64, records: counts.records as f64 }
+            }
+            _ if is_total => {
+                let earlier = decision.earlier_sums.as_ref().filter(|sums| sums.len() == decision.sums.len());
+                Measure::Growth(rule.condition.estimate(earlier?)?)
+            }
+            _ => Measure::Value(counts.records),
+        };
+        Some(Self { rule, value, sites, measure })
+    }
+
+    /// Whether it is clearly worse than the rest.
+    pub fn falls_on(&self, suspect: Suspect) -> bool {
+        let Some(own) = suspect.own_value else { return false };
+        let rest = suspect.rest_value.unwrap_or(self.value - suspect.moved_by);
+        let is_above = matches!(self.rule.condition.limit, Limit::Above(_));
+        let is_worse = |own, rest| if is_above { exceeds(own, rest) } else { exceeds(rest, own) };
+        match self.measure {
+            Measure::Failures { failures, records } => {
+                let own_records = suspect.records as f64;
+                let own_failures = match (self.rule.condition.statistic.is_per_record(), is_above) {
+                    (true, true) => own * own_records,
+                    (true, false) => (1.0 - own) * own_records,
+                    (false, _) => failures * own / self.value,
+                };
+                let samples = [(own_failures, own_records), (failures - own_failures, records - own_records)];
+                let [own, rest] = samples.map(|(failures, records)| failures / records);
+                let surprise: f64 = samples.into_iter().map(|it| surprise(it, failures / records)).sum();
+                exceeds(own, rest) && surprise > (ODDS * self.sites as f64).ln()
+            }
+            Measure::Value(records) => {
+                (RECORDS_MIN..records).contains(&suspect.records) && is_worse(own, rest)
+            }
+            Measure::Growth(before) => {
+                let own_before = own - suspect.moved_by;
+                is_worse(own * (before - own_before), rest * own_before)
+            }
+        }
+    }
+}
+
+fn exceeds(one: f64, other: f64) -> bool {
+    one - other > ALIKE * one.abs().max(other.abs())
+}
+
+/// The log of how much likelier a sample is at its own failure rate than at `rate`, as in the G-test.
+fn surprise((failures, records): (f64, f64), rate: f64) -> f64 {
+    let term = |seen: f64, expected: f64| if seen > 0.5 { seen * (seen / expected).ln() } else { 0.0 };
+    term(failures, records * rate) + term(records - failures, records * (1.0 - rate))
+}

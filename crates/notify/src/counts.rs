@@ -1,0 +1,56 @@
+//! How many records are behind a value, and how many of them failed.
+
+use std::fmt;
+
+use safezone_protocol::Decision;
+use safezone_rules::Rule;
+use safezone_zones::Limit;
+use serde::{Deserialize, Serialize};
+
+/// The records in the window at a cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// Those that count for the rule.
+    pub records: u64,
+    /// If the rule counts the records that pass a test, those that take it toward its limit.
+    pub failures: Option<u64>,
+    /// What those have in common, such as `have status >= 500`.
+    pub failures_are: Option<String>,
+}
+
+impl Counts {
+    /// None if the decision does not have this rule's sums.
+    pub(crate) fn of(rule: &Rule, Decision { sums, .. }: &Decision) -> Option<Self> {
+        let records = (sums.len() == rule.condition.dims()).then(|| rule.condition.count(sums))?;
+        let (failures, failures_are) = (rule.counted_test())
+            .map(|test| match rule.condition.limit {
+                Limit::Above(_) => (sums[1], format!("have {test}")),
+                Limit::Below(_) => (records.saturating_sub(sums[1]), format!("do not have {test}")),
+            })
+            .unzip();
+        let failures = failures.and_then(|failures| failures.try_into().ok());
+        Some(Self { records: records.try_into().ok()?, failures, failures_are })
+    }
+
+    /// What a storm's groups are ranked by.
+    pub(crate) fn damage(&self) -> u64 {
+        self.failures.unwrap_or(self.records)
+    }
+
+    /// `1204 of 15000`, or `15000 records`.
+    pub(crate) fn in_brief(&self) -> String {
+        match self.failures {
+            Some(failures) => format!("{failures} of {}", self.records),
+            None => format!("{} records", self.records),
+        }
+    }
+}
+
+impl fmt::Display for Counts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.failures.zip(self.failures_are.as_ref()) {
+            Some((failures, test)) => write!(f, "{failures} of {} records {test}", self.records),
+            None => write!(f, "{} records", self.records),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! One incident is one page.
+
+use super::*;
+
+const PARTIAL_FIRES: &str = "+SafezonePartialFinding";
+const PARTIAL_RESOLVES: &str = "-SafezonePartialFinding";
+
+#[test]
+fn sites_that_come_and_go_page_no_open_incident_again() {
+    let mut story = Story::new("resolve_on_partial = true");
+    story.expect(0, "firing", &["+narrow"]);
+    for status_name in
+        ["partly-across", "firing", "uncertain", "partly-across", "safe-at-fewer-sites", "firing"]
+    {
+        story.expect(1, status_name, &[]);
+    }
+    story.expect(2, "safe", &["-narrow"]);
+}
+
+#[test]
+fn a_partial_finding_stays_open_when_it_is_confirmed_and_the_rules_own_alert_says_that_it_has_paged() {
+    let mut story = Story::new("");
+    story.expect(0, "partly-across", &[PARTIAL_FIRES]);
+    story.expect(1, "firing", &["+narrow"]);
+    let own = story.paging.alerts().find(|alert| alert.kind == Kind::Crossing).unwrap();
+    assert_eq!(own.labels["paged_as"], "SafezonePartialFinding");
+    story = story.successor(2);
+    ["partly-across", "firing"].into_iter().for_each(|status_name| story.expect(2, status_name, &[]));
+    story.expect(3, "safe", &["-narrow", PARTIAL_RESOLVES]);
+}
+
+#[test]
+fn a_second_incident_while_a_site_is_down_pages_and_only_safe_resolves_the_first() {
+    let mut story = Story::new("");
+    story.expect(0, "firing", &["+narrow"]);
+    story.expect(1, "partly-across", &[]);
+    story = story.successor(2);
+    story.expect(2, "partly-safe", &[]);
+    let waiting = story.first_alert().evidence.waiting.clone().unwrap();
+    assert!(waiting.ends_with("safezone sites maintenance oslo --for 2h"), "{waiting}");
+    story = story.successor(3);
+    story.expect(3, "safe-at-fewer-sites", &[]);
+    story.expect(4, "partly-across", &[PARTIAL_FIRES]);
+    assert!(story.paging.alerts().all(|alert| alert.evidence.waiting.is_none()));
+    story.expect(5, "partly-safe", &[PARTIAL_RESOLVES]);
+    story.expect(6, "firing", &[PARTIAL_FIRES]);
+    story.expect(7, "uncertain", &[]);
+    story.expect(9000, "", &[]);
+    story.expect(9001, "safe", &["-narrow", PARTIAL_RESOLVES]);
+}
+
+#[test]
+fn resolve_on_partial_resolves_at_a_turn_and_a_crossing_after_it_pages_again() {
+    let mut story = Story::new("resolve_on_partial = true");
+    story.expect(0, "firing", &["+narrow"]);
+    story.expect(1, "partly-across", &[]);
+    story.expect(2, "partly-safe", &["-narrow"]);
+    story.expect(3, "partly-across", &[PARTIAL_FIRES]);
+    story.expect(4, "partly-safe", &[PARTIAL_RESOLVES]);
+    story.expect(5, "firing", &["+narrow"]);
+}
+
+#[test]
+fn setting_resolve_on_partial_resolves_an_alert_that_only_waits_for_a_site() {
+    let mut story = Story::new("");
+    story.expect(0, "firing", &["+narrow"]);
+    ["partly-across", "partly-safe"].into_iter().for_each(|status_name| story.expect(1, status_name, &[]));
+    story.news.stored.rules.set = rules("resolve_on_partial = true");
+    story.expect(2, "", &["-narrow"]);
+}
+
+#[test]
+fn a_site_that_takes_the_failures_with_it_resolves_nothing() {
+    let mut story = Story::new("resolve_on_partial = true\nkeep_firing_for = '1m'");
+    story.expect(0, "firing", &["+narrow"]);
+    for status_name in ["partly-safe", "firing", "partly-held", "partly-safe", "firing"] {
+        story.expect(1, status_name, &[]);
+    }
+    story.expect(2, "safe", &["-narrow"]);
+    story.expect(3, "partly-across", &[PARTIAL_FIRES]);
+    story.expect(4, "safe-at-fewer-sites", &[]);
+    story.expect(5, "across-at-fewer-sites", &[]);
+    story.expect(6, "safe-at-fewer-sites", &[PARTIAL_RESOLVES]);
+}
+
+#[test]
+fn an_alert_that_keep_firing_for_holds_when_a_site_returns_is_no_new_incident() {
+    let mut story = Story::new("keep_firing_for = '1m'");
+    story.expect(0, "firing", &["+narrow"]);
+    for status_name in ["partly-across", "partly-safe", "held", "partly-held", "partly-safe"] {
+        story.expect(1, status_name, &[]);
+    }
+    story.expect(2, "partly-across", &[PARTIAL_FIRES]);
+}
+
+#[test]
+fn a_group_whose_sites_are_all_on_maintenance_pages_nobody() {
+    let mut story = Story::new("by = ['key']");
+    let cut = Arc::new(Cut { excluded: vec![SiteId(0)], ..Cut::default() });
+    let partial = Some(Decision { cut, ..decision(true) });
+    story.store_change(
+        0,
+        key("eu"),
+        Status::Uncertain { reason: Reason::MissingSites, missing: Vec::new(), partial },
+    );
+    story.expect(0, "", &[]);
+}
+
+#[test]
+fn a_key_that_is_not_watched_raises_a_ticket_whatever_else_fires() {
+    let mut story = Story::new("by = ['key']");
+    story.store_group(0, "acme", "firing");
+    story.reason = Some(Reason::Incomplete(SiteId(0), Caveat::TooManyGroups));
+    story.expect(0, "firing", &["+narrow acme", "+SafezoneUncertain"]);
+}

@@ -1,0 +1,178 @@
+//! What a page says.
+
+use proptest::prelude::Rng;
+use proptest::test_runner::{RngAlgorithm, TestRng};
+use safezone_protocol::{Mover, RegionMover};
+
+use super::*;
+use crate::storm::Storms;
+
+/// A story of a rule with these lines, over `sites` sites.
+fn story_of(lines: &str, sites: usize) -> Story {
+    let fields = "[fields]\nstatus = { type = 'number' }\nkey = { type = 'string' }";
+    let mut story = Story::new("");
+    let set = RuleSet::parse(&format!("{fields}\n[[rule]]\nname = 'narrow'\n{lines}")).unwrap();
+    story.news.stored.rules.set = Arc::new(set);
+    story.news.stored.fleet = Arc::new(Fleet::of((0..sites).map(|site| format!("s{site}"))));
+    story
+}
+
+const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.05\nby = ['key']";
+
+/// A share over sites with these failures and records, and its ten strongest movers.
+fn share_at(sites: &[(u32, u32)]) -> Decision {
+    let (failures, records) = sites.iter().fold((0, 0), |all, site| (all.0 + site.0, all.1 + site.1));
+    let share = |failures: u32, records: u32| f64::from(failures) / f64::from(records);
+    let mover = |(site, &(own_failures, own_records))| Mover {
+        site: SiteId(site),
+        moved_by: share(failures, records) - share(failures - own_failures, records - own_records),
+        own_value: Some(share(own_failures, own_records)),
+        rest_value: None,
+        records: own_records.into(),
+    };
+    let mut movers: Vec<_> = (0..).zip(sites).map(mover).filter(|mover| mover.moved_by > 0.0).collect();
+    movers.sort_by(|a, b| b.moved_by.total_cmp(&a.moved_by));
+    movers.truncate(10);
+    let (value, sums) = (Some(share(failures, records)), vec![records.into(), failures.into()]);
+    Decision { value, sums, movers, compares_sites: true, ..decision(true) }
+}
+
+fn evidence_of(story: &Story, decision: Decision) -> Evidence {
+    let (rule, group, status) = ("narrow".into(), key("acme"), Status::Firing(decision));
+    let change = Change { epoch: Epoch(1), rule, group, rules_version: 1, at_unix_ms: 0, status };
+    Evidence::of(&change, &story.news.stored.rules.set.rules()[0], &story.news.stored.fleet, None)
+}
+
+#[test]
+fn a_page_says_what_broke() {
+    let mut story = Story::new(
+        "where = \"key != 'test'\"\nannotations = { note = '{{ $labels.rule }} is at {{ $value }}' }",
+    );
+    story.news.stored.fleet = Arc::new(Fleet::of(["oslo", "lima"].map(String::from)));
+    let (moved_by, rest_value, records) = (-0.5, Some(1.0), 60);
+    let decision = Decision {
+        compares_sites: true,
+        movers: vec![Mover { site: SiteId(0), moved_by, own_value: Some(0.125), rest_value, records }],
+        regions: vec![RegionMover {
+            region: "eu".into(),
+            moved_by,
+            own_value: Some(0.2),
+            rest_value,
+            records,
+        }],
+        sums: vec![90, 10, 0],
+        earlier_sums: Some(vec![40, 50, 10]),
+        ..decision(true)
+    };
+    story.store_change(0, Group::default(), Status::Firing(decision));
+    story.catch_up(0);
+    let Alert { evidence, annotations, .. } = story.first_alert();
+    assert_eq!(annotations["note"], "narrow is at 0.25");
+    assert_eq!(
+        evidence.summary,
+        "narrow is FIRING: entropy(origin) = 0.25, below 0.5 (where key != 'test'). 100 records, in region eu, at oslo"
+    );
+    assert_eq!((&*evidence.sites[0].name, evidence.sites[0].value), ("oslo", Some(0.125)));
+    assert_eq!((&*evidence.regions[0].name, evidence.regions[0].value), ("eu", Some(0.2)));
+    let shares: Vec<_> =
+        evidence.categories.iter().map(|it| (&*it.name, it.earlier_share, it.share)).collect();
+    assert_eq!(shares, [("east", Some(0.4), 0.9), ("west", Some(0.5), 0.1), ("other", Some(0.1), 0.0)]);
+}
+
+#[test]
+fn a_page_counts_the_failures_and_blames_only_sites_that_differ() {
+    let story = story_of(ERRORS, 3);
+    let told = |decision| evidence_of(&story, decision).summary.split_once("0.05. ").unwrap().1.to_owned();
+    let uneven = share_at(&[(9_100, 90_000), (1_000, 10_000), (3, 10)]);
+    assert_eq!(told(uneven), "10103 of 100010 records have status >= 500, everywhere");
+    let one_site = share_at(&[(10, 1_000), (200, 1_000), (12, 1_000)]);
+    assert_eq!(told(one_site.clone()), "222 of 3000 records have status >= 500, at s1");
+    assert_eq!(
+        told(Decision { compares_sites: false, ..one_site }),
+        "222 of 3000 records have status >= 500"
+    );
+}
+
+#[test]
+fn a_rule_on_successes_counts_the_other_records_as_its_failures() {
+    let story = story_of("value = 'mean(status < 500)'\nbelow = 0.95", 3);
+    let evidence = evidence_of(&story, share_at(&[(900, 1_000), (800, 1_000)]));
+    assert!(
+        evidence.summary.contains(". 300 of 2000 records do not have status < 500"),
+        "{}",
+        evidence.summary
+    );
+}
+
+#[test]
+fn a_total_blames_the_site_that_fell_further_than_the_rest_and_not_the_busiest() {
+    let story = story_of("value = 'count()'\nbelow = 900", 2);
+    let blame = |own: u32, rest: u32| {
+        let (own_value, rest_value) = (Some(own.into()), Some(rest.into()));
+        let movers =
+            vec![Mover { moved_by: f64::from(own) - 800.0, own_value, rest_value, ..Mover::default() }];
+        let (value, sums, earlier_sums) =
+            (Some((own + rest).into()), vec![(own + rest).into()], Some(vec![1000]));
+        evidence_of(
+            &story,
+            Decision { value, sums, earlier_sums, movers, compares_sites: true, ..decision(true) },
+        )
+        .blame
+    };
+    assert_eq!([blame(400, 100), blame(400, 200)].map(Option::unwrap), ["everywhere", "at s0"]);
+}
+
+/// With `--nocapture`, it prints the table in journal/one-incident-one-page.md.
+#[test]
+fn chance_seldom_gets_a_site_blamed_and_a_site_that_fails_alone_mostly_is() {
+    let mut random = TestRng::deterministic_rng(RngAlgorithm::ChaCha);
+    for (sites, records) in [(3, 100), (12, 20), (12, 1000), (800, 5), (800, 50)] {
+        let story = story_of(ERRORS, sites);
+        let mut blamed = |first_rate: f64, other_rate: f64| {
+            let mut trial = || {
+                let site = |site| {
+                    let rate = if site == 0 { first_rate } else { other_rate };
+                    let fails = |_: &u32| f64::from(random.next_u32()) < rate * f64::from(u32::MAX);
+                    ((0..records).filter(fails).map(|_| 1).sum(), records)
+                };
+                !evidence_of(&story, share_at(&(0..sites).map(site).collect::<Vec<_>>())).sites.is_empty()
+            };
+            (0..200).filter(|_| trial()).count()
+        };
+        let (by_chance, rightly) = (blamed(0.06, 0.06), blamed(0.9, 0.05));
+        println!(
+            "{sites} sites of {records} records: of 200, {by_chance} blamed by chance, and {rightly} rightly"
+        );
+        assert!(by_chance <= 4 && rightly >= 100);
+    }
+}
+
+#[test]
+fn a_storm_is_paged_worst_first_and_leads_with_what_its_groups_share() {
+    let mut story = story_of(ERRORS, 3);
+    for nth in 1..=6 {
+        let decision = share_at(&[(100 * nth, 1_000), (0, 1_000)]);
+        let Mover { moved_by, own_value, rest_value, records, .. } = decision.movers[0];
+        let regions = vec![RegionMover { region: "eu".into(), moved_by, own_value, rest_value, records }];
+        let decision = Decision { regions, movers: Vec::new(), ..decision };
+        story.store_change(0, key(&format!("c{nth}")), Status::Firing(decision));
+    }
+    assert_eq!(story.at(0, None), [6, 5, 4, 3, 2, 1].map(|nth| format!("+narrow c{nth}")));
+    let storms = Storms::among(story.paging.alerts());
+    let storm = storms.of(story.first_alert()).unwrap();
+    assert!(
+        storm.starts_with("In region eu: 6 groups fire. The worst are c6 (600 of 2000), c5 (500"),
+        "{storm}"
+    );
+}
+
+#[test]
+fn a_silence_covers_one_group_whatever_its_key_and_gives_away_no_password() {
+    let args =
+        NotifyArgs { alertmanager: vec!["http://me:secret@am:9093".parse().unwrap()], ..Default::default() };
+    let group = Group(vec![("key".into(), "a \"b\"".into()), ("site.region".into(), String::new())]);
+    let url = args.silence_url(&rules("by = ['key', 'site.region']").rules()[0], &group).unwrap();
+    let query = url.strip_prefix("http://am:9093/#/silences/new?").unwrap();
+    let (_, filter) = form_urlencoded::parse(query.as_bytes()).next().unwrap();
+    assert_eq!(filter, r#"{key="a \"b\"",rule="narrow",site_region=""}"#);
+}

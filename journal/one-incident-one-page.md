@@ -1,0 +1,78 @@
+# One incident, one page
+
+A trial with 12 sites and 3,000 customers caught every failure, and was still judged fit only to shadow the pager. After a storm, one
+failure caused 630 notifications in 11 minutes. Restarting the sites paged every open incident again.
+
+## The flood
+
+We repeated each resolved alert for 15 minutes, so that a stale leader's last word could not stand. We had assumed that Alertmanager
+ignores a repeat. It does only while the resolved alerts in a notification are among those of the one before. Over 500 alerts took turns,
+so each second brought a different set, and a notification.
+
+| Option | |
+|---|---|
+| Repeat all of them in one request | Hides it until something else notifies. There is no bound on the request |
+| Repeat for a few seconds only | The flood is shorter, and a late stale word stands for 15 minutes |
+| **Send it once, and again only if Alertmanager lists it as firing** | Chosen. A new leader already asked for that list once. Now it keeps asking, and the repeats are gone |
+
+A stale alert that is injected by hand lasted 0.90 s, against 0.99 s before (`cargo test --test fleet alertmanager_is_right -- --show-output`).
+
+## What an incident is
+
+[Earlier](pages-on-a-bad-day.md#the-inhibition) we accepted one more page whenever a site went missing in an incident, since the inhibition that
+prevented it also muted the next incident. What tells the two apart is whether the partial finding has turned back in between. Alertmanager
+cannot know that, so the leader now decides.
+
+- **A finding can come back with nothing recovered.** The site that had the failures goes missing, refills its window, or loses its disk. So a turn
+  counts only over the same sites and logs as the finding that was across. Comparing the lists of missing sites is not enough: a site that restarts
+  within its lease is left out of a cut without ever being missing.
+- **`keep_firing_for` hides when the value came back.** A finding that only it holds across is therefore nothing to turn back from.
+- **A partial finding is confirmed.** Resolving it is a false "resolved". Not firing the rule's own alert would leave a FIRING status with no alert of
+  its name. Inhibiting that alert fails when the partial finding ends first: it would then notify at the moment of recovery. So it fires with a label, `paged_as`,
+  which the example routes drop. Routes that lack that line page twice, and lose nothing.
+- **An edit of a rule's labels** resolved the alert and fired another. Open alerts are now found by rule and group, and keep their labels.
+
+The pager sees only changes. If a second site goes missing while a finding stays across, no change says so, and a later recovery is not known to be
+over the same sites. The page then stays open until SAFE, and a second incident before that pages nobody anew. The remedy is for the leader to
+restate a partial finding when its sites change.
+
+A day of 600 customers that fail and recover, one that fails later, an edit, a restart of every site, one site that stays down, a failover,
+and a second incident gives on-call **5 notifications** (`cargo test --test fleet whole_day -- --show-output`).
+Our first version of that day failed, with five more. It "recovered" the customers by adding good requests at other sites, so they were truly across
+whenever one of those was away. A partial finding can page for a value that is safe over the whole fleet, and nothing here changes that.
+
+## The webhook
+
+Each page waited for a read of the store, to see that its sender still led, and for the write that recorded the page before.
+
+| Option | |
+|---|---|
+| Many pages to a request | Changes the body that receivers parse, and a failover still repeats the whole request |
+| Several requests at once | Would also help a slow receiver, but gives up the order and the rising epochs |
+| **One at a time, without waiting for the store** | Chosen. One read serves for 250 ms, which was already the age allowed. Deliveries are recorded behind, at most 250 pages behind |
+
+The price is that a failover can repeat up to 250 pages, where it repeated one. No design avoids that: 1,000 pages in 3 s with 140 ms to a write
+leave about 50 unrecorded at any moment. A repeat must not undo a later page, so a page waits until the last one of its own alert is recorded.
+
+`safezone-lab bench-pages` measures it.
+
+## Whom to blame
+
+Pages named the five sites that moved a value most. When a failure is the same everywhere, those are the busiest or the unluckiest.
+A ratio alone does not tell: at 6% and 20 requests a site, three failures are twice the rate, and one site in nine has that many. So a share of failures must also pass a
+G-test, at 1 in 100 over all sites. In 200 trials of each kind (`cargo test -p safezone-notify chance_seldom -- --nocapture`):
+
+| Sites | Requests at each | 6% everywhere: some site is blamed | 90% at one site, 5% elsewhere: some site is blamed |
+|--:|--:|--:|--:|
+| 3 | 100 | 0 | 200 |
+| 12 | 20 | 0 | 200 |
+| 12 | 1,000 | 0 | 200 |
+| 800 | 5 | 0 | 127 |
+| 800 | 50 | 0 | 200 |
+
+Other statistics have no such test. They need 30 records and a difference of a quarter, which are judgments and were not tuned.
+
+Storing the value of the other sites with each mover took a storm's commit from under 130 bytes a group to 146. For groups it follows from
+how far the site moved the value, so it is left out, and a group takes 124.
+
+Alertmanager sorts a notification's alerts by their labels, and its templates cannot sort. So the order by damage is one annotation, `storm`, on every alert of the storm.
