@@ -2,7 +2,7 @@
 //!
 //! It is Linux's TCP, packet by packet, as far as the protocol can tell: ordered bytes, random loss, retransmission,
 //! a congestion window, lines of limited speed, a timeout on unacknowledged data, and no keep-alives. So an end whose
-//! peer is gone stays open until it sends something. docs/testing.md says what is left out.
+//! peer is gone stays open until it sends something. docs/internals/testing.md says what is left out.
 
 mod congestion;
 mod line;
