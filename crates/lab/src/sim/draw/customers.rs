@@ -22,7 +22,10 @@ const FAILED: i64 = 502;
 
 /// Adds rules about customers to `config`, and their requests to the plan.
 pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bool) {
-    let window_ms = 1000 * dice.pick(&[1, 3, 5, 10, 10, 20, 20, 30, 60, 600, 900, 3600]);
+    // A crowd makes a run slow, and is worth that only where it can fill a line.
+    let has_crowd = !has_bounds && (5..=24).contains(&plan.members) && plan.links.intake_kbit_s.is_some();
+    let seconds = if has_crowd { &[600][..] } else { &[1, 3, 5, 10, 10, 20, 20, 30, 60, 600, 900, 3600] };
+    let window_ms = 1000 * dice.pick(seconds);
     let mut market = Market {
         sites: plan.members,
         window_ms,
@@ -38,7 +41,7 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
     for _ in 0..market.dice.pick(&[1, 2, 4]) {
         market.add_incident();
     }
-    if !has_bounds && (8..=24).contains(&plan.members) && window_ms >= 60_000 {
+    if has_crowd {
         market.add_crowd();
     }
     let max_groups = has_bounds.then(|| market.max_groups());

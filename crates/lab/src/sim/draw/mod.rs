@@ -73,7 +73,8 @@ impl Generator {
         if has_options || has_customers {
             plan.labels = options::labels(&mut rolls, plan.traffic.sites());
         }
-        if has_options {
+        // Customers' rules have options of their own, so the story's seldom get any beside them.
+        if has_options && (!has_customers || rolls.one_in(3)) {
             options::vary_story_rules(&mut rolls, &plan, &mut config);
         }
         if has_customers {
@@ -102,15 +103,16 @@ impl Generator {
     /// A fleet with its network and its story, and no faults.
     fn fleet(&self, dice: &mut Dice, seed: u64, has_customers: bool) -> Plan {
         let seconds = |choices: &[u64], dice: &mut Dice| Some(Duration::from_secs(dice.pick(choices)));
-        let sites = if self.is_large { 800 } else { dice.pick(&[1, 2, 3, 3, 4, 5, 5, 8, 12, 24]) };
+        let sites =
+            if self.is_large { 800 } else { dice.pick(&[1, 2, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 8, 8, 12, 24]) };
         // Beside customers, the story is there to show that no key can harm another rule. It needs few records for that.
         let rate = if has_customers { 300.0 } else { dice.pick(&[600.0, 600.0, 3000.0]) };
         let mut options = Options {
             seed,
             sites: Some(sites),
             rate: Some(if self.is_large { 20.0 } else { rate / sites as f64 }),
-            duration: seconds(if self.is_large { &[40] } else { &[40, 60, 90] }, dice),
-            window: seconds(&[5, 10, 20], dice),
+            duration: seconds(if self.is_large { &[40] } else { &[40, 60, 60, 90] }, dice),
+            window: seconds(&[5, 5, 10, 10, 20], dice),
             lease: seconds(&[3, 5, 10, 10], dice),
             ..Options::default()
         };

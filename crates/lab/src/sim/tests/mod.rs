@@ -1,3 +1,4 @@
+mod edges;
 mod planted;
 mod saved;
 mod shrinking;

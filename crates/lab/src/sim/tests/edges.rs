@@ -1,0 +1,81 @@
+//! The world does what plans with customers, edits and lasting losses say, and sweeps notice what they never reach.
+
+use safezone_coordinator::json::State;
+use safezone_rules::RuleSet;
+
+use super::*;
+
+const CUSTOMERS: &str = r#"
+    fields.origin = { type = "category", values = ["east", "west", "images"] }
+    fields.customer = { type = "string" }
+    fields.status = { type = "number" }
+    rule = [{ name = "errors", value = "sum(status >= 500)", by = ["customer"], window = "1h", above = 2.5 }]
+"#;
+const HOUR_MS: i64 = 3_600_000;
+
+/// A run that is watched from 30 s to 80 s, in which `acme-0` has three errors at one instant.
+fn errors_at(at_ms: i64) -> Plan {
+    let flow = Flow {
+        seed: 1,
+        prefix: "acme-".into(),
+        customers: 0..1,
+        sites: vec![1],
+        when_ms: at_ms..at_ms + 1,
+        every_ms: 1000,
+        is_random: false,
+        records: 3,
+        status: 502,
+    };
+    Plan { flows: vec![flow], rules: RuleSet::parse(CUSTOMERS).unwrap().into(), ..plan(1, 3, FLOOD).0 }
+}
+
+/// The whole seconds at which clients first saw a group in some state.
+fn first_seen(outcome: &Outcome, state: State) -> Option<u64> {
+    let mut sightings = outcome.record.sightings.iter().filter(|seen| !seen.status.group.is_empty());
+    sightings.find(|seen| seen.status.status == state).map(|seen| (seen.at_ms - outcome.start_ms) / 1000)
+}
+
+#[test]
+fn errors_from_before_the_run_fire_until_they_leave_a_stepped_window() {
+    let outcome = run(&errors_at(50_000 - HOUR_MS));
+    assert_eq!(outcome.verdict.broken, []);
+    assert_eq!(first_seen(&outcome, State::Firing), Some(30));
+    assert!(first_seen(&outcome, State::Safe).is_some_and(|second| (50..63).contains(&second)));
+    assert!(outcome.reached.has(Sometimes::SteppedWindowFires));
+}
+
+#[test]
+fn edits_are_applied_in_the_order_of_their_times() {
+    let next_configs = ["1.5", "3.5"].map(|limit| CUSTOMERS.replace("2.5", limit)).into();
+    let episodes = vec![episode(60_000, 0, Fault::ApplyRules(0)), episode(45_000, 0, Fault::ApplyRules(1))];
+    let outcome = run(&Plan { next_configs, episodes, ..errors_at(50_000) });
+    assert_eq!(outcome.verdict.broken, []);
+    assert!(first_seen(&outcome, State::Firing).is_some_and(|second| (60..63).contains(&second)));
+}
+
+#[test]
+fn three_of_five_coordinators_alert_in_time_when_the_others_never_return() {
+    let lose = |at_ms| episode(at_ms, Episode::FOR_GOOD_MS, Fault::PowerLoss(Target::Leader, Disk::Intact));
+    let outcome =
+        run(&Plan { coordinators: 5, episodes: vec![lose(40_000), lose(50_100)], ..errors_at(50_000) });
+    assert_eq!(outcome.verdict.broken, []);
+    assert!(first_seen(&outcome, State::Firing).is_some_and(|second| (50..53).contains(&second)));
+    assert!(outcome.reached.has(Sometimes::TakeoverAmongFive));
+}
+
+#[test]
+fn a_long_sweep_fails_if_it_never_reaches_a_state_that_it_draws() {
+    let sweep = |seeds, missed| {
+        let (mut coverage, mut reached) = (Coverage::default(), Reached::default());
+        <Sometimes as clap::ValueEnum>::value_variants()
+            .iter()
+            .for_each(|state| reached.note(*state, *state != missed));
+        (0..seeds).for_each(|_| coverage.add(&reached));
+        coverage
+    };
+    let error = sweep(2000, Sometimes::KeyGivenUp).check(&Generator::default()).unwrap_err();
+    assert!(error.to_string().contains("gives up a key"), "{error}");
+    assert!(sweep(1999, Sometimes::KeyGivenUp).check(&Generator::default()).is_ok());
+    let without_bounds = Generator { without: vec![Feature::Bounds], ..Generator::default() };
+    assert!(sweep(2000, Sometimes::KeyGivenUp).check(&without_bounds).is_ok());
+}
