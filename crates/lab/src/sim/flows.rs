@@ -26,6 +26,9 @@ pub struct Flow {
     pub seed: u32,
     /// A customer's name is this and its number.
     pub prefix: String,
+    /// Dots after the number make a name this long.
+    #[serde(default)]
+    pub name_bytes: usize,
     /// The customers' numbers.
     pub customers: Range<u32>,
     /// Each request goes to one of these.
@@ -59,7 +62,8 @@ impl Requests {
         for flow in flows {
             for number in flow.customers.clone() {
                 let mut rng = SmallRng::seed_from_u64(u64::from(flow.seed) << 32 | u64::from(number));
-                requests.add(flow, &format!("{}{number}", flow.prefix).into(), &mut rng);
+                let name = format!("{}{number}", flow.prefix);
+                requests.add(flow, &format!("{name:.<0$}", flow.name_bytes).into(), &mut rng);
             }
         }
         requests

@@ -67,12 +67,8 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
 /// Bounds under which the leader has room for a few keys of each rule, and a report for a few long ones.
 pub fn bounds(dice: &mut Dice, plan: &Plan) -> Bounds {
     let dims = plan.rules.rules().iter().map(|rule| rule.condition.dims()).max().unwrap_or(1);
-    let keys = plan.traffic.sites() * dice.pick(&[2, 4, 8, 32]);
-    Bounds {
-        sums: keys * (dims + 1),
-        key_numbers: keys * dice.pick(&[2, 100]),
-        report_bytes: dice.pick(&[2048, 1 << 20]),
-    }
+    let keys = plan.traffic.sites() * dice.pick(&[2, 4, 8, 32, 200]);
+    Bounds { sums: keys * (dims + 1), key_numbers: keys * dice.pick(&[2, 100]), report_bytes: 2048 }
 }
 
 /// One seed's customers.
@@ -99,6 +95,7 @@ impl Market<'_> {
         Flow {
             seed: self.dice.within(0..u32::MAX),
             prefix: prefix.into(),
+            name_bytes: 0,
             customers,
             sites: if self.dice.one_in(2) {
                 (0..self.sites).collect()
@@ -182,17 +179,17 @@ impl Market<'_> {
     /// Too few for the honest customers, or just enough, or with some to spare.
     fn max_groups(&mut self) -> u32 {
         let honest = self.regulars + self.quiet;
-        self.dice.pick(&[honest.div_ceil(2), honest, honest + 2, 2 * honest + 4])
+        self.dice.pick(&[honest.div_ceil(2), honest, honest + 2, 2 * honest + 20])
     }
 
     /// Requests for made-up names, which are many, or long, or both.
     fn add_flood(&mut self, max_groups: u32) {
-        let padding = "x".repeat(self.dice.pick(&[0, 0, 0, 200, 300]));
         let count = self.dice.pick(&[1, max_groups.div_ceil(2), max_groups, 3 * max_groups]).min(150);
-        let flow = self.flow(&format!("junk-{}{padding}-", self.flows.len()), 0..count);
+        let flow = self.flow(&format!("junk-{}-", self.flows.len()), 0..count);
         let (at_ms, for_ms) = (self.instant(), self.dice.span(100, 20_000));
         self.flows.push(Flow {
             when_ms: at_ms..at_ms + for_ms.cast_signed(),
+            name_bytes: self.dice.pick(&[0, 0, 300, 1000]),
             every_ms: for_ms,
             is_random: self.dice.one_in(2),
             status: self.dice.pick(&[OK, FAILED, FAILED]),
@@ -235,7 +232,7 @@ impl Market<'_> {
         }
         if let Some(max_groups) = max_groups.filter(|_| is_keyed) {
             rule.insert("max_groups".into(), max_groups.into());
-            rule.insert("max_key_bytes".into(), self.dice.pick(&[16, 256]).into());
+            rule.insert("max_key_bytes".into(), self.dice.pick(&[16, 256, 1024, 1024]).into());
         }
         // The story's records have no status, and do not count.
         let settings = [

@@ -18,6 +18,7 @@ fn errors_at(at_ms: i64) -> Plan {
     let flow = Flow {
         seed: 1,
         prefix: "acme-".into(),
+        name_bytes: 0,
         customers: 0..1,
         sites: vec![1],
         when_ms: at_ms..at_ms + 1,
