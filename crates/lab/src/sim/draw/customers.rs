@@ -150,11 +150,11 @@ impl Market<'_> {
         }
     }
 
-    /// So many customers that a new leader has much to take in. Every site has seen each once, and at one they failed.
+    /// So many customers that a new leader has much to take in. Every site has seen each once, and at some they failed.
     fn add_crowd(&mut self) {
-        let at_ms = self.story_ms.start - 1000;
+        let (at_ms, failing) = (self.story_ms.start - 1000, self.dice.some_of(self.sites));
         for site in 0..self.sites {
-            let (sites, status) = (vec![site], if site == 0 { FAILED } else { OK });
+            let (sites, status) = (vec![site], if failing.contains(&site) { FAILED } else { OK });
             let flow = Flow { sites, status, when_ms: at_ms..at_ms + 1, ..self.flow("crowd-", 0..CROWD) };
             self.flows.push(flow);
         }
