@@ -90,19 +90,26 @@ impl<'a> Troubles<'a> {
 
     /// Most runs lose their leader just as an alert falls due, with nothing else wrong.
     pub fn add_failover(&mut self) {
-        let owed = self.crossings.iter().copied().flatten().filter_map(|crossing| {
+        // Each crossing that lasts until its alert is owed, as its start, the end of its wait, and its deadline.
+        let lasting = self.crossings.iter().copied().flatten().filter_map(|crossing| {
             let Range { start, end } = crossing.when_ms;
             let due_ms = start + self.for_ms(crossing);
-            let grace_ms = if due_ms - start < self.lease_ms() { DEADLINE_MS } else { 2 * self.lease_ms() };
-            (self.story_ms.start + DEADLINE_MS <= start && due_ms + grace_ms < end).then_some((
+            let deadline_ms =
+                due_ms + if due_ms - start < self.lease_ms() { DEADLINE_MS } else { 2 * self.lease_ms() };
+            (self.story_ms.start + DEADLINE_MS <= start && deadline_ms < end).then_some((
                 start,
                 due_ms,
-                due_ms + grace_ms,
+                deadline_ms,
             ))
         });
-        let owed: Vec<_> = owed.collect();
+        // The 3 s are the hardest to keep, so a rule with no wait is mostly preferred.
+        let (mut owed, waiting): (Vec<_>, Vec<_>) =
+            lasting.partition(|(start_ms, due_ms, _)| start_ms == due_ms);
+        if owed.is_empty() || self.dice.one_in(4) {
+            owed.extend(waiting);
+        }
         let Some(&(start_ms, due_ms, deadline_ms)) = self.dice.any(&owed) else { return };
-        if self.plan.coordinators > 1 && !self.dice.one_in(4) {
+        if self.plan.coordinators > 1 && !self.dice.one_in(6) {
             let (kind, at_ms) = (self.dice.pick(&Kind::LOSSES), due_ms + self.dice.within(0..2500) - 1000);
             let episodes = self.trouble(kind, Target::Leader, at_ms);
             // A cue may be long in coming.
