@@ -24,7 +24,7 @@ pub const STATUS: &str = "status";
 pub struct Flow {
     /// Decides the sites and the random gaps, so that taking a flow or a customer away leaves the others as they were.
     pub seed: u32,
-    /// A customer's name is this and its number.
+    /// A customer's name is this and its number. If this is empty, the requests name no customer.
     pub prefix: String,
     /// Dots after the number make a name this long.
     #[serde(default)]
@@ -62,7 +62,8 @@ impl Requests {
         for flow in flows {
             for number in flow.customers.clone() {
                 let mut rng = SmallRng::seed_from_u64(u64::from(flow.seed) << 32 | u64::from(number));
-                let name = format!("{}{number}", flow.prefix);
+                let name =
+                    if flow.prefix.is_empty() { String::new() } else { format!("{}{number}", flow.prefix) };
                 requests.add(flow, &format!("{name:.<0$}", flow.name_bytes).into(), &mut rng);
             }
         }
@@ -121,6 +122,7 @@ impl Requests {
             let mut dictionary = Dictionary::default();
             for request in requests {
                 let value = match field.name.as_str() {
+                    CUSTOMER if request.customer.is_empty() => Batch::ABSENT,
                     CUSTOMER => dictionary.push(&request.customer),
                     STATUS => request.status,
                     _ => Batch::ABSENT,

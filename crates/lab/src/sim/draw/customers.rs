@@ -32,7 +32,7 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
         story_ms: plan.boot_ms.cast_signed()..(plan.traffic.ticks() * TICK_MS).cast_signed(),
         regulars: dice.pick(&[1, 2, 3, 6, 12, 40]),
         usual: dice.pick(&[4, 4, 10, 20]).min(window_ms / 250) as u32,
-        quiet: if window_ms >= 10_000 { dice.pick(&[0, 10, 40]) } else { 0 },
+        quiet: if window_ms >= 10_000 { dice.pick(&[0, 10, 40, 40]) } else { 0 },
         flows: Vec::new(),
         dice,
     };
@@ -49,6 +49,9 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
         for _ in 0..market.dice.pick(&[0, 1, 1, 3]) {
             market.add_flood(max_groups);
         }
+    }
+    if market.dice.one_in(10) {
+        market.lose_names();
     }
     for nth in 0..market.dice.pick(&[1, 1, 2]) {
         let mut rule = market.rule(max_groups);
@@ -195,6 +198,14 @@ impl Market<'_> {
             status: self.dice.pick(&[OK, FAILED, FAILED]),
             ..flow
         });
+    }
+
+    /// From some instant on, requests name no customer, as if a shipper had renamed the field.
+    fn lose_names(&mut self) {
+        let at_ms = self.instant();
+        self.flows.iter_mut().for_each(|flow| flow.when_ms.end = flow.when_ms.end.min(at_ms));
+        let flow = self.flow("", 0..self.regulars);
+        self.flows.push(Flow { when_ms: at_ms..flow.when_ms.end, ..flow });
     }
 
     /// A rule with no name and no waits. Most are grouped by customer.
