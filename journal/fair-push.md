@@ -17,7 +17,7 @@ and its answers were checked. Two sites are enough to rank codes, since each lin
 | No memory of what entered | 2,729 | 730 |
 | No guess at the site's overall growth from the keys that came before | 2,507 | 704 |
 | No use of a key's requests to predict its errors | 2,507 | 711 |
-| What is kept: without those last two | 2,500 | 704 |
+| What is kept: without those last two, and slightly tuned | 2,500 | 704 |
 
 | Plain rules | `hover-correlation` | `hover-entropy` | `many-calm` |
 |---|--:|--:|--:|
@@ -33,18 +33,22 @@ the range coder of the `constriction` crate. The keys themselves are sorted, and
 
 ## What it changes
 
-With `--sites 40 --seed 301`, which was not used for tuning:
+At `c42a63b`, with 800 sites and seeds that were not used for tuning. The keyed rows are of seed 101, and their other two columns are [the earlier run](many-keys.md#the-result)
+of that seed. The hovers are of seed 201.
 
-| Push's bytes | Before | Now |
-|---|--:|--:|
-| `customers`, 3 s | 2,968 | 1,113 |
-| `customers`, `for = "1m"` | 849 | 340 |
-| `customers-sparse`, 3 s | 617 | 306 |
-| `customers-sparse`, `for = "1m"` | 149 | 75 |
-| `hover-correlation` | 102.4 | 95.4 |
-| `hover-entropy` | 117.3 | 103.4 |
-| `many-rules` | 1,052 | 560 |
-| `many-rules --for 1m` | 196 | 131 |
+| Wire bytes | Push before | Push now | The product |
+|---|--:|--:|--:|
+| `customers`, 3 s | 5,093 | 1,928 | 188 |
+| `customers`, `for = "1m"` | 1,359 | 574 | 54 |
+| `customers-sparse`, 3 s | 917 | 461 | 136 |
+| `customers-sparse`, `for = "1m"` | 209 | 109 | 28 |
+| `hover-correlation` | | 97.2 | 104.9 |
+| `hover-entropy` | | 111.5 | 122.7 |
+
+On `many-rules`, with `--sites 40 --seed 301`, push fell from 1,052 to 560, and from 196 to 131 with `--for 1m`.
+
+The first row took 30 minutes of processor time and 13 GB, so it was run on one seed. The README and the performance page give the worst of five seeds, and
+their figures for push are the earlier ones times the ratios of this table. The bad days were not run again, and take the ratios of the ordinary days.
 
 The suite's targets were not moved, so [several are now missed](../docs/performance.md#ten-thousand-customers). In a hover the product sends more bytes than push does.
 
@@ -60,4 +64,4 @@ The suite's targets were not moved, so [several are now missed](../docs/performa
 
 - We expected a key's requests to predict its errors. The size of its sum of errors already says nearly as much, and more kinds of odds are slower to learn.
 - We expected the memory of what entered to halve the cost, as it does for rare records. Most bits go to keys with a few records in each push, where it saves half a bit at best.
-- We first took the cost for each site to be the same in a small fleet. It is not: sites differ in size, and a small fleet's draw can halve the figure. Only the ratio of two codes carries over.
+- We first took the cost for each site to be the same in a small fleet. It is not: sites differ in size, and a small fleet's draw can halve the figure. Only the ratio of two codes carries over, to within 5%.
