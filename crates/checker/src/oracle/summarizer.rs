@@ -41,10 +41,18 @@ impl Summarizer {
 
     /// Adds a batch up.
     pub fn summarize(&self, batch: &Batch) -> Summary {
-        Summary {
-            panes: self.configs.iter().flat_map(|config| pane_of(config, batch)).collect(),
-            groups: self.keyed_rules().map(|(config, rule)| groups_of(config, rule, batch)).collect(),
-        }
+        // Most edits of a configuration leave most of its sums as they were, and those are added up once.
+        let panes = once_each(
+            &self.configs,
+            |a, b| a.definitions() == b.definitions(),
+            |config| pane_of(config, batch),
+        );
+        let groups = once_each(
+            &self.keyed_rules().collect::<Vec<_>>(),
+            |(_, a), (_, b)| a.by == b.by && a.definition() == b.definition(),
+            |(config, rule)| groups_of(config, rule, batch),
+        );
+        Summary { panes: panes.concat(), groups }
     }
 
     /// The keyed rules of all configurations, in order.
@@ -58,6 +66,16 @@ impl Summarizer {
     pub(super) fn start_of(&self, config: usize) -> usize {
         self.configs[..config].iter().map(|config| config.pane_keys().len()).sum()
     }
+}
+
+/// A result for each item, which is copied from an earlier item that is the same.
+fn once_each<T, R: Clone>(items: &[T], is_same: impl Fn(&T, &T) -> bool, work: impl Fn(&T) -> R) -> Vec<R> {
+    let mut results = Vec::<R>::with_capacity(items.len());
+    for item in items {
+        let earlier = items.iter().zip(&results).find(|(earlier, _)| is_same(earlier, item));
+        results.push(earlier.map_or_else(|| work(item), |(_, result)| result.clone()));
+    }
+    results
 }
 
 /// A batch's pane, from the definitions of its sums, in plain 128-bit arithmetic.
