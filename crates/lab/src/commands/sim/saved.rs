@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use safezone_lab::sim::{Failure, Saved};
+use safezone_lab::sim::{self, Failure, Saved};
 
 use super::summary::describe;
 
-/// A known failure loses its mark only if it passes under this many more timings, since a few could pass by luck.
-const TIMINGS_TO_UNMARK: u64 = 100;
+/// A known failure loses its mark only if it passes under this many timings, since some fail under one in a hundred.
+const TIMINGS_TO_UNMARK: u64 = 300;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
@@ -63,9 +63,12 @@ fn review_one(path: &Path, mark: Option<&str>, unmark: bool) -> anyhow::Result<S
         println!("now passes  {name}. Confirm it with --unmark");
         return Ok(Standing::NowPasses);
     }
-    let standing = if let Some(failure) = saved.failures(saved.timings + TIMINGS_TO_UNMARK).first() {
-        saved.plan = saved.plan.with_timing(failure.timing);
-        println!("still fails {name}, under a timing that is now its own");
+    let still_fails = |timing: &u64| {
+        sim::run(&saved.plan.with_timing(*timing)).verdict.broken.iter().any(|broken| saved.expects(broken))
+    };
+    let standing = if let Some(timing) = (saved.timings..TIMINGS_TO_UNMARK).find(still_fails) {
+        saved.plan = saved.plan.with_timing(timing);
+        println!("still fails {name}, under timing {timing}, which is now its own");
         Standing::FailsAsKnown
     } else {
         saved.known_failure = None;

@@ -1,0 +1,55 @@
+# Saved plans, the shrinker, and the speed of a sweep
+
+## The problem
+
+A failure was known only by its seed, so any change to the generator lost it. The generator had grown special cases to keep old seeds'
+stories, and a failing seed was read by hand, with up to 30 faults in it. Of 207 that failed one sweep, none had been traced.
+
+## What is saved
+
+| Option | Why not, or why |
+|---|---|
+| The seed and the generator's version | Every old generator would have to be kept |
+| Every message and record of the run | Megabytes, and void at the first change to the protocol |
+| **The plan: scenario, rules, fleet, network and faults** | About 60 lines of TOML, which can be read and edited |
+
+A plan still depends on the code that turns a scenario into records, and on the dice for each message's delay.
+
+**We guessed that three timings would carry a failure through a change of those dice. For nearly half, they did not.** Once the network was
+modelled packet by packet, 25 of the 55 failures that were saved at c6fdc43 passed under all three. REFOUND
+
+A known failure lists its promises, and says whether it may be wrong or only late. A blanket mark would have let a late plan turn wrong unseen.
+
+## The shrinker
+
+It takes away faults, rules, customers, sites, options and time, by halves and then one by one, while the same promise breaks as badly.
+Every step throws the later dice anew. If a plan fails under each of four timings, a smaller one must fail under two of two, so that a sure failure
+is not traded for a lucky one. Otherwise a smaller one is kept if it fails under any of four.
+
+SHRUNK
+
+The same promise is not always the same cause, so the failures from before are kept whole. Seed 5015934 of fc11f08 shows what it is for. It had eight faults, and
+was filed as an alert that came 0.1 s late. It shrinks to one keyed rule and **no fault at all**.
+
+## Sweeps
+
+A release build aborts on a panic, and the daemons rely on that. So a sweep runs its seeds in worker processes, one for each core. That also
+survives a seed that hangs or exhausts memory, and lets the shrinker work on a panic. Of each verdict it keeps counts and a histogram.
+
+## Where the time goes
+
+Each row ran the same seeds at the same time as the one before it, on a busy machine, and gave the same output.
+
+| Change | Time saved |
+|---|--:|
+| The oracle sums a column at a time | 4% |
+| mimalloc in the lab's program | 12% |
+| A wheel for the agenda, fractions that are not reduced, floats for the traffic's steering, and a varint of the oracle's own | 15% |
+| A search for the most-owed kind of record that compares eight at a time | 4% |
+| Configurations with the same sums share them | 3% |
+| A heap for that search | none; dropped |
+| A larger cache in glibc's allocator | none; dropped |
+| `--profile dist`, which links the whole program as one | 15%, for a build of six minutes; worth it for a long sweep |
+
+We had expected the oracle to be most of it. The profile is flat: no function takes 4%, and the product's own state machines, windows and codec
+take about half. SPEED
