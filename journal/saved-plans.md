@@ -16,7 +16,10 @@ stories, and a failing seed was read by hand, with up to 30 faults in it. Of 207
 A plan still depends on the code that turns a scenario into records, and on the dice for each message's delay.
 
 **We guessed that three timings would carry a failure through a change of those dice. For nearly half, they did not.** Once the network was
-modelled packet by packet, 25 of the 55 failures that were saved at c6fdc43 passed under all three. REFOUND
+modelled packet by packet, 25 of the 55 failures that were saved at c6fdc43 passed under all three. A search of 300 timings found 11 of them again, some only after
+200, so `--unmark` now searches that far. Three more came back when they were shrunk under the old network and replayed under the new. Varying the lengths of the faults found none.
+**The other 11 no longer fail, though nothing was mended.** Three of those had failed under 9 to 25 of 30 timings, so it is not only luck: the new
+network differs in some way that matters to them, and we have not traced it. They still fail at c6fdc43, and each says so.
 
 A known failure lists its promises, and says whether it may be wrong or only late. A blanket mark would have let a late plan turn wrong unseen.
 
@@ -26,7 +29,14 @@ It takes away faults, rules, customers, sites, options and time, by halves and t
 Every step throws the later dice anew. If a plan fails under each of four timings, a smaller one must fail under two of two, so that a sure failure
 is not traded for a lucky one. Otherwise a smaller one is kept if it fails under any of four.
 
-SHRUNK
+| Run | Faults | Rules | Sites | Time, on four cores |
+|---|---|---|---|--:|
+| Seed 3018334 of fc11f08 | 7 to 3 | 3 to 2 | 5 to 1 | 7 s |
+| Seed 90118742 of fc11f08 | 23 to 3 | 3 to 1 | 5 to 4 | 6 s |
+| Seed 1000005 at bef8196 | 10 to 1 | 3 to 1 | 1 | 2 s |
+| Seed 1000006 at bef8196 | 18 to 3 | 3 to 1 | 3 to 1 | 2 s |
+
+On one busy core, 5 of 14 plans were not done after 20 s. The search stops at 48 s and saves what it has, so that it ends within a minute.
 
 The same promise is not always the same cause, so the failures from before are kept whole. Seed 5015934 of fc11f08 shows what it is for. It had eight faults, and
 was filed as an alert that came 0.1 s late. It shrinks to one keyed rule and **no fault at all**.
@@ -52,4 +62,5 @@ Each row ran the same seeds at the same time as the one before it, on a busy mac
 | `--profile dist`, which links the whole program as one | 15%, for a build of six minutes; worth it for a long sweep |
 
 We had expected the oracle to be most of it. The profile is flat: no function takes 4%, and the product's own state machines, windows and codec
-take about half. SPEED
+take about two fifths. On the busy machine the old seeds went from 5 to 7 a core-second, and the heavier seeds of 51c2d54 ran at 6.8, or 7.9 with `--profile dist`.
+**The aim of 10 is missed there.** What is left to gain is mostly in the product, or in drawing less.
