@@ -46,7 +46,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
   return html`
     ${heading}
     <${Notices} status=${status} look=${look} rule=${rule} nowMs=${nowMs} />
-    ${latest && html`<${ValueNotices} latest=${latest} rule=${rule} />`}
+    ${latest && html`<${ValueNotices} latest=${latest} status=${status} rule=${rule} />`}
     <dl class="card facts">
       <${ValueFact} answer=${value} rule=${rule} />
       <${Fires} rule=${rule} />

@@ -67,7 +67,10 @@ export function Wait({ sinceMs, rule, nowMs }) {
 
 /** `changes` are the alert's own, newest first. A new leader restates a status, which does not make it younger. */
 export function Since({ status, was, changes, nowMs }) {
-  if (!status) return html`<${Fact} name="In this status" note=${was && `was ${was.toLowerCase()}`}>—<//>`;
+  if (!status) {
+    const note = was ? `was ${was.toLowerCase()}` : status === false && "no change is on record";
+    return html`<${Fact} name="In this status" note=${note}>—<//>`;
+  }
   const earlier = [status, ...changes.filter((change) => change.epoch < status.epoch)];
   const sinceMs = earlier.find((_, i) => earlier[i + 1]?.status !== status.status).changed_at_unix_ms;
   return html`

@@ -35,7 +35,7 @@ export function ValueFact({ answer: { data, problem }, rule }) {
   const note = [
     latest.seen && latest.reason,
     `${count(latest.records, "record")} at ${moment(endOfTickMs(latest.tick))}`,
-    latest.partial && "incomplete data",
+    latest.partial && "incomplete",
     (!data.fresh || problem) && "no newer value can be had yet",
   ];
   return html`
@@ -45,10 +45,11 @@ export function ValueFact({ answer: { data, problem }, rule }) {
   `;
 }
 
-export function ValueNotices({ latest, rule }) {
+/** The sites that `status` is missing are named in its own notice. */
+export function ValueNotices({ latest, status, rule }) {
+  const others = latest.lacking_sites.filter((site) => !status.missing_sites.includes(site));
   const lacking =
-    latest.lacking_sites.length > 0 &&
-    html`<p class="note">The value lacks the records of <${SiteNames} names=${latest.lacking_sites} />.</p>`;
+    others.length > 0 && html`<p class="note">The value lacks the records of <${SiteNames} names=${others} />.</p>`;
   if (latest.seen) return lacking;
   const who = latest.partial ? "No site that answered" : "No site";
   return html`
@@ -66,13 +67,14 @@ export function GroupTrend({ rule, answer: { data, problem }, changes, nowMs }) 
       .filter((change) => valueAt(change) !== null && Boolean(change.partial) === isPartial)
       .map((change) => ({ tick: change.cut_tick, value: valueAt(change) }));
   const series = data && {
-    ...data.series,
+    estimates: [],
     exact: joinPoints(atChanges(false), data.series.exact),
     partial: joinPoints(atChanges(true), data.series.partial),
   };
+  if (data?.latest?.seen === false && series.exact.length + series.partial.length === 0) return null;
   return html`
     <${TrendCard} rule=${rule} series=${series} problem=${problem} ranges=${RANGES} changes=${changes} nowMs=${nowMs}>
-      ${rule.isKeyed && html`<p class="note">Values are kept while a group fires, is pending, or has this page open.</p>`}
+      <p class="note">Values are collected while ${rule.isKeyed && "a group fires or is pending, and while "}this page is open.</p>
     <//>
   `;
 }

@@ -44,6 +44,8 @@ pub(crate) struct Inspector {
     input_stopped_after_ms: u64,
     /// Each site's counts when they were last looked at.
     inputs: HashMap<SiteId, InputHealth>,
+    /// Each site's count of late records when its input was last seen to be flowing.
+    late_while_flowing: HashMap<SiteId, u64>,
     /// By fingerprint, the rules whose sums were lastingly incomplete when that could last be seen.
     rule_caveats: HashMap<u64, Reason>,
 }
@@ -55,6 +57,7 @@ impl Inspector {
             site_missing_after_ms: ms(args.site_missing_after),
             input_stopped_after_ms: ms(args.input_stopped_after),
             inputs: HashMap::new(),
+            late_while_flowing: HashMap::new(),
             rule_caveats: HashMap::new(),
         }
     }
@@ -133,7 +136,15 @@ impl Inspector {
         }
         let Some(input) = view.input else { return Vec::new() };
         let mut found = Vec::new();
-        if input.idle_ticks.saturating_mul(TICK_MS) >= self.input_stopped_after_ms {
+        let late_before = self.late_while_flowing.entry(view.site).or_insert(input.late);
+        if input.idle_ticks.saturating_mul(TICK_MS) < self.input_stopped_after_ms {
+            *late_before = input.late;
+        } else if input.late > *late_before {
+            found.push((
+                Kind::InputStopped,
+                format!("{name} is running, but the records that reach it are too old to count"),
+            ));
+        } else {
             found.push((Kind::InputStopped, format!("{name} is running, but no records are reaching it")));
         }
         let before = self.inputs.insert(view.site, input).unwrap_or(input);

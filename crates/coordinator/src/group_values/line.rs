@@ -11,9 +11,6 @@ use crate::json::{GroupSeries, Point};
 
 const KEPT_TICKS: u64 = 3_600_000 / TICK_MS;
 
-/// The time between estimates.
-const ESTIMATE_TICKS: u64 = 50;
-
 /// A group at one tick.
 #[derive(Clone)]
 pub struct Reading {
@@ -48,43 +45,28 @@ impl Reading {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    Exact,
-    Partial,
-    Estimate,
-}
-
 pub struct Line {
     latest: Reading,
-    /// In the order of their ticks.
-    points: VecDeque<(Point, Kind)>,
+    /// In the order of their ticks, each with whether it is whole.
+    points: VecDeque<(Point, bool)>,
+    /// For a group of site labels alone, the leader's latest guess. It lags too far to go on a chart of exact values.
+    pub estimate: Option<f64>,
 }
 
 impl Line {
     /// Adds a reading to a group's line, which begins with it if need be. It may be older than the latest.
     pub fn extend(entry: Entry<'_, Group, Self>, reading: Reading) -> &mut Self {
-        let line = entry.or_insert_with(|| Self { latest: reading.clone(), points: VecDeque::new() });
-        if let Some(value) = reading.value() {
-            line.insert(reading.tick, value, if reading.is_whole { Kind::Exact } else { Kind::Partial });
+        let new = || Self { latest: reading.clone(), points: VecDeque::new(), estimate: None };
+        let (line, Tick(tick)) = (entry.or_insert_with(new), reading.tick);
+        if let Some(value) = reading.value()
+            && let Err(place) = line.points.binary_search_by_key(&tick, |(point, _)| point.tick)
+        {
+            line.points.insert(place, (Point { tick, value }, reading.is_whole));
         }
         if reading.tick > line.latest.tick {
             line.latest = reading;
         }
         line
-    }
-
-    pub fn estimate(&mut self, now: Tick, value: f64) {
-        if value.is_finite() && self.points.back().is_none_or(|(last, _)| now.0 >= last.tick + ESTIMATE_TICKS)
-        {
-            self.insert(now, value, Kind::Estimate);
-        }
-    }
-
-    fn insert(&mut self, Tick(tick): Tick, value: f64, kind: Kind) {
-        if let Err(place) = self.points.binary_search_by_key(&tick, |(point, _)| point.tick) {
-            self.points.insert(place, (Point { tick, value }, kind));
-        }
     }
 
     /// Keeps the last hour, and `room` points at most. False if nothing is left worth keeping.
@@ -100,20 +82,15 @@ impl Line {
         &self.latest
     }
 
-    /// The newest value of any kind, unless it is from before `since` or the value has been undefined since.
+    /// The latest value unless it is from before `since`, and otherwise the estimate.
     pub fn value_since(&self, since: Tick) -> Option<f64> {
-        let (point, _) = self.points.back()?;
-        (point.tick >= since.max(self.latest.tick).0).then_some(point.value)
+        if self.latest.tick >= since { self.latest.value() } else { self.estimate }
     }
 
     pub fn series(&self) -> GroupSeries {
         let only = |wanted| {
-            self.points.iter().filter(|(_, kind)| *kind == wanted).map(|(point, _)| *point).collect()
+            self.points.iter().filter(|(_, is_whole)| *is_whole == wanted).map(|(point, _)| *point).collect()
         };
-        GroupSeries {
-            exact: only(Kind::Exact),
-            partial: only(Kind::Partial),
-            estimates: only(Kind::Estimate),
-        }
+        GroupSeries { exact: only(true), partial: only(false) }
     }
 }

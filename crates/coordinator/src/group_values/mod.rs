@@ -135,10 +135,10 @@ impl GroupValues {
         };
         loop {
             sleep(SAMPLE_EVERY).await;
+            self.0.send_modify(|known| known.age(now().tick()));
             for rule in replica.read_local(wanted).unwrap_or_default() {
                 self.sample(&replica, &rule).await;
             }
-            self.0.send_modify(|known| known.age(now().tick()));
         }
     }
 
@@ -146,10 +146,9 @@ impl GroupValues {
         let fingerprint = rule.fingerprint;
         let views = replica.driver.call(move |machine, _| machine.groups(fingerprint).ok());
         let mut views = views.await.flatten().unwrap_or_default();
-        views.retain(|view| {
-            view.estimate.is_some()
-                || self.read(rule, &view.id.group, |line| line.latest().tick < view.tick) != Some(false)
-        });
+        let is_known =
+            |view: &GroupView, line: &Line| line.latest().tick >= view.tick && line.estimate == view.estimate;
+        views.retain(|view| self.read(rule, &view.id.group, |line| is_known(view, line)) != Some(true));
         let doubts = replica.read_local(|leased| {
             leased
                 .rule(rule)
@@ -164,8 +163,7 @@ impl GroupValues {
         self.0.send_modify(|known| {
             let lines = known.lines.entry(fingerprint).or_default();
             for (view, reading) in readings {
-                let line = Line::extend(lines.entry(view.id.group), reading);
-                view.estimate.into_iter().for_each(|value| line.estimate(now().tick(), value));
+                Line::extend(lines.entry(view.id.group), reading).estimate = view.estimate;
             }
         });
     }

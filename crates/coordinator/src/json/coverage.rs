@@ -77,6 +77,4 @@ pub struct GroupSeries {
     pub exact: Vec<Point>,
     /// Those that leave some input out.
     pub partial: Vec<Point>,
-    /// For a group of site labels alone, the leader's guesses between them.
-    pub estimates: Vec<Point>,
 }

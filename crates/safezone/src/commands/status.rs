@@ -46,13 +46,16 @@ async fn show(args: Args) -> anyhow::Result<()> {
     }
     // Scripts ask often, so only the table has the sites count their keys.
     let path = "/v1/coverage";
-    let coverage: Coverage =
-        if args.json || args.check { client.get(path).await? } else { client.ask(path).await? };
-    let cover = |rule: &Rule| coverage.rules.iter().find(|covered| covered.rule == rule.name);
-    let lacks_input =
-        running.rules.iter().filter_map(cover).any(|it| it.sites == 0 || it.sites_without_input > 0);
+    let asked = if args.json || args.check { client.get(path).await } else { client.ask(path).await };
+    // Only the leader can answer that, and the statuses are worth showing without it.
+    let coverage: Option<Coverage> = asked
+        .inspect_err(|error| eprintln!("warning: cannot tell whether the sites have input: {error}"))
+        .ok();
+    let cover = |rule: &Rule| coverage.as_ref()?.rules.iter().find(|covered| covered.rule == rule.name);
+    let has_input = |rule| cover(rule).is_some_and(|it| it.sites > 0 && it.sites_without_input == 0);
+    let lacks_input = !running.rules.iter().all(has_input);
     if args.json {
-        print::json(&Document { running: &running, coverage: &coverage })?;
+        print::json(&Document { running: &running, coverage: coverage.as_ref() })?;
     } else {
         let limit = if args.rule.is_some() { usize::MAX } else { GROUPS_SHOWN };
         let mut rows = Vec::new();
@@ -67,7 +70,7 @@ async fn show(args: Args) -> anyhow::Result<()> {
             ["RULE", "STATUS", "LAST EXACT", "LIMIT", "WATCHES", "EVIDENCE", "EPOCH", ""],
             rows.into_iter(),
         )?;
-        if lacks_input {
+        if let Some(coverage) = coverage.as_ref().filter(|_| lacks_input) {
             warn("no records are reaching", &coverage.stopped_sites)?;
             warn("records are arriving too late to be counted at", &coverage.late_sites)?;
         }
@@ -76,7 +79,7 @@ async fn show(args: Args) -> anyhow::Result<()> {
     ensure!(!args.check || running.rules.iter().all(is_safe), "not every rule is SAFE");
     ensure!(
         !(args.check && lacks_input),
-        "every rule is SAFE, but not all of them are getting their records"
+        "every rule is SAFE, but not all are known to be getting their records"
     );
     Ok(())
 }
@@ -86,7 +89,7 @@ async fn show(args: Args) -> anyhow::Result<()> {
 struct Document<'a> {
     #[serde(flatten)]
     running: &'a Rules,
-    coverage: &'a Coverage,
+    coverage: Option<&'a Coverage>,
 }
 
 fn warn(trouble: &str, sites: &[String]) -> std::io::Result<()> {

@@ -328,6 +328,19 @@ fn input_that_stops_or_is_turned_away_is_an_alert_but_a_stray_bad_record_is_not(
 }
 
 #[test]
+fn a_site_whose_records_are_all_late_is_not_said_to_get_none() {
+    for (late, words) in [(5, "no records are reaching it"), (6, "too old to count")] {
+        let mut story = Story::new("");
+        story.oslo.input = Some(InputHealth { late: 5, ..InputHealth::default() });
+        story.catch_up(0);
+        story.oslo.input = Some(InputHealth { late, idle_ticks: 300, ..InputHealth::default() });
+        story.catch_up(30);
+        let summary = &story.first_alert().evidence.summary;
+        assert!(summary.contains(words), "{summary}");
+    }
+}
+
+#[test]
 fn after_an_outage_an_alert_is_paged_once_more_when_it_is_found_to_hold() {
     let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);
