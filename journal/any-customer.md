@@ -50,6 +50,8 @@ HyperLogLog would be about twice as accurate in the same bytes, but is never exa
 
 - **That the leader's route to a site is good enough to ask on.** The first story with a dead direct link lost that site's answer. Its heartbeats
   were arriving through the standbys as usual, so the leader had no reason to doubt its own link. A late site is now asked once more, on every route.
+- **That a firing key's chart needs no lookup.** With many keys and a long `for`, the leader may first hear of a key as it fires, and the browser test once found
+  a chart of one point. The first look at a short chart now asks the sites for the past.
 - **That a region's chart should show the leader's estimates**, as a rule's does. In the first screenshot the estimate stood at about 0.011 between exact values of
   0.026, and the line was a saw. A group's chart now has only exact values. Prometheus still gets the estimate for a group of site labels whose last cut is old.
 - **That a site with no accepted record has no input.** One whose shipper was 90 s behind had turned away 57,900 records, and the page said to check whether any were being sent.

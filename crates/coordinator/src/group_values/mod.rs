@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use safezone_net::now;
 use safezone_protocol::lookup::{KeyCount, Outcome, Subject};
+use safezone_protocol::message::lookup::MAX_TICKS;
 use safezone_protocol::{Group, GroupView, TICK_MS, Tick};
 use safezone_rules::Rule;
 use tokio::sync::watch;
@@ -83,8 +84,11 @@ impl GroupValues {
             self.read(rule, group, |line| now().tick().since(line.latest().tick) * TICK_MS <= ms)
                 == Some(true)
         };
-        if !is_within(every_ms + SAMPLE_DELAY_MS) {
-            let subject = Subject::Group(rule.fingerprint, group.clone());
+        // A key may be unknown to the leader until it fires. On-call then comes at once, and the sites still have its past.
+        let subject = Subject::Group(rule.fingerprint, group.clone());
+        let is_first_look = !self.0.borrow().asked.contains_key(&subject);
+        let lacks_past = is_first_look && self.read(rule, group, Line::points) < Some(MAX_TICKS);
+        if lacks_past || !is_within(every_ms + SAMPLE_DELAY_MS) {
             self.look_up(replica, subject, Duration::from_millis(every_ms)).await;
         }
         // The latest sums that sites have may be a heartbeat old when they are asked for.

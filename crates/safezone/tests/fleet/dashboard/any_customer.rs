@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use safezone_coordinator::json::{Coverage, GroupValue, Groups, Traffic as Spent};
+use safezone_coordinator::json::{Coverage, GroupValue, Groups, Point, Traffic as Spent};
 use safezone_lab::clock::unix_ms;
 use safezone_lab::cluster::{Cluster, Node, Role, wait_until};
 use safezone_lab::oracle::{Oracle, Table, agree};
@@ -103,21 +103,28 @@ async fn any_of_10000_customers_has_a_true_chart_and_value_and_sites_are_asked_o
     browser.sees(".notice", "No site has seen this key in the last 10 s").await;
     assert_eq!(browser.errors().await, Vec::<String>::new());
 
-    for customer in [calm, &failing] {
+    // Longer than any page goes between two lookups.
+    browser.open("about:blank").await;
+    let left_at = Tick::at(unix_ms());
+    let lookups = scraped(cluster, "safezone_lookups_total").await;
+    trial.run_until(unix_ms() + 15_000).await.unwrap();
+    assert!(lookups >= 3.0 && scraped(&trial.cluster, "safezone_lookups_total").await == lookups);
+
+    let chart = async |customer: &str| {
         let found: GroupValue = api.ask(&format!("{RULE}/group/value?customer={customer}")).await.unwrap();
-        claims.extend(found.series.exact.iter().map(|point| Claim {
+        let claim = |point: &Point| Claim {
             customer: customer.into(),
             tick: Tick(point.tick),
             value: point.value,
             is_rounded: false,
-        }));
-    }
-
-    // Longer than any page goes between two lookups.
-    browser.open("about:blank").await;
-    let lookups = scraped(cluster, "safezone_lookups_total").await;
-    trial.run_until(unix_ms() + 15_000).await.unwrap();
-    assert!(lookups >= 3.0 && scraped(&trial.cluster, "safezone_lookups_total").await == lookups);
+        };
+        found.series.exact.iter().map(claim).collect::<Vec<_>>()
+    };
+    let in_prometheus = scraped(&trial.cluster, &series).await;
+    let unwatched: Vec<_> = chart(&failing).await.into_iter().filter(|claim| claim.tick > left_at).collect();
+    assert_eq!(scraped(&trial.cluster, "safezone_lookups_total").await, lookups, "a firing key is pushed");
+    assert!(unwatched.len() >= 3 && unwatched.iter().any(|claim| claim.value == in_prometheus));
+    claims.extend(unwatched.into_iter().chain(chart(calm).await));
 
     let (evidence, _cluster) = trial.finish().await.unwrap();
     let oracle = Oracle::of_config(&evidence.record.ledger, 0).next().unwrap();
@@ -158,15 +165,15 @@ async fn read_page(browser: &Browser, customer: &str) -> Vec<Claim> {
     let now = (tick_at(note), value.to_owned());
 
     browser.evaluate("document.querySelector('.chart').focus()").await;
+    let dots = "document.querySelector('.chart .exact').getAttribute('d').split('M').length - 1";
     let mut shown = BTreeMap::new();
-    loop {
+    for _ in 0..browser.evaluate(dots).await.as_u64().unwrap() {
+        let before = browser.text(".legend output").await;
         browser.press(LEFT).await;
-        browser.evaluate("new Promise((done) => requestAnimationFrame(done))").await;
-        let point = browser.text(".legend output").await;
+        let moves = async || Some(browser.text(".legend output").await).filter(|point| *point != before);
+        let point = wait_until("the cursor moves", PATIENCE, moves).await.unwrap();
         let [time, value, "exact"] = point.split(" · ").collect::<Vec<_>>()[..] else { panic!("{point}") };
-        if shown.insert(tick_at(time), value.to_owned()).is_some() {
-            break;
-        }
+        shown.insert(tick_at(time), value.to_owned());
     }
     assert!(shown.len() >= 2, "the chart of {customer} has only {shown:?}");
     let claim = |(tick, value): (Tick, String)| Claim {
