@@ -29,3 +29,4 @@ mod unmatched;
 pub use daemon::run;
 pub use links::Peer;
 pub use options::Options;
+pub use served_rule::{HeldChanges, ServedRule};

@@ -1,41 +1,94 @@
 //! A rule and its groups as this replica may serve them: the stored changes and waits, with the leader's view on top.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
-use safezone_protocol::store::AlertState;
+use safezone_protocol::store::{AlertState, Commit, Stored};
 use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, Status, View};
 use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
 use crate::render;
 use crate::replica::Leased;
-use crate::store::{LocalCopy, Published};
+use crate::store::{History, LocalCopy, Published, Statuses, ended_rules};
 
 /// A rule that has a status in the leader's term.
 pub struct ServedRule<'a> {
+    /// Its definition.
     pub rule: &'a Rule,
+    /// The leader's view of it.
     pub live: &'a RuleView,
     last: &'a Change,
     view: &'a View,
-    copy: &'a LocalCopy,
+    copy: Contents<'a>,
+}
+
+/// The parts of a copy of the store that statuses are served from.
+#[derive(Clone, Copy)]
+struct Contents<'a> {
+    stored: &'a Stored,
+    statuses: &'a Statuses,
+    history: &'a History,
+}
+
+impl<'a> Contents<'a> {
+    fn rules(self, view: &'a View) -> impl Iterator<Item = ServedRule<'a>> {
+        let live: HashMap<_, _> = view.rules.iter().map(|live| (&live.name, live)).collect();
+        let rules = self.stored.rules.set.rules().iter();
+        rules.filter_map(move |rule| self.serve(view, rule, live.get(&rule.name)?))
+    }
+
+    fn serve(self, view: &'a View, rule: &'a Rule, live: &'a RuleView) -> Option<ServedRule<'a>> {
+        let last = covered(self.statuses.of_rule(&rule.name)?, view)?;
+        Some(ServedRule { rule, live, last, view, copy: self })
+    }
 }
 
 impl<'a> Leased<'a> {
     /// One rule, if it has a status yet.
     pub fn rule(&self, rule: &'a Rule) -> Option<ServedRule<'a>> {
-        self.serve(rule, self.view.rules.iter().find(|live| live.name == rule.name)?)
+        self.contents().serve(self.view, rule, self.view.rules.iter().find(|live| live.name == rule.name)?)
     }
 
     /// All the rules that have a status, in the file's order.
     pub fn rules(&self) -> impl Iterator<Item = ServedRule<'a>> {
-        let live: HashMap<_, _> = self.view.rules.iter().map(|live| (&live.name, live)).collect();
-        let rules = self.copy.stored.rules.set.rules().iter();
-        rules.filter_map(move |rule| self.serve(rule, live.get(&rule.name)?))
+        self.contents().rules(self.view)
     }
 
-    fn serve(&self, rule: &'a Rule, live: &'a RuleView) -> Option<ServedRule<'a>> {
-        let last = covered(self.copy.statuses.of_rule(&rule.name)?, self.view)?;
-        Some(ServedRule { rule, live, last, view: self.view, copy: self.copy })
+    fn contents(&self) -> Contents<'a> {
+        let LocalCopy { stored, statuses, history, .. } = self.copy;
+        Contents { stored, statuses, history }
+    }
+}
+
+/// The changes that a replica holds, without a store beneath them. With it the simulator's clients get their answers
+/// from the same code as the API's.
+#[derive(Clone, Debug, Default)]
+pub struct HeldChanges {
+    statuses: Statuses,
+    history: History,
+}
+
+impl HeldChanges {
+    /// Takes in a commit. `before` is the store without it.
+    pub fn take_in(&mut self, before: &Stored, commit: &Commit) {
+        if let Some(rules) = commit.rules.as_ref().filter(|rules| rules.version != before.rules.version) {
+            self.statuses
+                .end(rules.version, ended_rules(&before.rules.set, &rules.set).into_iter().collect());
+        }
+        for change in &commit.changes {
+            self.statuses.update(self.history.push_unpacked(commit.term, change.clone()));
+        }
+    }
+
+    /// The changes that are still in force, whatever their term.
+    pub fn in_force(&self) -> impl Iterator<Item = &Arc<Change>> {
+        self.statuses.all().map(|last| &last.change)
+    }
+
+    /// All the rules that have a status under a read lease, in the file's order.
+    pub fn rules<'a>(&'a self, stored: &'a Stored, view: &'a View) -> impl Iterator<Item = ServedRule<'a>> {
+        Contents { stored, statuses: &self.statuses, history: &self.history }.rules(view)
     }
 }
 
@@ -90,6 +143,7 @@ impl<'a> ServedRule<'a> {
         self.group_changes().map(|last| &last.group).collect()
     }
 
+    /// How many groups fire, have a partial finding that is across, and are pending.
     pub fn group_counts(&self) -> GroupCounts {
         let mut counts = GroupCounts { pending: self.groups_pending().len(), ..GroupCounts::default() };
         for last in self.group_changes() {

@@ -1,6 +1,6 @@
 //! The sums of keyed rules, packed so that a run with 10,000 keys fits in memory.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
@@ -63,14 +63,29 @@ pub(super) struct Series {
     /// The latest ticks, with a row for every key.
     open: BTreeMap<u64, Vec<i128>>,
     dims: usize,
+    /// By number, whether a key has had a row.
+    #[serde(default)]
+    has_key: Vec<bool>,
 }
 
 impl Series {
+    /// Whether a key has had a row from [`Self::add`].
+    pub fn has(&self, key: usize) -> bool {
+        self.has_key.get(key).is_some_and(|has| *has)
+    }
+
+    /// The ticks that may have rows, in order.
+    pub fn ticks(&self) -> BTreeSet<u64> {
+        self.packed.keys().chain(self.open.keys()).copied().collect()
+    }
+
     /// Adds rows to those that the tick has.
     pub fn add(&mut self, tick: u64, rows: &Rows) {
         let table = self.open.entry(tick).or_default();
         for (key, sums) in rows.iter() {
             self.dims = sums.len();
+            self.has_key.resize(self.has_key.len().max(key as usize + 1), false);
+            self.has_key[key as usize] = true;
             let start = key as usize * sums.len();
             table.resize(table.len().max(start + sums.len()), 0);
             table[start..].iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);

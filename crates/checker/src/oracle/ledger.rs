@@ -1,9 +1,10 @@
 //! Every batch that a site acknowledged, reduced to its sums.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use safezone_protocol::{LogId, Tick};
-use safezone_rules::Batch;
+use safezone_rules::{Batch, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{Numbering, Series, put, take};
@@ -84,6 +85,11 @@ impl Ledger {
         &self.summarizer
     }
 
+    /// The configurations, in order.
+    pub(crate) fn configs(&self) -> &[Arc<RuleSet>] {
+        &self.summarizer.configs
+    }
+
     /// The number of a key in [`Rows`]. Keys are numbered from 0, in the order in which they are first met.
     pub fn number(&mut self, key: &Key) -> u32 {
         self.entries.numbering.number(key)
@@ -113,7 +119,8 @@ impl Ledger {
     /// Half of [`Self::add_sums`]. A replay, whose cuts name no batches, adds up all sites and calls this once.
     pub fn add_to_total(&mut self, tick: Tick, panes: &[i128], groups: &[Rows]) {
         let Entries { totals, keyed, .. } = &mut self.entries;
-        let total = totals.entry(tick.0).or_insert_with(|| vec![0; panes.len()]);
+        let total = totals.entry(tick.0).or_default();
+        total.resize(total.len().max(panes.len()), 0);
         total.iter_mut().zip(panes).for_each(|(total, sum)| *total += sum);
         keyed.resize_with(keyed.len().max(groups.len()), Series::default);
         keyed.iter_mut().zip(groups).for_each(|(series, rows)| series.add(tick.0, rows));

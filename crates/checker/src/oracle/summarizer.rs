@@ -15,7 +15,7 @@ const SLICE: usize = 128;
 /// A batch, reduced to its sums.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Summary {
-    /// Its pane under each configuration, end to end.
+    /// Its pane under each configuration, end to end, and then for each keyed rule the records that lack only a key.
     pub panes: Vec<i128>,
     /// For each keyed rule of each configuration, the sums of each key.
     pub groups: Vec<Vec<(Key, Vec<i128>)>>,
@@ -41,18 +41,11 @@ impl Summarizer {
 
     /// Adds a batch up.
     pub fn summarize(&self, batch: &Batch) -> Summary {
-        // Most edits of a configuration leave most of its sums as they were, and those are added up once.
-        let panes = once_each(
-            &self.configs,
-            |a, b| a.definitions() == b.definitions(),
-            |config| pane_of(config, batch),
-        );
-        let groups = once_each(
-            &self.keyed_rules().collect::<Vec<_>>(),
-            |(_, a), (_, b)| a.by == b.by && a.definition() == b.definition(),
-            |(config, rule)| groups_of(config, rule, batch),
-        );
-        Summary { panes: panes.concat(), groups }
+        let keyless = self.keyed_rules().map(|(_, rule)| count_keyless(rule, batch));
+        Summary {
+            panes: self.configs.iter().flat_map(|config| pane_of(config, batch)).chain(keyless).collect(),
+            groups: self.keyed_rules().map(|(config, rule)| groups_of(config, rule, batch)).collect(),
+        }
     }
 
     /// The keyed rules of all configurations, in order.
@@ -60,6 +53,11 @@ impl Summarizer {
         let rules =
             self.configs.iter().flat_map(|config| config.rules().iter().map(move |rule| (&**config, rule)));
         rules.filter(|(_, rule)| rule.is_keyed())
+    }
+
+    /// Where the panes count the records that lack a key for the keyed rule with this index.
+    pub(super) fn keyless_index(&self, series: usize) -> usize {
+        self.start_of(self.configs.len()) + series
     }
 
     /// Where a configuration's pane begins.
@@ -123,6 +121,31 @@ fn groups_of(rules: &RuleSet, rule: &Rule, batch: &Batch) -> Vec<(Key, Vec<i128>
     let groups = starts.into_iter().map(|(key, start)| (key, &sums[start..][..dims]));
     let counted = groups.filter(|(_, sums)| sums.iter().any(|sum| *sum != 0));
     counted.map(|(key, sums)| (fields.iter().zip(&key).map(text).collect(), sums.to_vec())).collect()
+}
+
+/// How many of a batch's records would count for a keyed rule, if they had the fields in its `by`.
+fn count_keyless(rule: &Rule, batch: &Batch) -> i128 {
+    let (nodes, tallies) = rule.definition();
+    let fields: Vec<usize> = rule.by.iter().filter_map(GroupBy::field).collect();
+    if !fields.iter().any(|field| batch.columns[*field].contains(&Batch::ABSENT)) {
+        return 0;
+    }
+    let waived = |node: &Node| match node {
+        Node::Present(field) if fields.contains(field) => Node::Always,
+        _ => node.clone(),
+    };
+    let mut count = 0;
+    for_each_slice(&nodes.iter().map(waived).collect::<Vec<_>>(), batch, |records, values| {
+        for (place, record) in records.enumerate() {
+            let passes =
+                |(Tally::Count(test) | Tally::Total(test, _) | Tally::Histogram(test, ..)): &Tally| {
+                    values.of(test.id())[place] == 1
+                };
+            let lacks_key = fields.iter().any(|field| batch.columns[*field][record] == Batch::ABSENT);
+            count += i128::from(lacks_key && tallies.iter().any(passes));
+        }
+    });
+    count
 }
 
 /// The values of some nodes for a slice of a batch's records: one column after another.

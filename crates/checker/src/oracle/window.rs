@@ -93,6 +93,44 @@ impl<'a> Oracle<'a> {
         }
     }
 
+    /// The numbers of the keys that this rule has had records for. The others are those of other rules.
+    pub fn own_keys(&self) -> impl Iterator<Item = usize> {
+        (0..self.keys().len()).filter(|key| match self.place {
+            Place::Pane(_) => true,
+            Place::Keyed(series) => {
+                self.ledger.entries.keyed.get(series).is_some_and(|series| series.has(*key))
+            }
+        })
+    }
+
+    /// Gives `visit` each tick at which a key had records, in order: at one site, or else in the whole fleet. A site
+    /// whose sums were not kept has none.
+    pub(crate) fn arrivals(&self, site: Option<usize>, mut visit: impl FnMut(u64, usize)) {
+        let entries = &self.ledger.entries;
+        let all = site.map_or(Some(&entries.keyed), |site| entries.sites.get(&site).map(|site| &site.keyed));
+        let Place::Keyed(series) = self.place else { return };
+        let Some(series) = all.and_then(|all| all.get(series)) else { return };
+        for tick in series.ticks() {
+            series.read(tick, |key, _| visit(tick, key as usize));
+        }
+    }
+
+    /// The ticks at which records would have counted for the rule, had they had the fields in its `by`.
+    pub(crate) fn keyless_ticks(&self) -> impl Iterator<Item = u64> {
+        let index = match self.place {
+            Place::Pane(_) => None,
+            Place::Keyed(series) => Some(self.ledger.summarizer().keyless_index(series)),
+        };
+        let totals = index.into_iter().flat_map(|index| {
+            self.ledger
+                .entries
+                .totals
+                .iter()
+                .filter(move |(_, sums)| sums.get(index).is_some_and(|count| *count > 0))
+        });
+        totals.map(|(tick, _)| *tick)
+    }
+
     /// The ticks that the rule's windows reach over, once `tick` has ended.
     pub fn window(&self, tick: Tick) -> RangeInclusive<Tick> {
         let covered = || self.rule.windows.iter().map(|window| covered(window, tick.0));

@@ -1,85 +1,98 @@
 //! What is judged at one time: a rule over some of its sites, and the alerts that it has there.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use safezone_coordinator::json::RuleStatus;
 use safezone_protocol::{Epoch, TICK_MS, Tick};
 
+use super::definition::Definition;
+use super::faults::Health;
+use super::ranges::{self, Ranges};
 use super::scope::Scope;
-use super::{DEADLINE_MS, DEADLINE_TICKS, FaultKind, FaultSpan, Promise, Record, Sighting, Verdict};
+use super::{DEADLINE_MS, DEADLINE_TICKS, Excuse, FaultKind, FaultSpan, Record, Sighting, Verdict};
 use crate::oracle::Oracle;
 
-/// One rule of one configuration, over one scope.
+/// One definition of a rule, over one scope.
 pub struct Case<'a> {
     pub record: &'a Record,
+    pub definition: &'a Definition<'a>,
     pub oracle: &'a Oracle<'a>,
     pub scope: Scope,
-    /// The faults that concern the scope, with what follows from them.
+    /// The faults that concern the scope, with what follows from them, in the order in which they began.
     pub faults: Vec<FaultSpan>,
-    /// The index of its configuration.
-    config: usize,
-    /// Whether the configuration before this one had the same rule.
-    is_old: bool,
+    /// From long enough before it is judged to see where its first waits began.
+    pub health: Vec<(Range<u64>, Health)>,
     /// Of the rule's own status, under any version of the rule, in order of time.
-    sightings: Vec<&'a Sighting>,
+    pub sightings: &'a [&'a Sighting],
 }
 
 /// A rule, or one of its groups.
+#[derive(Default)]
 pub struct Alert<'a> {
     pub name: String,
+    /// Its group, in the order of the rule's `by`.
+    pub group: Vec<(String, String)>,
+    /// The oracle's number for its key.
+    pub key: usize,
     /// Whether it is a group of a keyed rule.
     pub is_key: bool,
+    /// The ticks at which the rule's bounds on keys may have left it unwatched.
+    pub unwatched: Ranges,
     /// Under any version of the rule, in order of time.
     pub sightings: Vec<&'a Sighting>,
 }
 
-impl Alert<'_> {
-    /// Says what is wrong with one of its changes.
+impl<'a> Alert<'a> {
+    /// Says what is wrong with one of its statuses.
     pub fn describe(&self, seen: &Sighting, why: &str) -> String {
         format!("{} {}, epoch {}: {why}", self.name, seen.status.status, seen.status.epoch)
+    }
+
+    /// The first sighting of each of its changes, in the order of their epochs.
+    pub fn changes(&self) -> Vec<&'a Sighting> {
+        let mut first = BTreeMap::new();
+        for run in self.sightings.chunk_by(|a, b| a.status.epoch == b.status.epoch) {
+            first.entry(run[0].status.epoch).or_insert(run[0]);
+        }
+        first.into_values().collect()
+    }
+
+    /// From when a change was seen until a later one was, or the record ends.
+    pub fn held_ms(&self, seen: &Sighting, record: &Record) -> Range<u64> {
+        let next = self.sightings.iter().find(|next| next.status.epoch > seen.status.epoch);
+        seen.at_ms..next.map_or(record.until_ms, |next| next.at_ms)
     }
 }
 
 impl<'a> Case<'a> {
     pub fn new(
-        record: &'a Record,
+        definition: &'a Definition<'a>,
         faults: &[FaultSpan],
-        config: usize,
-        oracle: &'a Oracle<'a>,
         scope: Scope,
-        sightings: Vec<&'a Sighting>,
+        sightings: &'a [&'a Sighting],
     ) -> Self {
-        let mut earlier =
-            config.checked_sub(1).into_iter().flat_map(|config| Oracle::of_config(&record.ledger, config));
-        let is_old =
-            config == 0 || earlier.any(|earlier| earlier.rule.fingerprint == oracle.rule.fingerprint);
-        let mut faults = scope.faults(faults, &record.maintenance, oracle.lease_ms);
-        faults.retain(|fault| !(is_old && matches!(fault.kind, FaultKind::Filling(_))));
-        Self { record, oracle, scope, faults, config, is_old, sightings }
+        let (record, oracle) = (definition.record, &definition.oracle);
+        let mut faults = scope.faults(faults, &record.maintenance, definition.longest_lease_ms());
+        faults.retain(|fault| !matches!(fault.kind, FaultKind::Filling(_)) || definition.is_filled_by(fault));
+        for fault in &mut faults {
+            // Lost input is missed for as long as this rule would count it, or remember its keys.
+            if let FaultKind::InputLost { ticks, .. } = &fault.kind {
+                let reach_ticks = oracle.rule.span_ticks() + oracle.rule.key_limits.forget_after_ticks;
+                fault.until_ms = fault.until_ms.max((*ticks.end() + reach_ticks).end_ms());
+            }
+        }
+        faults.sort_by_key(|fault| fault.from_ms);
+        let (wait_ms, judged) = (definition.wait_ms(), definition.judged_ticks());
+        let lead_ticks = if wait_ms == 0 { 0 } else { (wait_ms + 4 * oracle.lease_ms) / TICK_MS };
+        let ticks = (judged.start + DEADLINE_TICKS).saturating_sub(lead_ticks)..judged.end;
+        let health = Health::over(&faults, |fault| definition.lease_ms_since(fault.from_ms), ticks);
+        Self { record, definition, oracle, scope, faults, health, sightings }
     }
 
-    /// The version that statuses name its configuration by.
-    pub fn version(&self) -> u64 {
-        self.record.configs[self.config].version
-    }
-
-    /// The sightings of the rule's own status that name this version of it.
-    pub fn own_sightings(&self) -> impl Iterator<Item = &'a Sighting> {
-        self.sightings.iter().copied().filter(|seen| seen.status.rules_version == self.version())
-    }
-
-    /// The ticks in which this version was known to be running, and the clients were watching.
+    /// The ticks in which this definition was known to be running, and the clients were watching.
     pub fn judged_ticks(&self) -> Range<u64> {
-        let Record { from_ms, until_ms, configs, .. } = self.record;
-        let replaced_ms = configs.get(self.config + 1).map_or(u64::MAX, |next| next.asked_ms);
-        Tick::at(configs[self.config].settled_ms.max(*from_ms)).0..Tick::at(replaced_ms.min(*until_ms)).0
-    }
-
-    /// The ticks before those, in which a leader may have been judging it over whichever sites were ready.
-    pub fn changing_ticks(&self) -> Range<u64> {
-        let asked_ms = self.record.configs[self.config].asked_ms.max(self.record.from_ms);
-        (Tick::at(asked_ms.saturating_sub(self.oracle.lease_ms)) - DEADLINE_TICKS).0
-            ..self.judged_ticks().start
+        self.definition.judged_ticks()
     }
 
     /// Whether its `for` is a lease or more, so that it is judged only at heartbeats.
@@ -92,45 +105,98 @@ impl<'a> Case<'a> {
         (if self.is_slow() { 2 * self.oracle.lease_ms } else { DEADLINE_MS }) / TICK_MS
     }
 
-    /// From when a key's status no longer stands, although nothing has replaced it. A redefined rule starts afresh,
-    /// and a store that went backward may have forgotten that the group ever fired. Clients see both in the rule's
-    /// own status.
+    /// Whether some fault that passes a test was in force at some instant of a span.
+    pub fn has_fault(&self, from_ms: u64, until_ms: u64, test: impl Fn(&FaultKind) -> bool) -> bool {
+        self.faults.iter().any(|fault| test(&fault.kind) && fault.touches(from_ms, until_ms))
+    }
+
+    /// Whether the store went backward in a span, or so shortly before that clients may not have seen it yet.
+    pub fn has_rollback(&self, from_ms: u64, until_ms: u64) -> bool {
+        self.has_fault(from_ms.saturating_sub(DEADLINE_MS), until_ms, |kind| {
+            *kind == FaultKind::StoreRolledBack
+        })
+    }
+
+    /// Whether none of its sites is in the fleet.
+    pub fn has_no_site(&self, health: &Health) -> bool {
+        let is_away = |site| health.outsiders.contains(&site) || self.scope.others.contains(&site);
+        (0..self.record.sites).all(is_away)
+    }
+
+    /// The ticks at which that had been so for 3 s.
+    pub fn ticks_without_sites(&self) -> Ranges {
+        let spells = self.health.iter().filter(|(_, health)| self.has_no_site(health));
+        ranges::merged(spells.map(|(ticks, _)| ticks.clone()))
+    }
+
+    /// Whether every one of its sites may be left out, so that there may be nothing to find.
+    pub fn may_have_no_site(&self, health: &Health) -> bool {
+        let may_be_away = |site| {
+            health.outsiders.contains(&site)
+                || self.scope.others.contains(&site)
+                || health.may_leave_out(site)
+        };
+        (0..self.record.sites).all(may_be_away)
+    }
+
+    /// Counts the ticks at which all sites were reachable, and those of them at which a status could be late.
+    pub fn count_excuses(&self, verdict: &mut Verdict) {
+        let (counts, judged) = (&mut verdict.counts, self.judged_ticks());
+        let first = judged.start + DEADLINE_TICKS;
+        let changing = self.definition.asked_tick().map_or(0..0, |asked| asked..first.min(judged.end));
+        let before = Health::over(&self.faults, |_| self.oracle.lease_ms, changing);
+        let changing = before.iter().map(|(ticks, health)| (ticks.clone(), health, Some(Excuse::NewRule)));
+        let settled = self.health.iter().map(|(ticks, health)| {
+            (
+                ticks.start.max(first)..ticks.end,
+                health,
+                health.excuse.or(self.may_have_no_site(health).then_some(Excuse::OnlySites)),
+            )
+        });
+        for (ticks, _, excuse) in changing
+            .chain(settled)
+            .filter(|(_, health, _)| health.is_reachable() && !self.has_no_site(health))
+        {
+            let ticks = ticks.end.saturating_sub(ticks.start);
+            counts.reachable_ticks += ticks;
+            if let Some(excuse) = excuse.filter(|_| ticks > 0) {
+                *counts.excused_ticks.entry(excuse).or_default() += ticks;
+            }
+        }
+    }
+
+    /// From when a key's status no longer stands, although nothing has replaced it. An edit may end it, and a store that
+    /// went backward may have forgotten that the group ever fired. Clients see both in the rule's own status.
     pub fn lapses_at_ms(&self, status: &RuleStatus) -> Option<u64> {
         let ends_it = |own: &&&Sighting| {
-            let is_redefined = !self.is_old && own.status.rules_version != status.rules_version;
-            let mut outside = self.faults.iter().filter(|fault| fault.kind == FaultKind::OutsideModel);
             let is_new_term = Epoch(own.status.epoch).term() != Epoch(status.epoch).term();
             own.status.epoch > status.epoch
-                && (is_redefined
-                    || is_new_term
-                        && outside.any(|fault| fault.touches(status.changed_at_unix_ms, own.at_ms)))
+                && (self.definition.is_redefined_between(status.rules_version, own.status.rules_version)
+                    || is_new_term && self.has_rollback(status.changed_at_unix_ms, own.at_ms))
         };
         self.sightings.iter().find(ends_it).map(|own| own.at_ms)
     }
 
-    /// Checks that no status waits for a site that has leave to be away, or that is not one of the rule's own.
-    pub fn check_maintenance(&self, verdict: &mut Verdict) {
-        let is_excused = |site: usize, at_ms: u64| {
-            let mut leaves = self.record.maintenance.iter().filter(|leave| leave.site == site);
-            let is_steady = || {
-                !self.faults.iter().any(|fault| {
-                    fault.kind == FaultKind::OutsideModel
-                        && fault.touches(at_ms.saturating_sub(DEADLINE_MS), at_ms)
-                })
-            };
-            self.scope.others.contains(&site)
-                || leaves.any(|leave| {
-                    leave.stored_ms + DEADLINE_MS < at_ms && at_ms + DEADLINE_MS < leave.until_ms
-                }) && is_steady()
-        };
-        let wrong = self.own_sightings().filter(|seen| seen.is_current()).find_map(|seen| {
-            let mut sites =
-                seen.status.missing_sites.iter().filter_map(|name| name.strip_prefix("site-")?.parse().ok());
-            Some((seen, sites.find(|site| is_excused(*site, seen.at_ms))?))
+    /// The spans from the loss of a coordinator until clients first heard from a new leader that followed it.
+    pub fn failovers_ms(&self) -> Ranges {
+        let mut term = self.sightings.first().map(|seen| Epoch(seen.status.epoch).term());
+        let starts = self.sightings.iter().filter(|seen| {
+            let next = Some(Epoch(seen.status.epoch).term());
+            let is_new = term < next;
+            term = term.max(next);
+            is_new
         });
-        if let Some((seen, site)) = wrong {
-            let evidence = format!("{} waits for site-{site}, which it need not", seen.status.rule);
-            verdict.report(Promise::UncertainOnlyWithCause, seen.at_ms, evidence);
-        }
+        let failover = |seen: &&Sighting| {
+            let mut losses =
+                self.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)));
+            let loss = losses.rfind(|loss| loss.from_ms <= seen.at_ms)?;
+            (seen.at_ms < loss.from_ms + 2 * DEADLINE_MS).then_some(loss.from_ms..seen.at_ms)
+        };
+        starts.filter_map(failover).collect()
     }
+}
+
+/// The last tick that had ended before an instant.
+pub fn tick_before(ms: u64) -> u64 {
+    Tick::at(ms.saturating_sub(1)).0.saturating_sub(1)
 }

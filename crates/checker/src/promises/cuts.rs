@@ -6,7 +6,7 @@ use safezone_coordinator::json::{Cut, CutSite, State};
 use safezone_protocol::Tick;
 
 use super::leases::SLACK_MS;
-use super::{Case, DEADLINE_MS, FaultKind, Promise, Record, Sighting, Verdict};
+use super::{Case, DEADLINE_MS, FaultKind, FaultSpan, Promise, Record, Sighting, Verdict};
 use crate::oracle::Gap;
 
 type Failure = (Promise, String);
@@ -24,7 +24,7 @@ pub fn check_positions(record: &Record, verdict: &mut Verdict) {
         if let Some([earlier, later]) = clash {
             let evidence =
                 format!("site-{site} acknowledged position {} after {}", later.position, earlier.position);
-            verdict.report(Promise::InputKept, later.tick.end_ms(), evidence);
+            verdict.wrong(Promise::InputKept, later.tick.end_ms()..later.tick.end_ms(), evidence);
         }
     }
 }
@@ -37,7 +37,11 @@ pub enum Evidence<'a> {
     LeftOut(&'a BTreeMap<u64, &'a [u32]>),
 }
 
-impl Evidence<'_> {
+impl<'a> Evidence<'a> {
+    pub fn of(record: &'a Record) -> Self {
+        Self::Cuts(record.cuts.iter().map(|cut| (cut.epoch, cut)).collect())
+    }
+
     /// What a change rests on. `None` if the change needs no cut, or the record ends before it.
     pub fn cut_behind(&self, case: &Case, seen: &Sighting) -> Result<Option<Basis>, Failure> {
         let status = &seen.status;
@@ -56,6 +60,9 @@ impl Evidence<'_> {
                     return Err((Promise::ConsistentCut, "its cut is of another alert or tick".into()));
                 }
                 let gaps = gaps_of(case, seen, cut)?;
+                if gaps.iter().any(|gap| splits_a_tick(case, cut, gap)) {
+                    return Ok(None);
+                }
                 // A group whose last site has left the fleet resolves with no value, although a count of nothing is 0.
                 let has_no_site =
                     !cut.group.is_empty() && cut.sites.is_empty() && cut.excluded_sites.is_empty();
@@ -98,7 +105,10 @@ fn gaps_of(case: &Case, seen: &Sighting, cut: &Cut) -> Result<Vec<Gap>, Failure>
             gaps.push(leave_out(case, seen, site, tick)?);
             continue;
         };
-        if case.scope.others.contains(&site) {
+        let is_out = |fault: &FaultSpan| {
+            fault.kind == FaultKind::NotInFleet(site) && fault.covers(tick.end_ms() - DEADLINE_MS, seen.at_ms)
+        };
+        if case.scope.others.contains(&site) || case.faults.iter().any(is_out) {
             return Err((
                 Promise::ConsistentCut,
                 format!("its cut has site-{site}, which is not one of its own"),
@@ -121,17 +131,20 @@ fn gaps_at_site(
     tick: Tick,
 ) -> Result<Vec<Gap>, Failure> {
     let (record, is_whole) = (case.record, seen.status.status != State::Uncertain);
-    let has_duplicate = record.faults.iter().any(|fault| fault.kind == FaultKind::Duplicate(site));
-    // A duplicate passes for the site itself, on a new disk, until both have been heard.
+    // A duplicate passes for the site itself, on a new disk or an old one, until both have been heard.
     let muffles = |kind: &FaultKind| {
-        [FaultKind::Impaired(site), FaultKind::Moving(site), FaultKind::OutsideModel].contains(kind)
+        let is_hidden = kind.muffles(site) && *kind != FaultKind::Unreachable(site);
+        is_hidden || [FaultKind::Moving(site), FaultKind::NewLog(site)].contains(kind)
     };
     let since_ms = tick.end_ms() - DEADLINE_MS;
     let is_unheard =
         || record.faults.iter().any(|fault| muffles(&fault.kind) && fault.touches(since_ms, seen.at_ms));
-    if has_duplicate && inputs.last.is_none() && (!is_whole || is_unheard()) {
-        return Ok(vec![Gap::whole(site)]);
-    }
+    let of_duplicate = || {
+        let mut duplicates = record.faults.iter().filter(|fault| fault.kind == FaultKind::Duplicate(site));
+        let gap = duplicates.find_map(|duplicate| gap_of_duplicate(case, site, inputs, duplicate))?;
+        let lost = losses(record, site, tick.end_ms()).into_iter().map(|loss| loss.0);
+        (!is_whole || is_unheard()).then(|| [gap].into_iter().chain(lost).collect())
+    };
     let given = |losses: Vec<(Gap, bool)>| {
         check_inputs(case, site, inputs, tick, &losses, is_whole)
             .map(|()| losses.into_iter().map(|loss| loss.0).collect())
@@ -140,8 +153,29 @@ fn gaps_at_site(
     let (first_ms, last_ms) = (tick.end_ms() - SLACK_MS, seen.at_ms);
     let mut onsets_ms =
         record.faults.iter().map(|fault| fault.from_ms).filter(|ms| (first_ms..=last_ms).contains(ms));
-    given(losses(record, site, first_ms))
-        .or_else(|failure| onsets_ms.find_map(|ms| given(losses(record, site, ms)).ok()).ok_or(failure))
+    given(losses(record, site, first_ms)).or_else(|failure| {
+        onsets_ms.find_map(|ms| given(losses(record, site, ms)).ok()).or_else(of_duplicate).ok_or(failure)
+    })
+}
+
+/// The input that a duplicate lacks, if this part of a cut can be a duplicate's: one with no batch, or with the site's
+/// own up to when its disk was copied.
+fn gap_of_duplicate(case: &Case, site: usize, inputs: &CutSite, duplicate: &FaultSpan) -> Option<Gap> {
+    let Some(last) = inputs.last else { return Some(Gap::whole(site)) };
+    let around = Tick::at(duplicate.from_ms - SLACK_MS)..=Tick::at(duplicate.from_ms + SLACK_MS);
+    let rows = case.record.ledger.rows(site);
+    let place = rows.iter().rposition(|row| row.position == last && row.tick <= *around.end())?;
+    let next = rows.get(place + 1).filter(|next| next.tick >= *around.start())?;
+    Some(Gap { site, ticks: next.tick..=Tick(u64::MAX) })
+}
+
+/// Whether a disk was copied between two batches of one tick. The ledger can leave out only whole ticks.
+fn splits_a_tick(case: &Case, cut: &Cut, gap: &Gap) -> bool {
+    let (first, name) = (*gap.ticks.start(), || format!("site-{}", gap.site));
+    let is_in_cut =
+        |position| cut.sites.iter().any(|inputs| inputs.last == Some(position) && inputs.site == name());
+    *gap.ticks.end() == Tick(u64::MAX)
+        && case.oracle.rows(gap.site, &(first..=first)).iter().any(|row| is_in_cut(row.position))
 }
 
 fn check_inputs(
@@ -161,8 +195,13 @@ fn check_inputs(
     let kept = || rows.iter().filter(|row| !losses.iter().any(|(gap, _)| gap.ticks.contains(&row.tick)));
     let (first, last) = (kept().next(), kept().next_back());
     let span = (first.map(|row| row.position), last.map(|row| row.position));
-    // A log that was rolled back gets a new id, under which it goes on holding its older batches.
-    let is_same_log = !losses.is_empty() || last.is_none_or(|row| row.log.to_string() == inputs.log);
+    // A log that was rolled back, or copied, gets a new id, under which it goes on holding its older batches.
+    let was_copied = || {
+        !is_whole
+            && case.has_fault(0, tick.end_ms() + DEADLINE_MS, |kind| *kind == FaultKind::Duplicate(site))
+    };
+    let is_same_log =
+        !losses.is_empty() || was_copied() || last.is_none_or(|row| row.log.to_string() == inputs.log);
     if span == (inputs.first, inputs.last) && is_same_log {
         return Ok(());
     }

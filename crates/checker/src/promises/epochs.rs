@@ -14,11 +14,11 @@ pub fn check(record: &Record, verdict: &mut Verdict) {
             |s: &RuleStatus| (s.status, s.value, s.cut_tick, s.partial.map(|partial| partial.across));
         if (&known.rule, &known.group) != (&status.rule, &status.group) || content(known) != content(status) {
             let evidence = format!("one epoch names two changes: {known:?} and {status:?}");
-            verdict.report(Promise::EpochsRise, seen.at_ms, evidence);
+            verdict.wrong(Promise::EpochsRise, seen.at_ms..seen.at_ms, evidence);
         }
         if !record.configs.iter().any(|config| config.version == status.rules_version) {
             let evidence = format!("epoch {} names rules that were never applied", status.epoch);
-            verdict.report(Promise::ConsistentCut, seen.at_ms, evidence);
+            verdict.wrong(Promise::ConsistentCut, seen.at_ms..seen.at_ms, evidence);
         }
     }
 
@@ -27,7 +27,7 @@ pub fn check(record: &Record, verdict: &mut Verdict) {
     for seen @ Sighting { client, status, .. } in &record.sightings {
         let mut report = |what: String| {
             let evidence = format!("client {client} got epoch {} {what}", status.epoch);
-            verdict.report(Promise::EpochsRise, seen.at_ms, evidence);
+            verdict.wrong(Promise::EpochsRise, seen.at_ms..seen.at_ms, evidence);
         };
         if let Some(last) = of_alert.insert((*client, &status.rule, &status.group), status.epoch)
             && status.epoch < last

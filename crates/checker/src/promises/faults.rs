@@ -1,26 +1,29 @@
 //! What the faults of a run excuse, and what they do not.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+
+use safezone_protocol::Tick;
 
 use super::leases::SLACK_MS;
-use super::{DEADLINE_MS, FaultKind, FaultSpan, Record};
+use super::{DEADLINE_MS, Excuse, FaultKind, FaultSpan, Record};
+use crate::oracle::Gap;
 
-/// The record's faults, and the spans in which its lost coordinators take the run outside the model.
+/// The record's faults, and the spans in which its lost coordinators take the run outside the timing model.
 pub fn with_consequences(record: &Record) -> Vec<FaultSpan> {
     let coordinator = |fault: &FaultSpan| match fault.kind {
         FaultKind::CoordinatorLost(coordinator) => Some((coordinator, fault.clone())),
         _ => None,
     };
-    let losses: Vec<(usize, FaultSpan)> = record.faults.iter().filter_map(coordinator).collect();
+    let mut losses: Vec<(usize, FaultSpan)> = record.faults.iter().filter_map(coordinator).collect();
+    losses.sort_by_key(|(_, fault)| fault.from_ms);
     let mut faults = record.faults.clone();
     let mut outside =
-        |from_ms, until_ms| faults.push(FaultSpan { from_ms, until_ms, kind: FaultKind::OutsideModel });
-    let mut onsets_ms: Vec<u64> = losses.iter().map(|(_, fault)| fault.from_ms).collect();
-    onsets_ms.sort_unstable();
-    onsets_ms
-        .windows(2)
-        .filter(|pair| pair[1] < pair[0] + DEADLINE_MS)
-        .for_each(|pair| outside(pair[1], pair[1] + 1));
+        |from_ms, until_ms| faults.push(FaultSpan { from_ms, until_ms, kind: FaultKind::TooFewCoordinators });
+    let onsets_ms: Vec<u64> = losses.iter().map(|(_, fault)| fault.from_ms).collect();
+    for pair in onsets_ms.windows(2).filter(|pair| pair[1] < pair[0] + DEADLINE_MS) {
+        outside(pair[1], pair[1] + 1);
+    }
 
     let turns_ms: BTreeSet<u64> =
         losses.iter().flat_map(|(_, fault)| [fault.from_ms, fault.until_ms]).collect();
@@ -33,19 +36,51 @@ pub fn with_consequences(record: &Record) -> Vec<FaultSpan> {
     faults
 }
 
-/// The fleet's state over the 3 s up to an instant.
+/// The state of a scope's sites over the 3 s up to an instant.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     /// The sites that are not in the fleet.
     pub outsiders: BTreeSet<usize>,
     /// The members whose lease ran out before those 3 s, and that are still unreachable.
     pub missing: BTreeSet<usize>,
-    /// Whether anything else was wrong, in a way that excuses a late status.
-    pub is_disturbed: bool,
+    /// Whether some other member could not be reached, or may not have been.
+    pub has_silent_site: bool,
+    /// Whether some member is moving, is slow to reach, has lost input or runs twice. The status may then be UNCERTAIN,
+    /// or may not.
+    pub has_doubt: bool,
+    /// How much longer the slowest site's packets take.
+    pub delay_ms: u64,
+    /// The input that a finding may or may not cover for that reason.
+    pub doubted: Vec<Gap>,
+    /// What else allows a late status.
+    pub excuse: Option<Excuse>,
 }
 
 impl Health {
-    pub fn at(faults: &[FaultSpan], lease_ms: u64, at_ms: u64) -> Self {
+    /// Some ticks, split wherever the health at their ends changes. `lease_ms` gives the lease under which a fault began.
+    pub fn over(
+        faults: &[FaultSpan],
+        lease_ms: impl Fn(&FaultSpan) -> u64,
+        ticks: Range<u64>,
+    ) -> Vec<(Range<u64>, Self)> {
+        let edges_ms = faults.iter().flat_map(|fault| {
+            let expired_ms = fault.from_ms + lease_ms(fault) + SLACK_MS;
+            [fault.from_ms, fault.until_ms, expired_ms].map(|ms| [ms, ms.saturating_add(DEADLINE_MS)])
+        });
+        let near = edges_ms.flatten().flat_map(|ms| [Tick::at(ms).0.saturating_sub(1), Tick::at(ms).0]);
+        let starts: BTreeSet<u64> = near.chain([ticks.start]).filter(|tick| ticks.contains(tick)).collect();
+        let mut spells = Vec::<(Range<u64>, Self)>::new();
+        for start in starts {
+            let health = Self::at(faults, &lease_ms, Tick(start).end_ms());
+            if spells.last().is_none_or(|(_, last)| *last != health) {
+                spells.last_mut().into_iter().for_each(|(last, _)| last.end = start);
+                spells.push((start..ticks.end, health));
+            }
+        }
+        spells
+    }
+
+    fn at(faults: &[FaultSpan], lease_ms: impl Fn(&FaultSpan) -> u64, at_ms: u64) -> Self {
         let from_ms = at_ms.saturating_sub(DEADLINE_MS);
         let recent = || faults.iter().filter(|fault| fault.touches(from_ms, at_ms));
         let mut health = Self::default();
@@ -53,7 +88,7 @@ impl Health {
             match fault.kind {
                 FaultKind::NotInFleet(site) if fault.covers(from_ms, at_ms) => health.outsiders.insert(site),
                 FaultKind::Unreachable(site)
-                    if fault.covers(from_ms.saturating_sub(lease_ms + SLACK_MS), at_ms) =>
+                    if fault.covers(from_ms.saturating_sub(lease_ms(fault) + SLACK_MS), at_ms) =>
                 {
                     health.missing.insert(site)
                 }
@@ -61,14 +96,58 @@ impl Health {
             };
         }
         health.missing.retain(|site| !health.outsiders.contains(site));
-        health.is_disturbed = recent().any(|fault| match fault.kind {
-            FaultKind::CoordinatorLost(_) => false,
-            FaultKind::OutsideModel | FaultKind::Moving(_) => true,
-            _ => fault
-                .kind
-                .site()
-                .is_some_and(|s| !health.outsiders.contains(&s) && !health.missing.contains(&s)),
-        });
+        recent().for_each(|fault| health.add(fault));
         health
+    }
+
+    fn add(&mut self, fault: &FaultSpan) {
+        let is_moving = matches!(fault.kind, FaultKind::Moving(_));
+        if !is_moving && fault.kind.site().is_some_and(|site| self.outsiders.contains(&site)) {
+            return;
+        }
+        let excuse = match &fault.kind {
+            FaultKind::CoordinatorLost(_) | FaultKind::Lossy | FaultKind::RefusingLate(_) => return,
+            FaultKind::Moving(site) | FaultKind::NotInFleet(site) => {
+                return self.doubt([Gap::whole(*site)]);
+            }
+            FaultKind::InputLost { site, ticks, .. } => {
+                return self.doubt([Gap { site: *site, ticks: ticks.clone() }]);
+            }
+            // The second process has an empty disk, or a copy of the site's.
+            FaultKind::Duplicate(site) => {
+                let since = Gap { site: *site, ticks: Tick::at(fault.from_ms)..=Tick(u64::MAX) };
+                return self.doubt([Gap::whole(*site), since]);
+            }
+            FaultKind::NewLog(_) => return self.doubt([]),
+            kind if kind.site().is_some_and(|site| self.missing.contains(&site)) => return,
+            FaultKind::Unreachable(_) | FaultKind::Impaired(_) => return self.has_silent_site = true,
+            FaultKind::SlowDisk(_) => Excuse::SlowDisk,
+            FaultKind::Delayed { site: Some(site), by_ms } => {
+                self.delay_ms = self.delay_ms.max(*by_ms);
+                return self.doubt([Gap::whole(*site)]);
+            }
+            FaultKind::Delayed { site: None, .. } => Excuse::SlowCoordinator,
+            FaultKind::Filling(_) => Excuse::NewRule,
+            FaultKind::TooFewCoordinators => Excuse::Coordinators,
+            FaultKind::StoreDown | FaultKind::StoreRolledBack => Excuse::Store,
+        };
+        self.excuse = self.excuse.min(Some(excuse)).or(Some(excuse));
+    }
+
+    fn doubt(&mut self, gaps: impl IntoIterator<Item = Gap>) {
+        self.has_doubt = true;
+        for gap in gaps {
+            self.doubted.extend((!self.doubted.contains(&gap)).then_some(gap));
+        }
+    }
+
+    /// Whether a finding may leave a site out, though it is not UNCERTAIN.
+    pub fn may_leave_out(&self, site: usize) -> bool {
+        self.doubted.contains(&Gap::whole(site))
+    }
+
+    /// Whether every member could be reached.
+    pub fn is_reachable(&self) -> bool {
+        self.missing.is_empty() && !self.has_silent_site
     }
 }

@@ -2,20 +2,20 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use safezone_coordinator::json::State;
-use safezone_protocol::timing::{Distance, Schedule};
-use safezone_protocol::{TICK_MS, Tick};
+use safezone_coordinator::json::{RuleStatus, State};
+use safezone_protocol::Tick;
 
-use super::timeline::{Side, Stretch};
-use super::{
-    Alert, Case, DEADLINE_MS, DEADLINE_TICKS, Evidence, FaultKind, Promise, Sighting, Verdict, fires,
-};
+use super::ranges;
+use super::sides::Side;
+use super::waits::{Past, Wait};
+use super::{Alert, Case, DEADLINE_MS, Evidence, Promise, Sighting, Verdict, fires};
 use crate::oracle::{Gap, Truth, agree};
+
+type Failure = (Promise, String);
 
 /// One change that has a cut.
 struct Finding<'a> {
     alert: &'a Alert<'a>,
-    key: usize,
     seen: &'a Sighting,
     tick: Tick,
     /// The value that the cut itself states.
@@ -23,62 +23,68 @@ struct Finding<'a> {
     before: Before,
 }
 
-/// What an alert may have been doing just before a change. Partial findings can leave both open.
+/// What an alert was doing just before a change. `None` where that is not on record.
 #[derive(Clone, Copy, Debug)]
 struct Before {
-    may_fire: bool,
-    may_rest: bool,
+    /// Whether it was FIRING when it last had all its sites.
+    was_firing: Option<bool>,
+    /// Whether its last finding, whole or partial, was across.
+    was_across: Option<bool>,
+    /// Whether a partial finding has paged since it last had all its sites.
+    has_paged: bool,
 }
 
 impl Before {
-    const UNKNOWN: Self = Self { may_fire: true, may_rest: true };
-    const RESTING: Self = Self { may_fire: false, may_rest: true };
+    const UNKNOWN: Self = Self { was_firing: None, was_across: None, has_paged: true };
+    const RESTING: Self = Self { was_firing: Some(false), was_across: Some(false), has_paged: false };
 
-    fn after(self, seen: &Sighting) -> Self {
-        let (fires, is_whole) = (fires(&seen.status), seen.status.status != State::Uncertain);
-        Self { may_fire: fires || self.may_fire && !is_whole, may_rest: !fires || self.may_rest && !is_whole }
+    fn after(self, status: &RuleStatus) -> Self {
+        let across = fires(status);
+        match (status.status, status.partial) {
+            (State::Uncertain, Some(_)) => {
+                Self { was_across: Some(across), has_paged: self.has_paged || across, ..self }
+            }
+            (State::Uncertain, None) => Self { was_across: self.was_across.filter(|was| !was), ..self },
+            _ => Self { was_firing: Some(across), was_across: Some(across), has_paged: false },
+        }
     }
 }
 
-/// Checks the changes of a scope's alerts, which are in the order of the oracle's keys.
-pub fn check(
-    case: &Case,
-    alerts: &[Alert],
-    stretches: &[Stretch],
-    evidence: &Evidence,
-    verdict: &mut Verdict,
-) {
+/// Checks the changes of a scope's alerts.
+pub fn check(case: &Case, alerts: &[Alert], past: &Past, evidence: &Evidence, verdict: &mut Verdict) {
+    let report = |verdict: &mut Verdict, alert: &Alert, seen: &Sighting, (promise, why): Failure| {
+        verdict.wrong(promise, alert.held_ms(seen, case.record), alert.describe(seen, &why));
+    };
     // The windows are slid once for all the cuts that leave out the same input.
     let mut by_gaps = HashMap::<Vec<Gap>, BTreeMap<Tick, Vec<Finding>>>::new();
-    for (key, alert) in alerts.iter().enumerate() {
-        check_pending(case, (key, alert), stretches, verdict);
+    for alert in alerts {
         for (seen, before) in changes(case, alert) {
             match evidence.cut_behind(case, seen) {
                 Ok(None) => {}
-                Ok(Some((tick, stated, gaps))) => {
-                    let finding = Finding { alert, key, seen, tick, stated, before };
-                    by_gaps.entry(gaps).or_default().entry(tick).or_default().push(finding);
+                // Some site may have had no room for the key, and the cut does not say which.
+                Ok(Some((tick, ..)))
+                    if seen.status.partial.is_some() && ranges::holds(&alert.unwatched, tick.0) =>
+                {
+                    verdict.cuts_unjudged += 1;
                 }
-                Err((promise, why)) => verdict.report(promise, seen.at_ms, alert.describe(seen, &why)),
+                Ok(Some((tick, stated, gaps))) => match check_has_sites(case, seen, &gaps) {
+                    Ok(()) => {
+                        let finding = Finding { alert, seen, tick, stated, before };
+                        by_gaps.entry(gaps).or_default().entry(tick).or_default().push(finding);
+                    }
+                    Err(failure) => report(verdict, alert, seen, failure),
+                },
+                Err(failure) => report(verdict, alert, seen, failure),
             }
         }
     }
     for (gaps, mut findings) in by_gaps {
         let Some((&first, &last)) = findings.keys().next().zip(findings.keys().next_back()) else { continue };
-        // A wait goes on while sites come and go, and a new leader judges past ticks over the sites that it has.
-        // So only ticks with the same sites as the cut can show that a wait was too short.
-        let alike: Vec<&Stretch> = stretches.iter().filter(|stretch| stretch.gaps == gaps).collect();
         case.oracle.sweep(first..=last, &gaps, |tick, table| {
             for finding in findings.remove(&tick).into_iter().flatten() {
-                match finding.check(case, &alike, table.sums(finding.key)) {
+                match finding.check(case, past, table.sums(finding.alert.key)) {
                     Ok(()) => verdict.cuts_checked += 1,
-                    Err((promise, why)) => {
-                        verdict.report(
-                            promise,
-                            finding.seen.at_ms,
-                            finding.alert.describe(finding.seen, &why),
-                        );
-                    }
+                    Err(failure) => report(verdict, finding.alert, finding.seen, failure),
                 }
             }
         });
@@ -86,50 +92,46 @@ pub fn check(
     }
 }
 
-/// A SAFE alert that says since when it is pending has a `for`, and was across at that tick.
-fn check_pending(case: &Case, (key, alert): (usize, &Alert), stretches: &[Stretch], verdict: &mut Verdict) {
-    let is_safe =
-        |seen: &&&Sighting| seen.status.rules_version == case.version() && seen.status.status == State::Safe;
-    let sightings = alert.sightings.iter().rev().filter(is_safe);
-    let first_seen: BTreeMap<u64, &Sighting> =
-        sightings.filter_map(|seen| Some((seen.status.pending_since_tick?, *seen))).collect();
-    for (since, seen) in first_seen {
-        // The tick may have been judged over other sites, if any has come or gone since.
-        let now = Tick::at(seen.at_ms).0;
-        let alike: Vec<&Stretch> = stretches.iter().filter(|stretch| stretch.ticks.contains(&now)).collect();
-        let past = Past { case, stretches: &alike, key, cut: now };
-        if case.oracle.rule.for_ms == 0 || past.side(since).across == Some(false) {
-            let why = format!("it says that it has been pending since tick {since}, when it was not");
-            verdict.report(Promise::NeverSooner, seen.at_ms, alert.describe(seen, &why));
-        }
+/// A cut of no site makes nothing SAFE, and nothing fire whose sites are only away on maintenance.
+fn check_has_sites(case: &Case, seen: &Sighting, gaps: &[Gap]) -> Result<(), Failure> {
+    if !(0..case.record.sites).all(|site| gaps.contains(&Gap::whole(site))) {
+        return Ok(());
+    }
+    let status = &seen.status;
+    if status.status == State::Safe {
+        Err((Promise::NeverSafeWhileBlind, "its cut has no site".into()))
+    } else if fires(status) && status.missing_sites.is_empty() && !status.excluded_sites.is_empty() {
+        Err((Promise::TrueAtCut, "all of its sites are away on maintenance".into()))
+    } else {
+        Ok(())
     }
 }
 
-/// An alert's changes under this version of its rule, in order, each with what came before it.
+/// An alert's changes under this definition of its rule, in order, each with what came before it.
 fn changes<'a>(case: &Case, alert: &Alert<'a>) -> Vec<(&'a Sighting, Before)> {
-    let by_epoch: BTreeMap<u64, &Sighting> =
-        alert.sightings.iter().rev().map(|seen| (seen.status.epoch, *seen)).collect();
-    // What an alert did before the clients began to watch is not on record.
-    let (mut before, mut known_ms) = (Before::RESTING, 0);
-    let mut changes = Vec::new();
-    for seen in by_epoch.into_values() {
-        let is_own = seen.status.rules_version == case.version();
+    let (mut before, mut last, mut changes) = (Before::RESTING, None::<&Sighting>, Vec::new());
+    for seen in alert.changes() {
+        // What an alert did before the clients began to watch is not on record.
+        let is_known = last.map_or(seen.at_ms >= case.record.from_ms + DEADLINE_MS, |last| {
+            case.definition.goes_on(last.status.rules_version, seen.status.rules_version)
+        });
         // A store that goes backward takes the alerts' states back with it.
-        let mut outside = case.faults.iter().filter(|fault| fault.kind == FaultKind::OutsideModel);
-        if outside.any(|fault| fault.touches(known_ms, seen.at_ms))
-            || known_ms == 0 && seen.at_ms < case.record.from_ms + DEADLINE_MS
-        {
+        if !is_known || case.has_rollback(last.map_or(0, |last| last.at_ms), seen.at_ms) {
             before = Before::UNKNOWN;
         }
-        changes.extend(is_own.then_some((seen, before)));
-        before = if is_own { before.after(seen) } else { Before::UNKNOWN };
-        known_ms = seen.at_ms;
+        // The partial finding of a key that is not watched may have lapsed unseen.
+        let since = Tick::at(last.map_or(u64::MAX, |last| last.at_ms)).0..Tick::at(seen.at_ms).0;
+        if alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &since)) {
+            before.was_across = None;
+        }
+        changes.extend(case.definition.made(&seen.status).then_some((seen, before)));
+        (before, last) = (before.after(&seen.status), Some(seen));
     }
     changes
 }
 
 impl Finding<'_> {
-    fn check(&self, case: &Case, stretches: &[&Stretch], sums: &[i128]) -> Result<(), (Promise, String)> {
+    fn check(&self, case: &Case, past: &Past, sums: &[i128]) -> Result<(), Failure> {
         let (rule, status, tick) = (case.oracle.rule, &self.seen.status, self.tick);
         let exact = Truth::at(&rule.condition, sums).value;
         let value = status.partial.map_or(status.value, |partial| partial.value);
@@ -141,94 +143,45 @@ impl Finding<'_> {
             let why = format!("its value is {value:?}, but the inputs at tick {tick} give {exact:?}");
             return Err((Promise::ConsistentCut, why));
         }
+        let side = if Side::rests_on_memory(rule, sums) { Side::FADED } else { Side::of(rule, sums) };
+        let failure =
+            if fires(status) { self.check_firing(past, side) } else { self.check_resting(case, past, side) };
+        failure
+            .map_or(Ok(()), |(promise, why)| Err((promise, format!("{why}, with {value:?} at tick {tick}"))))
+    }
 
-        let side = if Side::rests_on_memory(rule, sums) { Side::UNKNOWN } else { Side::of(rule, sums) };
-        let Before { may_fire, may_rest } = self.before;
-        let past = Past { case, stretches, key: self.key, cut: tick.0 };
-        let (fire_ticks, keep_ticks) =
-            (rule.for_ms.div_ceil(TICK_MS), rule.keep_firing_for_ms.div_ceil(TICK_MS));
-        let is_across = |side: Side| side.across != Some(false);
-        let keeps_firing = |side: Side| side.keeps_firing != Some(false);
-        let is_back = |side: Side| side.keeps_firing != Some(true);
-        let (stays, turns, waited) = if fires(status) {
-            let is_kept = keep_ticks > 0 && past.saw(keep_ticks + case.grace_ticks(), keeps_firing);
-            (
-                may_fire && (keeps_firing(side) || is_kept),
-                may_rest && is_across(side),
-                past.lasted(fire_ticks, is_across),
-            )
+    /// What is wrong with a finding that fires.
+    fn check_firing(&self, past: &Past, side: Side) -> Option<(Promise, &'static str)> {
+        let (Before { was_firing, has_paged, .. }, cut) = (self.before, self.tick.0);
+        let wait = if self.seen.status.partial.is_some() { Wait::Partial } else { Wait::Alert };
+        // Once a partial finding has paged, a whole cut need not wait.
+        let may_go_on = was_firing != Some(false) || has_paged;
+        if may_go_on && (side.keeps_firing != Some(false) || past.may_be_kept(self.alert, cut)) {
+            None
+        } else if side.across == Some(false) {
+            Some((Promise::TrueAtCut, "it is not across the limit in force"))
         } else {
-            let is_pending = fire_ticks > 0;
-            (
-                may_rest && (side.across != Some(true) || is_pending),
-                may_fire && is_back(side),
-                past.lasted(keep_ticks, is_back),
-            )
-        };
-        match (stays, turns, waited) {
-            (true, ..) | (_, true, true) => Ok(()),
-            (_, true, false) => Err((Promise::NeverSooner, format!("its wait was not over at tick {tick}"))),
-            _ => Err((Promise::TrueAtCut, format!("{value:?} is on the other side of the limit in force"))),
+            (!past.may_be_over(self.alert, wait, cut))
+                .then_some((Promise::NeverSooner, "its `for` was not over"))
         }
     }
-}
 
-/// One alert's sides before a cut, as far as a leader can be held to have seen them.
-struct Past<'a> {
-    case: &'a Case<'a>,
-    stretches: &'a [&'a Stretch],
-    key: usize,
-    cut: u64,
-}
-
-impl Past<'_> {
-    /// Near a fault, or while the fleet starts, nobody knows which sites a tick was judged over.
-    fn side(&self, tick: u64) -> Side {
-        let (case, lease_ticks) = (self.case, self.case.oracle.lease_ms / TICK_MS);
-        let is_starting = case.changing_ticks().contains(&tick);
-        let is_settled = |stretch: &&&Stretch| {
-            let is_last = stretch.ticks.end == case.judged_ticks().end;
-            stretch.ticks.start + case.grace_ticks() <= tick
-                && tick + if is_last { 0 } else { lease_ticks } < stretch.ticks.end
-        };
-        let stretch = self.stretches.iter().find(is_settled);
-        stretch.filter(|_| !is_starting).map_or(Side::UNKNOWN, |stretch| stretch.side(self.key, tick))
-    }
-
-    /// Whether some one of the last `ticks` ticks passes a test.
-    fn saw(&self, ticks: u64, test: impl Fn(Side) -> bool) -> bool {
-        (self.cut.saturating_sub(ticks)..self.cut).any(|tick| test(self.side(tick)))
-    }
-
-    /// Whether a test has been passed for `ticks`: at every tick that had to be judged, and at ticks that are
-    /// less than a lease apart.
-    fn lasted(&self, ticks: u64, test: impl Fn(Side) -> bool) -> bool {
-        let mut passed = self.cut;
-        for tick in (0..self.cut).rev() {
-            if self.cut - passed >= ticks {
-                break;
-            } else if test(self.side(tick)) {
-                passed = tick;
-            } else if self.had_to_be_judged(tick) || (passed - tick) * TICK_MS >= self.case.oracle.lease_ms {
-                return false;
-            }
+    /// What is wrong with a finding that does not.
+    fn check_resting(&self, case: &Case, past: &Past, side: Side) -> Option<(Promise, &'static str)> {
+        let Before { was_firing, was_across, .. } = self.before;
+        let is_whole = self.seen.status.partial.is_none();
+        let is_across = side.across == Some(true);
+        if (if is_whole { was_firing } else { was_across }) != Some(true) {
+            return match was_across {
+                Some(true) if is_across => Some((Promise::IncidentLasts, "its partial finding had paged")),
+                _ => (is_across && case.oracle.rule.for_ms == 0)
+                    .then_some((Promise::TrueAtCut, "it is across the limit")),
+            };
         }
-        self.cut - passed >= ticks
-    }
-
-    fn had_to_be_judged(&self, tick: u64) -> bool {
-        let (case, end_ms) = (self.case, Tick(tick).end_ms());
-        // Coordinators that find themselves far apart shorten the beat, and no client is told.
-        let longest_round_trip_ms =
-            if case.record.coordinators == 1 { 0 } else { Distance::Global.round_trip_ms() };
-        let is_due = |round_trip_ms| {
-            let schedule = Schedule::new(case.oracle.lease_ms, Distance::of(round_trip_ms));
-            tick.is_multiple_of(if case.is_slow() { schedule.heartbeat_ticks } else { schedule.beat_ticks })
-        };
-        let is_in_failover = |from_ms: u64| from_ms.abs_diff(end_ms) <= DEADLINE_TICKS * TICK_MS;
-        let mut losses =
-            case.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)));
-        (0..=longest_round_trip_ms).step_by(10).all(is_due)
-            && !losses.any(|fault| is_in_failover(fault.from_ms) || is_in_failover(fault.until_ms))
+        if side.keeps_firing == Some(true) {
+            return Some((Promise::IncidentLasts, "it was firing, and is not back"));
+        }
+        let is_over = past.may_be_over(self.alert, Wait::Recovery, self.tick.0);
+        (!is_over).then_some((Promise::NeverSooner, "its `keep_firing_for` was not over"))
     }
 }

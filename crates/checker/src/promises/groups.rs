@@ -3,82 +3,105 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use safezone_coordinator::json::RuleStatus;
 use safezone_rules::Rule;
 
+use super::blind::Blindness;
+use super::ranges::{self, Ranges};
+use super::served::Ban;
 use super::timeline::Stretch;
-use super::timing::{Due, Held};
+use super::timing::{self, Due, Held};
 use super::{Alert, Case, DEADLINE_MS, Evidence, Promise, Sighting, Verdict, fires};
 use crate::oracle::Key;
 
 /// A group as the values of its site labels and of its record fields. `None` if it has other names than `by`.
-pub fn split(rule: &Rule, status: &RuleStatus) -> Option<(Vec<String>, Key)> {
+pub fn split(rule: &Rule, group: &BTreeMap<String, String>) -> Option<(Vec<String>, Key)> {
     let (mut labels, mut key) = (Vec::new(), Key::new());
     for (entry, name) in rule.by.iter().zip(&rule.by_names) {
-        if entry.field().is_some() { &mut key } else { &mut labels }.push(status.group.get(name)?.clone());
+        if entry.field().is_some() { &mut key } else { &mut labels }.push(group.get(name)?.clone());
     }
-    (status.group.len() == rule.by.len()).then_some((labels, key))
+    (group.len() == rule.by.len()).then_some((labels, key))
+}
+
+/// The group that has these values, in the order of `by`.
+pub fn join(rule: &Rule, labels: &[String], key: &[String]) -> Vec<(String, String)> {
+    let (mut labels, mut key) = (labels.iter(), key.iter());
+    let values =
+        rule.by.iter().filter_map(|entry| if entry.field().is_some() { key.next() } else { labels.next() });
+    rule.by_names.iter().cloned().zip(values.cloned()).collect()
+}
+
+/// The ticks at which each of some groups had to fire, and had not to.
+#[derive(Default)]
+pub struct Tally([Ranges; 2]);
+
+impl Tally {
+    pub fn add(&mut self, ticks: [Ranges; 2]) {
+        self.0.iter_mut().zip(ticks).for_each(|(all, ticks)| all.extend(ranges::merged(ticks)));
+    }
+
+    /// What that asks of a rule with so many groups.
+    fn dues(&self, groups: usize) -> impl Iterator<Item = (Due, Range<u64>)> {
+        let [firing, resting] = self.0.clone();
+        let firing = ranges::merged(firing).into_iter().map(|ticks| (Due::Firing, ticks));
+        firing.chain(ranges::shared_by(groups.max(1), resting).into_iter().map(|ticks| (Due::Safe, ticks)))
+    }
 }
 
 /// What all the groups of a rule owed, and what they were seen to do.
 #[derive(Default)]
 pub struct Groups {
-    count: i64,
-    /// At each tick, the change in how many groups had to fire, and in how many had not to.
-    steps: BTreeMap<u64, [i64; 2]>,
+    count: usize,
+    /// What clients had to hold, and what a replica could no longer contradict.
+    pub owed: Tally,
+    pub overdue: Tally,
+    /// The ticks at which some group may have been UNCERTAIN though all sites were there.
+    pub blind: Ranges,
     /// The spans of time in which some group was held to fire.
-    firing_ms: Vec<Range<u64>>,
+    firing_ms: Ranges,
 }
 
 impl Groups {
     /// Notes one more group.
     pub fn add(&mut self, alert: &Alert) {
         self.count += 1;
-        let mut changes: Vec<&Sighting> = alert.sightings.clone();
-        changes.sort_by_key(|seen| seen.status.epoch);
-        changes.dedup_by_key(|seen| seen.status.epoch);
+        let changes = alert.changes();
         let ends_ms = changes.iter().skip(1).map(|seen| seen.at_ms).chain([u64::MAX]);
         let spells = changes.iter().zip(ends_ms).filter(|(seen, _)| fires(&seen.status));
         self.firing_ms.extend(spells.map(|(seen, until_ms)| seen.at_ms..until_ms));
     }
 
-    /// Notes the ticks at which one group had to fire, and had not to.
-    pub fn add_owed(&mut self, owed: [Vec<Range<u64>>; 2]) {
-        for (which, runs) in owed.into_iter().enumerate() {
-            for run in runs.into_iter().filter(|run| !run.is_empty()) {
-                self.steps.entry(run.start).or_default()[which] += 1;
-                self.steps.entry(run.end).or_default()[which] -= 1;
+    /// Checks the rule's own status. `answers` are those of its polls.
+    pub fn check(
+        &self,
+        case: &Case,
+        own: &Alert,
+        answers: &[&Sighting],
+        evidence: &Evidence,
+        verdict: &mut Verdict,
+    ) {
+        let Blindness { certain, possible } = Blindness::of(case);
+        let blind = ranges::merged(self.blind.iter().cloned().chain(possible));
+        let (news, dues) = (timing::news(own), self.owed.dues(self.count).collect::<Vec<_>>());
+        // Each group's own lateness under loss has been counted.
+        let mut of_groups = Verdict::default();
+        for stretch in Stretch::all(case) {
+            let mut held = Held::new(case, own, &news, &stretch);
+            held.expect_either(&blind, verdict);
+            for run in ranges::without(vec![stretch.ticks.clone()], &blind) {
+                for (due, ticks) in &dues {
+                    let start = ticks.start.max(run.start + stretch.deadline_ticks(case, 0));
+                    held.expect(*due, start..ticks.end.min(run.end), None, &mut of_groups);
+                }
             }
         }
-    }
-
-    /// Checks the rule's own status.
-    pub fn check(&self, case: &Case, own: &Alert, evidence: &Evidence, verdict: &mut Verdict) {
-        let (mut owing, mut dues) = ([0, 0], Vec::new());
-        for ((&start, step), &end) in self.steps.iter().zip(self.steps.keys().skip(1)) {
-            owing = [owing[0] + step[0], owing[1] + step[1]];
-            let due =
-                if owing[0] > 0 { Some(Due::Firing) } else { (owing[1] == self.count).then_some(Due::Safe) };
-            match dues.last_mut() {
-                Some((Range { end: last_end, .. }, last)) if *last == due => *last_end = end,
-                _ => dues.push((start..end, due)),
-            }
+        verdict.broken.extend(of_groups.broken);
+        let overdue = self.overdue.dues(self.count).map(|(due, ticks)| Ban::overdue(due, ticks));
+        for ban in overdue.chain(certain.into_iter().map(|(ticks, why)| Ban::blind(case, ticks, why))) {
+            ban.check(case, &own.name, answers, verdict);
         }
-        let judged = case.judged_ticks();
-        for stretch in Stretch::outlines(case, judged.start + super::DEADLINE_TICKS..judged.end) {
-            let held = Held::new(case, own, &stretch);
-            held.expect_either(verdict);
-            for (ticks, due) in dues.iter().filter_map(|(ticks, due)| Some((ticks, (*due)?))) {
-                let start = ticks.start.max(stretch.ticks.start + case.grace_ticks());
-                held.expect(due, start..ticks.end.min(stretch.ticks.end), verdict);
-            }
-        }
-        let mut changes: Vec<&Sighting> = case.own_sightings().collect();
-        changes.sort_by_key(|seen| seen.status.epoch);
-        changes.dedup_by_key(|seen| seen.status.epoch);
-        for seen in changes {
+        for seen in own.changes().into_iter().filter(|seen| case.definition.made(&seen.status)) {
             if let Err((promise, why)) = self.check_change(case, seen, evidence) {
-                verdict.report(promise, seen.at_ms, own.describe(seen, &why));
+                verdict.wrong(promise, own.held_ms(seen, case.record), own.describe(seen, &why));
             }
         }
     }

@@ -1,32 +1,38 @@
-//! Promise 4: while a site is unreachable past its lease, no replica answers anything but UNCERTAIN.
+//! Promise 4: while a site is unreachable past its lease, no replica answers anything but UNCERTAIN. And none waits
+//! for a site that it need not.
 
 use safezone_coordinator::json::State;
 
-use super::{Case, Channel, FaultKind, FaultSpan, Promise, Verdict};
+use super::{Case, DEADLINE_MS, FaultKind, FaultSpan, Promise, Sighting, Verdict};
 
 /// A site's last message may be on the wire for 100 ms, and clocks may differ by as much.
 pub const SLACK_MS: u64 = 200;
 
-pub fn check(case: &Case, verdict: &mut Verdict) {
-    let lease_ms = case.oracle.lease_ms + SLACK_MS;
+/// Checks the answers about a scope's alerts, which are in order of time.
+pub fn check(case: &Case, answers: &[&Sighting], verdict: &mut Verdict) {
+    let certain: Vec<&Sighting> =
+        answers.iter().copied().filter(|seen| seen.status.status != State::Uncertain).collect();
     for fault in &case.faults {
         let Some((site, until_ms)) = missing_until(case, fault) else { continue };
-        let in_doubt = |from_ms, until_ms| {
-            let is_membership = |kind: &FaultKind| matches!(kind, FaultKind::NotInFleet(s) | FaultKind::Moving(s) if *s == site);
-            case.faults.iter().any(|other| is_membership(&other.kind) && other.touches(from_ms, until_ms))
-        };
-        // A stream may be replaying history, so only an answer to a question speaks of the present.
-        let wrong = case.own_sightings().find(|seen| {
-            matches!(seen.channel, Channel::Poll { asked_ms } if asked_ms > fault.from_ms + lease_ms)
-                && seen.at_ms < until_ms
-                && seen.status.status != State::Uncertain
-                && !in_doubt(fault.from_ms, seen.at_ms)
+        let expired_ms = fault.from_ms + case.definition.lease_ms_since(fault.from_ms) + SLACK_MS;
+        let is_membership =
+            |kind: &FaultKind| matches!(kind, FaultKind::NotInFleet(s) | FaultKind::Moving(s) if *s == site);
+        let after = &certain[certain.partition_point(|seen| seen.at_ms <= expired_ms)..];
+        let mut wrong = after[..after.partition_point(|seen| seen.at_ms < until_ms)].iter().filter(|seen| {
+            seen.asked_ms() > Some(expired_ms) && !case.has_fault(fault.from_ms, seen.at_ms, is_membership)
         });
-        if let Some(seen) = wrong {
+        if let Some(seen) = wrong.next() {
             let (status, after_ms) = (&seen.status, seen.at_ms - fault.from_ms);
-            let evidence =
-                format!("{} was {} {after_ms} ms into {:?}", status.rule, status.status, fault.kind);
-            verdict.report(Promise::UncertainPastLease, seen.at_ms, evidence);
+            let group: Vec<_> = status.group.values().collect();
+            let evidence = format!(
+                "{} {group:?} was {} {after_ms} ms into {:?}",
+                status.rule, status.status, fault.kind
+            );
+            verdict.wrong(
+                Promise::UncertainPastLease,
+                seen.at_ms..wrong.next_back().unwrap_or(seen).at_ms,
+                evidence,
+            );
         }
     }
 }
@@ -41,4 +47,28 @@ fn missing_until(case: &Case, fault: &FaultSpan) -> Option<(usize, u64)> {
         }
         _ => None,
     }
+}
+
+/// Checks that no status waits for a site that has leave to be away, or that is not one of the rule's own.
+pub fn check_maintenance(case: &Case, answers: &[&Sighting], verdict: &mut Verdict) {
+    let is_excused = |site: usize, at_ms: u64| {
+        let mut leaves = case.record.maintenance.iter().filter(|leave| leave.site == site);
+        case.scope.others.contains(&site)
+            || leaves
+                .any(|leave| leave.stored_ms + DEADLINE_MS < at_ms && at_ms + DEADLINE_MS < leave.until_ms)
+                && !case.has_fault(at_ms.saturating_sub(DEADLINE_MS), at_ms, FaultKind::is_outside_model)
+    };
+    let mut needless = answers
+        .iter()
+        .filter_map(|seen| Some((seen, missing_sites(seen).find(|site| is_excused(*site, seen.at_ms))?)));
+    if let Some((seen, site)) = needless.next() {
+        let evidence = format!("{} waits for site-{site}, which it need not", seen.status.rule);
+        let until_ms = needless.next_back().map_or(seen.at_ms, |(last, _)| last.at_ms);
+        verdict.late(Promise::UncertainOnlyWithCause, seen.at_ms..until_ms, evidence);
+    }
+}
+
+/// The sites that a status names as missing.
+pub fn missing_sites(seen: &Sighting) -> impl Iterator<Item = usize> {
+    seen.status.missing_sites.iter().filter_map(|name| name.strip_prefix("site-")?.parse().ok())
 }

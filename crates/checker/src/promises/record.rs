@@ -40,9 +40,6 @@ pub struct Record {
     pub relabels: Vec<Relabel>,
     /// The leave that sites were given to be away.
     pub maintenance: Vec<Maintenance>,
-    /// What clients were told when they asked for single groups, in order of time.
-    #[serde(default)]
-    pub lookups: Vec<Lookup>,
     /// What on-call was told of rules and groups, in order. `None` if nobody listened.
     #[serde(default)]
     pub pages: Option<Vec<Page>>,
@@ -71,15 +68,10 @@ impl Record {
             labels: Vec::new(),
             relabels: Vec::new(),
             maintenance: Vec::new(),
-            lookups: Vec::new(),
             pages: None,
             room: None,
             has_bad_advice: false,
         }
-    }
-
-    pub(super) fn labels_of(&self, site: usize) -> BTreeMap<String, String> {
-        self.labels.get(site).cloned().unwrap_or_default()
     }
 }
 
@@ -96,15 +88,15 @@ pub struct Relabel {
     pub stored_ms: u64,
 }
 
-/// An answer to `GET /v1/rules/NAME/group`. A 503 is none.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Lookup {
-    /// When the request was sent.
-    pub asked_ms: u64,
-    /// When the answer came.
+/// A request for `GET /v1/rules/NAME/group`, to the replica that answered a poll and at the same instant.
+#[derive(Clone, Copy, Debug)]
+pub struct Question<'a> {
+    /// The rule's name.
+    pub rule: &'a str,
+    /// The group, in the order of the rule's `by`.
+    pub group: &'a [(String, String)],
+    /// When the poll was answered.
     pub at_ms: u64,
-    /// What it said. The epoch and the cut may be those of the group's rule.
-    pub status: RuleStatus,
 }
 
 /// The news that the alert of a rule or of a group has fired or resolved.
@@ -112,7 +104,7 @@ pub struct Lookup {
 pub struct Page {
     /// When it was sent.
     pub at_ms: u64,
-    /// The last change of any rule that its sender knew of.
+    /// The change that it follows from, or else the last one of any rule that its sender knew of.
     pub epoch: u64,
     /// The rule's name.
     pub rule: String,
@@ -171,14 +163,22 @@ pub struct Sighting {
 impl Sighting {
     /// Whether it speaks of the present. A stream may be replaying history.
     pub(super) fn is_current(&self) -> bool {
-        matches!(self.channel, Channel::Poll { .. })
+        self.asked_ms().is_some()
+    }
+
+    /// When it was asked for, if it is the answer to a request.
+    pub(super) fn asked_ms(&self) -> Option<u64> {
+        match self.channel {
+            Channel::Poll { asked_ms } => Some(asked_ms),
+            Channel::Stream { .. } => None,
+        }
     }
 }
 
 /// How a client learnt of a status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Channel {
-    /// `GET /v1/rules/NAME`.
+    /// `GET /v1/rules/NAME`, or the same for groups.
     Poll {
         /// When the request was sent.
         asked_ms: u64,
@@ -207,10 +207,22 @@ pub struct FaultSpan {
 pub enum FaultKind {
     /// No coordinator hears from this site: it is dead, paused or cut off.
     Unreachable(usize),
-    /// This site may or may not count as missing, as with a slow disk or a bad clock.
+    /// This site may or may not be heard: it is cut off one way, its links have died unnoticed, or it is starting.
     Impaired(usize),
-    /// A second process, with no input, uses this site's name. A partial finding may rest on either.
+    /// This site's fsyncs hang, so that it can seal no tick.
+    SlowDisk(usize),
+    /// The packets of a site, or else of a coordinator, take longer than the timing model allows.
+    Delayed {
+        /// The site.
+        site: Option<usize>,
+        /// By how much, at most.
+        by_ms: u64,
+    },
+    /// A second process, with no input, uses this site's name. Its disk is empty, or a copy. A partial finding may rest
+    /// on either process.
     Duplicate(usize),
+    /// This site came back on an empty disk. It lost nothing, but only the old disk could have shown that.
+    NewLog(usize),
     /// This site is filling new rules' windows from its log. That excuses nothing for the other rules.
     Filling(usize),
     /// A site came back without some of its log. The fault lasts until that input has left the window.
@@ -231,10 +243,14 @@ pub enum FaultKind {
     CoordinatorLost(usize),
     /// This site has turned away most of the last 10 s's records as late.
     RefusingLate(usize),
-    /// Packets are lost at random, or a link is full. No single deadline is certain then, so lateness is counted apart.
+    /// Packets are lost at random. No single deadline is certain then, so lateness is counted apart.
     Lossy,
-    /// Anything else under which no time limit is promised, such as a store without a quorum.
-    OutsideModel,
+    /// More coordinators are lost than the timing model allows.
+    TooFewCoordinators,
+    /// The store has no quorum.
+    StoreDown,
+    /// The store has forgotten transactions that it had acknowledged, and with them what some alerts were doing.
+    StoreRolledBack,
 }
 
 impl FaultKind {
@@ -243,14 +259,52 @@ impl FaultKind {
         match *self {
             Self::Unreachable(site)
             | Self::Impaired(site)
+            | Self::SlowDisk(site)
             | Self::Duplicate(site)
+            | Self::NewLog(site)
             | Self::Filling(site)
             | Self::InputLost { site, .. }
             | Self::NotInFleet(site)
             | Self::RefusingLate(site)
             | Self::Moving(site) => Some(site),
-            Self::CoordinatorLost(_) | Self::Lossy | Self::OutsideModel => None,
+            Self::Delayed { site, .. } => site,
+            Self::CoordinatorLost(_)
+            | Self::Lossy
+            | Self::TooFewCoordinators
+            | Self::StoreDown
+            | Self::StoreRolledBack => None,
         }
+    }
+
+    /// Whether it takes the whole fleet outside the timing model.
+    pub fn is_outside_model(&self) -> bool {
+        matches!(
+            self,
+            Self::TooFewCoordinators
+                | Self::StoreDown
+                | Self::StoreRolledBack
+                | Self::Delayed { site: None, .. }
+        )
+    }
+
+    /// Whether it may keep this site from being heard in time.
+    pub fn muffles(&self, site: usize) -> bool {
+        self.is_outside_model() || self.is_silence() && self.site() == Some(site)
+    }
+
+    /// Whether it may keep some site's reports from the leader, which cannot tell that from calm.
+    pub(super) fn is_silence(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::Impaired(_) | Self::SlowDisk(_) | Self::Delayed { .. })
+    }
+
+    /// Whether cuts may cover other input once it has begun.
+    pub(super) fn changes_input(&self) -> bool {
+        matches!(self, Self::Moving(_) | Self::InputLost { .. } | Self::Duplicate(_))
+    }
+
+    /// Whether it may keep a leader from making whole findings, and so break a wait.
+    pub(super) fn interrupts(&self) -> bool {
+        !matches!(self, Self::CoordinatorLost(_) | Self::Lossy | Self::NotInFleet(_) | Self::RefusingLate(_))
     }
 }
 

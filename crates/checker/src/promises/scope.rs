@@ -12,35 +12,51 @@ use super::{DEADLINE_MS, FaultKind, FaultSpan, Maintenance, Record};
 pub struct Scope {
     /// The values of the site labels in the rule's `by`. Empty for the rule itself.
     pub labels: Vec<String>,
-    /// The sites that do not count.
+    /// The sites that never count.
     pub others: BTreeSet<usize>,
+    /// When the labels of other sites kept them out, and when they were moving in or out.
+    moves: Vec<FaultSpan>,
 }
 
 impl Scope {
     /// The sites that the rule's `sites` selects, and that have every label in its `by`.
     pub fn of_rule(record: &Record, rule: &Rule) -> Self {
-        let counts = |site| {
-            let labels = record.labels_of(site);
-            rule.sites.as_ref().is_none_or(|sites| sites.matches(&labels))
-                && values_of(rule, &labels).is_some()
-        };
-        Self { labels: Vec::new(), others: (0..record.sites).filter(|site| !counts(*site)).collect() }
+        Self::new(record, Vec::new(), rule, |_| true)
     }
 
     /// Those sites, sorted by the site labels in the rule's `by`.
     pub fn of_groups(record: &Record, rule: &Rule) -> Vec<Self> {
-        let (all, mut members) = (Self::of_rule(record, rule), BTreeMap::<_, BTreeSet<usize>>::new());
-        for site in (0..record.sites).filter(|site| !all.others.contains(site)) {
-            members
-                .entry(values_of(rule, &record.labels_of(site)).unwrap_or_default())
-                .or_default()
-                .insert(site);
+        let first = (0..record.sites).map(|site| (site, record.labels.get(site)));
+        let all = first.chain(record.relabels.iter().map(|edit| (edit.site, Some(&edit.labels))));
+        let groups: BTreeSet<Vec<String>> =
+            all.filter_map(|(site, labels)| group_of(rule, site, labels)).collect();
+        let scope = |group: &Vec<String>| Self::new(record, group.clone(), rule, |own| own == *group);
+        groups.iter().map(scope).collect()
+    }
+
+    fn new(record: &Record, labels: Vec<String>, rule: &Rule, is_own: impl Fn(Vec<String>) -> bool) -> Self {
+        let (mut others, mut moves) = (BTreeSet::new(), Vec::new());
+        for site in 0..record.sites {
+            let counts = |labels| group_of(rule, site, labels).is_some_and(&is_own);
+            let mut is_in = counts(record.labels.get(site));
+            let mut note = |from_ms, until_ms, kind| moves.push(FaultSpan { from_ms, until_ms, kind });
+            let mut since_ms = None;
+            for edit in record.relabels.iter().filter(|edit| edit.site == site) {
+                if counts(Some(&edit.labels)) != is_in {
+                    if !is_in {
+                        note(since_ms.unwrap_or(0), edit.asked_ms, FaultKind::NotInFleet(site));
+                    }
+                    note(edit.asked_ms, edit.stored_ms + 1, FaultKind::Moving(site));
+                    (is_in, since_ms) = (!is_in, Some(edit.stored_ms));
+                }
+            }
+            match since_ms {
+                _ if is_in => {}
+                Some(since_ms) => note(since_ms, u64::MAX, FaultKind::NotInFleet(site)),
+                None => drop(others.insert(site)),
+            }
         }
-        let scope = |(labels, members): (_, BTreeSet<usize>)| Self {
-            labels,
-            others: (0..record.sites).filter(|site| !members.contains(site)).collect(),
-        };
-        members.into_iter().map(scope).collect()
+        Self { labels, others, moves }
     }
 
     /// The faults that concern these sites, and what maintenance makes of those.
@@ -49,12 +65,17 @@ impl Scope {
         let own = || faults.iter().filter(concerns);
         let leaves = maintenance.iter().filter(|leave| !self.others.contains(&leave.site));
         let absences = leaves.flat_map(|leave| own().flat_map(move |fault| absence(leave, fault, lease_ms)));
-        own().cloned().chain(absences).collect()
+        own().chain(&self.moves).cloned().chain(absences).collect()
     }
 }
 
-/// The values of the site labels in a rule's `by`, unless the site lacks one.
-fn values_of(rule: &Rule, labels: &BTreeMap<String, String>) -> Option<Vec<String>> {
+/// The values of the site labels in a rule's `by`, unless the site lacks one or the rule does not select it.
+fn group_of(rule: &Rule, site: usize, labels: Option<&BTreeMap<String, String>>) -> Option<Vec<String>> {
+    let mut labels = labels.cloned().unwrap_or_default();
+    labels.entry("name".into()).or_insert_with(|| format!("site-{site}"));
+    if rule.sites.as_ref().is_some_and(|sites| !sites.matches(&labels)) {
+        return None;
+    }
     let value = |entry: &GroupBy| match entry {
         GroupBy::SiteLabel(name) => Some(labels.get(name).cloned()),
         GroupBy::Field(_) => None,
@@ -66,7 +87,7 @@ fn values_of(rule: &Rule, labels: &BTreeMap<String, String>) -> Option<Vec<Strin
 /// something else is wrong with it, it may or may not count.
 fn absence(leave: &Maintenance, fault: &FaultSpan, lease_ms: u64) -> Vec<FaultSpan> {
     let Maintenance { site, asked_ms, stored_ms, until_ms } = *leave;
-    if fault.kind.site() != Some(site) && fault.kind != FaultKind::OutsideModel {
+    if fault.kind.site() != Some(site) && !fault.kind.is_outside_model() {
         return Vec::new();
     }
     let may =

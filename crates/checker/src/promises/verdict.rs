@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// The part of the changes that may be late under random loss or a full link. `docs/guarantees.md` gives it too.
+/// The part of the changes that may be late under random loss. `docs/guarantees.md` gives it too.
 const LATE_UNDER_LOSS: f64 = 0.01;
 
 /// What the product promises. Each 3 s is longer for a rule with `for` or `keep_firing_for`.
@@ -67,6 +68,13 @@ pub struct Broken {
     pub evidence: String,
 }
 
+impl Broken {
+    pub(super) fn new(promise: Promise, severity: Severity, when_ms: Range<u64>, evidence: String) -> Self {
+        let lasted_ms = when_ms.end.saturating_sub(when_ms.start);
+        Self { promise, severity, at_ms: when_ms.start, lasted_ms, evidence }
+    }
+}
+
 impl fmt::Display for Severity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(if *self == Self::Wrong { "wrong" } else { "late" })
@@ -88,16 +96,14 @@ pub enum Excuse {
     Store,
     /// Two coordinators were lost within 3 s, or all of them are.
     Coordinators,
-    /// Packets take longer than the timing model allows.
-    SlowNetwork,
-    /// A site's disk hangs, or a site is starting.
-    SlowSite,
+    /// A coordinator's packets take longer than the timing model allows.
+    SlowCoordinator,
+    /// A site's disk hangs.
+    SlowDisk,
     /// The rule is new or redefined, and its sites are filling its window.
     NewRule,
-    /// A site is joining or leaving the rule's sites.
-    MovingSite,
-    /// A site has lost input, or runs twice.
-    DoubtedSite,
+    /// Every one of the rule's sites is in doubt, so that a finding may have none.
+    OnlySites,
 }
 
 /// How much there was to judge. Ticks are counted once for each rule.
@@ -109,7 +115,7 @@ pub struct Counts {
     pub excused_ticks: BTreeMap<Excuse, u64>,
     /// The alerts whose 3 s overlapped the loss of a leader and the takeover that followed.
     pub alerts_in_failover: u64,
-    /// The changes that fell due under random loss or a full link.
+    /// The changes that fell due under random loss.
     pub owed_under_loss: u64,
     /// The answers about single groups that were judged.
     pub lookups_checked: u64,
@@ -164,7 +170,7 @@ impl fmt::Display for Counts {
 pub struct Verdict {
     /// The broken promises, the earliest first.
     pub broken: Vec<Broken>,
-    /// The deadlines that were missed under random loss or a full link. Only their rate can break a promise.
+    /// The deadlines that were missed under random loss. Only their rate can break a promise.
     pub late_under_loss: Vec<Broken>,
     /// From the end of a crossing's first tick until a client held FIRING, with all sites reachable.
     pub alert_delays_ms: Vec<u64>,
@@ -211,9 +217,14 @@ impl Verdict {
         self.counts.add(other.counts);
     }
 
-    /// Notes a wrong answer.
-    pub(super) fn report(&mut self, promise: Promise, at_ms: u64, evidence: String) {
-        self.broken.push(Broken { promise, severity: Severity::Wrong, at_ms, lasted_ms: 0, evidence });
+    /// Notes a wrong answer, and from when until when clients had it.
+    pub(super) fn wrong(&mut self, promise: Promise, when_ms: Range<u64>, evidence: String) {
+        self.broken.push(Broken::new(promise, Severity::Wrong, when_ms, evidence));
+    }
+
+    /// Notes any other broken promise.
+    pub(super) fn late(&mut self, promise: Promise, when_ms: Range<u64>, evidence: String) {
+        self.broken.push(Broken::new(promise, Severity::Late, when_ms, evidence));
     }
 
     pub(super) fn sort(&mut self) {

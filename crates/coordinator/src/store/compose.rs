@@ -117,7 +117,8 @@ impl Base {
     }
 }
 
-fn ended_rules(before: &RuleSet, after: &RuleSet) -> Vec<String> {
+/// The rules that an edit removes or gives another meaning.
+pub fn ended_rules(before: &RuleSet, after: &RuleSet) -> Vec<String> {
     let continuing: HashSet<_> = after.rules().iter().map(|rule| rule.fingerprint).collect();
     let ended = before.rules().iter().filter(|rule| !continuing.contains(&rule.fingerprint));
     ended.map(|rule| rule.name.clone()).collect()

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use safezone_protocol::{Change, Epoch, Inputs};
+use safezone_protocol::{Change, Epoch, Inputs, Term};
 
 use super::record::{PackedInputs, Record, Stamp};
 
@@ -51,7 +51,7 @@ impl Published {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gone;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct History {
     /// In the order of their epochs.
     changes: VecDeque<Arc<Published>>,
@@ -108,6 +108,22 @@ impl History {
             previous = epoch;
         }
         self.changes.range(held..)
+    }
+
+    /// Takes the next change from a commit that was never made into a record.
+    pub fn push_unpacked(&mut self, term: Term, change: Change) -> &Arc<Published> {
+        let (stamp, previous) =
+            (Stamp { term, ..Stamp::default() }, std::mem::replace(&mut self.epoch, change.epoch));
+        let (change, event) = (Arc::new(change), OnceLock::new());
+        self.changes.push_back(Arc::new(Published {
+            change,
+            event,
+            stamp,
+            previous,
+            inputs: None,
+            bytes: 0,
+        }));
+        &self.changes[self.changes.len() - 1]
     }
 
     /// Forgets the oldest changes, but none after `spared`: no client has had the chance to read those.

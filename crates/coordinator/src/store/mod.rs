@@ -25,12 +25,14 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use self::backend::{Backend, Head};
+pub use self::compose::ended_rules;
 pub use self::copy::LocalCopy;
 use self::copy::SharedCopy;
 use self::embedded::Embedded;
 pub use self::etcd::Etcd;
-pub use self::history::{Gone, Published, Retention};
+pub use self::history::{Gone, History, Published, Retention};
 use self::record::Stamp;
+pub use self::statuses::Statuses;
 pub use self::writer::Writer;
 use crate::json::Edit;
 

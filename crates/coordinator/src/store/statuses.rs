@@ -8,7 +8,7 @@ use safezone_protocol::{Change, Epoch, Group};
 use super::Published;
 
 /// The last change of each rule, and of each group that has more to say than its rule does.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Statuses {
     rules: BTreeMap<String, BTreeMap<Group, Arc<Published>>>,
     /// The version of the last change of rules, and the rules that it removed or redefined.
@@ -35,7 +35,7 @@ impl Statuses {
         self.rules.values().flat_map(BTreeMap::values)
     }
 
-    pub(super) fn update(&mut self, published: &Arc<Published>) {
+    pub fn update(&mut self, published: &Arc<Published>) {
         let change = &published.change;
         // One commit can hold both a new definition and the last changes under the old one.
         if change.rules_version < self.ended.0 && self.ended.1.contains(&change.rule) {
@@ -50,7 +50,7 @@ impl Statuses {
     }
 
     /// A status says nothing about a rule that has since been removed, or given another meaning.
-    pub(super) fn end(&mut self, version: u64, rules: BTreeSet<String>) {
+    pub fn end(&mut self, version: u64, rules: BTreeSet<String>) {
         self.rules.retain(|name, _| !rules.contains(name));
         self.ended = (version, rules);
     }

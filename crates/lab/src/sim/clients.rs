@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use rand::Rng;
 use safezone_coordinator::json::RuleStatus;
-use safezone_coordinator::render;
+use safezone_coordinator::{ServedRule, render};
 use safezone_protocol::{Change, Epoch};
 use safezone_simnet::Node;
 
 use super::store::State;
+use super::visits::Visit;
 use super::world::{Event, World};
 use crate::promises::{Channel, Sighting};
 
@@ -30,6 +31,8 @@ pub struct Clients {
     fetched: BTreeSet<Epoch>,
     /// For each client that polls, the last epoch through which it has read the groups.
     polled: BTreeMap<usize, Epoch>,
+    /// Every poll that was answered, in order.
+    pub visits: Vec<Visit>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,32 +76,37 @@ impl World<'_> {
         process.catch_up(head);
         process.note_election(now, self.outside.store.elections);
         let copy = process.copy.clone();
-        let Some(view) = process.linearizable_lease(now).cloned() else {
+        let Some(view) = process.linearizable_lease(now).is_some().then(|| process.view.clone()).flatten()
+        else {
             return;
         };
-        for live in &view.rules {
-            if let Some((_, change)) = copy.statuses.get(&live.name).filter(|(term, _)| *term == view.term) {
-                let mut status = render::status(change, live, &view, &copy.stored.fleet);
-                if let Some(state) = copy.stored.alerts.get(&change.alert()) {
-                    render::add_waits(&mut status, state);
-                }
-                self.note(client, Channel::Poll { asked_ms }, status, change, &copy);
-            }
+        let rules: Vec<ServedRule> = copy.held.rules(&copy.stored, &view).collect();
+        for rule in &rules {
+            self.note(client, Channel::Poll { asked_ms }, rule.status(), &copy);
         }
-        // The list of groups shows each one's latest status. Only those that are new to this client are noted.
+        // It also asks for each group that has changed since it last looked.
         let known = self.clients.polled.get(&client).copied();
         let unread = copy.history.iter().rev().take_while(|change| Some(change.epoch) > known);
         let mut listed = BTreeSet::new();
-        for change in unread.filter(|change| !change.group.is_empty() && change.epoch.term() == view.term) {
-            if view.rules.iter().any(|live| live.name == change.rule) && listed.insert(change.alert()) {
-                let status = render::change(change, &copy.stored.fleet);
-                self.note(client, Channel::Poll { asked_ms }, status, change, &copy);
+        for change in unread.filter(|change| !change.group.is_empty() && listed.insert(change.alert())) {
+            let served = rules.iter().find(|served| served.rule.name == change.rule);
+            let answer = served.map(|served| served.look_up(&change.group));
+            let is_own = |answer: &RuleStatus| {
+                let own = render::change(change, &copy.stored.fleet);
+                let finding = |it: &RuleStatus| it.partial.map(|partial| (partial.across, partial.value));
+                (answer.epoch, answer.cut_tick, answer.status, answer.value, finding(answer))
+                    == (own.epoch, own.cut_tick, own.status, own.value, finding(&own))
+            };
+            if let Some(answer) = answer.filter(is_own) {
+                self.note(client, Channel::Poll { asked_ms }, answer, &copy);
             }
         }
         // The groups of a rule that is not served yet are still to be read.
-        if view.rules.len() == copy.stored.rules.set.rules().len() {
+        if rules.len() == copy.stored.rules.set.rules().len() {
             self.clients.polled.insert(client, copy.stored.epoch.max(known.unwrap_or(copy.stored.epoch)));
         }
+        drop(rules);
+        self.clients.visits.push(Visit { at_ms: asked_ms, copy, view });
     }
 
     fn stream(&mut self, client: usize) {
@@ -132,38 +140,24 @@ impl World<'_> {
         let place = copy.history.iter().rposition(|change| Some(change.epoch) == stream.cursor);
         let mut changes: Vec<&Arc<Change>> = match place {
             Some(place) => copy.history[place + 1..].iter().collect(),
-            None => {
-                let of_term = copy.history.iter().filter(|change| change.epoch.term() == copy.stored.term);
-                // A group may have a status before its rule has one.
-                let is_running = |change: &Change| change.rules_version == copy.stored.rules.version;
-                let running =
-                    of_term.filter(|change| copy.statuses.contains_key(&change.rule) || is_running(change));
-                running
-                    .map(|change| (change.alert(), change))
-                    .collect::<BTreeMap<_, _>>()
-                    .into_values()
-                    .collect()
-            }
+            None => copy.held.in_force().filter(|change| change.epoch.term() == copy.stored.term).collect(),
         };
         changes.sort_by_key(|change| change.epoch);
         for change in changes {
             let starts_term = stream.cursor.is_none_or(|last| last.term() != change.epoch.term());
             let resumed = place.is_some() && !(stream.has_gap && starts_term);
-            self.note(
-                client,
-                Channel::Stream { resumed },
-                render::change(change, &copy.stored.fleet),
-                change,
-                copy,
-            );
+            self.note(client, Channel::Stream { resumed }, render::change(change, &copy.stored.fleet), copy);
             stream.cursor = Some(change.epoch);
         }
     }
 
-    fn note(&mut self, client: usize, channel: Channel, status: RuleStatus, change: &Change, copy: &State) {
-        let record = &mut self.outside.record;
+    /// Notes a status, and fetches its cut if no client has yet.
+    fn note(&mut self, client: usize, channel: Channel, status: RuleStatus, copy: &State) {
+        let (record, epoch) = (&mut self.outside.record, Epoch(status.epoch));
         record.sightings.push(Sighting { client, channel, at_ms: self.outside.agenda.now_ms, status });
-        if let Some(decision) = change.status.decision().filter(|_| self.clients.fetched.insert(change.epoch))
+        if self.clients.fetched.insert(epoch)
+            && let Some(change) = copy.history.iter().rfind(|change| change.epoch == epoch)
+            && let Some(decision) = change.status.decision()
         {
             record.cuts.extend(render::cut(change, &decision.cut.inputs, &copy.stored.fleet));
         }

@@ -129,14 +129,13 @@ impl World<'_> {
     }
 
     fn unfits_coordinator(&self, fault: &Fault, node: Option<Node>) -> bool {
-        let is_harmless = matches!(fault, Fault::CutSites(..) | Fault::Reset(..) | Fault::ClockStep(..));
+        let is_harmless = matches!(fault, Fault::CutSites(..) | Fault::Reset(..) | Fault::ClockStep(..))
+            || matches!(fault, Fault::CutPeers(..)) && self.replicas.len() == 1;
         matches!(node, Some(Node::Coordinator(_))) && !is_harmless
     }
 
     fn hit_node(&mut self, index: usize, fault: &Fault, node: Node, when: Range<u64>) -> Node {
         let site_nodes = |sites: &[usize]| sites.iter().copied().map(Node::Site).collect::<BTreeSet<_>>();
-        let impaired =
-            if let Node::Site(site) = node { FaultKind::Impaired(site) } else { FaultKind::OutsideModel };
         match fault {
             Fault::Kill(_, disk) | Fault::PowerLoss(_, disk) => {
                 self.outside.network.unpowered.extend(matches!(fault, Fault::PowerLoss(..)).then_some(node));
@@ -167,7 +166,8 @@ impl World<'_> {
             }
             Fault::Jam(_, by_ms) => {
                 self.outside.network.jams_ms.insert(node, *by_ms);
-                self.note_fault(when.start..when.end + by_ms, impaired);
+                let site = if let Node::Site(site) = node { Some(site) } else { None };
+                self.note_fault(when.start..when.end + by_ms, FaultKind::Delayed { site, by_ms: *by_ms });
             }
             Fault::ClockStep(_, by_ms) => {
                 self.clock_of(node).offset_ms += by_ms;
@@ -189,7 +189,7 @@ impl World<'_> {
             }
             Fault::SlowDisk(site) => {
                 self.sites[*site].disk_busy_until_ms = when.end;
-                self.note_fault(when, FaultKind::Impaired(*site));
+                self.note_fault(when, FaultKind::SlowDisk(*site));
             }
             Fault::FullDisk(site) => self.sites[*site].is_disk_full = true,
             Fault::Hostile(site, lie) => self.sites[*site].lie = Some(*lie),
@@ -208,7 +208,7 @@ impl World<'_> {
                 self.outside.store.roll_back(*transactions);
                 self.has_rolled_back = true;
                 self.excuse_gaps();
-                self.note_fault(when, FaultKind::OutsideModel);
+                self.note_fault(when, FaultKind::StoreRolledBack);
             }
             Fault::ApplyRules(_) => self.begin_edit(Edit::ApplyRules),
             Fault::Relabel(site, labels) => self.begin_edit(Edit::Relabel(*site, labels.clone())),
@@ -240,7 +240,7 @@ impl World<'_> {
         let goes_with_loss = faults
             .any(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)) && fault.from_ms == when.start);
         if when.end - when.start > ELECTION_MS || self.replicas.len() == 1 {
-            self.note_fault(when, FaultKind::OutsideModel);
+            self.note_fault(when, FaultKind::StoreDown);
         } else if !goes_with_loss {
             self.note_fault(when.start..when.start + 1, FaultKind::CoordinatorLost(self.leader()));
         }
@@ -257,9 +257,8 @@ impl World<'_> {
                 FaultKind::InputLost { site, ticks: first..=last, noticeable: false },
             );
         } else if disk == Disk::Empty {
-            // Nothing was lost, but only the old disk could have shown that.
             self.doubts.push((self.outside.record.faults.len(), down.end));
-            self.note_fault(down.start..down.end + self.longest_window_ms(), FaultKind::Impaired(site));
+            self.note_fault(down.start..down.end + self.longest_window_ms(), FaultKind::NewLog(site));
         }
     }
 

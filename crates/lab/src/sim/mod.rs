@@ -24,6 +24,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod text;
+mod visits;
 mod world;
 
 use std::io::Write;
@@ -68,8 +69,10 @@ pub fn replay(plan: &Plan, detail: Detail, out: Box<dyn Write>) -> Outcome {
 
 fn judge(mut world: World) -> Outcome {
     world.run();
-    let (record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
-    let mut verdict = promises::check(&record);
+    let (mut record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
+    let visits = &world.clients.visits;
+    record.pages = Some(visits::pages(visits));
+    let mut verdict = promises::check_asking(&record, &|question| visits::look_up(visits, question));
     network::name_full_lines(&record, &mut verdict);
     // Under bad advice a status may be late, as long as the old one is not served.
     verdict.broken.retain(|broken| !record.has_bad_advice || broken.severity == Severity::Wrong);

@@ -112,7 +112,7 @@ impl World<'_> {
                 self.outside.record.faults.push(FaultSpan {
                     from_ms,
                     until_ms,
-                    kind: FaultKind::OutsideModel,
+                    kind: FaultKind::TooFewCoordinators,
                 });
             }
         }
@@ -128,12 +128,8 @@ impl World<'_> {
                 continue;
             };
             let hides_site = |other: &FaultSpan| {
-                let concerns = match other.kind {
-                    FaultKind::Unreachable(other) | FaultKind::Impaired(other) | FaultKind::Moving(other) => {
-                        other == *site
-                    }
-                    _ => other.kind == FaultKind::OutsideModel,
-                };
+                let concerns = other.kind.muffles(*site)
+                    || [FaultKind::Moving(*site), FaultKind::NewLog(*site)].contains(&other.kind);
                 concerns && other.from_ms <= ended_ms + RELINK_MS && *from_ms <= other.until_ms + RELINK_MS
             };
             if faults.iter().any(hides_site) {
@@ -148,10 +144,7 @@ impl World<'_> {
         faults.sort_by_key(|fault| fault.from_ms);
         for (index, ended_ms) in self.doubts.clone() {
             let FaultSpan { kind, until_ms, .. } = &mut self.outside.record.faults[index];
-            let delays = |other: &&FaultSpan| match other.kind {
-                FaultKind::Unreachable(site) | FaultKind::Impaired(site) => kind.site() == Some(site),
-                _ => other.kind == FaultKind::OutsideModel,
-            };
+            let delays = |other: &&FaultSpan| kind.site().is_some_and(|site| other.kind.muffles(site));
             let heard_ms = faults.iter().filter(delays).fold(ended_ms, |heard_ms, other| {
                 if other.from_ms <= heard_ms + RELINK_MS { heard_ms.max(other.until_ms) } else { heard_ms }
             });
@@ -165,7 +158,10 @@ impl World<'_> {
     /// stayed or it had time to store the mark.
     pub fn settle_losses(&mut self) {
         let lease_ms = self.outside.configs.longest_lease_ms();
-        let faults = self.outside.record.faults.clone();
+        let (lossy, faults): (Vec<_>, Vec<_>) =
+            self.outside.record.faults.iter().cloned().partition(|fault| fault.kind == FaultKind::Lossy);
+        // The report that would have told of the input may itself be lost.
+        let lease_ms = if lossy.is_empty() { lease_ms } else { 2 * lease_ms };
         for fault in &mut self.outside.record.faults {
             let FaultKind::InputLost { site, ticks, noticeable } = &mut fault.kind else { continue };
             let from_ms = Tick::end_ms(*ticks.start()).max(self.outside.record.from_ms);

@@ -1,9 +1,9 @@
 //! The store: a chain of states, extended by compare-and-swap, that can stall and can go backward.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use safezone_coordinator::HeldChanges;
 use safezone_protocol::store::{Commit, Fleet, Rules, Stored};
 use safezone_protocol::{Change, CoordinatorId, Term};
 use safezone_simnet::Node;
@@ -26,14 +26,14 @@ pub struct State {
     pub stamp: Stamp,
     pub stored: Stored,
     pub history: Vec<Arc<Change>>,
-    /// Each running rule's last change, and the term that made it.
-    pub statuses: BTreeMap<String, (Term, Arc<Change>)>,
+    /// The same changes, as the coordinator keeps them to answer from.
+    pub held: Arc<HeldChanges>,
 }
 
 impl State {
     pub fn empty(rules: Rules, fleet: Fleet) -> Self {
         let stored = Stored::new(rules, Arc::new(fleet));
-        Self { stamp: Stamp::default(), stored, history: Vec::new(), statuses: BTreeMap::new() }
+        Self { stamp: Stamp::default(), stored, history: Vec::new(), held: Arc::default() }
     }
 
     /// The state after a commit. An empty one in a new term is a claim.
@@ -47,12 +47,11 @@ impl State {
         stored.update_alerts(commit.alerts.iter().cloned());
         for change in commit.changes.iter().cloned().map(Arc::new) {
             stored.epoch = change.epoch;
-            if change.group.is_empty() {
-                next.statuses.insert(change.rule.clone(), (commit.term, change.clone()));
-            }
             next.history.push(change);
         }
-        next.statuses.retain(|name, _| stored.rules.set.rules().iter().any(|rule| rule.name == *name));
+        if commit.rules.is_some() || !commit.changes.is_empty() {
+            Arc::make_mut(&mut next.held).take_in(&self.stored, commit);
+        }
         next
     }
 }

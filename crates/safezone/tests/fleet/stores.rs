@@ -38,7 +38,7 @@ async fn swap_disks(trial: &mut Trial, disks: &[(Node, Option<PathBuf>)]) {
     for (node, _) in disks {
         trial.cluster.answering(*node).await.unwrap();
     }
-    trial.note_fault(FaultKind::OutsideModel, from_ms..clock::unix_ms());
+    trial.note_fault(FaultKind::StoreRolledBack, from_ms..clock::unix_ms());
 }
 
 /// Sees an alert and its recovery, and gives the last epoch.
@@ -103,7 +103,7 @@ async fn epochs_rise_though_a_member_on_an_old_disk_outvotes_what_was_committed(
     trial.cluster.spawn(lagging).unwrap();
     let active = trial.inject(Fault::Leader(Signal::Kill)).await.unwrap();
     swap_disks(&mut trial, &[(forgetful, Some(old))]).await;
-    trial.note_fault(FaultKind::OutsideModel, from_ms..clock::unix_ms());
+    trial.note_fault(FaultKind::StoreRolledBack, from_ms..clock::unix_ms());
     trial.heal(active).await.unwrap();
     one_alert(&trial, epoch).await;
     judge(trial).await;

@@ -6,6 +6,7 @@ mod sites;
 mod stories;
 mod takeovers;
 mod tampered;
+mod wrong_or_late;
 
 use std::time::Duration;
 

@@ -1,0 +1,151 @@
+//! When a rule cannot see: it has no site, its records lack their keys or are turned away, or its keys are too many.
+//!
+//! Nothing that is not being watched may be SAFE. Keys that were watched before a flood keep every promise.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use safezone_protocol::{TICK_MS, Tick};
+
+use super::ranges::{self, Ranges};
+use super::{Case, DEADLINE_TICKS, FaultKind};
+
+/// The ticks at which a scope's alerts cannot be SAFE, and those at which they need not be.
+pub struct Blindness {
+    /// Each with its cause, from when the coordinators must have known of it.
+    pub certain: Vec<(Range<u64>, &'static str)>,
+    pub possible: Ranges,
+}
+
+impl Blindness {
+    pub fn of(case: &Case) -> Self {
+        let (mut certain, mut possible) = (Vec::new(), Vec::new());
+        for ticks in case.ticks_without_sites() {
+            possible.push(ticks.start.saturating_sub(DEADLINE_TICKS)..ticks.end + DEADLINE_TICKS);
+            certain.push((ticks, "it has no site"));
+        }
+        let refusals = case.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::RefusingLate(_)));
+        let refusals = refusals.map(|fault| {
+            let may_be_out = |kind: &FaultKind| {
+                matches!(kind, FaultKind::NotInFleet(site) | FaultKind::Moving(site) if Some(*site) == fault.kind.site())
+            };
+            let is_certain = !case.has_fault(fault.from_ms, fault.until_ms, may_be_out);
+            (Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0, is_certain, "a site turns its records away as late")
+        });
+        // The ledger counts such records for the whole fleet only, so they may be at sites that do not count.
+        let is_whole_fleet =
+            case.scope.others.is_empty() && case.health.iter().all(|(_, health)| health.outsiders.is_empty());
+        let keyless =
+            keyless(case).into_iter().map(|ticks| (ticks, is_whole_fleet, "no record has its `by` fields"));
+        for (ticks, is_certain, cause) in refusals.chain(keyless) {
+            possible.push(ticks.start..ticks.end + news_ticks(case));
+            certain.extend(is_certain.then_some((ticks.start + news_ticks(case)..ticks.end, cause)));
+        }
+        Self { certain, possible: ranges::merged(possible) }
+    }
+}
+
+/// How long a site's news may take if it waits for a heartbeat.
+fn news_ticks(case: &Case) -> u64 {
+    case.definition.longest_lease_ms() / TICK_MS + DEADLINE_TICKS
+}
+
+/// The ticks at which the window has records that lack a key, and none of the scope's sites has any with one.
+fn keyless(case: &Case) -> Ranges {
+    let span_ticks = case.oracle.rule.span_ticks();
+    let keyless = ranges::merged(case.oracle.keyless_ticks().map(|tick| tick..tick + span_ticks));
+    let mut keyed = Vec::new();
+    for site in (0..case.record.sites).filter(|site| !keyless.is_empty() && !case.scope.others.contains(site))
+    {
+        let site = Some(site).filter(|_| !case.scope.others.is_empty());
+        case.oracle.arrivals(site, |tick, _| keyed.extend((keyed.last() != Some(&tick)).then_some(tick)));
+        if site.is_none() {
+            break;
+        }
+    }
+    ranges::without(keyless, &ranges::merged(keyed.into_iter().map(|tick| tick..tick + span_ticks)))
+}
+
+/// When a keyed rule's bounds may have left keys unwatched.
+#[derive(Default)]
+pub struct Unwatched {
+    /// By key.
+    possible: HashMap<usize, Ranges>,
+    /// For the keys that are too long, the ticks at which they had records and the coordinators must have known of them.
+    certain: HashMap<usize, Ranges>,
+    /// When any may have been.
+    pub any: Ranges,
+}
+
+impl Unwatched {
+    pub fn of(case: &Case) -> Self {
+        let (oracle, limits) = (case.oracle, case.oracle.rule.key_limits);
+        let room = case.record.room.map_or(limits.max_groups, |room| room.min(limits.max_groups));
+        let is_long = |key: usize| {
+            oracle.keys()[key].iter().map(|value| value.len() + 1).sum::<usize>() > limits.max_key_bytes + 1
+        };
+        let mut unwatched = Self::default();
+        if !oracle.rule.is_keyed() || oracle.own_keys().count() <= room && !oracle.own_keys().any(is_long) {
+            return unwatched;
+        }
+        // A key takes room for as long as it is counted or remembered, and until the leader has heard that it is not.
+        let (span_ticks, news_ticks) = (oracle.rule.span_ticks(), news_ticks(case));
+        let held = stays(case, None, span_ticks + limits.forget_after_ticks + news_ticks);
+        let short =
+            held.iter().filter(|(key, _)| !is_long(**key)).flat_map(|(_, stays)| stays.iter().cloned());
+        // Once there is room again, a key's sums are complete after one more window.
+        let floods =
+            ranges::shared_by(room + 1, short).into_iter().map(|flood| flood.start..flood.end + span_ticks);
+        let floods = ranges::merged(floods);
+
+        let known_ticks = oracle.rule.windows.iter().map(|window| window.ticks).min().unwrap_or(0);
+        let known = stays(case, None, known_ticks + limits.forget_after_ticks);
+        let at_sites: Vec<_> =
+            (0..case.record.sites).map(|site| stays(case, Some(site), known_ticks)).collect();
+        for key in oracle.own_keys() {
+            if is_long(key) {
+                let noticed = known[&key].iter().map(|stay| stay.start + news_ticks..stay.end);
+                unwatched.certain.insert(key, noticed.collect());
+                unwatched.possible.insert(key, std::iter::once(0..u64::MAX).collect());
+                continue;
+            }
+            // It is senior until it is new to some site, whose table may be full by then.
+            let exposed = floods.iter().map(|flood| {
+                let before =
+                    flood.start.saturating_sub(news_ticks).max(case.definition.asked_tick().unwrap_or(0));
+                let stay = known[&key].iter().find(|stay| stay.contains(&before) && before < flood.start);
+                let entries =
+                    at_sites.iter().filter_map(|stays| stays.get(&key)).flatten().map(|stay| stay.start);
+                let end =
+                    entries.filter(|tick| *tick > before).chain([stay.map_or(0, |stay| stay.end)]).min();
+                end.unwrap_or(0).max(flood.start.saturating_sub(DEADLINE_TICKS))..flood.end
+            });
+            unwatched.possible.insert(key, ranges::merged(exposed));
+        }
+        let long = held.iter().filter(|(key, _)| is_long(**key)).flat_map(|(_, stays)| stays.iter().cloned());
+        unwatched.any = ranges::merged(floods.into_iter().chain(long));
+        unwatched
+    }
+
+    pub fn possible(&self, key: usize) -> Ranges {
+        self.possible.get(&key).cloned().unwrap_or_default()
+    }
+
+    /// Only over the whole fleet, since the ledger does not say in which scope such a key was.
+    pub fn certain(&self, key: usize) -> &[Range<u64>] {
+        self.certain.get(&key).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// For each key, the ticks at which it had had a record within the last `ticks`: at one site, or else in the whole fleet.
+fn stays(case: &Case, site: Option<usize>, ticks: u64) -> HashMap<usize, Ranges> {
+    let mut stays = HashMap::<usize, Ranges>::new();
+    case.oracle.arrivals(site, |tick, key| {
+        let stays = stays.entry(key).or_default();
+        match stays.last_mut().filter(|last| tick <= last.end) {
+            Some(last) => last.end = tick + ticks,
+            None => stays.push(tick..tick + ticks),
+        }
+    });
+    stays
+}

@@ -1,0 +1,173 @@
+//! What on-call is told: each incident is one page, which is open from when it fires until it is over.
+//!
+//! A page follows a change of status, and the change is judged at its cut. Only a page that follows none is judged by
+//! the truth itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_coordinator::json::State;
+use safezone_protocol::{TICK_MS, Tick};
+
+use super::sides::Sides;
+use super::{Alert, Case, DEADLINE_MS, FaultKind, Page, Promise, Record, Sighting, Verdict, fires};
+
+/// The alerts that a receiver holds open for one rule or group. An edit of a rule's `labels` swaps one for another.
+#[derive(Default)]
+struct Open<'a>(BTreeSet<(bool, &'a BTreeMap<String, String>)>);
+
+impl<'a> Open<'a> {
+    fn take(&mut self, page: &'a Page) {
+        let alert = (page.is_partial, &page.labels);
+        _ = if page.is_firing { self.0.insert(alert) } else { self.0.remove(&alert) };
+    }
+
+    /// Whether the alert itself is open, and whether its partial finding's is.
+    fn kinds(&self) -> [bool; 2] {
+        [false, true].map(|is_partial| self.0.iter().any(|alert| alert.0 == is_partial))
+    }
+}
+
+/// Checks the pages of one alert, which are in order. `polled_ms` is when a replica last answered for its rule.
+pub fn check(
+    case: &Case,
+    whole: &Sides,
+    alert: &Alert,
+    pages: &[&Page],
+    polled_ms: u64,
+    verdict: &mut Verdict,
+) {
+    let (changes, period_ms) = (alert.changes(), case.definition.period_ms());
+    let period_ms = period_ms.start.max(case.record.from_ms)..period_ms.end;
+    let (mut open, mut last_paged_epoch) = (Open::default(), 0);
+    let batches: Vec<&[&Page]> = pages.chunk_by(|a, b| (a.at_ms, a.epoch) == (b.at_ms, b.epoch)).collect();
+    for (index, batch) in batches.iter().enumerate() {
+        let (page, before, paged_epoch) = (batch[0], open.kinds(), last_paged_epoch);
+        batch.iter().for_each(|page| open.take(page));
+        if before.into_iter().zip(open.kinds()).any(|(was_open, is_open)| is_open && !was_open) {
+            last_paged_epoch = page.epoch;
+        }
+        let known = &changes[..changes.partition_point(|seen| seen.status.epoch <= page.epoch)];
+        if !period_ms.contains(&page.at_ms)
+            || case.has_rollback(known.last().map_or(0, |seen| seen.at_ms), page.at_ms + DEADLINE_MS)
+        {
+            continue;
+        }
+        verdict.counts.pages_checked += batch.len() as u64;
+        let when_ms = page.at_ms..batches.get(index + 1).map_or(case.record.until_ms, |next| next[0].at_ms);
+        let last = known.last().map(|seen| &seen.status);
+        for (is_partial, (was_open, is_open)) in
+            [false, true].into_iter().zip(before.into_iter().zip(open.kinds()))
+        {
+            let what =
+                format!("{}: its {}", alert.name, if is_partial { "partial finding" } else { "alert" });
+            let status =
+                last.map_or("no status".into(), |last| format!("{} of epoch {}", last.status, last.epoch));
+            if !was_open
+                && is_open
+                && !last.is_some_and(|last| fires(last) && (is_partial || last.partial.is_none()))
+            {
+                verdict.wrong(Promise::OnePage, when_ms.clone(), format!("{what} paged at {status}"));
+            } else if !was_open && is_open && is_partial && before[0] && !has_turned(known, paged_epoch) {
+                verdict.late(
+                    Promise::OnePage,
+                    when_ms.clone(),
+                    format!("{what} paged beside the open alert, at {status}"),
+                );
+            } else if was_open && !is_open && !may_resolve(case, whole, alert, known, is_partial, page.at_ms)
+            {
+                verdict.wrong(
+                    Promise::IncidentLasts,
+                    when_ms.clone(),
+                    format!("{what} was resolved at {status}"),
+                );
+            }
+        }
+    }
+
+    let (mut open, mut pages) = (Open::default(), pages.iter().peekable());
+    for seen in changes {
+        let (until_ms, status, mut was_paged) = (seen.at_ms + DEADLINE_MS, &seen.status, false);
+        // An edit that removes the rule resolves its page without a new epoch.
+        while let Some(page) = pages.next_if(|page| page.epoch <= status.epoch) {
+            was_paged |= page.epoch == status.epoch && (page.is_firing || !open.0.is_empty());
+            open.take(page);
+        }
+        if !case.definition.made(status)
+            || until_ms > polled_ms.min(period_ms.end)
+            || case.has_rollback(seen.at_ms, until_ms)
+        {
+            continue;
+        }
+        let when_ms = || alert.held_ms(seen, case.record);
+        if fires(status) && open.0.is_empty() && !was_paged {
+            verdict.late(Promise::OnePage, when_ms(), alert.describe(seen, "nobody was paged"));
+        } else if status.status == State::Safe && !open.0.is_empty() {
+            verdict.wrong(Promise::OnePage, when_ms(), alert.describe(seen, "its page stayed open"));
+        }
+    }
+}
+
+/// Whether a partial finding has turned back since the alert last paged. A crossing after that pages again.
+fn has_turned(changes: &[&Sighting], paged_epoch: u64) -> bool {
+    let mut since = changes.iter().rev().take_while(|seen| seen.status.epoch > paged_epoch);
+    since.any(|seen| seen.status.partial.is_some_and(|partial| !partial.across))
+}
+
+/// Whether the last change is a partial finding that is back, over the same sites as the last that was across.
+fn is_turn(record: &Record, changes: &[&Sighting]) -> bool {
+    let sites = |seen: &Sighting| {
+        let cut = record.cuts.iter().find(|cut| cut.epoch == seen.status.epoch)?;
+        Some(cut.sites.iter().map(|site| &site.site).collect::<BTreeSet<_>>())
+    };
+    let back = changes.last().filter(|seen| seen.status.partial.is_some_and(|partial| !partial.across));
+    let across = changes.iter().rfind(|seen| fires(&seen.status));
+    back.zip(across).is_some_and(|(back, across)| sites(back) == sites(across))
+}
+
+fn may_resolve(
+    case: &Case,
+    whole: &Sides,
+    alert: &Alert,
+    changes: &[&Sighting],
+    is_partial: bool,
+    at_ms: u64,
+) -> bool {
+    let Some(Sighting { status: last, .. }) = changes.last() else { return false };
+    if last.status == State::Safe
+        || (is_partial || case.oracle.rule.resolve_on_partial) && is_turn(case.record, changes)
+    {
+        return true;
+    }
+    // Otherwise only a key can resolve: one that an edit has put back, which then gets no change of its own.
+    let is_edited = !case.definition.made(last)
+        || case.has_fault(last.changed_at_unix_ms, at_ms, |kind| matches!(kind, FaultKind::Moving(_)));
+    let now = Tick::at(at_ms).0;
+    let mut recent = now.saturating_sub(case.grace_ticks() + case.oracle.lease_ms / TICK_MS)..=now;
+    !case.definition.follows_alone()
+        || is_edited
+            && !alert.group.is_empty()
+            && recent.any(|tick| whole.at(alert.key, tick).keeps_firing != Some(true))
+}
+
+/// Checks that no page is left open for a rule that has been removed, or for a group that its rule no longer has.
+pub fn check_orphans(record: &Record, verdict: &mut Verdict) {
+    let (applied, rules) =
+        (record.configs[record.configs.len() - 1], &record.ledger.configs()[record.configs.len() - 1]);
+    let is_served = |seen: &Sighting| seen.is_current() && seen.at_ms > applied.settled_ms + DEADLINE_MS;
+    if !record.sightings.iter().rev().any(is_served) {
+        return;
+    }
+    let last: BTreeMap<_, &Page> = record.pages.iter().flatten().map(|page| (&page.labels, page)).collect();
+    for page in last.into_values().filter(|page| page.is_firing) {
+        let mut running = rules.rules().iter().filter(|rule| rule.name == page.rule);
+        if !running
+            .any(|rule| rule.by_names.iter().collect::<BTreeSet<_>>().into_iter().eq(page.group.keys()))
+        {
+            let evidence = format!(
+                "the page of {} {:?} stayed open, though no rule has that alert",
+                page.rule, page.group
+            );
+            verdict.wrong(Promise::OnePage, applied.settled_ms.max(page.at_ms)..record.until_ms, evidence);
+        }
+    }
+}

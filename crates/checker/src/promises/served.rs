@@ -1,0 +1,127 @@
+//! Wrong answers: SAFE or FIRING that is still served after the deadline for its change.
+//!
+//! A fault may turn an answer into a 503 or UNCERTAIN. It moves this deadline only where no design could have known.
+
+use std::ops::Range;
+
+use safezone_coordinator::json::State;
+use safezone_protocol::{TICK_MS, Tick};
+
+use super::case::tick_before;
+use super::leases::SLACK_MS;
+use super::ranges;
+use super::sides::Sides;
+use super::timing::Due;
+use super::{Alert, Case, FaultKind, Promise, Sighting, Verdict};
+
+/// Ticks after whose ends some statuses are wrong.
+#[derive(Clone)]
+pub struct Ban {
+    pub ticks: Range<u64>,
+    pub statuses: &'static [State],
+    pub promise: Promise,
+    pub why: &'static str,
+    /// For how long one of them must be served without a break. A key that has only just found room has its wait before it.
+    pub patience_ms: u64,
+}
+
+impl Ban {
+    /// For ticks by which a change was overdue.
+    pub fn overdue(due: Due, ticks: Range<u64>) -> Self {
+        let (statuses, promise, why): (&[State], _, _) = match due {
+            Due::Firing => (&[State::Safe], Promise::AlertInTime, "it had to fire"),
+            Due::Safe => (&[State::Firing], Promise::RecoveryInTime, "it had to recover"),
+            _ => (&[State::Safe, State::Firing], Promise::UncertainOnlyWithCause, "it had no value"),
+        };
+        Self { ticks, statuses, promise, why, patience_ms: 0 }
+    }
+
+    /// For ticks at which an alert was known not to be watched.
+    pub fn blind(case: &Case, ticks: Range<u64>, why: &'static str) -> Self {
+        let since = ticks.start.max(case.judged_ticks().start + case.grace_ticks());
+        let ticks = known_by(case, since.saturating_sub(case.grace_ticks()), since)
+            ..ticks.end.min(case.judged_ticks().end) - 1;
+        Self { ticks, statuses: &[State::Safe], promise: Promise::NeverSafeWhileBlind, why, patience_ms: 0 }
+    }
+
+    /// Those of some answers that it covers. Both are in order of time.
+    pub fn covered<'a, 'b>(&self, answers: &'a [&'b Sighting]) -> &'a [&'b Sighting] {
+        let answers = &answers[answers.partition_point(|seen| tick_before(seen.at_ms) < self.ticks.start)..];
+        &answers[..answers.partition_point(|seen| tick_before(seen.at_ms) < self.ticks.end)]
+    }
+
+    /// Whether an answer that it covers is wrong. Sites whose clocks run ahead can already have reported a later tick.
+    pub fn is_broken_by(&self, seen: &Sighting) -> bool {
+        self.statuses.contains(&seen.status.status)
+            && seen.asked_ms().is_some_and(|ms| tick_before(ms) >= self.ticks.start)
+            && seen.status.cut_tick.is_none_or(|cut| cut < self.ticks.end)
+    }
+
+    pub fn check(&self, case: &Case, name: &str, answers: &[&Sighting], verdict: &mut Verdict) {
+        let spells = self.covered(answers).chunk_by(|a, b| self.is_broken_by(a) == self.is_broken_by(b));
+        let mut wrong = spells.filter(|spell| self.is_broken_by(spell[0])).flat_map(|spell| {
+            &spell[spell.partition_point(|seen| seen.at_ms < spell[0].at_ms + self.patience_ms)..]
+        });
+        let Some(first) = wrong.next() else { return };
+        let (deadline_ms, last) = (Tick(self.ticks.start).end_ms(), wrong.next_back().unwrap_or(first));
+        // A report that is lost and sent again looks like calm meanwhile. That is counted with the other lateness.
+        let is_lossy = case.has_fault(deadline_ms - case.grace_ticks() * TICK_MS, deadline_ms, |kind| {
+            *kind == FaultKind::Lossy
+        });
+        if !is_lossy || last.at_ms >= deadline_ms + case.oracle.lease_ms {
+            let (status, epoch, since) = (first.status.status, first.status.epoch, self.ticks.start);
+            let evidence = format!(
+                "{name} was served as {status} of epoch {epoch}, though {} since tick {since}",
+                self.why
+            );
+            verdict.wrong(self.promise, first.at_ms..last.at_ms, evidence);
+        }
+    }
+}
+
+/// When one alert's change was overdue, by the truth over all of its sites.
+pub fn overdue(case: &Case, whole: &Sides, alert: &Alert, due: Due) -> Vec<Ban> {
+    let (wait_ticks, grace_ticks) = (due.wait_ticks(case), case.grace_ticks());
+    // The first cut over other input may be of a tick from just before, so the time starts again.
+    let onsets =
+        case.faults.iter().filter(|fault| fault.kind.changes_input()).map(|fault| Tick::at(fault.from_ms).0);
+    let onsets = ranges::merged(onsets.map(|tick| tick..tick + 1));
+    let runs = ranges::without(whole.runs(alert.key, |side| due.follows_from(side)), &onsets);
+    let overdue = |run: Range<u64>| {
+        let mut since = run.start.max(case.judged_ticks().start);
+        for fault in case.faults.iter().filter(|fault| wait_ticks > 0 && fault.kind.interrupts()) {
+            if since < run.end
+                && fault.touches(Tick(since).end_ms(), Tick(since + wait_ticks + grace_ticks).end_ms())
+            {
+                since = Tick::at(fault.until_ms).0.min(run.end);
+            }
+        }
+        // An answer comes during the next tick, and may follow from an edit of the fleet in it.
+        let ban = Ban::overdue(due, known_by(case, since, since + wait_ticks + grace_ticks)..run.end - 1);
+        let may_wait_again =
+            wait_ticks > 0 && alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &run));
+        Ban { patience_ms: if may_wait_again { (wait_ticks + grace_ticks) * TICK_MS } else { 0 }, ..ban }
+    };
+    runs.into_iter().map(overdue).filter(|ban| !ban.ticks.is_empty()).collect()
+}
+
+/// The deadline for what happened at a tick, given the one that holds if every site is heard.
+///
+/// A silent site looks like a calm one until it is heard again, or its lease ends.
+fn known_by(case: &Case, since: u64, usual: u64) -> u64 {
+    let (since_ms, usual_ms) = (Tick(since).end_ms(), Tick(usual).end_ms());
+    let mut deadline_ms = usual_ms;
+    for fault in case.faults.iter().filter(|fault| fault.kind.is_silence()) {
+        if fault.touches(since_ms, deadline_ms) {
+            let most_ms = match fault.kind {
+                // A report may have to go by way of a standby.
+                FaultKind::Delayed { by_ms, .. } => deadline_ms + 2 * by_ms,
+                _ => u64::MAX,
+            };
+            let heard_ms = fault.until_ms.saturating_add(case.grace_ticks() * TICK_MS);
+            let expired_ms = usual_ms + case.definition.lease_ms_since(fault.from_ms) + SLACK_MS;
+            deadline_ms = deadline_ms.max(heard_ms.min(most_ms).min(expired_ms));
+        }
+    }
+    deadline_ms.div_ceil(TICK_MS) - 1
+}

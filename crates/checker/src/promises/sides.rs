@@ -1,0 +1,150 @@
+//! On which side of its limits each alert of a scope was, at each tick.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use safezone_protocol::Tick;
+use safezone_rules::Rule;
+use safezone_zones::Limit;
+
+use super::ranges::Ranges;
+use crate::oracle::{Gap, Oracle, Truth, is_beyond};
+
+/// Where a value lies. A side is unknown within rounding of its limit, or where the input that counts is in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Side {
+    /// Whether the alert can be SAFE or FIRING. A group always can: with no value, it is not across.
+    pub has_status: Option<bool>,
+    /// Whether it is beyond the limit.
+    pub across: Option<bool>,
+    /// Whether it is beyond `recover_at`, or else the limit.
+    pub keeps_firing: Option<bool>,
+}
+
+impl Side {
+    /// A tick about which nothing can be said.
+    pub const UNKNOWN: Self = Self { has_status: None, across: None, keeps_firing: None };
+    /// A group that has had no records.
+    const UNSEEN: Self = Self { has_status: Some(true), across: Some(false), keeps_firing: Some(false) };
+    /// A silent key that may or may not be remembered.
+    pub const FADED: Self = Self { has_status: Some(true), ..Self::UNKNOWN };
+
+    /// Whether a group has no records, and is across for that very reason. Such a key is remembered only for a
+    /// time, and only if a site has seen it.
+    pub fn rests_on_memory(rule: &Rule, sums: &[i128]) -> bool {
+        rule.is_keyed() && rule.key_limits.forget_after_ticks > 0 && sums.iter().all(|sum| *sum == 0)
+    }
+
+    pub fn of(rule: &Rule, sums: &[i128]) -> Self {
+        let Truth { value: Some(value), across } = Truth::at(&rule.condition, sums) else {
+            return Self { has_status: Some(rule.is_grouped()), ..Self::UNSEEN };
+        };
+        let keeps_firing = match (rule.recover_at, rule.condition.limit) {
+            (None, _) => across,
+            (Some(threshold), Limit::Above(_)) => is_beyond(value, Limit::Above(threshold)),
+            (Some(threshold), Limit::Below(_)) => is_beyond(value, Limit::Below(threshold)),
+        };
+        Self { has_status: Some(true), across, keeps_firing }
+    }
+
+    /// What two sides agree on.
+    fn common(self, other: Self) -> Self {
+        let common = |a: Option<bool>, b| a.filter(|_| a == b);
+        Self {
+            has_status: common(self.has_status, other.has_status),
+            across: common(self.across, other.across),
+            keeps_firing: common(self.keeps_firing, other.keeps_firing),
+        }
+    }
+}
+
+/// Every key's side over some ticks.
+pub struct Sides {
+    pub ticks: Range<u64>,
+    /// For each key, the ticks at which its side changed. The first is not after the first of `ticks`.
+    turns: Vec<Vec<(u64, Side)>>,
+}
+
+/// Some ticks, and each set of sides that they may have had. With none, nothing is known of them.
+pub type Part = (Range<u64>, Vec<Rc<Sides>>);
+
+impl Sides {
+    /// The sides without some input. `None` if the ledger has not kept the sums that are to be left out.
+    ///
+    /// A key that falls silent after the tick `remembered` stays known for the rule's `forget_after`, less `grace_ticks`.
+    pub fn sweep(
+        oracle: &Oracle,
+        gaps: &[Gap],
+        ticks: Range<u64>,
+        remembered: u64,
+        grace_ticks: u64,
+    ) -> Option<Self> {
+        let (rule, keys) = (oracle.rule, oracle.keys().len());
+        let (first, start) = match Side::rests_on_memory(rule, &[]) {
+            true => (Side::FADED, ticks.start.min(remembered)),
+            false => (Side::UNSEEN, ticks.start),
+        };
+        let mut sides = Self { ticks: start..ticks.end, turns: vec![vec![(start, first)]; keys] };
+        let mut had_records = vec![false; keys];
+        oracle.sweep(Tick(start)..=Tick(ticks.end - 1), gaps, |Tick(tick), table| {
+            for &key in table.changed() {
+                let (sums, had_records) = (table.sums(key), &mut had_records[key]);
+                let is_silent = Side::rests_on_memory(rule, sums);
+                if std::mem::replace(had_records, !is_silent) || !is_silent {
+                    sides.turn(key, tick, Side::of(rule, sums));
+                    let memory_ticks = if tick > remembered { rule.key_limits.forget_after_ticks } else { 0 };
+                    if is_silent {
+                        sides.turn(key, tick + memory_ticks.saturating_sub(grace_ticks), Side::FADED);
+                    }
+                }
+            }
+        })?;
+        Some(sides)
+    }
+
+    /// What is certain over parts that follow each other.
+    pub fn join(keys: usize, parts: &[Part]) -> Self {
+        let ticks = parts.first().zip(parts.last()).map_or(0..0, |(first, last)| first.0.start..last.0.end);
+        let mut joined = Self { ticks, turns: vec![Vec::new(); keys] };
+        let mut edges = Vec::new();
+        for (key, (ticks, all)) in (0..keys).flat_map(|key| parts.iter().map(move |part| (key, part))) {
+            let turns = all.iter().flat_map(|sides| &sides.turns[key]).map(|turn| turn.0);
+            edges.extend(turns.filter(|tick| ticks.contains(tick)).chain([ticks.start]));
+            edges.sort_unstable();
+            for tick in edges.drain(..) {
+                let side = all.iter().map(|sides| sides.at(key, tick)).reduce(Side::common);
+                joined.turn(key, tick, side.unwrap_or(Side::UNKNOWN));
+            }
+        }
+        joined
+    }
+
+    /// Sets a key's side from a tick on.
+    fn turn(&mut self, key: usize, tick: u64, side: Side) {
+        let turns = &mut self.turns[key];
+        while turns.pop_if(|last| last.0 >= tick).is_some() {}
+        turns.extend(turns.last().is_none_or(|last| last.1 != side).then_some((tick, side)));
+    }
+
+    /// A key's side at any tick.
+    pub fn at(&self, key: usize, tick: u64) -> Side {
+        if !self.ticks.contains(&tick) {
+            return Side::UNKNOWN;
+        }
+        let turns = &self.turns[key];
+        turns[turns.partition_point(|turn| turn.0 <= tick) - 1].1
+    }
+
+    /// The longest runs of ticks in which a key's side passes a test.
+    pub fn runs(&self, key: usize, test: impl Fn(Side) -> bool) -> Ranges {
+        let (turns, mut runs) = (&self.turns[key], Ranges::new());
+        let ends = turns.iter().skip(1).map(|turn| turn.0).chain([self.ticks.end]);
+        for (&(start, _), end) in turns.iter().zip(ends).filter(|(turn, _)| test(turn.1)) {
+            match runs.last_mut() {
+                Some(last) if last.end == start => last.end = end,
+                _ => runs.push(start..end),
+            }
+        }
+        runs
+    }
+}

@@ -1,0 +1,231 @@
+//! `for` and `keep_firing_for`: whether a wait can have been over, and whether one was dropped without cause.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::rc::Rc;
+
+use safezone_coordinator::json::State;
+use safezone_protocol::timing::{Distance, Schedule};
+use safezone_protocol::{TICK_MS, Tick};
+
+use super::leases::missing_sites;
+use super::ranges;
+use super::sides::{Side, Sides};
+use super::timeline::Timeline;
+use super::{Alert, Case, DEADLINE_MS, FaultKind, Promise, Sighting, Verdict};
+
+/// Which wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    /// `for`, of the alert itself. Only a whole finding starts it.
+    Alert,
+    /// `for`, of a partial finding. It continues the alert's, or else starts once a site has gone missing.
+    Partial,
+    /// `keep_firing_for`.
+    Recovery,
+}
+
+/// What a leader may have found at each tick, over all sites or over those that it had.
+pub struct Past<'a> {
+    case: &'a Case<'a>,
+    timeline: &'a Timeline<'a>,
+    /// The sites that clients were told were missing, although no fault explains that, and when they may have been.
+    missed_ms: OnceCell<Vec<(usize, Range<u64>)>>,
+}
+
+impl<'a> Past<'a> {
+    pub fn new(case: &'a Case<'a>, timeline: &'a Timeline<'a>) -> Self {
+        Self { case, timeline, missed_ms: OnceCell::new() }
+    }
+
+    /// Whether a wait can have been over at a cut.
+    ///
+    /// It takes findings that are less than a lease apart, and no whole finding on the other side in between. A partial
+    /// one on the other side does not count.
+    pub fn may_be_over(&self, alert: &Alert, wait: Wait, cut: u64) -> bool {
+        let (rule, grace_ms) = (self.case.oracle.rule, self.case.grace_ticks() * TICK_MS);
+        let (wait_ms, counts): (_, fn(Side) -> bool) = match wait {
+            Wait::Recovery => (rule.keep_firing_for_ms, |side| side.keeps_firing != Some(true)),
+            Wait::Alert | Wait::Partial => (rule.for_ms, |side| side.across != Some(false)),
+        };
+        let first = self.case.definition.judges_waits_from(wait == Wait::Recovery);
+        let partly_counts = |partial: &Option<Vec<Rc<Sides>>>, tick| {
+            partial.as_ref().is_none_or(|all| all.iter().any(|sides| counts(sides.at(alert.key, tick))))
+        };
+        let mut last = cut;
+        for tick in (0..=cut).rev() {
+            let is_long_enough = (cut - tick) * TICK_MS >= wait_ms;
+            if wait_ms == 0 || tick < first {
+                return true;
+            } else if counts(self.whole(alert, tick)) {
+                if is_long_enough {
+                    return true;
+                }
+                last = tick;
+                continue;
+            }
+            let partial = self.partial_findings(alert, tick, grace_ms);
+            if partly_counts(&partial, tick) {
+                let may_start = match wait {
+                    Wait::Alert => false,
+                    Wait::Partial => partly_counts(&self.partial_findings(alert, tick, DEADLINE_MS), tick),
+                    Wait::Recovery => true,
+                };
+                if is_long_enough && may_start {
+                    return true;
+                }
+                last = tick;
+            } else if partial.is_some_and(|all| all.is_empty()) && self.had_to_be_judged(tick)
+                || (last - tick) * TICK_MS >= self.case.definition.lease_ms_since(Tick(tick).end_ms())
+            {
+                return false;
+            }
+        }
+        false
+    }
+
+    /// The side that a whole finding must have been on. A tick is cut a little after it has ended, and by then a site may
+    /// have moved, or lost its input.
+    fn whole(&self, alert: &Alert, tick: u64) -> Side {
+        let (at_ms, soon_ms) = (Tick(tick).end_ms(), self.case.grace_ticks() * TICK_MS / 2);
+        let mut coming = self
+            .case
+            .faults
+            .iter()
+            .filter(|fault| (at_ms..=at_ms + soon_ms + TICK_MS).contains(&fault.from_ms));
+        if coming.any(|fault| fault.kind.changes_input()) {
+            Side::UNKNOWN
+        } else {
+            self.timeline.whole.at(alert.key, tick)
+        }
+    }
+
+    /// Whether `keep_firing_for` can explain that an alert still fires at a cut.
+    pub fn may_be_kept(&self, alert: &Alert, cut: u64) -> bool {
+        let (case, keep_ticks) = (self.case, self.case.oracle.rule.keep_firing_for_ms.div_ceil(TICK_MS));
+        let (ticks, first) =
+            (cut.saturating_sub(keep_ticks + case.grace_ticks())..cut, case.judged_ticks().start);
+        let may_fire = |tick: u64| {
+            tick < first
+                || self.timeline.whole.at(alert.key, tick).keeps_firing != Some(false)
+                || self
+                    .partial_findings(alert, tick, case.grace_ticks() * TICK_MS)
+                    .is_none_or(|all| !all.is_empty())
+        };
+        keep_ticks > 0 && ticks.into_iter().any(may_fire)
+    }
+
+    /// Checks what an alert's answers say of its wait. They are in order of time, and may be from before an edit.
+    pub fn check_pending(&self, alert: &Alert, answers: &[&Sighting], verdict: &mut Verdict) {
+        let (case, since) = (self.case, |seen: &Sighting| seen.status.pending_since_tick);
+        let safe: Vec<&Sighting> =
+            answers.iter().copied().filter(|seen| seen.status.status == State::Safe).collect();
+        let spells: Vec<&[&Sighting]> = safe.chunk_by(|a, b| since(a) == since(b)).collect();
+        for spell in &spells {
+            let mut own = spell.iter().filter(|seen| case.definition.served(seen));
+            let Some((seen, tick)) = own.next().zip(since(spell[0])) else { continue };
+            let was_back = tick >= case.definition.judges_waits_from(false)
+                && self.whole(alert, tick).across == Some(false);
+            if case.oracle.rule.for_ms == 0 || was_back {
+                let why = format!("it says that it has been pending since tick {tick}, when it was not");
+                let when_ms = seen.at_ms..own.next_back().unwrap_or(seen).at_ms;
+                verdict.wrong(Promise::NeverSooner, when_ms, alert.describe(seen, &why));
+            }
+        }
+        for pair in spells.windows(2) {
+            let (Some(began), seen) = (since(pair[0][0]), pair[1][0]) else { continue };
+            let is_dropped = since(seen).is_none_or(|tick| tick > began) && case.definition.served(seen);
+            if is_dropped && self.had_to_go_on(alert, began..Tick::at(seen.at_ms).0 + 2) {
+                let why = format!("its wait since tick {began} was dropped, though every finding was across");
+                let when_ms = seen.at_ms..seen.at_ms + (seen.at_ms - Tick(began).end_ms().min(seen.at_ms));
+                verdict.late(Promise::WaitGoesOn, when_ms, alert.describe(seen, &why));
+            }
+        }
+    }
+
+    /// Whether every finding that a leader could have made at these ticks was across, and it had to make them.
+    fn had_to_go_on(&self, alert: &Alert, ticks: Range<u64>) -> bool {
+        let (case, is_across) =
+            (self.case, |sides: &Sides, tick| sides.at(alert.key, tick).across == Some(true));
+        let (from_ms, until_ms) = (Tick(ticks.start).end_ms(), Tick(ticks.end).end_ms());
+        // A failover may take all of a short lease, and loss any time.
+        let is_lease_short = case.oracle.lease_ms <= DEADLINE_MS;
+        let may_stop_findings = |kind: &FaultKind| match kind {
+            FaultKind::CoordinatorLost(_) => is_lease_short,
+            FaultKind::Unreachable(_) | FaultKind::NotInFleet(_) | FaultKind::RefusingLate(_) => false,
+            _ => true,
+        };
+        let is_found_across = |tick: u64| {
+            let partial = self.partial_findings(alert, tick, case.grace_ticks() * TICK_MS);
+            is_across(&self.timeline.whole, tick)
+                && partial.is_some_and(|all| all.iter().all(|sides| is_across(sides, tick)))
+        };
+        let is_gone = |site| {
+            case.scope.others.contains(&site)
+                || case.has_fault(from_ms, until_ms, |kind| kind.site() == Some(site))
+        };
+        from_ms >= case.definition.keeps_waits_since_ms().max(case.record.from_ms)
+            && !case.has_fault(from_ms, until_ms, may_stop_findings)
+            && !(0..case.record.sites).all(is_gone)
+            && ticks.into_iter().all(is_found_across)
+    }
+
+    /// Every partial finding that a leader may have made at a tick, if it judged it up to `later_ms` later. `None` if
+    /// there is no telling.
+    fn partial_findings(&self, alert: &Alert, tick: u64, later_ms: u64) -> Option<Vec<Rc<Sides>>> {
+        let (case, at_ms) = (self.case, Tick(tick).end_ms());
+        let near_ms = at_ms - DEADLINE_MS..at_ms + later_ms;
+        let mut sites = BTreeSet::new();
+        for fault in case
+            .faults
+            .iter()
+            .filter(|fault| fault.kind.interrupts() && fault.touches(near_ms.start, near_ms.end))
+        {
+            sites.insert(fault.kind.site().filter(|_| fault.kind.is_silence())?);
+        }
+        let missed = self.missed_ms.get_or_init(|| self.unexplained_absences());
+        sites.extend(
+            missed.iter().filter(|(_, when_ms)| ranges::overlap(when_ms, &near_ms)).map(|(site, _)| *site),
+        );
+        match ranges::holds(&alert.unwatched, tick) {
+            true => None,
+            false if sites.is_empty() => Some(Vec::new()),
+            false => self.timeline.without_some_of(&sites, tick),
+        }
+    }
+
+    /// A site that is missing without cause makes a status late, but its partial findings count like any others.
+    fn unexplained_absences(&self) -> Vec<(usize, Range<u64>)> {
+        let (case, mut absences) = (self.case, BTreeMap::<usize, Vec<Range<u64>>>::new());
+        for spell in case.sightings.chunk_by(|a, b| a.status.missing_sites == b.status.missing_sites) {
+            let (from_ms, until_ms) = (spell[0].at_ms, spell[spell.len() - 1].at_ms);
+            for site in missing_sites(spell[0]).filter(|site| !case.scope.others.contains(site)) {
+                let is_cause = |kind: &FaultKind| kind.interrupts() && kind.site() == Some(site);
+                let is_explained = case.has_fault(from_ms - DEADLINE_MS, from_ms, is_cause);
+                let since_ms =
+                    if is_explained { from_ms } else { from_ms - case.definition.longest_lease_ms() };
+                absences.entry(site).or_default().push(since_ms..until_ms + 1);
+            }
+        }
+        let merged = absences.into_iter().map(|(site, spans_ms)| (site, ranges::merged(spans_ms)));
+        merged.flat_map(|(site, spans_ms)| spans_ms.into_iter().map(move |span_ms| (site, span_ms))).collect()
+    }
+
+    fn had_to_be_judged(&self, tick: u64) -> bool {
+        let (case, end_ms) = (self.case, Tick(tick).end_ms());
+        // Coordinators that find themselves far apart shorten the beat, and no client is told.
+        let longest_round_trip_ms =
+            if case.record.coordinators == 1 { 0 } else { Distance::Global.round_trip_ms() };
+        let is_due = |round_trip_ms| {
+            let schedule = Schedule::new(case.oracle.lease_ms, Distance::of(round_trip_ms));
+            tick.is_multiple_of(if case.is_slow() { schedule.heartbeat_ticks } else { schedule.beat_ticks })
+        };
+        let is_in_failover = |from_ms: u64| from_ms.abs_diff(end_ms) <= DEADLINE_MS;
+        let mut losses =
+            case.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)));
+        (0..=longest_round_trip_ms).step_by(10).all(is_due)
+            && tick >= case.judged_ticks().start + DEADLINE_MS / TICK_MS
+            && !losses.any(|fault| is_in_failover(fault.from_ms) || is_in_failover(fault.until_ms))
+    }
+}

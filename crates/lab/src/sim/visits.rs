@@ -1,0 +1,63 @@
+//! What else could have been learnt whenever a replica answered a poll: any one group's status, and what is paged.
+//!
+//! Both come from the product's own code. They are worked out after the run, so they cannot change its course, and the
+//! checker can say which of thousands of groups are worth asking for.
+
+use std::sync::Arc;
+
+use safezone_coordinator::json::RuleStatus;
+use safezone_notify::{Kind, News, PagingState};
+use safezone_protocol::{Group, View};
+
+use super::store::{Stamp, State};
+use crate::promises::{Page, Question};
+
+const RECEIVER: &str = "on-call";
+
+/// What a replica held when it answered a poll.
+pub struct Visit {
+    pub at_ms: u64,
+    pub copy: Arc<State>,
+    pub view: Arc<View>,
+}
+
+/// The answer of `GET /v1/rules/NAME/group`, had it been asked together with a poll.
+pub fn look_up(visits: &[Visit], question: Question) -> Option<RuleStatus> {
+    let Visit { copy, view, .. } =
+        visits.get(visits.partition_point(|visit| visit.at_ms < question.at_ms))?;
+    let served = copy.held.rules(&copy.stored, view).find(|served| served.rule.name == question.rule)?;
+    let names = question.group.iter().map(|(name, _)| name);
+    names.eq(&served.rule.by_names).then(|| served.look_up(&Group(question.group.to_vec())))
+}
+
+/// The pages about rules and groups. One paging state serves all leaders, as if each handed it on without loss.
+pub fn pages(visits: &[Visit]) -> Vec<Page> {
+    let (mut paging, mut known, mut pages) = (PagingState::default(), Stamp::default(), Vec::new());
+    paging.set_receivers([RECEIVER]);
+    for Visit { at_ms, copy, .. } in visits {
+        if copy.stamp <= known {
+            continue;
+        }
+        known = copy.stamp;
+        let before = paging.epoch();
+        let changes = copy.history[copy.history.partition_point(|change| change.epoch <= before)..].to_vec();
+        paging.catch_up(*at_ms, &News { stored: copy.stored.clone(), changes }, |_, _| String::new());
+        let sent: Vec<_> = paging.undelivered(RECEIVER).into_iter().flatten().cloned().collect();
+        for page in sent {
+            paging.delivered(RECEIVER, page.number);
+            let alert = page.alert;
+            // A page that an edit caused has the evidence of an earlier change.
+            let epoch = Some(alert.evidence.epoch).filter(|epoch| *epoch > before).unwrap_or(page.epoch);
+            pages.extend(matches!(alert.kind, Kind::Crossing | Kind::PartialFinding).then(|| Page {
+                at_ms: *at_ms,
+                epoch: epoch.0,
+                rule: alert.labels["rule"].clone(),
+                group: alert.group.clone(),
+                labels: alert.labels.clone(),
+                is_partial: alert.kind == Kind::PartialFinding,
+                is_firing: alert.ends_at_unix_ms.is_none(),
+            }));
+        }
+    }
+    pages
+}
