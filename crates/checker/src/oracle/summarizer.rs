@@ -41,11 +41,19 @@ impl Summarizer {
 
     /// Adds a batch up.
     pub fn summarize(&self, batch: &Batch) -> Summary {
+        // Most edits of a configuration leave most of its sums as they were, and those are added up once.
+        let panes = once_each(
+            &self.configs,
+            |a, b| a.definitions() == b.definitions(),
+            |config| pane_of(config, batch),
+        );
+        let groups = once_each(
+            &self.keyed_rules().collect::<Vec<_>>(),
+            |(_, a), (_, b)| a.by == b.by && a.definition() == b.definition(),
+            |(config, rule)| groups_of(config, rule, batch),
+        );
         let keyless = self.keyed_rules().map(|(_, rule)| count_keyless(rule, batch));
-        Summary {
-            panes: self.configs.iter().flat_map(|config| pane_of(config, batch)).chain(keyless).collect(),
-            groups: self.keyed_rules().map(|(config, rule)| groups_of(config, rule, batch)).collect(),
-        }
+        Summary { panes: panes.into_iter().flatten().chain(keyless).collect(), groups }
     }
 
     /// The keyed rules of all configurations, in order.
