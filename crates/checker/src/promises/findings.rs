@@ -32,20 +32,24 @@ struct Before {
     was_across: Option<bool>,
     /// Whether a partial finding has paged since it last had all its sites.
     has_paged: bool,
+    /// The version of the rules under which it last fired, or 0.
+    fired_under: u64,
 }
 
 impl Before {
-    const UNKNOWN: Self = Self { was_firing: None, was_across: None, has_paged: true };
-    const RESTING: Self = Self { was_firing: Some(false), was_across: Some(false), has_paged: false };
+    const UNKNOWN: Self = Self { was_firing: None, was_across: None, has_paged: true, fired_under: 0 };
+    const RESTING: Self =
+        Self { was_firing: Some(false), was_across: Some(false), has_paged: false, fired_under: 0 };
 
     fn after(self, status: &RuleStatus) -> Self {
         let across = fires(status);
+        let fired_under = if across { status.rules_version } else { self.fired_under };
         match (status.status, status.partial) {
             (State::Uncertain, Some(_)) => {
-                Self { was_across: Some(across), has_paged: self.has_paged || across, ..self }
+                Self { was_across: Some(across), has_paged: self.has_paged || across, fired_under, ..self }
             }
             (State::Uncertain, None) => Self { was_across: self.was_across.filter(|was| !was), ..self },
-            _ => Self { was_firing: Some(across), was_across: Some(across), has_paged: false },
+            _ => Self { was_firing: Some(across), was_across: Some(across), has_paged: false, fired_under },
         }
     }
 }
@@ -159,7 +163,7 @@ impl Finding<'_> {
         if may_go_on && (side.keeps_firing != Some(false) || past.may_be_kept(self.alert, cut)) {
             None
         } else if side.across == Some(false) {
-            Some((Promise::TrueAtCut, "it is not across the limit in force"))
+            Some((Promise::TrueAtCut, "it is on the other side of the limit in force"))
         } else {
             (!past.may_be_over(self.alert, wait, cut))
                 .then_some((Promise::NeverSooner, "its `for` was not over"))
@@ -168,7 +172,7 @@ impl Finding<'_> {
 
     /// What is wrong with a finding that does not.
     fn check_resting(&self, case: &Case, past: &Past, side: Side) -> Option<(Promise, &'static str)> {
-        let Before { was_firing, was_across, .. } = self.before;
+        let Before { was_firing, was_across, fired_under, .. } = self.before;
         let is_whole = self.seen.status.partial.is_none();
         let is_across = side.across == Some(true);
         if (if is_whole { was_firing } else { was_across }) != Some(true) {
@@ -179,7 +183,9 @@ impl Finding<'_> {
             };
         }
         if side.keeps_firing == Some(true) {
-            return Some((Promise::IncidentLasts, "it was firing, and is not back"));
+            let is_edited = fired_under != self.seen.status.rules_version;
+            let promise = if is_edited { Promise::IncidentLasts } else { Promise::TrueAtCut };
+            return Some((promise, "it was firing, and is not back"));
         }
         let is_over = past.may_be_over(self.alert, Wait::Recovery, self.tick.0);
         (!is_over).then_some((Promise::NeverSooner, "its `keep_firing_for` was not over"))
