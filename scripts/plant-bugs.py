@@ -70,7 +70,8 @@ def try_bug(name, bug):
     """Returns what is wrong, or None if the bug was caught."""
     sound = run_test(bug["test"])
     if "test result:" not in sound.stdout:
-        sys.exit(f"The copy did not compile. Is each edit a whole expression?\n{sound.stderr[-4000:]}")
+        errors = [message for message in re.split(r"(?m)^(?=error|warning)", sound.stderr) if message.startswith("error")]
+        sys.exit(f"The copy did not compile. Is each edit a whole expression?\n{''.join(errors)}")
     if sound.returncode != 0:
         return f"the test fails without the bug:\n{sound.stdout[-2000:]}"
     if "ok. 0 passed" in sound.stdout:
