@@ -91,9 +91,9 @@ impl fmt::Display for Summary {
         }
         self.crashes.iter().try_for_each(|(place, seeds)| writeln!(f, "  {place} {seeds}"))?;
         let Verdict { late_under_loss, cuts_checked, ticks_checked, counts, .. } = &self.total;
-        if counts.owed_under_loss > 0 {
+        if counts.owed_under_loss > 0 || !late_under_loss.is_empty() {
             let (late, owed) = (late_under_loss.len(), counts.owed_under_loss);
-            let percent = 100.0 * late as f64 / owed as f64;
+            let percent = 100.0 * late as f64 / owed.max(1) as f64;
             writeln!(f, "under loss, {late} of {owed} changes were late ({percent:.2}%)")?;
         }
         if self.late_under_loss.count > 0 {

@@ -12,21 +12,28 @@ use super::Plan;
 
 /// Under how many timings a plan is tried to see whether its failure rests on luck.
 const TRIES: u64 = 4;
+/// A fleet with more sites than this takes seconds to run.
+const LARGE: usize = 50;
 
 /// The simplest plan that was found to fail, in which no one step is left to take unless the time ran out.
 pub fn shrink(plan: &Plan, fails: impl Fn(&Plan) -> bool + Sync, has_time: impl Fn() -> bool) -> Plan {
     let fails_under = |plan: &Plan, timing| fails(&plan.with_timing(timing));
+    let ever =
+        |plan: Plan, tries| Some(plan.with_timing((0..tries).find(|timing| fails_under(&plan, *timing))?));
+    // A minute has room for only a few runs of a large fleet, so it is first tried with a handful of sites.
+    let handfuls = if plan.members > LARGE { steps::fewer_sites(plan) } else { Vec::new() };
+    let mut smaller =
+        handfuls.iter().filter_map(|step| step.apply(plan)).take_while(|plan| plan.members <= LARGE);
+    let plan = &smaller.find_map(|plan| ever(plan, TRIES)).unwrap_or_else(|| plan.clone());
     // A failure that needs no luck is worth more than a smaller one that does, so it must stay that way.
     let always = |plan: Plan| (0..2).all(|timing| fails_under(&plan, timing)).then_some(plan);
     if (1..TRIES).into_par_iter().all(|timing| fails_under(plan, timing)) {
         return descend(plan.clone(), &always, &has_time);
     }
     // The cheap descent comes first, since it makes each run of the thorough one shorter.
-    [1, TRIES].into_iter().fold(plan.clone(), |plan, tries| {
-        let ever =
-            |plan: Plan| Some(plan.with_timing((0..tries).find(|timing| fails_under(&plan, *timing))?));
-        descend(plan, &ever, &has_time)
-    })
+    [1, TRIES]
+        .into_iter()
+        .fold(plan.clone(), |plan, tries| descend(plan, &|plan| ever(plan, tries), &has_time))
 }
 
 /// Takes every step that `accept` allows, until a whole round finds none.

@@ -176,7 +176,7 @@ fn list_of(fault: &mut Fault) -> Option<&mut Vec<usize>> {
 }
 
 /// A smaller fleet takes the same traffic in all. A fault of a site that is gone hits one that is left.
-fn fewer_sites(plan: &Plan) -> Vec<Step> {
+pub fn fewer_sites(plan: &Plan) -> Vec<Step> {
     let (members, sites) = (plan.members, plan.traffic.sites());
     // The promises about a hostile site hold only while it is a minority.
     let least = if plan.episodes.iter().any(|it| matches!(it.fault, Fault::Hostile(..))) { 3 } else { 1 };
@@ -199,7 +199,8 @@ fn fewer_sites(plan: &Plan) -> Vec<Step> {
             Some(())
         })
     };
-    let sizes = [1, 2, 3, 5, members / 2, members - 1].into_iter().filter(|it| (least..members).contains(it));
+    let sizes =
+        [1, 2, 3, 5, 24, members / 2, members - 1].into_iter().filter(|it| (least..members).contains(it));
     distinct(sizes).into_iter().map(down_to).collect()
 }
 
