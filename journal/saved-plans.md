@@ -35,6 +35,7 @@ is not traded for a lucky one. Otherwise a smaller one is kept if it fails under
 | Seed 90118742 of fc11f08 | 23 to 3 | 3 to 1 | 5 to 4 | 6 s |
 | Seed 1000005 at bef8196 | 10 to 1 | 3 to 1 | 1 | 2 s |
 | Seed 1000006 at bef8196 | 18 to 3 | 3 to 1 | 3 to 1 | 2 s |
+| Seed 1000005 at bef8196, with `--large` | 19 to 2 | 3 to 1 | 800 to 2 | 35 s |
 
 On one busy core, 5 of 14 plans were not done after 20 s. The search stops at 48 s and saves what it has, so that it ends within a minute.
 
