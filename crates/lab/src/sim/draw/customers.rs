@@ -146,9 +146,21 @@ impl Market<'_> {
 
     /// Customers with a record or two in a window. Their sums stand still for many beats, and one record decides a side.
     fn add_quiet_customers(&mut self) {
-        for status in [OK, FAILED].into_iter().filter(|_| self.quiet > 0).collect::<Vec<_>>() {
-            let every_ms = self.window_ms / self.dice.pick(&[1, 2]);
+        if self.quiet == 0 {
+            return;
+        }
+        for status in [OK, FAILED] {
+            let every_ms = self.window_ms * self.dice.pick(&[1, 2, 4]) / 2;
             let flow = Flow { every_ms, is_random: true, status, ..self.flow("quiet-", 0..self.quiet) };
+            self.flows.push(flow);
+        }
+        // A job that runs at one site about once a window has its last record leave just before its next comes. The sums then dip
+        // and return between two beats, which chance alone does in one seed of some thousands.
+        for _ in 0..self.dice.pick(&[0, 1, 2]) {
+            let every_ms = self.window_ms + self.dice.within(100..1000);
+            let sites = vec![self.dice.within(0..self.sites)];
+            let mut flow = Flow { every_ms, sites, status: FAILED, ..self.flow("quiet-", 0..self.quiet) };
+            flow.when_ms.start -= self.dice.within(0..every_ms).cast_signed();
             self.flows.push(flow);
         }
     }
