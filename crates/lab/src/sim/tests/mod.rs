@@ -44,13 +44,6 @@ fn episode(at_ms: u64, for_ms: u64, fault: Fault) -> Episode {
     Episode { at_ms, cue: None, for_ms, fault }
 }
 
-const WITHOUT: &str = "-without-bounds-edits-clones";
-
-/// A seed's plan, without the features that the checker cannot judge yet.
-fn draw_judged(seed: u64) -> Plan {
-    Generator { is_large: false, without: vec![Feature::Bounds, Feature::Edits, Feature::Clones] }.draw(seed)
-}
-
 /// A drawn plan may break a promise only if that very plan is saved as a known failure, under the name of its seed.
 fn assert_keeps_the_promises_or_is_known(plan: &Plan, name: &str, arguments: &str) {
     let mut broken = run(plan).verdict.broken;
@@ -71,9 +64,9 @@ fn assert_keeps_the_promises_or_is_known(plan: &Plan, name: &str, arguments: &st
 fn the_first_200_seeds_break_no_promise() {
     (0..200).into_par_iter().for_each(|seed| {
         assert_keeps_the_promises_or_is_known(
-            &draw_judged(seed),
-            &format!("{seed}{WITHOUT}"),
-            &format!("--seed {seed} --without bounds,edits,clones"),
+            &Plan::draw(seed),
+            &seed.to_string(),
+            &format!("--seed {seed}"),
         );
     });
 }
@@ -83,9 +76,9 @@ fn no_advice_and_random_advice_cause_no_wrong_status() {
     (0..60).into_par_iter().for_each(|seed| {
         for (policy, name, argument) in [(Policy::None, "no", "none"), (Policy::Random, "random", "random")] {
             assert_keeps_the_promises_or_is_known(
-                &Plan { policy, ..draw_judged(seed) },
-                &format!("{seed}-{name}-advice{WITHOUT}"),
-                &format!("--seed {seed} --policy {argument} --without bounds,edits,clones"),
+                &Plan { policy, ..Plan::draw(seed) },
+                &format!("{seed}-{name}-advice"),
+                &format!("--seed {seed} --policy {argument}"),
             );
         }
     });
