@@ -64,4 +64,5 @@ Each row ran the same seeds at the same time as the one before it, on a busy mac
 
 We had expected the oracle to be most of it. The profile is flat: no function takes 4%, and the product's own state machines, windows and codec
 take about two fifths. On the busy machine the old seeds went from 5 to 7 a core-second, and the heavier seeds of 51c2d54 ran at 6.8, or 7.9 with `--profile dist`.
+With the stricter checker of f593d7a they ran at 5.2. A fleet of 800 sites takes about 15 s of a core, and up to 2 GB.
 **The aim of 10 is missed there.** What is left to gain is mostly in the product, or in drawing less.
