@@ -23,6 +23,10 @@ impl Source for Replica {
         self.store.confirm().await;
     }
 
+    fn extra_round_trip_ms(&self) -> u64 {
+        self.driver.last_step.borrow().distance.extra_ms()
+    }
+
     fn news(&self, after: Epoch) -> News {
         let (stored, published): (_, Vec<_>) = {
             let copy = self.store.copy();

@@ -18,6 +18,10 @@ use crate::notifier::STEP;
 /// An older answer from the store may be from before a pause. No standby takes over this quickly.
 const FRESH_MS: u64 = 250;
 
+/// Where coordinators are far apart, an answer is old when it comes: a read takes two round trips, and may queue behind
+/// another. A standby needs six before its first page, to claim the term, commit, load the paging state and pass this fence.
+const FRESH_ROUND_TRIPS: u64 = 4;
+
 /// Lets requests through during one term.
 pub(crate) struct Fence(Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>);
 
@@ -42,7 +46,8 @@ async fn still_leads(source: Arc<impl Source>, term: Term, fresh_until_ms: Arc<A
         let now_ms = now().steady_ms;
         if now_ms >= fresh_until_ms.load(Ordering::Relaxed) {
             source.confirm().await;
-            fresh_until_ms.fetch_max(now_ms + FRESH_MS, Ordering::Relaxed);
+            let fresh_ms = FRESH_MS + FRESH_ROUND_TRIPS * source.extra_round_trip_ms();
+            fresh_until_ms.fetch_max(now_ms + fresh_ms, Ordering::Relaxed);
         } else if let Some(current) = source.leading() {
             return current == term;
         } else {

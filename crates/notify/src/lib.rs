@@ -44,6 +44,9 @@ pub trait Source: Send + Sync + 'static {
     /// Waits until it knows of everything that was stored before this call.
     fn confirm(&self) -> impl Future<Output = ()> + Send;
 
+    /// How much longer a round trip between coordinators is than if they were side by side.
+    fn extra_round_trip_ms(&self) -> u64;
+
     /// What has been committed after an epoch. It is called at every step, so it must be cheap.
     fn news(&self, after: Epoch) -> News;
 

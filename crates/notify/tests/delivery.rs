@@ -89,6 +89,10 @@ impl Source for Leader {
 
     async fn confirm(&self) {}
 
+    fn extra_round_trip_ms(&self) -> u64 {
+        0
+    }
+
     fn news(&self, after: Epoch) -> News {
         let changes = self
             .store

@@ -82,6 +82,8 @@ pub async fn run_pages(binary: PathBuf, plan: &PagesPlan) -> anyhow::Result<Page
         (status["status"] == "SAFE" && status["checked_through_tick"].as_u64()? > sent_tick).then_some(())
     };
     wait_until("the customers are SAFE", PATIENCE, is_calm).await?;
+    // Coordinators that have just started are still settling, and a failure comes at any point of a beat.
+    tokio::time::sleep(Duration::from_millis(rand::random_range(5000..7000))).await;
     let began_ms = clock::unix_ms();
     send(&cluster, plan, 502).await?;
     let has_all = async || Some(lock(&arrivals).clone()).filter(|all| all.len() >= plan.pages as usize);
