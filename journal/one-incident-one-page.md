@@ -49,9 +49,9 @@ Each page waited for a read of the store, to see that its sender still led, and 
 |---|---|
 | Many pages to a request | Changes the body that receivers parse, and a failover still repeats the whole request |
 | Several requests at once | Would also help a slow receiver, but gives up the order and the rising epochs |
-| **One at a time, without waiting for the store** | Chosen. One read serves for 250 ms, which was already the age allowed. Deliveries are recorded behind, at most 250 pages behind |
+| **One at a time, without waiting for the store** | Chosen. One read serves for 250 ms, which was already the age allowed, and longer for a distant store. Deliveries are recorded behind, at most 1,000 pages behind |
 
-The price is that a failover can repeat up to 250 pages, where it repeated one. No design avoids that: 1,000 pages in 3 s with 140 ms to a write
+The price is that a failover can repeat up to 1,000 pages, where it repeated one. Some of that is unavoidable: 1,000 pages in 3 s with 140 ms to a write
 leave about 50 unrecorded at any moment. A repeat must not undo a later page, so a page waits until the last one of its own alert is recorded.
 
 `safezone-lab bench-pages` measures it.

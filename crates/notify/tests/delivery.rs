@@ -288,12 +288,12 @@ async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_ta
 
     store.loses_deliveries.store(true, SeqCst);
     // The SAFE groups between them give each of these pages an epoch of its own.
-    (2..602).for_each(|key| store.commit("keyed", Some(key), key % 2 == 0));
+    (2..2102).for_each(|key| store.commit("keyed", Some(key), key % 2 == 0));
     let second = until_it_waits().await;
     store.elect(&args);
     store.loses_deliveries.store(false, SeqCst);
     let third = until_it_waits().await;
-    assert_eq!((second.len(), third.len(), ids(&third[..250])), (250, 300, ids(&second)));
+    assert_eq!((second.len(), third.len(), ids(&third[..1000])), (1000, 1050, ids(&second)));
     assert!([first, second, third].concat().is_sorted_by_key(|page| page["epoch"].as_u64()));
 }
 

@@ -12,9 +12,8 @@ use crate::Alert;
 /// fire and resolve twice over before the receiver has taken any.
 pub(super) const PAGES_MAX: usize = 50_000;
 
-/// The most pages that may have been delivered and not yet recorded. With coordinators 120 ms apart, a write takes up
-/// to 240 ms, and a delivery may wait for two.
-pub(crate) const UNRECORDED_MAX: usize = 250;
+/// The most pages that may have been delivered and not yet recorded. A storm of this many never waits for the store.
+pub(crate) const UNRECORDED_MAX: usize = 1000;
 
 /// The news that an alert has fired or resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
