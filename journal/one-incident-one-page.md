@@ -54,7 +54,18 @@ Each page waited for a read of the store, to see that its sender still led, and 
 The price is that a failover can repeat up to 1,000 pages, where it repeated one. Some of that is unavoidable: 1,000 pages in 3 s with 140 ms to a write
 leave about 50 unrecorded at any moment. A repeat must not undo a later page, so a page waits until the last one of its own alert is recorded.
 
-`safezone-lab bench-pages` measures it.
+Seconds from the failure until the receiver has the last of 1,000 pages (`safezone-lab bench-pages --coordinators-apart 70ms`, a release build on four
+cores of a busy machine). The first page takes 0.7 to 1.8 s of that, which is mostly the wait for a beat.
+
+| Coordinators apart | 0 ms | 70 ms | 120 ms |
+|---|--:|--:|--:|
+| fc11f08, one run | 3.5 | 148 | |
+| A read serves for 250 ms, at most 250 pages unrecorded (8f8f286, one run of the test profile) | 2.0 | 21.6 | |
+| A read serves for four round trips more, six runs | 1.0 to 2.0 | 1.5 to 3.2 | 1.9 to 4.2 |
+| **And 1,000 pages unrecorded**, six runs | 0.9 to 1.8 | 1.1 to 1.3 | 1.3 to 2.0 |
+
+We guessed wrong twice. A distant read can be nearly 250 ms old when it comes, which left it almost no time to serve. And a bound of 250 pages made a storm wait
+for up to two writes, four times over. The receiver is now the limit: one that takes 10 ms over each page had the last after 13.4 s.
 
 ## Whom to blame
 
