@@ -18,8 +18,8 @@ route:
       receiver: tickets
       group_by: [alertname, site, rule]
 
-# SafezonePartialFinding goes to on-call with its rule's labels, as the rule would. Do not let the rule's own alert
-# inhibit it: that alert cannot resolve while a site is missing, so it would mute every later incident.
+# SafezonePartialFinding goes to on-call with its rule's labels, as the rule would. It fires only for a new incident,
+# so do not let the rule's own alert inhibit it: that one may be open from an earlier incident, waiting for a site.
 
 receivers:
   - name: on-call

@@ -32,7 +32,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
         <h1><span role="status">${badge}</span><span><${GroupName} group=${group} by=${rule.by} /></span></h1>
         <${Definition} rule=${rule} />
       </div>
-      ${silence && html`<a class="silence" href=${silence} target="_blank" rel="noreferrer">Silence</a>`}
+      ${silence && html`<a href=${silence} target="_blank" rel="noreferrer">Silence</a>`}
     </div>
   `;
   if (!status) {

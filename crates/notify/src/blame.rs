@@ -15,7 +15,7 @@ const ALIKE: f64 = 0.25;
 /// The chance that a failure rate which is the same everywhere gets some site blamed is at most about one in this many.
 const ODDS: f64 = 100.0;
 
-/// For any other statistic, a site with fewer records than this is too small a sample to be blamed.
+/// For any other statistic, a site with fewer records than this is blamed only if the rest are not across without it.
 const RECORDS_MIN: u64 = 30;
 
 /// One site or region, beside all the others.
@@ -84,7 +84,8 @@ impl<'a> Blame<'a> {
                 exceeds(own, rest) && surprise > (ODDS * self.sites as f64).ln()
             }
             Measure::Value(records) => {
-                (RECORDS_MIN..records).contains(&suspect.records) && is_worse(own, rest)
+                let is_telling = suspect.records >= RECORDS_MIN || !self.rule.condition.limit.is_across(rest);
+                suspect.records < records && is_telling && is_worse(own, rest)
             }
             Measure::Growth(before) => {
                 let own_before = own - suspect.moved_by;

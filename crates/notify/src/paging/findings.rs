@@ -116,6 +116,8 @@ impl Findings {
         let Some(found) = change.status.decision().filter(has_sites) else { return };
         let subject = Subject::of(change);
         let last = self.partials.remove(&subject);
+        // The value itself, whatever the waits make of it.
+        let is_beyond = found.value.is_some_and(|value| rule.recovery().limit.is_across(value));
         let next = match &change.status {
             Status::Safe(_) => {
                 let open = book.open(&subject).into_iter().flatten();
@@ -123,9 +125,8 @@ impl Findings {
                 None
             }
             Status::Uncertain { reason, .. } if !found.across => {
-                let has_turned = [Partial::TurnedBack, Partial::Across(coverage(reason, &found.cut))]
-                    .into_iter()
-                    .any(|state| last == Some(state));
+                let is_turn = !is_beyond && last == Some(Partial::Across(coverage(reason, &found.cut)));
+                let has_turned = is_turn || last == Some(Partial::TurnedBack);
                 for alert in book.open(&subject).into_iter().flatten() {
                     if has_turned && (alert.kind == Kind::PartialFinding || rule.resolve_on_partial) {
                         book.resolve(
@@ -142,7 +143,7 @@ impl Findings {
                 has_turned.then_some(Partial::TurnedBack)
             }
             // Only `keep_firing_for` holds it across, so it is neither a new incident nor a finding to turn back from.
-            _ if !found.value.is_some_and(|value| rule.recovery().limit.is_across(value)) => {
+            _ if !is_beyond => {
                 self.page(book, change, rule, &evidence, false);
                 last.filter(|last| *last == Partial::TurnedBack)
             }

@@ -84,6 +84,17 @@ fn a_site_that_takes_the_failures_with_it_resolves_nothing() {
 }
 
 #[test]
+fn a_partial_finding_whose_wait_begins_again_has_not_turned_back() {
+    let mut story = Story::new("for = '1m'");
+    story.expect(0, "partly-across", &[PARTIAL_FIRES]);
+    let partial = Some(Decision { across: false, ..decision(true) });
+    let pending = Status::Uncertain { reason: Reason::MissingSites, missing: vec![SiteId(0)], partial };
+    story.store_change(1, Group::default(), pending);
+    story.expect(1, "", &[]);
+    story.expect(61, "partly-across", &[]);
+}
+
+#[test]
 fn an_alert_that_keep_firing_for_holds_when_a_site_returns_is_no_new_incident() {
     let mut story = Story::new("keep_firing_for = '1m'");
     story.expect(0, "firing", &["+narrow"]);
