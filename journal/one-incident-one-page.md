@@ -82,7 +82,7 @@ G-test, at 1 in 100 over all sites. In 200 trials of each kind (`cargo test -p s
 | 800 | 50 | 0 | 200 |
 
 Other statistics have no such test. They need a difference of a quarter, and either 30 records or that the rest are not across. Those are judgments,
-and were not tuned. With 30 records alone, one site at 50 beside others at 0 was reported as "everywhere".
+and were not tuned.
 
 Storing the value of the other sites with each mover took a storm's commit from under 130 bytes a group to 146. For groups it follows from
 how far the site moved the value, so it is left out, and a group takes 124.

@@ -35,6 +35,8 @@ enum Measure {
     Value(u64),
     /// A total is larger at a larger site, so what counts is how it has changed from this earlier total.
     Growth(f64),
+    /// With no earlier total to compare with, whether it has all of this one.
+    All,
 }
 
 pub(crate) struct Blame<'a> {
@@ -57,7 +59,13 @@ impl<'a> Blame<'a> {
             }
             _ if is_total => {
                 let earlier = decision.earlier_sums.as_ref().filter(|sums| sums.len() == decision.sums.len());
-                Measure::Growth(rule.condition.estimate(earlier?)?)
+                match earlier.and_then(|earlier| rule.condition.estimate(earlier)) {
+                    Some(before) if before != 0.0 => Measure::Growth(before),
+                    _ if is_above && decision.movers.iter().any(|it| it.own_value == Some(value)) => {
+                        Measure::All
+                    }
+                    _ => return None,
+                }
             }
             _ => Measure::Value(counts.records),
         };
@@ -87,6 +95,7 @@ impl<'a> Blame<'a> {
                 let is_telling = suspect.records >= RECORDS_MIN || !self.rule.condition.limit.is_across(rest);
                 suspect.records < records && is_telling && is_worse(own, rest)
             }
+            Measure::All => own == self.value,
             Measure::Growth(before) => {
                 let own_before = own - suspect.moved_by;
                 is_worse(own * (before - own_before), rest * own_before)
