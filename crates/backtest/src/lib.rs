@@ -91,23 +91,34 @@ pub struct Outcome {
 
 /// Replays a whole trace. `progress` is told of each run of ticks that is done.
 pub fn replay(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64) + Send) -> Result<Outcome> {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build()?;
-    pool.install(move || replay_in_pool(trace, options, progress))
+    replay_each(trace, std::slice::from_ref(options), progress)
 }
 
-fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u64)) -> Result<Outcome> {
+/// The same in several ways at once, which reads the trace only once. If any of them loses packets, all are judged so.
+pub fn replay_each(
+    trace: &mut dyn Trace,
+    ways: &[Options],
+    progress: impl Fn(u64) + Send,
+) -> Result<Outcome> {
+    let threads = ways.iter().map(|options| options.threads).max().unwrap_or(1);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+    pool.install(move || replay_in_pool(trace, ways, progress))
+}
+
+fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64)) -> Result<Outcome> {
     let (rules, shape) = (trace.rules().clone(), trace.shape());
     let mut fleet = Fleet::new(&rules, shape.sites);
     let down: Vec<_> = (0..shape.ticks).map(|tick| trace.down(tick)).collect();
-    let mut truth = Truth::new(trace, &down, options.paths().has_random_loss())?;
+    let mut truth = Truth::new(trace, &down, ways.iter().any(|options| options.paths().has_random_loss()))?;
+    let protocols: Vec<_> = ways.iter().flat_map(|options| options.protocols.clone()).collect();
     let keyed: Vec<_> = (0..rules.rules().len()).filter(|&rule| rules.rules()[rule].is_keyed()).collect();
     let has_own_sites =
         |rule: &Rule| rule.sites.is_some() || rule.by.iter().any(|entry| entry.field().is_none());
     ensure!(
-        options.protocols == [Protocol::Floors] || !rules.rules().iter().any(has_own_sites),
+        protocols.iter().all(|it| *it == Protocol::Floors) || !rules.rules().iter().any(has_own_sites),
         "only the protocol that ships can replay a rule that selects or groups sites by their labels"
     );
-    let mut worlds = worlds(&rules, shape, &fleet, options);
+    let mut worlds: Vec<_> = ways.iter().flat_map(|options| worlds(&rules, shape, &fleet, options)).collect();
     // The last tick ends with the replay, so no protocol sees it.
     let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
     let tick_sums = shape.sites * rules.pane_keys().len();
@@ -135,8 +146,7 @@ fn replay_in_pool(trace: &mut dyn Trace, options: &Options, progress: impl Fn(u6
     }
     play(&mut worlds, &ready);
     let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
-    outcome.reports =
-        options.protocols.iter().zip(worlds).map(|(&it, world)| outcome.report(it, world)).collect();
+    outcome.reports = protocols.iter().zip(worlds).map(|(&it, world)| outcome.report(it, world)).collect();
     Ok(outcome)
 }
 

@@ -126,10 +126,11 @@ struct Replica {
 }
 
 impl Replica {
-    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored) -> Self {
+    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored, paths: &Paths) -> Self {
         Self {
             coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone())
-                .trusting_its_clock(),
+                .trusting_its_clock()
+                .assuming_round_trip(paths.peer_round_trip_ms),
             ends: stored.fleet.sites.iter().map(|_| End::new()).collect(),
             peers: (0..coordinators).map(|_| End::new()).collect(),
             request: None,
@@ -153,15 +154,18 @@ pub(super) struct ProductHub {
 
 impl ProductHub {
     pub fn new(now: Now, rules: Arc<RuleSet>, sites: usize, options: &Options) -> Self {
+        let paths = options.paths();
         let fleet = Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}"))));
         let (stored, coordinators) =
             (Stored::new(Rules { version: 1, set: rules }, fleet), options.coordinators);
         Self {
-            replicas: (0..coordinators).map(|id| Replica::new(now, id, coordinators, &stored)).collect(),
+            replicas: (0..coordinators)
+                .map(|id| Replica::new(now, id, coordinators, &stored, &paths))
+                .collect(),
             stored,
             writes: 0,
             store_resumes_ms: 0,
-            paths: options.paths(),
+            paths,
             rng: SmallRng::seed_from_u64(!options.seed),
             outputs: VecDeque::new(),
         }
@@ -324,7 +328,7 @@ impl Replicas for ProductHub {
         let coordinators = self.coordinators();
         let replica = &mut self.replicas[usize::from(id.0)];
         match stop {
-            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.stored),
+            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.stored, &self.paths),
             Stop::Pause => replica.is_stopped = false,
         }
     }

@@ -8,6 +8,7 @@
 )]
 
 pub mod bench;
+pub mod calibration;
 pub mod clock;
 pub mod group_scrape;
 pub mod load;

@@ -73,6 +73,13 @@ impl Coordinator {
         self
     }
 
+    /// Takes the coordinators to be at least this far apart, from the start. For a driver that knows the distance.
+    #[must_use]
+    pub fn assuming_round_trip(mut self, round_trip_ms: u64) -> Self {
+        self.election.assume_round_trip(round_trip_ms);
+        self
+    }
+
     /// The fleet's time.
     pub fn now(&self, machine: Now) -> Now {
         self.clock.clock().read(machine)

@@ -5,6 +5,7 @@ mod bench;
 mod bench_leader;
 mod bench_pages;
 mod bench_site;
+mod calibrate;
 mod load;
 mod scenario;
 mod sim;
@@ -16,6 +17,7 @@ use std::path::PathBuf;
 safezone_cli::commands! {
     Sim => sim,
     Backtest => backtest,
+    Calibrate => calibrate,
     Scenario => scenario,
     Load => load,
     Bench => bench,

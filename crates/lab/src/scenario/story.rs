@@ -14,6 +14,9 @@ use super::{SiteTraffic, Traffic};
 pub struct Story {
     traffic: Arc<Traffic>,
     step: Step,
+    /// Tables of customers are dear to make, so by default they come less often than the panes of the other rules.
+    pane_step: Step,
+    fill_ticks: u64,
     sites: Vec<SiteTraffic>,
 }
 
@@ -32,7 +35,14 @@ impl Story {
     pub fn stepped(traffic: Arc<Traffic>, step: Option<Step>) -> Self {
         let sites = (0..traffic.sites()).map(|site| traffic.site(site)).collect();
         let usual = traffic.customers.as_ref().map_or(Step::TICK, |it| Step::of_ticks(it.settings.step.0));
-        Self { step: step.unwrap_or(usual), sites, traffic }
+        let (pane_step, fill_ticks) = (step.unwrap_or(Step::TICK), traffic.fill_ticks());
+        Self { step: step.unwrap_or(usual), pane_step, fill_ticks, sites, traffic }
+    }
+
+    /// Has the protocol run while the window fills, as it does on real processes. It is then counted from there too.
+    #[must_use]
+    pub fn from_an_empty_window(self) -> Self {
+        Self { fill_ticks: 1, ..self }
     }
 }
 
@@ -42,7 +52,7 @@ impl Trace for Story {
     }
 
     fn shape(&self) -> Shape {
-        Shape { sites: self.sites.len(), fill_ticks: self.traffic.fill_ticks(), ticks: self.traffic.ticks() }
+        Shape { sites: self.sites.len(), fill_ticks: self.fill_ticks, ticks: self.traffic.ticks() }
     }
 
     fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> anyhow::Result<()> {
@@ -53,10 +63,12 @@ impl Trace for Story {
         let panes = panes.par_chunks_mut(panes.len() / self.sites.len());
         self.sites.par_iter_mut().zip(panes).for_each(|(site, panes)| {
             panes.fill(0);
-            let steps =
-                ticks.clone().zip(panes.chunks_mut(pane_len)).filter(|(tick, _)| self.step.ends_with(*tick));
+            let steps = ticks
+                .clone()
+                .zip(panes.chunks_mut(pane_len))
+                .filter(|(tick, _)| self.pane_step.ends_with(*tick));
             for (last, pane) in steps {
-                (last + 1 - self.step.ticks()..=last).for_each(|tick| site.add_to(tick, pane));
+                (last + 1 - self.pane_step.ticks()..=last).for_each(|tick| site.add_to(tick, pane));
             }
         });
         Ok(())

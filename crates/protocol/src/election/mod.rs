@@ -179,6 +179,11 @@ impl Election {
         self.leader.filter(|leader| *leader != self.me || matches!(self.role, Role::Leader { .. }))
     }
 
+    /// Sets the least that the round trip between two coordinators is taken to be.
+    pub fn assume_round_trip(&mut self, round_trip_ms: u64) {
+        self.peers.assume_round_trip(round_trip_ms);
+    }
+
     /// The longest round trip between two coordinators, and its class.
     pub fn distance(&self) -> (u64, Distance) {
         (self.peers.longest_round_trip_ms(), self.peers.distance())

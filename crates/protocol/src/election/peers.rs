@@ -20,6 +20,7 @@ const REMEASURE_MS: u64 = 30_000;
 pub(super) struct Peers {
     peers: BTreeMap<CoordinatorId, Peer>,
     distance: Distance,
+    assumed_round_trip_ms: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,6 +38,10 @@ struct Peer {
 }
 
 impl Peers {
+    pub fn assume_round_trip(&mut self, round_trip_ms: u64) {
+        (self.assumed_round_trip_ms, self.distance) = (round_trip_ms, Distance::of(round_trip_ms));
+    }
+
     /// Takes in a ping. True if that peer was new or lost.
     pub fn handle_ping(&mut self, now: Now, from: CoordinatorId, ping: Ping) -> bool {
         let peer = self.peers.entry(from).or_insert_with(|| Peer { is_lost: true, ..Peer::default() });
@@ -87,7 +92,10 @@ impl Peers {
 
     /// The longest round trip that any coordinator has measured.
     pub fn longest_round_trip_ms(&self) -> u64 {
-        self.peers.values().map(|peer| peer.round_trip_ms.max(peer.ping.round_trip_ms)).max().unwrap_or(0)
+        self.peers
+            .values()
+            .map(|peer| peer.round_trip_ms.max(peer.ping.round_trip_ms))
+            .fold(self.assumed_round_trip_ms, u64::max)
     }
 
     pub fn distance(&self) -> Distance {
