@@ -61,3 +61,31 @@ fn a_small_fleet_meets_the_traffic_targets() {
 fn one_flapping_site_of_200_costs_no_more_than_the_target_for_one_of_800() {
     printed(lab("backtest --suite flapping --sites 200 --seeds 1 --threads 4").output().unwrap());
 }
+
+#[test]
+fn loss_costs_bytes_and_distance_costs_beats() {
+    let replay = |flags: &str| -> Value {
+        let command = format!("backtest --scenario hover --sites 20 --duration 2m --window 1m --json {flags}");
+        serde_json::from_str(&printed(lab(&command).output().unwrap())).unwrap()
+    };
+    let figure = |report: &Value, name: &str| report[name].as_f64().unwrap();
+
+    // Push sends the same whatever is lost. One packet in ten, and one acknowledgement in ten, make TCP send again.
+    let [clean, lossy] = ["", "--loss 10%"].map(|loss| replay(&format!("--protocol push --rtt 20ms {loss}")));
+    assert_eq!(clean["messages"], lossy["messages"]);
+    let more = figure(&lossy, "wire_bytes") / figure(&clean, "wire_bytes");
+    assert!((1.15..1.35).contains(&more), "{more}");
+
+    let [close, apart] = ["", "--coordinators-apart 70ms"].map(|it| replay(&format!("--coordinators 3 {it}")));
+    assert!(figure(&apart, "messages") > 1.5 * figure(&close, "messages"));
+    let term = |change: &Value| safezone_protocol::Epoch(change["epoch"].as_u64().unwrap()).term();
+    let changes = apart["changes"].as_array().unwrap();
+    assert!(changes.iter().all(|change| term(change) == term(&changes[0])), "they know the distance at once");
+}
+
+#[test]
+fn the_calibration_has_a_figure_for_each_row() {
+    let table = printed(lab("calibrate --sites 8 --customers 20 --timings 1").output().unwrap());
+    assert_eq!(table.matches("% |").count(), 15, "{table}");
+    assert!(!table.contains("NaN"), "{table}");
+}

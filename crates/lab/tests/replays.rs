@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
-use safezone_backtest::{Change, Options, Outcome, Protocol, State, replay};
+use safezone_backtest::{Change, Failover, Options, Outcome, Protocol, State, Stop, replay};
 use safezone_lab::scenario::{self, Scenario, Story};
+use safezone_protocol::Epoch;
 
 fn options(protocols: &[Protocol]) -> Options {
     Options { protocols: protocols.into(), ..Options::default() }
@@ -66,4 +67,23 @@ fn the_checker_catches_each_kind_of_wrong_answer() {
     caught(|changes| changes[2].at_ms += 3_000, "PartialInTime");
     caught(|changes| changes[1].epoch = changes[0].epoch, "EpochsRise");
     caught(|changes| changes.truncate(1), "UncertainPastLease");
+}
+
+#[test]
+fn links_that_heavy_loss_ends_are_made_again_and_no_value_is_wrong() {
+    let options = Options { coordinators: 3, ..Options::default() }.losing("30%".parse().unwrap());
+    let report = &play("waves", &options).reports[0];
+    assert!(report.changes.iter().any(|change| change.status == State::Firing && change.at_ms > 180_000));
+    assert!(!report.late_under_loss.is_empty());
+    assert!(report.broken_promises.iter().all(|why| !why.contains("AtCut")), "{:?}", report.broken_promises);
+}
+
+#[test]
+fn a_standby_takes_over_from_a_leader_that_is_killed_or_paused() {
+    let failover = |at_ms, stop| Failover { at_ms, stop, until_ms: at_ms + 5000, store_timeout_ms: Some(500) };
+    let stops = [Stop::Kill, Stop::Pause, Stop::Kill, Stop::Kill];
+    let failovers = (2..).zip(stops).map(|(nth, stop)| failover(nth * 40_000, stop)).collect();
+    let report = &play("waves", &Options { coordinators: 3, failovers, ..Options::default() }).reports[0];
+    assert_eq!(report.broken_promises, [""; 0]);
+    assert_eq!(report.changes.chunk_by(|a, b| Epoch(a.epoch).term() == Epoch(b.epoch).term()).count(), 5);
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use safezone_backtest::{Failover, Options, RoundTrips, Stop, percentile};
+use safezone_backtest::{Failover, Options, RoundTrips, RuleSettings, Stop, percentile};
 use safezone_protocol::Tick;
 use safezone_protocol::timing::{MAX_ELECTION_TIMEOUT_MS, PROMISE_MS};
 use safezone_simnet::{Congestion, Links, Loss};
@@ -30,7 +30,9 @@ type Figure = (&'static str, [f64; 2], fn(&Played) -> f64);
 
 impl Calibration {
     pub(super) fn calm_again(&self, progress: &ProgressBar) -> Result<Vec<String>> {
-        let options = scenario::Options { window: Some(Duration::from_secs(60)), ..Default::default() };
+        // The test bed's `--window` sets that of every rule, the customers' too.
+        let settings = RuleSettings { window: Some(Duration::from_secs(60)), ..RuleSettings::default() };
+        let options = scenario::Options { settings, ..Default::default() };
         let played = self.play_on_test_bed("testbed-calm-again", 10_000.0, &options, progress)?;
         Ok(rows(&played, &[("Calm after four crossings, packets", [2.98, 0.32], |it| it.packets("calm"))]))
     }
