@@ -65,7 +65,8 @@ fn one_flapping_site_of_200_costs_no_more_than_the_target_for_one_of_800() {
 #[test]
 fn loss_costs_bytes_and_distance_costs_beats() {
     let replay = |flags: &str| -> Value {
-        let command = format!("backtest --scenario hover --sites 20 --duration 2m --window 1m --json {flags}");
+        let command =
+            format!("backtest --scenario hover --sites 20 --duration 2m --window 1m --json {flags}");
         serde_json::from_str(&printed(lab(&command).output().unwrap())).unwrap()
     };
     let figure = |report: &Value, name: &str| report[name].as_f64().unwrap();
@@ -76,7 +77,8 @@ fn loss_costs_bytes_and_distance_costs_beats() {
     let more = figure(&lossy, "wire_bytes") / figure(&clean, "wire_bytes");
     assert!((1.15..1.35).contains(&more), "{more}");
 
-    let [close, apart] = ["", "--coordinators-apart 70ms"].map(|it| replay(&format!("--coordinators 3 {it}")));
+    let [close, apart] =
+        ["", "--coordinators-apart 70ms"].map(|it| replay(&format!("--coordinators 3 {it}")));
     assert!(figure(&apart, "messages") > 1.5 * figure(&close, "messages"));
     let term = |change: &Value| safezone_protocol::Epoch(change["epoch"].as_u64().unwrap()).term();
     let changes = apart["changes"].as_array().unwrap();

@@ -80,7 +80,8 @@ fn links_that_heavy_loss_ends_are_made_again_and_no_value_is_wrong() {
 
 #[test]
 fn a_standby_takes_over_from_a_leader_that_is_killed_or_paused() {
-    let failover = |at_ms, stop| Failover { at_ms, stop, until_ms: at_ms + 5000, store_timeout_ms: Some(500) };
+    let failover =
+        |at_ms, stop| Failover { at_ms, stop, until_ms: at_ms + 5000, store_timeout_ms: Some(500) };
     let stops = [Stop::Kill, Stop::Pause, Stop::Kill, Stop::Kill];
     let failovers = (2..).zip(stops).map(|(nth, stop)| failover(nth * 40_000, stop)).collect();
     let report = &play("waves", &Options { coordinators: 3, failovers, ..Options::default() }).reports[0];

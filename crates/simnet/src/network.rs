@@ -67,6 +67,7 @@ pub struct Network {
     paths: Paths,
     lines_out: BTreeMap<Node, Line>,
     lines_in: BTreeMap<Node, Line>,
+    readers: BTreeMap<Node, Line>,
     site_traffic: SiteTraffic,
     /// Each episode's walls.
     pub walls: BTreeMap<usize, Vec<Wall>>,
@@ -81,9 +82,9 @@ pub struct Network {
 impl Network {
     /// A network with no connections and no faults.
     pub fn new(paths: Paths) -> Self {
-        let (ends, lines_out, lines_in, site_traffic, walls, jams_ms, unpowered, listening) =
+        let (ends, lines_out, lines_in, readers, site_traffic, walls, jams_ms, unpowered, listening) =
             Default::default();
-        Self { ends, paths, lines_out, lines_in, site_traffic, walls, jams_ms, unpowered, listening }
+        Self { ends, paths, lines_out, lines_in, readers, site_traffic, walls, jams_ms, unpowered, listening }
     }
 
     /// What it is like while nothing is wrong.
@@ -96,9 +97,15 @@ impl Network {
         self.site_traffic
     }
 
-    /// The spells in which the queue into some coordinator was over half full, by their starts.
+    /// The spells in which what came for some coordinator had to queue for over 50 ms, by their starts.
     pub fn full_spells(&self) -> Vec<Range<u64>> {
-        let mut spells: Vec<_> = self.lines_in.values().flat_map(Line::full_spells).cloned().collect();
+        let mut spells: Vec<_> = self
+            .lines_in
+            .values()
+            .chain(self.readers.values())
+            .flat_map(Line::full_spells)
+            .cloned()
+            .collect();
         spells.sort_by_key(|spell| spell.start);
         spells
     }
@@ -183,6 +190,7 @@ impl Network {
     /// A node's process has ended. The other ends are told, unless its machine has no power.
     pub fn close_all(&mut self, agenda: &mut impl Agenda, node: Node) {
         self.listening.remove(&node);
+        self.readers.get_mut(&node).into_iter().for_each(Line::clear);
         for socket in self.sockets_of(node) {
             if self.unpowered.contains(&node) {
                 self.ends[socket.0].outgoing.sender = None;
@@ -328,7 +336,11 @@ impl Network {
         if end.is_open {
             end.is_open = !matches!(segment, Segment::Closed);
             end.is_welcomed |= matches!(segment, Segment::Welcome);
-            agenda.deliver(agenda.now_ms(), end.node, socket, segment);
+            let limit = self.paths.links.reading_kbit_s.filter(|_| matches!(end.node, Node::Coordinator(_)));
+            let read_ms = limit.map_or(agenda.now_ms(), |kbit_s| {
+                self.readers.entry(end.node).or_default().carry(agenda.now_ms(), segment.bytes(), kbit_s)
+            });
+            agenda.deliver(read_ms, end.node, socket, segment);
         }
     }
 

@@ -86,6 +86,9 @@ pub struct Links {
     /// The most that a coordinator can take in, from sites and other coordinators together.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub intake_kbit_s: Option<u32>,
+    /// The most that a coordinator's process can read and work through. What comes faster waits, in one queue.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reading_kbit_s: Option<u32>,
     /// How senders choose their window.
     pub congestion: Congestion,
     /// The least that a retransmission timeout adds to the round trip: the socket option `TCP_RTO_MIN_US`.
@@ -98,6 +101,7 @@ impl Default for Links {
             site_loss: Loss::NONE,
             line_kbit_s: None,
             intake_kbit_s: None,
+            reading_kbit_s: None,
             congestion: Congestion::default(),
             rto_min_ms: LINUX_RTO_MIN_MS,
         }

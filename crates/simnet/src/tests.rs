@@ -194,6 +194,16 @@ fn a_coordinator_takes_in_no_more_than_its_line_carries() {
 }
 
 #[test]
+fn a_small_message_waits_until_the_coordinator_has_read_the_bulk_of_another_site() {
+    let mut bench = Bench::new(Links { reading_kbit_s: Some(80), ..Links::default() });
+    bench.send(998);
+    bench.socket = bench.network.connect(Node::Site(1), COORDINATOR, 40);
+    bench.send(9);
+    assert_eq!(bench.arrivals_ms(), [130, 131]);
+    assert_eq!(bench.network.full_spells().len(), 1);
+}
+
+#[test]
 fn a_machine_sends_no_faster_than_its_line() {
     let mut bench = Bench::new(Links { line_kbit_s: Some(1526 * 8 / 2), ..Links::default() });
     (0..3).for_each(|_| bench.send(FULL));

@@ -17,7 +17,11 @@ use crate::scenario::{self, Story};
 
 const REGIONS_MS: [u64; 4] = [20, 60, 120, 200];
 const LOSS: Loss = Loss::percent(1);
-const LINE_KBIT_S: u32 = 500_000;
+const LINE_KBIT_S: u64 = 500_000;
+/// A leader was timed at 54 ns for each byte of the sites' first keyed streams.
+const READING_KBIT_S: u64 = 8_000_000 / 54;
+/// Linux's timers were measured to fire 24 ms later than their 200 ms.
+const RTO_MIN_MS: u64 = 224;
 /// The leader is stopped within this long of a crossing, and for this long.
 const FAILOVER_WITHIN_MS: u64 = 1500;
 const FAILOVER_MS: u64 = 4700;
@@ -93,8 +97,9 @@ impl Calibration {
             }
         };
         let failovers = struck.iter().zip(kinds.into_iter().cycle()).map(failover).collect();
-        // A smaller fleet keeps each site's share of the line.
-        let line_kbit_s = Some((u64::from(LINE_KBIT_S) * self.sites as u64 / 800) as u32);
+        // A smaller fleet keeps each site's share.
+        let [line_kbit_s, reading_kbit_s] =
+            [LINE_KBIT_S, READING_KBIT_S].map(|whole| Some((whole * self.sites as u64 / 800) as u32));
         Options {
             round_trips: RoundTrips::Regions(REGIONS_MS.into()),
             seed: rng.random(),
@@ -106,8 +111,9 @@ impl Calibration {
                 site_loss: LOSS,
                 line_kbit_s,
                 intake_kbit_s: line_kbit_s,
+                reading_kbit_s,
                 congestion: Congestion::Bbr,
-                ..Links::default()
+                rto_min_ms: RTO_MIN_MS,
             },
             failovers,
             threads: self.threads,
