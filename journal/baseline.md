@@ -131,7 +131,7 @@ The comparison was repeated at 1f00938, on 800 sites, with `--rate 200` and even
 | `kestrel`, 85 s, 30 s | 0.229, 0.266, 0.251 | 0.263, 0.265, 0.262 | −13%, 0%, −4% | +27%, +45%, +40% |
 
 Like for like, the long stories agree. **The gap on the short one is neither closed nor explained.** It is 4 to 7 messages a site.
-It does not come with every crossing, since the four of `waves` add fewer than 2 in all.
+It does not come with every crossing, since the four of `waves` add fewer than 2 in all. It was [explained later](network-model.md#the-short-story).
 
 ## The backtest's speed
 
