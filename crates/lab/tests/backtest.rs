@@ -71,11 +71,11 @@ fn loss_costs_bytes_and_distance_costs_beats() {
     };
     let figure = |report: &Value, name: &str| report[name].as_f64().unwrap();
 
-    // Push sends the same whatever is lost. One packet in ten, and one acknowledgement in ten, make TCP send again.
-    let [clean, lossy] = ["", "--loss 10%"].map(|loss| replay(&format!("--protocol push --rtt 20ms {loss}")));
+    // While no link ends, push sends the same whatever is lost. One packet in 20, and one acknowledgement in 20, make TCP send again.
+    let [clean, lossy] = ["", "--loss 5%"].map(|loss| replay(&format!("--protocol push --rtt 20ms {loss}")));
     assert_eq!(clean["messages"], lossy["messages"]);
     let more = figure(&lossy, "wire_bytes") / figure(&clean, "wire_bytes");
-    assert!((1.15..1.35).contains(&more), "{more}");
+    assert!((1.07..1.14).contains(&more), "{more}");
 
     let [close, apart] =
         ["", "--coordinators-apart 70ms"].map(|it| replay(&format!("--coordinators 3 {it}")));

@@ -49,6 +49,8 @@ pub struct Calibration {
     pub sites: usize,
     /// How many customers there are, in the stories that have them.
     pub customers: usize,
+    /// How many cores a coordinator has for what it reads.
+    pub reading_cores: u64,
     /// How many threads to use.
     pub threads: usize,
 }

@@ -18,7 +18,7 @@ use crate::scenario::{self, Story};
 const REGIONS_MS: [u64; 4] = [20, 60, 120, 200];
 const LOSS: Loss = Loss::percent(1);
 const LINE_KBIT_S: u64 = 500_000;
-/// A leader was timed at 54 ns for each byte of the sites' first keyed streams.
+/// A leader was timed at 54 ns for each byte of the sites' first keyed streams. This is that rate, for one core.
 const READING_KBIT_S: u64 = 8_000_000 / 54;
 /// Linux's timers were measured to fire 24 ms later than their 200 ms.
 const RTO_MIN_MS: u64 = 224;
@@ -98,8 +98,8 @@ impl Calibration {
         };
         let failovers = struck.iter().zip(kinds.into_iter().cycle()).map(failover).collect();
         // A smaller fleet keeps each site's share.
-        let [line_kbit_s, reading_kbit_s] =
-            [LINE_KBIT_S, READING_KBIT_S].map(|whole| Some((whole * self.sites as u64 / 800) as u32));
+        let [line_kbit_s, reading_kbit_s] = [LINE_KBIT_S, READING_KBIT_S * self.reading_cores]
+            .map(|whole| Some((whole * self.sites as u64 / 800) as u32));
         Options {
             round_trips: RoundTrips::Regions(REGIONS_MS.into()),
             seed: rng.random(),

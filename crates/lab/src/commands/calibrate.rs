@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(value_parser = |text: &str| parse_range(text, |end| Ok(end.parse()?)))]
     seeds: RangeInclusive<u64>,
     /// How often each seed is played on each lossy network, with other losses and other instants of failover
-    #[arg(long, value_name = "N", default_value = "2")]
+    #[arg(long, value_name = "N", default_value = "1")]
     timings: NonZeroUsize,
     /// How many sites there are. The real runs had the default
     #[arg(long, value_name = "N", default_value_t = 800)]
@@ -30,10 +30,14 @@ pub struct Args {
     /// How many customers there are. The real runs had the default
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     customers: usize,
+    /// How many cores a coordinator has for what it reads. It had four, but shared them with etcd and a tunnel
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=16))]
+    reading_cores: u64,
 }
 
-pub fn run(Args { comparisons, seeds, timings, sites, customers }: Args) -> Result<()> {
-    let calibration = Calibration { seeds, timings: timings.get(), sites, customers, threads: cores() };
+pub fn run(Args { comparisons, seeds, timings, sites, customers, reading_cores }: Args) -> Result<()> {
+    let calibration =
+        Calibration { seeds, timings: timings.get(), sites, customers, reading_cores, threads: cores() };
     for comparison in
         Comparison::ALL.into_iter().filter(|it| comparisons.is_empty() || comparisons.contains(it))
     {
