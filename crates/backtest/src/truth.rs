@@ -52,14 +52,23 @@ impl Truth {
     pub fn new(trace: &dyn Trace, down: &[Vec<u32>], has_random_loss: bool) -> Result<Self> {
         let Shape { sites, fill_ticks, ticks } = trace.shape();
         let lossy = FaultSpan { from_ms: 0, until_ms: u64::MAX, kind: FaultKind::Lossy };
-        let record = Record {
+        let mut record = Record {
             from_ms: (fill_ticks - 1) * TICK_MS,
             until_ms: ticks * TICK_MS,
             faults: outages(down).into_iter().chain(has_random_loss.then_some(lossy)).collect(),
             // The loss of a leader excuses nothing, so the checker need not know of the standbys.
             ..Record::new(sites, 1, Ledger::new(&[trace.rules().source()])?)
         };
-        let fallible = down.iter().flatten().copied().collect();
+        let fallible: BTreeSet<u32> = down.iter().flatten().copied().collect();
+        if has_random_loss {
+            // A partial finding may then leave out any site. The checker must know that each has input whose sums
+            // were not kept, or it would hold the finding's value against that of the whole fleet.
+            record.ledger.keep_sums_only_of(fallible.iter().map(|site| *site as usize).collect());
+            for site in (0..).take(sites).filter(|site| !fallible.contains(site)) {
+                let ack = Ack { site: site as usize, log: LogId(0), position: 0, tick: Tick(0) };
+                record.ledger.add_to_site(ack, &[], &[]);
+            }
+        }
         Ok(Self { record, lease_ms: trace.rules().lease_ms(), numbers: Vec::new(), fallible })
     }
 

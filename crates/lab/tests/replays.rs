@@ -70,12 +70,13 @@ fn the_checker_catches_each_kind_of_wrong_answer() {
 }
 
 #[test]
-fn links_that_heavy_loss_ends_are_made_again_and_no_value_is_wrong() {
+fn a_fleet_outlives_the_links_that_heavy_loss_ends_and_its_lateness_is_counted() {
     let options = Options { coordinators: 3, ..Options::default() }.losing("30%".parse().unwrap());
     let report = &play("waves", &options).reports[0];
-    assert!(report.changes.iter().any(|change| change.status == State::Firing && change.at_ms > 180_000));
+    let late_in_the_story = report.changes.iter().filter(|it| it.at_ms > 200_000 && it.cut_tick.is_some());
+    assert!(late_in_the_story.map(|change| change.left_out.len()).min().unwrap() < 20);
     assert!(!report.late_under_loss.is_empty());
-    assert!(report.broken_promises.iter().all(|why| !why.contains("AtCut")), "{:?}", report.broken_promises);
+    assert!(report.broken_promises.iter().all(|why| !why.contains("Cut")), "{:?}", report.broken_promises);
 }
 
 #[test]
