@@ -4,10 +4,11 @@
 //! real protocol on real connections from one thread, so a small machine is enough.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use safezone_coordinator::json::FleetChange;
 use safezone_lab::bench::leader::stand_in;
-use safezone_lab::cluster::{Cluster, Node, Role, Spec, launch};
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, launch, wait_until};
 use safezone_rules::RuleSet;
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -127,11 +128,14 @@ async fn a_key_is_shown_as_text_and_leads_to_its_own_page(cluster: &Cluster, bro
     browser.click(".groups a").await;
     browser.sees("h1", &format!("FIRING\n{HOSTILE_KEY_SHOWN}")).await;
     browser.sees(".facts", "5,000").await;
-    let metrics = cluster.http().get(format!("{}/metrics", cluster.url(COORDINATOR))).send().await.unwrap();
-    assert_eq!(
-        metrics.text().await.unwrap().matches("safezone_group_value{rule=\"customers\"").count(),
-        1_000
-    );
+    // The leader has a key's sums from the round after it fires.
+    let all_have_values = async || {
+        let metrics =
+            cluster.http().get(format!("{}/metrics", cluster.url(COORDINATOR))).send().await.ok()?;
+        (metrics.text().await.ok()?.matches("safezone_group_value{rule=\"customers\"").count() == 1_000)
+            .then_some(())
+    };
+    wait_until("Prometheus gets 1,000 values", Duration::from_secs(10), all_have_values).await.unwrap();
     assert_eq!(browser.count("#planted").await, 0);
 
     browser.become_a_phone().await;
