@@ -32,14 +32,20 @@ impl Blindness {
             let is_certain = !case.has_fault(fault.from_ms, fault.until_ms, may_be_out);
             (Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0, is_certain, "a site turns its records away as late")
         });
-        // The ledger counts such records for the whole fleet only, so they may be at sites that do not count.
-        let is_whole_fleet =
-            case.scope.others.is_empty() && case.health.iter().all(|(_, health)| health.outsiders.is_empty());
-        let keyless =
-            keyless(case).into_iter().map(|ticks| (ticks, is_whole_fleet, "no record has its `by` fields"));
-        for (ticks, is_certain, cause) in refusals.chain(keyless) {
+        for (ticks, is_certain, cause) in refusals {
             possible.push(ticks.start..ticks.end + news_ticks(case));
             certain.extend(is_certain.then_some((ticks.start + news_ticks(case)..ticks.end, cause)));
+        }
+        // A rule with several windows, or with one that moves in steps, counts a record for somewhere between these times.
+        let (least_ticks, most_ticks) = (shortest_window_ticks(case), case.oracle.rule.span_ticks());
+        let maybe = keyless(case, most_ticks, least_ticks);
+        possible.extend(maybe.into_iter().map(|ticks| ticks.start..ticks.end + news_ticks(case)));
+        // The ledger counts such records for the whole fleet only, so they may be at sites that do not count.
+        if case.scope.others.is_empty() && case.health.iter().all(|(_, health)| health.outsiders.is_empty()) {
+            let known = |ticks: Range<u64>| {
+                (ticks.start + news_ticks(case)..ticks.end, "no record has its `by` fields")
+            };
+            certain.extend(keyless(case, least_ticks, most_ticks).into_iter().map(known));
         }
         Self { certain, possible: ranges::merged(possible) }
     }
@@ -50,10 +56,14 @@ fn news_ticks(case: &Case) -> u64 {
     case.definition.longest_lease_ms() / TICK_MS + DEADLINE_TICKS
 }
 
-/// The ticks at which the window has records that lack a key, and none of the scope's sites has any with one.
-fn keyless(case: &Case) -> Ranges {
-    let span_ticks = case.oracle.rule.span_ticks();
-    let keyless = ranges::merged(case.oracle.keyless_ticks().map(|tick| tick..tick + span_ticks));
+fn shortest_window_ticks(case: &Case) -> u64 {
+    case.oracle.rule.windows.iter().map(|window| window.ticks).min().unwrap_or(0)
+}
+
+/// The ticks at which a record has lacked a key within `keyless_ticks`, and none of the scope's sites has had one with
+/// a key within `keyed_ticks`.
+fn keyless(case: &Case, keyless_ticks: u64, keyed_ticks: u64) -> Ranges {
+    let keyless = ranges::merged(case.oracle.keyless_ticks().map(|tick| tick..tick + keyless_ticks));
     let mut keyed = Vec::new();
     for site in (0..case.record.sites).filter(|site| !keyless.is_empty() && !case.scope.others.contains(site))
     {
@@ -63,7 +73,7 @@ fn keyless(case: &Case) -> Ranges {
             break;
         }
     }
-    ranges::without(keyless, &ranges::merged(keyed.into_iter().map(|tick| tick..tick + span_ticks)))
+    ranges::without(keyless, &ranges::merged(keyed.into_iter().map(|tick| tick..tick + keyed_ticks)))
 }
 
 /// When a keyed rule's bounds may have left keys unwatched.
@@ -98,7 +108,7 @@ impl Unwatched {
             ranges::shared_by(room + 1, short).into_iter().map(|flood| flood.start..flood.end + span_ticks);
         let floods = ranges::merged(floods);
 
-        let known_ticks = oracle.rule.windows.iter().map(|window| window.ticks).min().unwrap_or(0);
+        let known_ticks = shortest_window_ticks(case);
         let known = stays(case, None, known_ticks + limits.forget_after_ticks);
         let at_sites: Vec<_> =
             (0..case.record.sites).map(|site| stays(case, Some(site), known_ticks)).collect();

@@ -1,0 +1,75 @@
+# A checker that tells wrong from late
+
+## The problem
+
+At fc11f08 the checker knew one kind of failure. It reported the first tick at which clients lacked a status, so a key that stayed
+SAFE for ten minutes was filed as 0.1 s late. While a fault was outside the timing model it judged no deadline at all, not even for a replica
+that went on serving SAFE. It saw a key only if an event mentioned it, and it saw no page. Outside scripts found wrong answers
+that it could not see.
+
+## What we built
+
+[The guarantees](../docs/guarantees.md#wrong-and-late) define wrong and late, and list each excuse with its size.
+[Testing](../docs/internals/testing.md#the-promise-checker) says what is checked where.
+
+**Two judgments, with different excuses.** Lateness is judged by what clients *hold*, wherever the timing model applies. A wrong answer is judged
+by what replicas *serve*, against the truth over all sites, under any fault. Only a site's silence moves that second deadline, and by at most a lease.
+
+**Doubt is no longer an excuse.** While a site was joining, had lost input or ran twice, nothing used to be owed. Now the checker works out the truth with
+and without the input in doubt, and whatever both agree on is owed, as a whole finding or a partial one.
+
+**The checker asks for single groups itself.** The options were:
+
+| Option | Why not, or why |
+|---|---|
+| Infer a group's status from its rule's | That is the very code that was wrong, written a second time |
+| Have the clients ask for a random group at each poll | Among 1,000 keys each is asked about once a minute, and most wrong answers last seconds |
+| Keep what the replica held at each poll, and let the checker ask afterward | Chosen. It asks closely wherever one answer would be wrong, and the answers come from the coordinator's own code |
+
+Only the last was built. Pages come from the same snapshots, through the product's own paging state.
+
+## What it found
+
+`safezone-lab sim --seeds 7300000..7301000`, at f593d7a: 166 seeds have a wrong answer, and 15 more are only late.
+
+| Wrong in so many seeds | | Longest |
+|--:|---|--:|
+| 69 | SAFE while blind: no site, no key in the records, or a key that is too long | 142 s |
+| 42 | An alert ends during its incident, mostly through an edit | 42 s |
+| 41 | SAFE is served, or UNCERTAIN outlasts its fault, while a group has to fire | 137 s |
+| 30 | UNCERTAIN outlasts its cause by a lease, mostly for keys that were watched before a flood | 59 s |
+| 26 | A wait starts on a partial finding or on past ticks, and so ends early | 29 s |
+
+Three defects were not known before. A group keeps a whole status for a moment after its rule has seen a site pass its lease (`plans/3009658.toml`).
+A key that fires is answered as SAFE for a second after a site returns. And clients can go without any rule's changes for half a minute while the leader commits them,
+which we have seen only beside a keyed rule that could not be decided.
+
+Under loss 394 of 3,606 changes were late, where the guarantees allow 1%. All were in 11 seeds. In the 8 such seeds of another range, the first misses were mostly for a flood of keys or a site
+that could not catch up. In 200 seeds without tiny bounds, edits and clones, none of 682 changes was late.
+
+## Excused time
+
+With all sites reachable, lateness is excused for **6.6%** of the time in those seeds. The aim was 5%, and it is missed.
+
+| | Of the time |
+|---|--:|
+| The store is down or has gone backward | 2.3% |
+| A site's disk hangs | 1.2% |
+| Two coordinators are lost within 3 s, or all | 0.9% |
+| Every site of the rule is in doubt | 0.9% |
+| The rule is new or redefined | 0.7% |
+| A coordinator's packets are slow | 0.6% |
+
+On the earlier generator, judging through doubt and through slow sites took the figure from 10.8% to 7.7%. What is left is the length of those faults, and 3 s after each.
+To go lower we would have to draw fewer of them, or hold the product to deadlines that it does not promise. While the store or the coordinators are at fault,
+an old answer is still wrong at or near the usual deadline. Time in doubt counts as judged, though a wait may start again there.
+
+## Wrong guesses
+
+Each of these was a false accusation, found by replaying a sample of every class of failure.
+
+- We took a second fault of a coordinator that was lost already for no second loss. It can bring a second election of the store with it.
+- We took the truth to change when a site moves. The first cut over the new sites can be of a tick from just before.
+- We took a cut of a cloned disk for untrue when the disk was copied between two batches of one tick. The ledger knows only whole ticks, so that cut is not judged.
+- We matched pages to changes by the page's epoch. A new leader raises it, and groups that fire together share one.
+- We timed a key's `for` from its crossing, though it may have found room only later.
