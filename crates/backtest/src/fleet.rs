@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
+use safezone_protocol::timing::{BEAT_STEP_TICKS, Schedule};
 use safezone_protocol::{LogId, SealedTick, Span, Tick};
 use safezone_rules::{Rule, RuleSet};
 use safezone_site::window::Window;
@@ -45,6 +46,10 @@ impl Fleet {
     /// that lie in `seen`.
     pub fn push(&mut self, source: &Source, truth: &mut Truth, block: &mut Block) -> Result<()> {
         let shard_sites = shard_sites(source.trace.rules());
+        // Ticks are sealed before any protocol has seen the ones before them, so they hold all that may be asked for.
+        let schedule = Schedule::for_lease(source.trace.rules().lease_ms());
+        let may_want_groups =
+            |_: &Rule, tick: Tick| tick.0.is_multiple_of(BEAT_STEP_TICKS) || schedule.beat_at(tick) == tick;
         block.resize(self.windows.len(), Vec::new());
         let shards =
             self.windows.par_chunks_mut(shard_sites).zip(block.par_chunks_mut(shard_sites)).enumerate();
@@ -55,7 +60,9 @@ impl Fleet {
                 for (tick, (total, own)) in source.ticks.clone().zip(&mut inputs.0) {
                     source.read(tick, site, &mut input)?;
                     source.push(tick, &input, window);
-                    sealed.extend(source.seen.contains(&tick).then(|| window.seal(Tick(tick))));
+                    sealed.extend(
+                        source.seen.contains(&tick).then(|| window.seal(Tick(tick), may_want_groups)),
+                    );
                     total.add(&input);
                     own.extend(
                         u32::try_from(site)

@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
-use safezone_protocol::timing::BEAT_TICKS;
+use safezone_protocol::timing::BEAT_STEP_TICKS;
 use safezone_protocol::{SiteId, TICK_MS, Tick};
 use safezone_rules::{Rule, RuleSet};
 pub use safezone_simnet::{PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES};
@@ -122,9 +122,9 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
     // The last tick ends with the replay, so no protocol sees it.
     let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
     let tick_sums = shape.sites * rules.pane_keys().len();
-    // Every site's table of groups is held once for each beat of a block.
-    #[expect(clippy::cast_possible_truncation, reason = "a beat is a few ticks")]
-    let max_ticks = if keyed.is_empty() { MAX_BLOCK_TICKS } else { BEAT_TICKS as usize };
+    // Every site's table of groups is held once for every few ticks of a block.
+    #[expect(clippy::cast_possible_truncation, reason = "it is a few ticks")]
+    let max_ticks = if keyed.is_empty() { MAX_BLOCK_TICKS } else { BEAT_STEP_TICKS as usize };
     let block_ticks = (BLOCK_SUMS / tick_sums.max(1)).clamp(1, max_ticks);
     let (mut panes, mut ready, mut next) = (Vec::new(), Block::new(), Block::new());
     let play = |worlds: &mut [World], block: &Block| {

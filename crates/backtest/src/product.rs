@@ -72,7 +72,10 @@ impl ProductEdge {
 impl Edge for ProductEdge {
     fn handle_sealed(&mut self, now: Now, sealed: &SealedTick) {
         self.now = now;
-        self.site.handle_sealed(now, sealed.clone());
+        // A real site's window seals only the groups that are wanted of it.
+        let mut own = sealed.clone();
+        own.groups.retain(|&(rule, _)| self.site.wants_groups(&sealed.rules.rules()[rule], sealed.tick));
+        self.site.handle_sealed(now, own);
     }
 
     fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool) {

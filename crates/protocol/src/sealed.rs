@@ -74,7 +74,7 @@ pub struct SealedTick {
     /// Every rule's sums over its window, each at the rule's `range`.
     pub sums: Vec<i128>,
     /// The groups of each keyed rule, by index, at the ticks for which
-    /// [`Schedule::seals_groups_at`](crate::timing::Schedule::seals_groups_at).
+    /// [`Site::wants_groups`](crate::site::Site::wants_groups).
     pub groups: Vec<(usize, Arc<GroupSums>)>,
     /// For each rule, the batches in its window.
     pub spans: Vec<Option<Span>>,

@@ -85,8 +85,8 @@ impl Uplink {
                 return None;
             }
             let now = core.now();
-            core.sequencer.window().set_schedule(self.site.schedule());
-            let Some(sealed) = core.sequencer.poll_sealed(now) else { break (now, core.sequencer.horizon()) };
+            let sealed = core.sequencer.poll_sealed(now, |rule, tick| self.site.wants_groups(rule, tick));
+            let Some(sealed) = sealed else { break (now, core.sequencer.horizon()) };
             drop(core);
             self.handle_sealed(now, sealed);
         };

@@ -177,7 +177,7 @@ impl SiteHost {
             term: log.term,
             rules,
         });
-        while let Some(sealed) = sequencer.poll_sealed(now) {
+        while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
             self.log.sealed = sealed.tick;
             machine.handle_sealed(now, sealed);
         }
@@ -272,8 +272,9 @@ impl SiteHost {
             SiteTimer::Fill => process.fill(&self.log),
             SiteTimer::AskTime | SiteTimer::Dial(_) => {}
         }
-        process.sequencer.window().set_schedule(process.machine.schedule());
-        while let Some(sealed) = process.sequencer.poll_sealed(now) {
+        while let Some(sealed) =
+            process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick))
+        {
             self.log.sealed = sealed.tick;
             process.machine.handle_sealed(now, sealed);
         }

@@ -1,19 +1,33 @@
 //! The sealed ticks that a site keeps at hand: the latest to answer cuts, and older beats to forecast from.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use safezone_rules::{Rule, RuleSet};
 
 use crate::cadence::MISSED_TICKS;
+use crate::message::keyed::Window;
 use crate::message::{Ask, RuleIndex, Sample};
+use crate::rounds::Rounds;
 use crate::timing::Schedule;
-use crate::{Caveat, SealedTick, Tick};
+use crate::{Caveat, GroupSums, SealedTick, Tick};
 
 /// Covers a cut that is asked for a beat late and then waits out its deadline.
 const RECENT_TICKS: usize = 32;
 
 /// How many older beats are kept.
 const OLDER_BEATS: usize = 24;
+
+/// Tables of groups are large, so a beat that is older than this keeps its sums but not its tables.
+const RECENT_GROUPS_TICKS: u64 = 45;
+
+/// A keyed rule's part of a sealed tick.
+#[derive(Clone, Debug)]
+pub(super) struct Snapshot {
+    pub tick: Tick,
+    pub window: Window,
+    pub table: Arc<GroupSums>,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct History {
@@ -25,6 +39,9 @@ pub(super) struct History {
 
 impl History {
     pub fn push(&mut self, sealed: SealedTick, schedule: Schedule) {
+        if schedule.beat_at(sealed.tick) == sealed.tick {
+            self.drop_tables(&sealed, schedule);
+        }
         self.recent.push_back(sealed);
         if self.recent.len() > RECENT_TICKS {
             let oldest = self.recent.pop_front().filter(|old| schedule.beat_at(old.tick) == old.tick);
@@ -34,8 +51,28 @@ impl History {
             let oldest = self.older.pop_front();
             self.heartbeats.extend(oldest.filter(|old| old.tick.0.is_multiple_of(schedule.heartbeat_ticks)));
         }
-        if self.heartbeats.len() as u64 > MISSED_TICKS {
+        while self.heartbeats.len() as u64 > MISSED_TICKS && self.heartbeats[0].groups.is_empty() {
             self.heartbeats.pop_front();
+        }
+    }
+
+    /// Drops the tables of groups that no leader can ask for any more.
+    fn drop_tables(&mut self, latest: &SealedTick, schedule: Schedule) {
+        let can_be_asked = |rule: &Rule, tick: Tick| {
+            let rounds = Rounds::of(rule, latest.rules.lease_ms(), schedule);
+            let oldest = rounds.at(latest.tick) - (rounds.backlog + 1) * rounds.interval;
+            latest.tick.since(tick) <= RECENT_GROUPS_TICKS || (tick >= oldest && rounds.at(tick) == tick)
+        };
+        let all = self.heartbeats.iter_mut().chain(&mut self.older).chain(&mut self.recent);
+        for SealedTick { tick, rules, groups, .. } in all {
+            groups.retain(|&(index, _)| {
+                let now = latest
+                    .rules
+                    .rules()
+                    .iter()
+                    .find(|rule| rule.fingerprint == rules.rules()[index].fingerprint);
+                now.is_some_and(|rule| can_be_asked(rule, *tick))
+            });
         }
     }
 
@@ -62,6 +99,35 @@ impl History {
         let rule = &rules.rules()[index];
         self.at(tick).map_or_else(|| unknown(tick, index, rule), |sealed| sample(sealed, index, rule))
     }
+
+    /// A keyed rule's groups at a tick. If they are not at hand it gives none, and says that they are no use.
+    pub fn groups_at(&self, tick: Tick, index: RuleIndex, rule: &Rule) -> Snapshot {
+        self.at(tick).and_then(|sealed| groups(sealed, index, rule)).unwrap_or_else(|| Snapshot {
+            tick,
+            window: Window { caveat: Some(Caveat::Filling), ..Window::default() },
+            table: Arc::default(),
+        })
+    }
+
+    /// The newest of a keyed rule's groups that are at hand.
+    pub fn latest_groups(&self, index: RuleIndex, rule: &Rule) -> Option<Snapshot> {
+        let all = self.heartbeats.iter().chain(&self.older).chain(&self.recent);
+        all.rev().find_map(|sealed| groups(sealed, index, rule))
+    }
+}
+
+/// A keyed rule's part of a sealed tick, unless the tick has no table for it or the table was still being filled.
+pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<Snapshot> {
+    let found = find(sealed, index, rule)?;
+    let (_, table) = sealed.groups.iter().find(|(index, _)| *index == found)?;
+    let caveats = || sealed.caveats.iter().filter(|(index, _)| *index == found).map(|(_, caveat)| caveat);
+    let window = Window {
+        span: sealed.spans[found],
+        caveat: caveats().find(|caveat| **caveat != Caveat::TooManyGroups).cloned(),
+        crowded: caveats().any(|caveat| *caveat == Caveat::TooManyGroups),
+    };
+    let is_filled = caveats().all(|caveat| *caveat != Caveat::Filling);
+    is_filled.then(|| Snapshot { tick: sealed.tick, window, table: Arc::clone(table) })
 }
 
 /// One rule's part of a sealed tick. Ticks sealed before the rule came have zeros, and say so.

@@ -1,8 +1,9 @@
 //! Answers a lookup from what the site has at hand. It takes `&Site`, so it can change nothing that a status rests on.
 
-use safezone_rules::GroupKey;
+use safezone_rules::{GroupKey, Rule};
 
 use super::{Site, history};
+use crate::message::RuleIndex;
 use crate::message::lookup::{Answer, Found, KeySample, Lookup, MAX_TICKS, Question, SiteSums};
 use crate::{Caveat, Tick};
 
@@ -22,23 +23,28 @@ impl Site {
         Found { id: *id, answer }
     }
 
+    fn rule(&self, fingerprint: u64) -> Option<(RuleIndex, &Rule)> {
+        self.plan.rules.rules().iter().enumerate().find(|(_, rule)| rule.fingerprint == fingerprint)
+    }
+
     fn sums_of_key(&self, fingerprint: u64, key: &GroupKey, tick: Tick) -> Option<SiteSums> {
-        let snapshot = self.keyed.snapshots_of(fingerprint).find(|snapshot| snapshot.tick == tick)?;
+        let (index, rule) = self.rule(fingerprint)?;
+        let snapshot = history::groups(self.history.at(tick)?, index, rule)?;
         let sums = snapshot.table.get(key).map(Vec::from);
         let may_be_unwatched = snapshot.window.crowded && sums.is_none();
         Some(SiteSums { sums, is_whole: snapshot.window.caveat.is_none() && !may_be_unwatched })
     }
 
     fn sums_of_rule(&self, fingerprint: u64, tick: Tick) -> Option<SiteSums> {
-        let mut rules = self.plan.rules.rules().iter().enumerate();
-        let (index, rule) = rules.find(|(_, rule)| rule.fingerprint == fingerprint)?;
+        let (index, rule) = self.rule(fingerprint)?;
         let sample = history::sample(self.history.at(tick)?, index, rule);
         (sample.caveat != Some(Caveat::Filling))
             .then(|| SiteSums { is_whole: sample.caveat.is_none(), sums: Some(sample.sums) })
     }
 
     fn keys_of(&self, fingerprint: u64) -> Option<KeySample> {
-        let latest = self.keyed.snapshots_of(fingerprint).next()?;
+        let (index, rule) = self.rule(fingerprint)?;
+        let latest = self.history.latest_groups(index, rule)?;
         Some(KeySample::of(latest.table.iter().map(|(_, key, _)| key)))
     }
 }

@@ -12,11 +12,13 @@ mod links;
 mod lookup;
 mod plan;
 mod shape;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 
 use self::history::History;
 use self::keyed::{KeyedRules, Urgency};
@@ -24,7 +26,7 @@ use self::links::Links;
 use self::plan::SitePlan;
 use crate::cadence::Cadence;
 use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
-use crate::timing::{Distance, Schedule};
+use crate::timing::Distance;
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick};
 
@@ -128,11 +130,17 @@ impl Site {
         }
     }
 
+    /// Whether a tick that is about to be sealed must hold the groups of a keyed rule. A table of groups is costly, so
+    /// it must only where the rule is judged, or where a query is waiting for it.
+    pub fn wants_groups(&self, rule: &Rule, tick: Tick) -> bool {
+        self.plan.schedule.seals_groups_at(rule, tick) || self.keyed.is_asked_for(rule, tick)
+    }
+
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.
-    pub fn handle_sealed(&mut self, now: Now, mut sealed: SealedTick) {
+    pub fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
         let tick = sealed.tick;
-        self.keyed.handle_sealed(&mut sealed, self.plan.schedule);
         self.history.push(sealed, self.plan.schedule);
+        self.keyed.handle_sealed(tick, &self.history, &self.plan.rules);
         let beat = self.plan.schedule.beat_at(tick);
         // Ticks that are replayed after a pause or a restart are history: only the latest beat matters.
         let overtaken = self.plan.schedule.beat_at(now.tick() - 1) > beat + self.plan.schedule.beat_ticks;
@@ -179,6 +187,7 @@ impl Site {
                 // A candidate's order can come late, by another link, after it has begun to lead.
                 if order.term > self.term {
                     self.keyed.handle_candidate(from, &self.plan.rules, &order);
+                    self.keyed.advance(&self.history, &self.plan.rules);
                 }
                 self.answer(now, None);
             }
@@ -205,11 +214,6 @@ impl Site {
     /// The version of the leader's plan that this site follows. Each order raises it, and it is 0 when a term begins.
     pub fn plan_version(&self) -> u64 {
         self.plan.version
-    }
-
-    /// The beats and heartbeats that the leader has set.
-    pub fn schedule(&self) -> Schedule {
-        self.plan.schedule
     }
 
     /// Checks the floors, and decides whether this tick needs a report.
@@ -269,6 +273,7 @@ impl Site {
         if order.rules_digest == self.plan.rules.digest() {
             if order.version >= self.plan.version {
                 self.keyed.handle_order(None, &self.plan.rules, order);
+                self.keyed.advance(&self.history, &self.plan.rules);
             }
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);

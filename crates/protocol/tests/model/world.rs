@@ -183,7 +183,7 @@ impl World {
             let is_across = host == 0 && site.sealed >= self.client.crossing;
             let rules = self.store.stored.rules.set.clone();
             let rule = &rules.rules()[0];
-            let has_groups = rule.is_keyed() && site.machine.schedule().seals_groups_at(rule, site.sealed);
+            let has_groups = rule.is_keyed() && site.machine.wants_groups(rule, site.sealed);
             let sealed = SealedTick {
                 tick: site.sealed,
                 sums: if rule.is_keyed() { Vec::new() } else { Rule::sums(is_across) },

@@ -298,8 +298,7 @@ impl Stage {
             let spans = vec![None; rules.rules().len()];
             let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
             let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));
-            let has_groups =
-                rules.rules()[0].is_keyed() && site.schedule().seals_groups_at(&rules.rules()[0], tick);
+            let has_groups = rules.rules()[0].is_keyed() && site.wants_groups(&rules.rules()[0], tick);
             let groups = Vec::from_iter(has_groups.then(|| (0, Arc::new(GroupSums::from_rows(2, rows)))));
             site.handle_sealed(
                 now,

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use safezone_protocol::{LogId, Now, SealedTick, Span, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 
 pub use durability::{Ack, Synced, Unsynced};
 pub use horizon::Horizon;
@@ -155,8 +155,12 @@ impl Sequencer {
         self.horizon
     }
 
-    /// The next tick that is over and durable.
-    pub fn poll_sealed(&mut self, now: Now) -> Option<SealedTick> {
+    /// The next tick that is over and durable, with the groups of the keyed rules for which `wants_groups`.
+    pub fn poll_sealed(
+        &mut self,
+        now: Now,
+        wants_groups: impl Fn(&Rule, Tick) -> bool,
+    ) -> Option<SealedTick> {
         self.rules(now);
         // While stamps run ahead of the clock, a seal would speak for a present that new input is missing from.
         if self.open > now.tick() + 1 {
@@ -170,7 +174,7 @@ impl Sequencer {
         }
         self.unsealed = tick + 1;
         self.feed_window(tick);
-        Some(self.window.seal(tick))
+        Some(self.window.seal(tick, wants_groups))
     }
 
     /// The earliest tick that a batch may still be stamped with.

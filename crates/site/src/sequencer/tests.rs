@@ -16,7 +16,9 @@ fn sequencer() -> Sequencer {
 
 /// Each tick that is due, with the records in its window.
 fn seal(sequencer: &mut Sequencer, now: Now) -> Vec<(u64, i128)> {
-    std::iter::from_fn(|| sequencer.poll_sealed(now)).map(|sealed| (sealed.tick.0, sealed.sums[0])).collect()
+    std::iter::from_fn(|| sequencer.poll_sealed(now, |_, _| true))
+        .map(|sealed| (sealed.tick.0, sealed.sums[0]))
+        .collect()
 }
 
 fn sync(sequencer: &mut Sequencer, group: Unsynced) -> Ack {
@@ -40,7 +42,7 @@ fn a_batch_from_before_the_log_got_a_new_id_is_in_no_whole_window() {
     let group = sequencer.stamp(at(11_500), 1, vec![1, 1].into());
     sync(&mut sequencer, group);
     sequencer.renew_log(LogId(2));
-    let sealed: Vec<_> = std::iter::from_fn(|| sequencer.poll_sealed(at(612_000))).collect();
+    let sealed: Vec<_> = std::iter::from_fn(|| sequencer.poll_sealed(at(612_000), |_, _| true)).collect();
     let mut with_the_batch = sealed.iter().filter(|sealed| sealed.sums[0] == 1).peekable();
     assert!(with_the_batch.peek().is_some() && with_the_batch.all(|sealed| !sealed.caveats.is_empty()));
     assert!(sealed.last().unwrap().caveats.is_empty());
@@ -79,8 +81,8 @@ fn new_rules_wait_for_a_tick_without_batches() {
     sync(&mut sequencer, group);
     sequencer.install(Arc::clone(&new));
     assert!(!Arc::ptr_eq(sequencer.rules(at(10_099)), &new));
-    let sealed = [(); 2].map(|()| sequencer.poll_sealed(at(10_200)));
+    let sealed = [(); 2].map(|()| sequencer.poll_sealed(at(10_200), |_, _| true));
     assert!(Arc::ptr_eq(sequencer.rules(at(10_200)), &new));
     assert!(sealed.iter().flatten().all(|sealed| sealed.sums[0] == 1));
-    assert!(Arc::ptr_eq(&sequencer.poll_sealed(at(10_300)).unwrap().rules, &new));
+    assert!(Arc::ptr_eq(&sequencer.poll_sealed(at(10_300), |_, _| true).unwrap().rules, &new));
 }

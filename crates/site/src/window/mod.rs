@@ -21,7 +21,6 @@ mod track;
 
 use std::sync::Arc;
 
-use safezone_protocol::timing::Schedule;
 use safezone_protocol::{Caveat, LogId, SealedTick, Span, Tick};
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
@@ -47,7 +46,6 @@ pub struct Window {
     /// When a generation or a fill may next have left every window.
     sources_expire: Tick,
     tables: Tables,
-    schedule: Schedule,
     /// The latest tick that has been pushed or sealed.
     tick: Tick,
     position: u64,
@@ -71,7 +69,6 @@ impl Window {
         let mut window = Self {
             log,
             tables: Tables::new(&rules),
-            schedule: Schedule::for_lease(rules.lease_ms()),
             generations: vec![Generation::new(rules, Tick(0))],
             fills: Vec::new(),
             sources: Vec::new(),
@@ -109,11 +106,6 @@ impl Window {
         self.position
     }
 
-    /// Says at which ticks groups are sealed. Until then, and after a change of lease, they follow from the lease.
-    pub fn set_schedule(&mut self, schedule: Schedule) {
-        self.schedule = schedule;
-    }
-
     /// Adds the sums of the batches `span`, all stamped `tick`. A tick may come in several parts, or in
     /// none if it is empty, but never after a later tick or its own seal. Positions start at 1.
     pub fn push_pane(&mut self, tick: Tick, span: Span, pane: &Pane) {
@@ -135,7 +127,10 @@ impl Window {
     }
 
     /// Every rule's sums over the window that ends at `tick`. Ticks may be skipped.
-    pub fn seal(&mut self, tick: Tick) -> SealedTick {
+    ///
+    /// It holds the groups of the keyed rules for which `wants_groups`. Those are at hand at every beat, and at every
+    /// multiple of 5 ticks.
+    pub fn seal(&mut self, tick: Tick, wants_groups: impl Fn(&Rule, Tick) -> bool) -> SealedTick {
         self.slide_to(tick);
         let rules = Arc::clone(self.rules());
         let mut sums = vec![0; rules.rules().last().map_or(0, |rule| rule.range.end)];
@@ -145,7 +140,7 @@ impl Window {
             spans.push(self.add_up(sources, &mut sums[rule.range.clone()]));
             caveats.extend(self.caveat(index).map(|caveat| (index, caveat)));
         }
-        let groups = self.tables.seal(tick, |rule| self.schedule.seals_groups_at(&rules.rules()[rule], tick));
+        let groups = self.tables.seal(tick, |rule| wants_groups(&rules.rules()[rule], tick));
         SealedTick {
             groups,
             tick,
@@ -162,9 +157,6 @@ impl Window {
     /// Changes the rules. Panes of `from` and later ticks are made for the new ones, and none has been pushed.
     pub fn install(&mut self, rules: Arc<RuleSet>, from: Tick) {
         assert!(from >= self.tick, "rules cannot change in the past");
-        if rules.lease_ms() != self.rules().lease_ms() {
-            self.schedule = Schedule::for_lease(rules.lease_ms());
-        }
         self.tables =
             std::mem::take(&mut self.tables).carry_over(&rules, (self.position > 0).then_some(from));
         if self.position == 0 {

@@ -82,7 +82,8 @@ async fn play(
         while let Some(ms) = now().unix_ms.checked_sub((start + played).end_ms()) {
             fill(played, ms, &mut pane);
             window.push(start + played, Span { first: played + 1, last: played + 1 }, &pane);
-            site.handle_sealed(now(), window.seal(start + played));
+            let sealed = window.seal(start + played, |rule, tick| site.wants_groups(rule, tick));
+            site.handle_sealed(now(), sealed);
             played += 1;
         }
         match event.take() {

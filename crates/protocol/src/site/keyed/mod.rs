@@ -1,20 +1,18 @@
-//! A site's side of keyed rules: the streams that it owes, and the tables of groups that it keeps at hand.
+//! A site's side of keyed rules: the streams that it owes.
 
 mod entry;
-mod snapshots;
 mod statements;
 mod stream;
 
 use std::collections::BTreeMap;
 
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 
-use self::snapshots::{Snapshot, Snapshots};
 use self::stream::Stream;
+use super::history::History;
 use crate::message::keyed::KeyedReport;
 use crate::message::{Order, RuleIndex};
-use crate::timing::Schedule;
-use crate::{CoordinatorId, SealedTick, Tick};
+use crate::{CoordinatorId, Tick};
 
 /// Who a stream is for: a candidate, or with `None` the leader.
 type Asker = Option<CoordinatorId>;
@@ -38,28 +36,18 @@ pub(super) struct KeyedRules {
     sealed: Tick,
     /// The highest number of any update. A new stream goes on from it, so that it cannot be taken for an old one.
     number: u64,
-    /// By the rule's fingerprint, as are the streams, so that a rule that stays keeps them when others change.
-    snapshots: BTreeMap<u64, Snapshots>,
+    /// By the rule's fingerprint, so that a rule that stays keeps them when others change.
     streams: BTreeMap<(Asker, u64), Stream>,
     /// The link on which each candidate last asked. It has one stream however many links it asks on.
     links: BTreeMap<CoordinatorId, CoordinatorId>,
 }
 
 impl KeyedRules {
-    /// Takes the tables of groups out of a sealed tick, and checks every statement that is due.
-    pub fn handle_sealed(&mut self, sealed: &mut SealedTick, schedule: Schedule) {
-        self.sealed = sealed.tick;
-        let tables = std::mem::take(&mut sealed.groups);
-        if !tables.is_empty() {
-            let rules = sealed.rules.rules();
-            self.snapshots.retain(|fingerprint, _| rules.iter().any(|rule| rule.fingerprint == *fingerprint));
-        }
-        for (index, table) in tables {
-            let snapshots = self.snapshots.entry(sealed.rules.rules()[index].fingerprint).or_default();
-            snapshots.push(sealed, index, table, schedule);
-        }
-        self.streams.retain(|(asker, _), stream| asker.is_none() || !stream.is_abandoned(self.sealed));
-        self.advance();
+    /// Checks every statement that is due, now that `tick` is in the history.
+    pub fn handle_sealed(&mut self, tick: Tick, history: &History, rules: &RuleSet) {
+        self.sealed = tick;
+        self.streams.retain(|(asker, _), stream| asker.is_none() || !stream.is_abandoned(tick));
+        self.advance(history, rules);
     }
 
     /// A new leader has spoken, or brought new rules. What the site has told it as a candidate stands.
@@ -79,6 +67,8 @@ impl KeyedRules {
     }
 
     /// Takes on the keyed sections of an order whose rules are `rules`. A probe has lost updates sent again.
+    ///
+    /// Call [`Self::advance`] next.
     pub fn handle_order(&mut self, asker: Asker, rules: &RuleSet, order: &Order) {
         let probe = order.probe;
         let orders =
@@ -93,20 +83,22 @@ impl KeyedRules {
         }
         self.streams.retain(|(other, _), _| *other != asker);
         self.streams.append(&mut ordered);
-        self.advance();
     }
 
-    fn advance(&mut self) {
-        let none = Snapshots::default();
-        for ((_, fingerprint), stream) in &mut self.streams {
-            stream.advance(self.snapshots.get(fingerprint).unwrap_or(&none), self.sealed);
+    /// Has each stream state and answer all that the history allows.
+    pub fn advance(&mut self, history: &History, rules: &RuleSet) {
+        for stream in self.streams.values_mut() {
+            stream.advance(history, rules, self.sealed);
             self.number = self.number.max(stream.number());
         }
     }
 
-    /// The tables of groups that are at hand for the rule with this fingerprint, the newest first.
-    pub fn snapshots_of(&self, fingerprint: u64) -> impl Iterator<Item = &Snapshot> {
-        self.snapshots.get(&fingerprint).into_iter().flat_map(Snapshots::newest_first)
+    /// Whether the leader or a candidate is waiting for a rule's groups at this tick.
+    pub fn is_asked_for(&self, rule: &Rule, tick: Tick) -> bool {
+        let mut streams = self.streams.iter();
+        streams.any(|((_, fingerprint), stream)| {
+            *fingerprint == rule.fingerprint && stream.asked_tick() == Some(tick)
+        })
     }
 
     /// Whether the leader is owed a report.
@@ -136,43 +128,10 @@ impl KeyedRules {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Term;
-    use crate::message::keyed::KeyedOrder;
+    use crate::site::tests::order;
 
     const RULES: &str = "fields.customer = { type = 'string' }
         rule = [{ name = 'busy', value = 'rate()', above = 1, by = ['customer'] }]";
-
-    /// An order of the coordinator that stands for the term with its own number, and holds updates up to `have`.
-    fn order(leader: u8, have: u64) -> Order {
-        let keyed = KeyedOrder {
-            session: leader.into(),
-            share: 1,
-            room: 10,
-            interval: 5,
-            every_round: false,
-            stance: None,
-            have,
-            resend: false,
-            from: Tick(0),
-            directives: Default::default(),
-            query: None,
-        };
-        Order {
-            leader: CoordinatorId(leader),
-            term: Term(leader.into()),
-            claimed: true,
-            distance: Default::default(),
-            rules_digest: 0,
-            rules: None,
-            version: 1,
-            since: 0,
-            directives: Vec::new(),
-            asks: Vec::new(),
-            keyed: vec![(0, keyed)],
-            probe: false,
-            repair: None,
-        }
-    }
 
     /// Seed 3014062. A start with a number that the leader holds is taken for a repeat, and later differences go astray.
     #[test]
@@ -180,11 +139,14 @@ mod tests {
         let (rules, mut keyed) = (RuleSet::parse(RULES).unwrap(), KeyedRules::default());
         let (first, second) = (CoordinatorId(1), CoordinatorId(2));
         keyed.handle_order(None, &rules, &order(0, 0));
+        keyed.advance(&History::default(), &rules);
         keyed.handle_candidate(second, &rules, &order(2, 0));
+        keyed.advance(&History::default(), &rules);
         let held = keyed.take_reports(Some(second), false)[0].1.updates[0].number;
         keyed.follow(first);
         keyed.follow(second);
         keyed.handle_order(None, &rules, &order(2, held));
+        keyed.advance(&History::default(), &rules);
         let reports = keyed.take_reports(None, false);
         let update = &reports[0].1.updates[0];
         assert!(update.start.is_some() && update.number > held);

@@ -9,8 +9,8 @@ use safezone_rules::{GroupKey, Rule};
 use safezone_zones::{Condition, DefaultZone};
 
 use super::entry::{Entry, Reading, Said};
-use super::snapshots::Snapshot;
 use crate::message::keyed::{Answer, KeyFloor, KeyNumber, KeyedOrder, Query, Serial, Stance, Update};
+use crate::site::history::Snapshot;
 use crate::{GroupSlots, GroupSums, Tick};
 
 /// An entry that has not been needed for a window is dropped. With a short window, it is kept this long.

@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use safezone_rules::Rule;
+use safezone_rules::{Rule, RuleSet};
 
 use super::Urgency;
-use super::snapshots::{Snapshot, Snapshots};
 use super::statements::Statements;
 use crate::message::RuleIndex;
 use crate::message::keyed::{Answer, KeyedOrder, KeyedReport, Query, Stance, Update};
+use crate::site::history::{History, Snapshot};
 use crate::{Span, Tick};
 
 /// How many updates are kept to be sent again. A leader that lacks older ones gets a new stream.
@@ -102,6 +102,11 @@ impl Stream {
         self.paused = self.session.take().or(self.paused);
     }
 
+    /// The tick whose groups a query is waiting for.
+    pub fn asked_tick(&self) -> Option<Tick> {
+        self.query.as_ref().map(|query| query.tick)
+    }
+
     pub fn is_abandoned(&self, sealed: Tick) -> bool {
         sealed.since(self.ordered) > ABANDONED_TICKS
     }
@@ -153,10 +158,12 @@ impl Stream {
     }
 
     /// Checks the statements at each judged tick that has been sealed, and answers a query that has come due.
-    pub fn advance(&mut self, snapshots: &Snapshots, sealed: Tick) {
+    pub fn advance(&mut self, history: &History, rules: &RuleSet, sealed: Tick) {
         if self.session.is_none() {
             return;
         }
+        // New rules pause every stream, so one that runs was ordered under these.
+        let (index, rule) = (self.index, &rules.rules()[self.index]);
         if std::mem::take(&mut self.recheck)
             && !self.starts
             && let Some(snapshot) = self.checked.clone()
@@ -172,12 +179,12 @@ impl Stream {
                 Some(last) if last.again => Urgency::Routine,
                 Some(_) => Urgency::News,
             };
-            self.check(snapshots.at(self.next), urgency);
+            self.check(history.groups_at(self.next, index, rule), urgency);
             self.next = self.next + self.interval;
         }
         if let Some(query) = self.query.take_if(|query| query.tick + query.delay <= sealed) {
             let ticks = (0..query.depth() as u64).map(|back| query.tick - back * self.interval);
-            let snapshots: Vec<_> = ticks.map(|tick| snapshots.at(tick)).collect();
+            let snapshots: Vec<_> = ticks.map(|tick| history.groups_at(tick, index, rule)).collect();
             self.answer = self.statements.answer(&query, &snapshots).map(Arc::new);
             self.urgency = Urgency::Due;
         }

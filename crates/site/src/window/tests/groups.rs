@@ -74,7 +74,7 @@ fn rows_pushed_by_place_are_summed_by_key_even_if_the_places_change() {
         window.push(Tick(15 * step), Span { first: step, last: step }, &[]);
         window.push_groups(0, &keys.map(GroupKey::clone), &rows);
     }
-    let table = window.seal(Tick(45)).groups.remove(0).1;
+    let table = window.seal(Tick(45), |_, _| true).groups.remove(0).1;
     assert_eq!([table.get(&a), table.get(&b)], [Some(&[3, 37][..]), Some(&[2, 21][..])]);
 }
 

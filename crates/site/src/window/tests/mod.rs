@@ -3,6 +3,7 @@ mod groups;
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
+use safezone_protocol::timing::Schedule;
 use safezone_rules::{Batch, ConfigError};
 
 use super::*;
@@ -85,7 +86,8 @@ impl Site {
 
     /// Seals, and checks against the log all that the sealed tick gives out as exact.
     fn seal(&mut self) -> SealedTick {
-        let sealed = self.window.seal(self.tick);
+        let schedule = Schedule::for_lease(self.window.rules().lease_ms());
+        let sealed = self.window.seal(self.tick, |rule, tick| schedule.seals_groups_at(rule, tick));
         for (index, rule) in sealed.rules.rules().iter().enumerate() {
             let caveat = sealed.caveats.iter().find(|(other, _)| *other == index).map(|(_, caveat)| caveat);
             if caveat.is_some_and(|caveat| *caveat != Caveat::TooManyGroups) {
@@ -96,10 +98,7 @@ impl Site {
             assert_eq!(sealed.spans[index], (start < self.log.len()).then_some(span));
 
             let table = sealed.groups.iter().find(|(other, _)| *other == index).map(|(_, table)| table);
-            assert_eq!(
-                table.is_some(),
-                rule.is_keyed() && self.window.schedule.seals_groups_at(rule, self.tick)
-            );
+            assert_eq!(table.is_some(), rule.is_keyed() && schedule.seals_groups_at(rule, self.tick));
             let (truth, zeros) = (self.sum_afresh(&sealed.rules, rule), vec![0; rule.windows.len()]);
             if let Some(table) = table {
                 for (_, key, sums) in table.iter() {

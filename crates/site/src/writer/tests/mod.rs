@@ -112,7 +112,7 @@ impl Site {
         self.pass(100);
         let mut core = lock(&self.writer.shared.core);
         let now = core.now();
-        std::iter::from_fn(|| core.sequencer.poll_sealed(now)).last()
+        std::iter::from_fn(|| core.sequencer.poll_sealed(now, |_, _| true)).last()
     }
 
     /// The sums and the first caveat at the next tick, once any fill is done.

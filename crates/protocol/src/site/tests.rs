@@ -1,0 +1,152 @@
+//! One site on its own, with a window that seals just the groups that the site wants.
+
+use safezone_rules::GroupKey;
+
+use super::*;
+use crate::message::keyed::{Directives, KeyedOrder, Mode, Query};
+use crate::{GroupSums, Now};
+
+const FIELDS: &str = "fields = { customer.type = 'string', status.type = 'number' }";
+const KEYED: &str = "value = 'mean(status >= 500)'\nabove = 0.1\nfor = '1m'\nby = ['customer']\n";
+const HEARTBEAT_TICKS: u64 = 90;
+const START: Tick = Tick(100 * HEARTBEAT_TICKS);
+
+fn rules(rule: &str) -> Arc<RuleSet> {
+    Arc::new(RuleSet::parse(&format!("{FIELDS}\n[[rule]]\nname = 'errors'\n{rule}")).unwrap())
+}
+
+/// An order of the coordinator that stands for the term with its own number, and holds updates up to `have`.
+pub(super) fn order(leader: u8, have: u64) -> Order {
+    let keyed = KeyedOrder {
+        session: leader.into(),
+        share: 1,
+        room: 10,
+        interval: 5,
+        every_round: false,
+        stance: None,
+        have,
+        resend: false,
+        from: Tick(0),
+        directives: Default::default(),
+        query: None,
+    };
+    Order {
+        leader: CoordinatorId(leader),
+        term: Term(leader.into()),
+        claimed: true,
+        distance: Default::default(),
+        rules_digest: 0,
+        rules: None,
+        version: 1,
+        since: 0,
+        directives: Vec::new(),
+        asks: Vec::new(),
+        keyed: vec![(0, keyed)],
+        probe: false,
+        repair: None,
+    }
+}
+
+/// At each tick, the window holds as many requests as the tick's number, all from one customer and none failed.
+struct Rig {
+    site: Site,
+    rules: Arc<RuleSet>,
+    sealed: Tick,
+    tables_sealed: Vec<Tick>,
+}
+
+impl Rig {
+    fn new(rule: &str) -> Self {
+        let rules = rules(rule);
+        let (tick, term) = (START, Term(0));
+        let boot = Boot { incarnation: 1, tick, position: 0, lost_through: None, term, rules: rules.clone() };
+        let mut rig = Self { site: Site::new(boot), rules, sealed: START - 1, tables_sealed: Vec::new() };
+        rig.site.handle_link(rig.now(), CoordinatorId(1), true);
+        rig
+    }
+
+    fn now(&self) -> Now {
+        Now { unix_ms: self.sealed.end_ms(), steady_ms: self.sealed.end_ms() }
+    }
+
+    fn seal_through(&mut self, last: Tick) {
+        while self.sealed < last {
+            self.sealed = self.sealed + 1;
+            let (tick, rule) = (self.sealed, &self.rules.rules()[0]);
+            let sums = vec![tick.0.into(), 0];
+            let mut groups = Vec::new();
+            if rule.is_keyed() && self.site.wants_groups(rule, tick) {
+                groups.push((0, Arc::new(GroupSums::from_rows(2, [(GroupKey::new(["acme"]), &sums)]))));
+                self.tables_sealed.push(tick);
+            }
+            let sealed = SealedTick {
+                tick,
+                rules: self.rules.clone(),
+                sums: sums[..rule.range.len()].to_vec(),
+                groups,
+                spans: vec![None],
+                caveats: Vec::new(),
+                log: LogId(7),
+                position: 0,
+                input: Default::default(),
+            };
+            self.site.handle_sealed(self.now(), sealed);
+        }
+    }
+
+    /// The leader asks for the sums of a rule, which may be an edited one, at a tick.
+    fn ask(&mut self, rule: &str, tick: Tick) {
+        let (rules, mut order) = (rules(rule), order(1, 0));
+        (order.rules_digest, order.rules) = (rules.digest(), Some(rules.source().into()));
+        if rules.rules()[0].is_keyed() {
+            let (keyed, names) = (&mut order.keyed[0].1, vec![GroupKey::new(["acme"])]);
+            (keyed.interval, keyed.from) = (HEARTBEAT_TICKS, START);
+            keyed.directives = Arc::new(Directives {
+                since: 0,
+                version: 1,
+                serials: vec![0],
+                modes: vec![Mode::Default],
+                names,
+            });
+            keyed.query = Some(Arc::new(Query { id: 1, tick, delay: 0, serials: vec![0], depths: vec![1] }));
+        } else {
+            order.asks.push(Ask { tick, rule: 0, aim: None });
+        }
+        self.site.outputs.clear();
+        self.site.handle_message(self.now(), CoordinatorId(1), ToSite::Order(order));
+    }
+
+    /// The requests at the tick that was asked for, or why the answer is no use. `None` if there is no answer yet.
+    fn answer(&self, tick: Tick) -> Option<Result<i128, Caveat>> {
+        self.site.outputs.iter().find_map(|output| {
+            let Output::Send(_, report) = output else { return None };
+            let plain = report.samples.iter().find(|sample| sample.tick == tick);
+            let keyed = report.keyed.iter().find_map(|(_, keyed)| keyed.answer.as_ref());
+            let (caveat, sums) = (plain.map(|sample| (&sample.caveat, &sample.sums)))
+                .or(keyed.map(|answer| (&answer.windows[0].caveat, &answer.sums)))?;
+            Some(caveat.clone().map_or_else(|| Ok(sums[0]), Err))
+        })
+    }
+}
+
+#[test]
+fn a_slow_rule_is_answered_between_heartbeats_at_the_tick_that_a_query_names() {
+    let (mut rig, asked) = (Rig::new(KEYED), START + 25);
+    rig.seal_through(asked - 3);
+    rig.ask(KEYED, asked);
+    rig.seal_through(asked - 1);
+    assert_eq!(rig.answer(asked), None);
+    rig.seal_through(asked);
+    assert_eq!(rig.answer(asked), Some(Ok(asked.0.into())));
+    rig.seal_through(START + HEARTBEAT_TICKS);
+    assert_eq!(rig.tables_sealed, [START, asked, START + HEARTBEAT_TICKS]);
+}
+
+#[test]
+fn tables_of_groups_are_kept_as_far_back_as_a_wait_can_be_dated_and_no_further() {
+    let (mut rig, last) = (Rig::new(KEYED), START + 20 * HEARTBEAT_TICKS);
+    rig.seal_through(last);
+    let rule = &rig.rules.rules()[0];
+    let has_table = |tick: &&Tick| rig.site.history.groups_at(**tick, 0, rule).window.caveat.is_none();
+    assert_eq!(rig.tables_sealed.iter().find(has_table), Some(&(last - 8 * HEARTBEAT_TICKS)));
+}
