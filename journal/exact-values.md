@@ -25,6 +25,9 @@ That brought the first fault back in a new form, which I found by timing it. `lo
 precisions: 14 ms. `log(0)` also tried all three, for 6 ms. So a value outside its domain is now retried only if some part's sign was in doubt, and the ranking of movers uses
 `Condition::estimate`, which never refines. What remains is 14 ms for each alert whose logarithms cancel exactly, at each cut.
 
+One exact value was still taken for a guess. A cosine of 0 is 0 times the reciprocal of a root, which made it an interval from 0 to 0, and a fractional power
+refused that as "perhaps negative". So `cosine(x, y)^0.5` stayed UNCERTAIN. An interval that holds only 0 is now exact again, which also mends `max(…, 0)^0.5`.
+
 ## How many rules
 
 A file of 10,000 rules was accepted, and then no alert came. Now a file holds at most 2,500, and the refusal points to `by`. With 2,500 rules that all cross together, three sites and three

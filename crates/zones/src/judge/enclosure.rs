@@ -47,6 +47,10 @@ impl Enclosure {
         self.lo > Float::ZERO
     }
 
+    pub fn is_zero(&self) -> bool {
+        self.lo == Float::ZERO && self.hi == Float::ZERO
+    }
+
     pub fn negated(self) -> Self {
         Self { lo: -self.hi, hi: -self.lo, bits: self.bits }
     }

@@ -185,9 +185,10 @@ impl From<i128> for Real {
     }
 }
 
+/// An enclosure of nothing but 0, as of 0 times a root, is exact again. So a power of it has a value.
 impl From<Enclosure> for Real {
     fn from(enclosure: Enclosure) -> Self {
-        Self::Within(Box::new(enclosure))
+        if enclosure.is_zero() { 0.into() } else { Self::Within(Box::new(enclosure)) }
     }
 }
 

@@ -76,6 +76,22 @@ fn exp_has_no_cut_off_that_could_change_a_finding() {
 }
 
 #[test]
+fn a_power_of_an_exact_zero_has_a_value_even_if_a_root_went_into_it() {
+    let root = || Expr::Mean(0).unary(Unary::Sqrt);
+    // The first is how a cosine or a correlation of 0 comes about.
+    let over_a_root = Expr::Constant(0.0).binary(Binary::Div, root());
+    let clamped = root().unary(Unary::Neg).binary(Binary::Max, Expr::Constant(0.0));
+    for zero in [over_a_root, clamped] {
+        let judge = |exponent| {
+            condition(&of_one_mean(zero.clone().unary(Unary::Pow(exponent))), Limit::Below(0.1))
+                .judge(&[1, 2])
+        };
+        assert_eq!([judge(0.5), judge(1.5), judge(20.0)], [Finding::Across(0.0); 3]);
+        assert_eq!(judge(-0.5), Finding::Undefined(Undefined::OutOfDomain));
+    }
+}
+
+#[test]
 fn an_estimate_does_not_wait_for_logarithms_to_cancel() {
     let log = || Expr::Mean(0).unary(Unary::Log);
     let zero = condition(&of_one_mean(log().binary(Binary::Sub, log())), Limit::Above(1.0));
