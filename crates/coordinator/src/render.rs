@@ -174,10 +174,10 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
             format!("the older part of {}'s log lacks the field {field}", name(site))
         }
         Reason::Incomplete(site, Caveat::ShortLog) => {
-            format!("the window reaches back further than {}'s log", name(site))
+            format!("the rule reaches back further than {}'s log", name(site))
         }
         Reason::Incomplete(site, Caveat::LostInput) => {
-            format!("{} lost acknowledged input that is still in the window", name(site))
+            format!("{} lost acknowledged input that a rule still depends on", name(site))
         }
         Reason::Incomplete(site, Caveat::TooManyGroups) => {
             format!("some groups are not watched at {}, as their keys are too many or too long", name(site))

@@ -24,9 +24,9 @@ pub enum Caveat {
     Filling,
     /// The rule reads a field that the older part of the log lacks.
     LacksField(String),
-    /// The rule's window reaches back further than the log.
+    /// The rule's window, or the time for which it remembers a silent key, reaches back further than the log.
     ShortLog,
-    /// Acknowledged input in the window was damaged or lost.
+    /// Acknowledged input was damaged or lost, and is in the window or may have held a key that is to be remembered.
     LostInput,
     /// The site has been unable to take input for a lease, so its window lacks what shippers are trying to send.
     InputBlocked,

@@ -118,6 +118,11 @@ impl Rule {
         self.windows.iter().map(|window| window.span_ticks()).max().unwrap_or(0)
     }
 
+    /// For how many ticks a record matters to it: while it is in a window, and then while its key is remembered.
+    pub fn reach_ticks(&self) -> u64 {
+        self.span_ticks() + self.key_limits.forget_after_ticks
+    }
+
     /// The smallest range that holds all its windows once `tick` has ended.
     pub fn span_at(&self, tick: u64) -> Range<u64> {
         let ranges = self.windows.iter().map(|window| window.ticks_at(tick));

@@ -2,7 +2,7 @@
 //!
 //! With one, a start reads only the log's newest segments, and a window may reach back further than the log does.
 //! It never holds a batch that the log has not made durable, and nothing is acknowledged because of it. So losing it
-//! costs a slow start, and the part of a long window that the log no longer has.
+//! costs a slow start, and what the log no longer has: the older part of a long window, and silent keys.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};

@@ -40,7 +40,7 @@ pub enum ReasonCode {
     Filling,
     /// The rule reads a field that the older part of a site's log lacks.
     LacksField,
-    /// The rule's window reaches back further than a site's log.
+    /// The rule's window, or its memory of silent keys, reaches back further than a site's log.
     ShortLog,
     /// A site lost input that it had acknowledged.
     LostInput,

@@ -75,11 +75,11 @@ impl LogIntegrity {
         })
     }
 
-    /// What the process must put right. A loss is passed on unless the site `admits` it or it has left every window,
+    /// What the process must put right. A loss is passed on unless the site `admits` it or no rule reaches back to it,
     /// so that it stays known even if the store is lost next.
-    pub fn repair(&self, incarnation: u64, admits: bool, window_ticks: u64) -> Option<LogRepair> {
+    pub fn repair(&self, incarnation: u64, admits: bool, reach_ticks: u64) -> Option<LogRepair> {
         let mark = self.mark?;
-        let lost_through = mark.lost_through.filter(|tick| !admits && mark.tick < *tick + window_ticks);
+        let lost_through = mark.lost_through.filter(|tick| !admits && mark.tick < *tick + reach_ticks);
         let is_needed = self.rolled_back.is_some() || lost_through.is_some();
         is_needed.then_some(LogRepair { incarnation, renew: self.rolled_back, lost_through })
     }

@@ -26,6 +26,17 @@ impl Gaps {
         Self(self.0.iter().filter(|(caveat, _)| concerns(caveat)).cloned().collect())
     }
 
+    /// The last tick that any of them concerns.
+    pub fn last_tick(&self) -> Option<Tick> {
+        self.0.iter().map(|(_, through)| *through).max()
+    }
+
+    /// Whether lost input may have held the last record of a key that a rule should still remember at `tick`.
+    pub fn has_lost_keys(&self, rule: &Rule, tick: Tick) -> bool {
+        let start = rule.span_at((tick - rule.key_limits.forget_after_ticks).0).start;
+        self.0.iter().any(|(caveat, through)| *caveat == Caveat::LostInput && through.0 >= start)
+    }
+
     /// The one that will last longest in a rule's window at `tick`, if any is in it.
     pub fn within(&self, rule: &Rule, tick: Tick) -> Option<&Caveat> {
         let (caveat, through) = self.0.iter().max_by_key(|(_, through)| *through)?;

@@ -157,8 +157,9 @@ impl Window {
     /// Changes the rules. Panes of `from` and later ticks are made for the new ones, and none has been pushed.
     pub fn install(&mut self, rules: Arc<RuleSet>, from: Tick) {
         assert!(from >= self.tick, "rules cannot change in the past");
-        self.tables =
-            std::mem::take(&mut self.tables).carry_over(&rules, (self.position > 0).then_some(from));
+        let mut tables = self.tables.carry_over(&rules, (self.position > 0).then_some(from));
+        tables.inherit_keys(&rules, (&self.tables, self.rules()), from);
+        self.tables = tables;
         if self.position == 0 {
             self.generations = vec![Generation::new(rules, Tick(0))];
         } else {
@@ -175,6 +176,7 @@ impl Window {
     /// Records, before the first push, that the log's batches up to this one were removed for their age.
     pub fn note_removed(&mut self, through: Tick, position: u64) {
         self.gaps.note(Caveat::ShortLog, through);
+        self.tables.note_removed(through);
         self.position = position;
     }
 
@@ -183,9 +185,15 @@ impl Window {
         let rules = self.rules().rules();
         let waiting: Vec<usize> =
             (0..rules.len()).filter(|&index| self.caveat(index) == Some(Caveat::Filling)).collect();
-        let ticks = waiting.iter().map(|&index| rules[index].span_ticks()).max()?;
+        let reach = |&index: &usize| match self.tables.lacks_silent_keys(index, self.tick) {
+            true => rules[index].reach_ticks(),
+            false => rules[index].span_ticks(),
+        };
+        let ticks = waiting.iter().map(reach).max()?;
         let until = self.running().from;
-        Some(Fill::new(Arc::clone(self.rules()), waiting, until - ticks..until))
+        let mut fill = Fill::new(Arc::clone(self.rules()), waiting, until - ticks..until);
+        fill.tables.reserve_keys_of(&self.tables, self.tick);
+        Some(fill)
     }
 
     /// Takes a finished fill. One that a later change of rules has made useless is dropped.
@@ -206,6 +214,9 @@ impl Window {
         // Sums that are still filling are no use even for a partial finding, so nothing may hide that.
         let filling = own.into_iter().chain(of_table).find(|caveat| **caveat == Caveat::Filling);
         let gap = filling.or(self.gaps.within(rule, tick)).or(own).or(of_table).cloned();
+        let gap = gap
+            .or_else(|| self.gaps.has_lost_keys(rule, tick).then_some(Caveat::LostInput))
+            .or_else(|| self.tables.lacks_silent_keys(index, tick).then_some(Caveat::ShortLog));
         // This one says that the groups in the table are exact, so it must not hide any other.
         gap.or_else(|| self.tables.is_overflowing(index, tick).then_some(Caveat::TooManyGroups))
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use safezone_protocol::{LogId, Tick};
 use safezone_rules::RuleSet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::fill::{Fill, SavedFill};
@@ -26,6 +26,14 @@ pub struct SavedWindow {
     generations: Vec<SavedGeneration>,
     fills: Vec<SavedFill>,
     tables: SavedTables,
+    /// From here on come the fields that the release before lacks. They end the checkpoint, so the two can share one.
+    #[serde(deserialize_with = "or_default")]
+    lacking_keys: Vec<Option<Tick>>,
+}
+
+#[expect(clippy::unnecessary_wraps, reason = "serde asks for this signature")]
+fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// Some or all of the rules of a configuration.
@@ -50,12 +58,13 @@ impl Window {
             generations: self.generations.iter().map(Generation::save).collect(),
             fills: self.fills.iter().map(Fill::save).collect(),
             tables: self.tables.save(),
+            lacking_keys: self.tables.save_lacking_keys(),
         }
     }
 
     /// The window that was saved, unless that makes no sense to this release. `known` rules are not compiled again.
     pub fn restore(saved: SavedWindow, known: &Arc<RuleSet>, log: LogId) -> Option<Self> {
-        let SavedWindow { tick, position, gaps, generations, fills, tables } = saved;
+        let SavedWindow { tick, position, gaps, generations, fills, tables, lacking_keys } = saved;
         (tick.0.max(position) < MAX_COUNT).then_some(())?;
         let sets = &mut RuleSets(vec![Arc::clone(known)]);
         let generations: Vec<Generation> = generations
@@ -65,7 +74,8 @@ impl Window {
         let fills =
             fills.into_iter().map(|fill| Fill::restore(fill, sets, tick, position)).collect::<Option<_>>()?;
         let rules = Arc::clone(&generations.last()?.rules);
-        let tables = Tables::restore(tables, &rules, tick)?;
+        let mut tables = Tables::restore(tables, &rules, tick)?;
+        tables.restore_lacking_keys(lacking_keys);
         let mut window = Self { generations, fills, tables, position, gaps, ..Self::new(rules, log) };
         window.find_sources();
         window.slide_to(tick);

@@ -5,7 +5,7 @@ mod reports;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 
 use super::Doubts;
 use super::progress::{Presence, SiteProgress};
@@ -251,8 +251,9 @@ impl SiteTracker {
 
     pub fn addressee(&self, site: SiteId) -> Addressee {
         let Some(progress) = self.get(site) else { return Addressee::default() };
-        let (admits, window_ticks) = (!progress.caveats.is_empty(), self.rules.longest_window_ticks());
-        let repair = progress.incarnation.and_then(|id| progress.log.repair(id, admits, window_ticks));
+        let admits = !progress.caveats.is_empty();
+        let reach_ticks = self.rules.rules().iter().map(Rule::reach_ticks).max().unwrap_or(0);
+        let repair = progress.incarnation.and_then(|id| progress.log.repair(id, admits, reach_ticks));
         Addressee {
             via: progress.route.via,
             version: progress.version,

@@ -1,8 +1,10 @@
 //! The windows of keyed rules.
 //!
 //! Each has a [`Table`] of the groups that it watches, up to `max_groups`. A table outlives a change of rules if a
-//! new rule has its [`Shape`], or only wider bounds. Otherwise a new one begins, and the log supplies its older part.
+//! new rule has its [`Shape`], or only wider bounds or another `forget_after`. Otherwise a new one begins, and the
+//! log supplies its older part.
 
+mod memory;
 mod queue;
 mod table;
 
@@ -36,6 +38,8 @@ struct Entry {
     /// The tick that the table began with, until the older part has come from the log.
     fill_until: Option<Tick>,
     gaps: Gaps,
+    /// A key whose last record came at this tick or before may be missing from the table.
+    lacks_keys_through: Option<Tick>,
 }
 
 /// All that a table's content depends on.
@@ -75,7 +79,7 @@ impl Tables {
     }
 
     /// The tables for new rules. Those that cannot be kept begin with the tick `from`, or are complete without one.
-    pub fn carry_over(mut self, rules: &RuleSet, from: Option<Tick>) -> Self {
+    pub fn carry_over(&self, rules: &RuleSet, from: Option<Tick>) -> Self {
         let mut next = Self::default();
         let keyed = rules.rules().iter().enumerate().filter(|(_, rule)| rule.is_keyed());
         for (source, (index, rule)) in keyed.enumerate() {
@@ -89,19 +93,26 @@ impl Tables {
             let is_filling = |entry: &Entry| {
                 from.is_some_and(|from| entry.gaps.within(rule, from) == Some(&Caveat::Filling))
             };
-            let can_serve = |entry: &Entry| {
-                entry.table.can_become(&shape, from.unwrap_or_default()) && !is_filling(entry)
-            };
-            next.entries.push(match self.entries.iter().position(can_serve) {
+            let now = from.unwrap_or_default();
+            let able =
+                self.entries.iter().filter(|entry| entry.table.can_become(&shape, now) && !is_filling(entry));
+            next.entries.push(match able.min_by_key(|entry| entry.table.shape != shape) {
                 Some(kept) => {
-                    let mut entry = Entry { source, ..self.entries.swap_remove(kept) };
-                    entry.table.shape = shape;
+                    let mut entry =
+                        Entry { source, lacks_keys_through: kept.lacks_keys_at(now), ..kept.clone() };
+                    entry.table.reshape(shape, now);
                     entry
                 }
                 None => {
                     let mut gaps = Gaps::default();
                     from.into_iter().for_each(|from| gaps.note(Caveat::Filling, from - 1));
-                    Entry { table: Table::new(shape), source, fill_until: from, gaps }
+                    Entry {
+                        table: Table::new(shape),
+                        source,
+                        fill_until: from,
+                        gaps,
+                        lacks_keys_through: None,
+                    }
                 }
             });
         }
@@ -160,12 +171,10 @@ impl Tables {
                 |entry: &&mut Entry| entry.fill_until == Some(until) && entry.table.shape == table.shape;
             if let Some(entry) = self.entries.iter_mut().find(waits) {
                 table.append(&entry.table, now);
-                *entry = Entry {
-                    table,
-                    source: entry.source,
-                    fill_until: None,
-                    gaps: gaps(self.rules[entry.source].0),
-                };
+                let gaps = gaps(self.rules[entry.source].0);
+                // A fill looks for the keys that a table lacks as far back as the log goes.
+                let lacks_keys_through = entry.lacks_keys_through.min(gaps.last_tick());
+                *entry = Entry { table, source: entry.source, fill_until: None, gaps, lacks_keys_through };
             }
         }
     }

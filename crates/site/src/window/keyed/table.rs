@@ -105,14 +105,53 @@ impl Table {
         }
     }
 
-    /// Whether it holds at `tick` just what a table of this shape would. Wider bounds change nothing unless it has
-    /// dropped records, and then the log can supply those.
+    /// Whether its sums at `tick` are just what a table of this shape would hold. Wider bounds change nothing unless it
+    /// has dropped records, and then the log can supply those.
     pub fn can_become(&self, shape: &Shape, tick: Tick) -> bool {
-        let KeyLimits { max_groups, max_key_bytes, .. } = self.shape.limits;
-        let is_wider = shape.limits.max_groups >= max_groups && shape.limits.max_key_bytes >= max_key_bytes;
-        let with_our_bounds =
-            Shape { limits: KeyLimits { max_groups, max_key_bytes, ..shape.limits }, ..shape.clone() };
-        *shape == self.shape || with_our_bounds == self.shape && is_wider && !self.is_overflowing(tick)
+        let bounds = |limits: KeyLimits| (limits.max_groups, limits.max_key_bytes);
+        let (ours, theirs) = (self.shape.limits, shape.limits);
+        let is_wider = theirs.max_groups >= ours.max_groups && theirs.max_key_bytes >= ours.max_key_bytes;
+        Shape { limits: ours, ..shape.clone() } == self.shape
+            && (bounds(theirs) == bounds(ours) || is_wider && !self.is_overflowing(tick))
+    }
+
+    /// Takes on a shape that it [can become](Self::can_become) at `tick`. A key that is forgotten by then stays so.
+    pub fn reshape(&mut self, shape: Shape, tick: Tick) {
+        let (old, new) = (self.shape.limits.forget_after_ticks, shape.limits.forget_after_ticks);
+        for stay in self.stays.iter_mut().filter(|stay| tick < stay.until) {
+            stay.until = stay.until + new - old;
+        }
+        self.shape = shape;
+    }
+
+    /// Whether a key stays in the table for a time after its last record has left the window.
+    pub fn keeps_silent_keys(&self) -> bool {
+        self.shape.limits.forget_after_ticks > 0
+    }
+
+    /// The first tick at which a record of `tick` no longer keeps its key in the table.
+    pub fn forgets_at(&self, tick: Tick) -> Tick {
+        self.expiry(tick) + self.shape.limits.forget_after_ticks
+    }
+
+    /// Each key that it remembers at `now`, and the tick of its last record, rounded up to the end of a pane.
+    pub fn last_records(&self, now: Tick) -> impl Iterator<Item = (&GroupKey, Tick)> {
+        let reach = self.forgets_at(Tick(0)).0;
+        let remembered = self.stays.iter().enumerate().filter(move |(_, stay)| now < stay.until);
+        remembered.filter_map(move |(slot, stay)| Some((self.slots.key(slot)?, now.min(stay.until - reach))))
+    }
+
+    /// Remembers the keys of a table of the same records for as long as if it had seen those itself. It adds no sums.
+    pub fn remember_keys_of(&mut self, other: &Self, now: Tick) {
+        for (key, last) in other.last_records(now) {
+            let until = self.forgets_at(last);
+            if now < until
+                && key.as_bytes().len() <= self.shape.limits.max_key_bytes
+                && let Some(slot) = self.slot_for(key.as_bytes(), now, || Some(key.clone()))
+            {
+                self.stays[slot].until = self.stays[slot].until.max(until);
+            }
+        }
     }
 
     /// Whether the window at `tick` holds records that were dropped.
@@ -193,7 +232,7 @@ impl Table {
     fn open_at(&mut self, tick: Tick) -> Tick {
         self.slide_to(tick - 1);
         self.queues.iter_mut().for_each(|queue| queue.open_at(tick));
-        self.expiry(tick) + self.shape.limits.forget_after_ticks
+        self.forgets_at(tick)
     }
 
     #[inline]

@@ -13,7 +13,7 @@ const AN_HOUR: &str = "window = '1h'\n[fields]\nx = { type = 'number' }\nwho = {
                        [[rule]]\nname = 'each'\nvalue = 'mean(x)'\nby = ['who']\nabove = 1\n";
 
 impl Site {
-    fn restart_with(&mut self, config: &str) {
+    pub fn restart_with(&mut self, config: &str) {
         *self = Self::open(config, self.dir.clone(), self.now.clone());
     }
 

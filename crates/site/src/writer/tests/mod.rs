@@ -7,6 +7,7 @@ mod clocks;
 mod damage;
 mod keys;
 mod rules;
+mod silent_keys;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};

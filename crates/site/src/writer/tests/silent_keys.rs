@@ -1,0 +1,129 @@
+//! A rule that fires for a customer whose traffic has stopped, through edits and restarts.
+
+use safezone_protocol::Caveat;
+
+use super::rules::install;
+use super::{MINUTE_MS, Requests, Site};
+
+const QUIET: &str = "window = '1m'\n[fields]\nwho = { type = 'string' }\n\
+                     [[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['who']\nbelow = 1\n";
+
+impl Site {
+    /// A site that has heard from `busy` every minute, and from `silent` only at first.
+    fn with_a_silent_key(minutes: u64) -> Self {
+        let mut site = Self::new(QUIET);
+        site.take(r#"{"who": "silent"}"#);
+        site.stay_busy(minutes);
+        site
+    }
+
+    fn stay_busy(&mut self, minutes: u64) {
+        for _ in 0..minutes {
+            self.pass(MINUTE_MS);
+            self.take(r#"{"who": "busy"}"#);
+            self.try_seal();
+        }
+    }
+
+    /// Whether the first rule has the key `silent` once any fill is done, and its caveat.
+    fn remembers(&mut self) -> (bool, Option<Caveat>) {
+        let (_, caveat) = self.window();
+        let sealed =
+            std::iter::repeat_with(|| self.try_seal()).flatten().find(|it| !it.groups.is_empty()).unwrap();
+        (sealed.groups[0].1.iter().any(|(_, key, _)| key.values().eq(["silent"])), caveat)
+    }
+}
+
+#[test]
+fn a_silent_key_outlives_an_edit_and_the_log_for_as_long_as_the_new_rule_says() {
+    let edits = [
+        (format!("{QUIET}forget_after = '2h'"), 121),
+        (format!("{QUIET}forget_after = '40m'"), 41),
+        (format!("{QUIET}max_groups = 10"), 61),
+        (QUIET.replace("1m", "2m"), 62),
+        (QUIET.replace("count()", "rate()[30s]"), 61),
+    ];
+    for (edited, minutes) in edits {
+        let mut site = Site::with_a_silent_key(30);
+        install(&mut site, &edited);
+        assert_eq!(site.remembers(), (true, None), "{edited}");
+        site.restart();
+        site.stay_busy(minutes - 32);
+        assert_eq!(site.remembers(), (true, None), "{edited}");
+        site.stay_busy(2);
+        assert_eq!(site.remembers(), (false, None), "{edited}");
+    }
+}
+
+#[test]
+fn a_silent_key_outlives_two_edits_with_no_fill_between_them() {
+    let mut site = Site::with_a_silent_key(30);
+    for window in ["2m", "3m"] {
+        install(&mut site, &QUIET.replace("1m", window));
+        site.stay_busy(1);
+    }
+    assert_eq!(site.remembers(), (true, None));
+}
+
+#[test]
+fn a_flood_in_the_log_does_not_take_the_room_of_a_silent_key() {
+    let bounded = format!("{QUIET}max_groups = 3");
+    let mut site = Site::with_a_silent_key(5);
+    install(&mut site, &bounded);
+    site.remembers();
+    site.take(&(0..9).map(|flood| format!("{{\"who\": \"{flood}\"}}\n")).collect::<String>());
+    install(&mut site, &bounded.replace("1m", "2m"));
+    assert_eq!(site.remembers(), (true, Some(Caveat::TooManyGroups)));
+}
+
+#[test]
+fn after_an_edit_of_which_records_count_the_log_says_which_keys_are_silent() {
+    for (left_out, is_remembered) in [("other", true), ("silent", false)] {
+        let mut site = Site::with_a_silent_key(2);
+        install(&mut site, &format!("{QUIET}where = \"who != '{left_out}'\""));
+        assert_eq!(site.remembers(), (is_remembered, None));
+    }
+}
+
+#[test]
+fn where_the_log_no_longer_says_the_rule_has_a_caveat_until_the_key_would_be_forgotten() {
+    let edit: fn(&mut Site) = |site| install(site, &format!("{QUIET}where = \"who != 'other'\""));
+    let damage: fn(&mut Site) = |site| {
+        std::fs::write(site.dir.path().join("checkpoint"), "damaged").unwrap();
+        site.restart_with(QUIET);
+    };
+    for lose_the_key in [edit, damage] {
+        let mut site = Site::with_a_silent_key(30);
+        lose_the_key(&mut site);
+        assert_eq!(site.remembers(), (false, Some(Caveat::ShortLog)));
+        // Neither a restart from a new checkpoint nor a further edit ends the doubt.
+        site.stay_busy(20);
+        site.restart_with(QUIET);
+        install(&mut site, &QUIET.replace("1m", "2m"));
+        site.stay_busy(10);
+        assert_eq!(site.remembers(), (false, Some(Caveat::ShortLog)));
+        site.stay_busy(32);
+        assert_eq!(site.remembers(), (false, None));
+    }
+}
+
+#[test]
+fn lost_input_is_a_caveat_for_as_long_as_a_key_in_it_would_be_remembered() {
+    let mut site = Site::new(QUIET);
+    let lost_through = Some(site.take(r#"{"who": "busy"}"#).tick);
+    site.writer.keep_state(&Requests { lost_through, ..Requests::default() });
+    site.stay_busy(60);
+    assert_eq!(site.remembers(), (false, Some(Caveat::LostInput)));
+    site.stay_busy(2);
+    assert_eq!(site.remembers(), (false, None));
+}
+
+#[test]
+fn a_new_rule_and_one_with_no_silent_key_are_whole_however_short_the_log_is() {
+    let filtered = format!("{QUIET}where = \"who != 'other'\"");
+    for (minutes, edited) in [(30, filtered.replace("'r'", "'new'")), (70, filtered)] {
+        let mut site = Site::with_a_silent_key(minutes);
+        install(&mut site, &edited);
+        assert_eq!(site.remembers(), (false, None));
+    }
+}
