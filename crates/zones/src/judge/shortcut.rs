@@ -5,7 +5,8 @@
 
 use std::f64::consts::LN_2;
 
-use dashu_int::IBig;
+use dashu_int::ops::{BitTest, DivRem, SquareRootRem};
+use dashu_int::{IBig, UBig};
 
 use super::real::shortest_decimal;
 use crate::interval::Interval;
@@ -18,13 +19,14 @@ const SERIES_RADIUS: f64 = 1.0 / 16.0;
 /// The series' terms after this power add up to less than 10⁻¹⁴ of the first.
 const SERIES_LAST_POWER: u8 = 12;
 
-/// The value, if one division gives it exactly, or if it needs logarithms and an enclosure of it is narrow and
+/// The value, if one division or root gives it exactly, or if it needs logarithms and an enclosure of it is narrow and
 /// clear of the limit.
 pub(super) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Option<f64> {
     let n = sums[..statistic.counted_dims()].iter().try_fold(0, |n: i128, count| n.checked_add(*count))?;
     let value = match statistic {
         Statistic::Mean { decimals } => return quotient(sums[1], scaled(n, *decimals)?),
         Statistic::Ratio { decimals: [x, y] } => return quotient(scaled(sums[1], *y)?, scaled(sums[2], *x)?),
+        Statistic::Correlation => return correlation(sums),
         Statistic::Entropy { .. } => entropy_nats(sums, n) / Interval::around(LN_2),
         Statistic::Divergence { mix } => divergence_nats(sums, n, mix)? / Interval::around(LN_2),
         _ => enclose_logarithms(statistic, sums)?,
@@ -61,6 +63,24 @@ fn scaled(integer: i128, decimals: u32) -> Option<i128> {
 fn quotient(a: i128, b: i128) -> Option<f64> {
     let fits = |integer: i128| integer.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS;
     (fits(a) && fits(b) && b != 0).then(|| a as f64 / b as f64 + 0.0)
+}
+
+/// The correlation's nearest `f64`, from one division and one root of integers. Fractions would be reduced at every step.
+fn correlation(sums: &[i128]) -> Option<f64> {
+    /// The root has at least this many bits, which is more than an `f64` keeps.
+    const ROOT_BITS: usize = 64;
+    let spread =
+        |x: usize, y: usize, xy: usize| IBig::from(sums[0]) * sums[xy] - IBig::from(sums[x]) * sums[y];
+    let variance = |x, xx| UBig::try_from(spread(x, x, xx)).ok().filter(|variance| !variance.is_zero());
+    let (covariance, variances) = (spread(1, 2, 5), variance(1, 3)? * variance(2, 4)?);
+    let square = covariance.sqr();
+    let scale_bits = ROOT_BITS + (variances.bit_len() + 1).saturating_sub(square.bit_len()) / 2;
+    let (quotient, remainder) = (square << (2 * scale_bits)).div_rem(variances);
+    let (root, rest) = quotient.sqrt_rem();
+    // A last bit that stands for whatever was cut off makes it round as the true value does.
+    let root = u128::try_from(root).ok()? | u128::from(!remainder.is_zero() || !rest.is_zero());
+    let size = libm::scalbn(root as f64, -i32::try_from(scale_bits).ok()?);
+    (sums[0] > 0).then(|| if covariance < IBig::ZERO { -size } else { size })
 }
 
 /// `−Σ p ln p`. No term is negative, and that of a category with most of the records is taken from the
@@ -149,6 +169,19 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_correlation_takes_the_shortcut_and_is_rounded_just_as_the_exact_value_is(
+            records in vec((-3..4_i128, prop_oneof![-3..4_i128, -1_i128 << 55..1 << 55]), 1..8),
+            scale in prop_oneof![Just(1), 1..1_i128 << 55],
+        ) {
+            let mut sums = [0; 6];
+            for (x, y) in records.into_iter().map(|(x, y)| (x * scale, y)) {
+                sums.iter_mut().zip([1, x, y, x * x, y * y, x * y]).for_each(|(sum, term)| *sum += term);
+            }
+            let exact = exact_value(&Statistic::Correlation, &sums).ok();
+            prop_assert_eq!(correlation(&sums).map(f64::to_bits), exact.map(f64::to_bits));
+        }
+
         #[test]
         fn every_mix_of_records_takes_the_shortcut_and_gets_its_exact_value(
             parts in vec((1..100_i128, 0..4_i32, prop_oneof![0..3_i128, 0..1_i128 << 40]), 2..6),
