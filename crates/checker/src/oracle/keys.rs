@@ -1,6 +1,7 @@
 //! The sums of keyed rules, packed so that a run with 10,000 keys fits in memory.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,9 @@ impl Series {
 
     /// Adds rows to those that the tick has.
     pub fn add(&mut self, tick: u64, rows: &Rows) {
+        if rows.keys.is_empty() {
+            return;
+        }
         let table = self.open.entry(tick).or_default();
         for (key, sums) in rows.iter() {
             self.dims = sums.len();
@@ -100,21 +104,24 @@ impl Series {
 
     /// Keeps rows beside those that the tick has, which is cheaper when it gets no others.
     pub fn append(&mut self, tick: u64, rows: &Rows) {
-        self.dims = rows.iter().next().map_or(self.dims, |(_, sums)| sums.len());
+        let Some((_, sums)) = rows.iter().next() else { return };
+        self.dims = sums.len();
         self.packed.entry(tick).or_default().push(pack(rows.iter()));
     }
 
-    /// Gives `visit` each of a tick's rows. A key may come more than once.
-    pub fn read(&self, tick: u64, mut visit: impl FnMut(u32, &[i128])) {
-        for mut bytes in self.packed.get(&tick).into_iter().flatten().map(Vec::as_slice) {
-            let (mut key, mut sums) = (0, vec![0; self.dims]);
+    /// Gives `visit` each row of some ticks. A key may come more than once.
+    pub fn read(&self, ticks: Range<u64>, mut visit: impl FnMut(u32, &[i128])) {
+        let mut sums = Vec::new();
+        for mut bytes in self.packed.range(ticks.clone()).flat_map(|(_, all)| all).map(Vec::as_slice) {
+            let mut key = 0;
+            sums.resize(self.dims, 0);
             while !bytes.is_empty() {
                 key += take(&mut bytes);
                 sums.fill_with(|| take(&mut bytes));
                 visit(u32::try_from(key).expect("`pack` wrote a key"), &sums);
             }
         }
-        if let Some(table) = self.open.get(&tick) {
+        for (_, table) in self.open.range(ticks) {
             dense_rows(table, self.dims).for_each(|(key, sums)| visit(key, sums));
         }
     }

@@ -1,5 +1,6 @@
 //! From records to sums.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +13,14 @@ use super::Key;
 /// How many records are evaluated together. Their values then fit in the processor's cache.
 const SLICE: usize = 128;
 
+thread_local! {
+    /// Room for the values of a slice. Most batches are so small that finding it anew would cost more than their sums.
+    static COLUMNS: Cell<Vec<i128>> = const { Cell::new(Vec::new()) };
+}
+
 /// A batch, reduced to its sums.
+///
+/// Most edits of a configuration leave most of its sums as they were. What an earlier configuration has is not repeated.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Summary {
     /// Its pane under each configuration, end to end, and then for each keyed rule the records that lack only a key.
@@ -25,6 +33,10 @@ pub struct Summary {
 #[derive(Clone, Debug, Default)]
 pub struct Summarizer {
     pub(super) configs: Vec<Arc<RuleSet>>,
+    /// The configurations whose panes a summary has.
+    panes: Vec<Arc<RuleSet>>,
+    /// The keyed rules whose groups it has.
+    keyed: Vec<KeyedRule>,
 }
 
 impl Summarizer {
@@ -36,168 +48,193 @@ impl Summarizer {
             configs.iter().all(|config| config.fields() == configs[0].fields()),
             "the oracle needs every configuration of a run to declare the same fields"
         );
-        Ok(Self { configs })
+        let (mut panes, mut keyed) = (Vec::<Arc<RuleSet>>::new(), Vec::<KeyedRule>::new());
+        for config in &configs {
+            if panes.iter().all(|earlier| earlier.definitions() != config.definitions()) {
+                panes.push(config.clone());
+            }
+            let is_new = |rule: &Rule| rule.is_keyed() && !keyed.iter().any(|earlier| earlier.serves(rule));
+            let new = config.rules().iter().enumerate().filter(|(_, rule)| is_new(rule));
+            keyed.extend(new.map(|(index, _)| KeyedRule::new(config, index)).collect::<Vec<_>>());
+        }
+        Ok(Self { configs, panes, keyed })
     }
 
     /// Adds a batch up.
     pub fn summarize(&self, batch: &Batch) -> Summary {
-        // Most edits of a configuration leave most of its sums as they were, and those are added up once.
-        let panes = once_each(
-            &self.configs,
-            |a, b| a.definitions() == b.definitions(),
-            |config| pane_of(config, batch),
-        );
-        let groups = once_each(
-            &self.keyed_rules().collect::<Vec<_>>(),
-            |(_, a), (_, b)| a.by == b.by && a.definition() == b.definition(),
-            |(config, rule)| groups_of(config, rule, batch),
-        );
-        let keyless = self.keyed_rules().map(|(_, rule)| count_keyless(rule, batch));
-        Summary { panes: panes.into_iter().flatten().chain(keyless).collect(), groups }
+        let mut summary =
+            Summary { panes: vec![0; self.keyless_index(self.keyed.len())], groups: Vec::new() };
+        let mut start = 0;
+        for config in &self.panes {
+            add_to_pane(config, batch, &mut summary.panes[start..]);
+            start += config.pane_keys().len();
+        }
+        for (rule, keyless) in self.keyed.iter().zip(&mut summary.panes[start..]) {
+            summary.groups.push(rule.groups_of(batch, keyless));
+        }
+        summary
     }
 
-    /// The keyed rules of all configurations, in order.
-    pub(super) fn keyed_rules(&self) -> impl Iterator<Item = (&RuleSet, &Rule)> {
-        let rules =
-            self.configs.iter().flat_map(|config| config.rules().iter().map(move |rule| (&**config, rule)));
-        rules.filter(|(_, rule)| rule.is_keyed())
+    /// Which of a summary's groups are those of a rule. `None` if it is not keyed.
+    pub(super) fn series_of(&self, rule: &Rule) -> Option<usize> {
+        let own = self.keyed.iter().position(|keyed| std::ptr::eq(keyed.rule(), rule));
+        own.or_else(|| self.keyed.iter().position(|keyed| keyed.serves(rule)))
     }
 
     /// Where the panes count the records that lack a key for the keyed rule with this index.
     pub(super) fn keyless_index(&self, series: usize) -> usize {
-        self.start_of(self.configs.len()) + series
+        self.panes.iter().map(|config| config.pane_keys().len()).sum::<usize>() + series
     }
 
     /// Where a configuration's pane begins.
     pub(super) fn start_of(&self, config: usize) -> usize {
-        self.configs[..config].iter().map(|config| config.pane_keys().len()).sum()
+        let before =
+            self.panes.iter().take_while(|it| it.definitions() != self.configs[config].definitions());
+        before.map(|config| config.pane_keys().len()).sum()
     }
-}
-
-/// A result for each item, which is copied from an earlier item that is the same.
-fn once_each<T, R: Clone>(items: &[T], is_same: impl Fn(&T, &T) -> bool, work: impl Fn(&T) -> R) -> Vec<R> {
-    let mut results = Vec::<R>::with_capacity(items.len());
-    for item in items {
-        let earlier = items.iter().zip(&results).find(|(earlier, _)| is_same(earlier, item));
-        results.push(earlier.map_or_else(|| work(item), |(_, result)| result.clone()));
-    }
-    results
 }
 
 /// A batch's pane, from the definitions of its sums, in plain 128-bit arithmetic.
 pub fn pane_of(rules: &RuleSet, batch: &Batch) -> Vec<i128> {
-    let (nodes, tallies) = rules.definitions();
     let mut pane = vec![0; rules.pane_keys().len()];
-    for_each_slice(nodes, batch, |_, values| {
-        tallies.iter().for_each(|(tally, start)| count(*tally, values, &mut pane, |_| *start));
-    });
+    add_to_pane(rules, batch, &mut pane);
     pane
 }
 
-/// A batch's sums for each key of a keyed rule.
-fn groups_of(rules: &RuleSet, rule: &Rule, batch: &Batch) -> Vec<(Key, Vec<i128>)> {
-    let ((nodes, tallies), dims) = (rule.definition(), rule.windows.len());
-    let fields: Vec<usize> = rule.by.iter().filter_map(GroupBy::field).collect();
-    // Each key has a row of sums, and each record is told where the row of its key begins.
-    let (mut starts, mut sums, mut key) = (BTreeMap::<Vec<i64>, usize>::new(), Vec::new(), Vec::new());
-    for_each_slice(nodes, batch, |records, values| {
-        let row_of = |record: usize| {
-            key.clear();
-            key.extend(fields.iter().map(|field| batch.columns[*field][record]));
-            starts.get(&key).copied().unwrap_or_else(|| {
-                let start = starts.len() * dims;
-                starts.insert(key.clone(), start);
-                start
-            })
-        };
-        let (rows, mut first): (Vec<usize>, _) = (records.map(row_of).collect(), 0);
-        sums.resize(starts.len() * dims, 0);
-        for tally in tallies {
-            count(*tally, values, &mut sums, |record| rows[record] + first);
-            first += tally.sums();
+fn add_to_pane(rules: &RuleSet, batch: &Batch, pane: &mut [i128]) {
+    let (nodes, tallies) = rules.definitions();
+    for_each_slice(nodes, batch, |_, values| {
+        for (tally, start) in tallies {
+            count(*tally, values, pane, (0..values.records).map(|place| (place, *start)));
         }
     });
-    let text = |(&field, &value): (&usize, &i64)| match &rules.fields()[field].kind {
-        FieldKind::String => batch.dictionary(field).get(value).unwrap_or_default().to_owned(),
-        FieldKind::Category { values } => usize::try_from(value)
-            .ok()
-            .and_then(|index| values.get(index))
-            .map_or("other", String::as_str)
-            .to_owned(),
-        FieldKind::Number { decimals } => Decimal { units: value, decimals: *decimals }.to_string(),
-    };
-    let groups = starts.into_iter().map(|(key, start)| (key, &sums[start..][..dims]));
-    let counted = groups.filter(|(_, sums)| sums.iter().any(|sum| *sum != 0));
-    counted.map(|(key, sums)| (fields.iter().zip(&key).map(text).collect(), sums.to_vec())).collect()
 }
 
-/// How many of a batch's records would count for a keyed rule, if they had the fields in its `by`.
-fn count_keyless(rule: &Rule, batch: &Batch) -> i128 {
-    let (nodes, tallies) = rule.definition();
-    let fields: Vec<usize> = rule.by.iter().filter_map(GroupBy::field).collect();
-    if !fields.iter().any(|field| batch.columns[*field].contains(&Batch::ABSENT)) {
-        return 0;
-    }
-    let waived = |node: &Node| match node {
-        Node::Present(field) if fields.contains(field) => Node::Always,
-        _ => node.clone(),
-    };
-    let mut count = 0;
-    for_each_slice(&nodes.iter().map(waived).collect::<Vec<_>>(), batch, |records, values| {
-        for (place, record) in records.enumerate() {
-            let passes =
-                |(Tally::Count(test) | Tally::Total(test, _) | Tally::Histogram(test, ..)): &Tally| {
-                    values.of(test.id())[place] == 1
-                };
-            let lacks_key = fields.iter().any(|field| batch.columns[*field][record] == Batch::ABSENT);
-            count += i128::from(lacks_key && tallies.iter().any(passes));
+/// A keyed rule, made ready to be added up.
+#[derive(Clone, Debug)]
+struct KeyedRule {
+    config: Arc<RuleSet>,
+    index: usize,
+    /// The record fields in its `by`.
+    fields: Vec<usize>,
+    /// Its nodes, but that a record need not have those fields. So they also show which records lack only a key.
+    nodes: Vec<Node>,
+}
+
+impl KeyedRule {
+    fn new(config: &Arc<RuleSet>, index: usize) -> Self {
+        let rule = &config.rules()[index];
+        let fields: Vec<usize> = rule.by.iter().filter_map(GroupBy::field).collect();
+        let waived = |node: &Node| match node {
+            Node::Present(field) if fields.contains(field) => Node::Always,
+            _ => node.clone(),
+        };
+        Self {
+            config: config.clone(),
+            index,
+            nodes: rule.definition().0.iter().map(waived).collect(),
+            fields,
         }
-    });
-    count
+    }
+
+    fn rule(&self) -> &Rule {
+        &self.config.rules()[self.index]
+    }
+
+    /// Whether another rule has the same groups and sums.
+    fn serves(&self, other: &Rule) -> bool {
+        self.rule().by == other.by && self.rule().definition() == other.definition()
+    }
+
+    /// A batch's sums for each key. Adds to `keyless` the records that would count if they had a key.
+    fn groups_of(&self, batch: &Batch, keyless: &mut i128) -> Vec<(Key, Vec<i128>)> {
+        let ((_, tallies), dims) = (self.rule().definition(), self.rule().windows.len());
+        // Each key has a row of sums, and each record that counts is told where the row of its key begins.
+        let (mut starts, mut sums, mut key) = (BTreeMap::<Vec<i64>, usize>::new(), Vec::new(), Vec::new());
+        for_each_slice(&self.nodes, batch, |records, values| {
+            let counts = |place: usize| tallies.iter().any(|tally| values.tests(*tally)[place] == 1);
+            let mut rows = Vec::new();
+            for (place, record) in records.enumerate().filter(|(place, _)| counts(*place)) {
+                key.clear();
+                key.extend(self.fields.iter().map(|field| batch.columns[*field][record]));
+                if key.contains(&Batch::ABSENT) {
+                    *keyless += 1;
+                    continue;
+                }
+                let next = starts.len() * dims;
+                let start = starts.get(&key).copied();
+                rows.push((place, start.unwrap_or_else(|| *starts.entry(key.clone()).or_insert(next))));
+            }
+            sums.resize(starts.len() * dims, 0);
+            let mut first = 0;
+            for tally in tallies {
+                count(*tally, values, &mut sums, rows.iter().map(|(place, start)| (*place, start + first)));
+                first += tally.sums();
+            }
+        });
+        let text = |(&field, &value): (&usize, &i64)| match &self.config.fields()[field].kind {
+            FieldKind::String => batch.dictionary(field).get(value).unwrap_or_default().to_owned(),
+            FieldKind::Category { values } => usize::try_from(value)
+                .ok()
+                .and_then(|index| values.get(index))
+                .map_or("other", String::as_str)
+                .to_owned(),
+            FieldKind::Number { decimals } => Decimal { units: value, decimals: *decimals }.to_string(),
+        };
+        let groups = starts.into_iter().map(|(key, start)| (key, &sums[start..][..dims]));
+        let counted = groups.filter(|(_, sums)| sums.iter().any(|sum| *sum != 0));
+        counted.map(|(key, sums)| (self.fields.iter().zip(&key).map(text).collect(), sums.to_vec())).collect()
+    }
 }
 
 /// The values of some nodes for a slice of a batch's records: one column after another.
-struct Values {
+struct Values<'a> {
     records: usize,
-    columns: Vec<i128>,
+    columns: &'a [i128],
 }
 
-impl Values {
+impl Values<'_> {
     fn of(&self, node: usize) -> &[i128] {
         &self.columns[node * self.records..][..self.records]
+    }
+
+    /// 1 for each record that counts for a tally, and 0 for the others.
+    fn tests(&self, tally: Tally) -> &[i128] {
+        let (Tally::Count(test) | Tally::Total(test, _) | Tally::Histogram(test, ..)) = tally;
+        self.of(test.id())
     }
 }
 
 /// Evaluates every node for a few records at a time. A node at a time is several times faster than a record at a time.
 fn for_each_slice(nodes: &[Node], batch: &Batch, mut visit: impl FnMut(Range<usize>, &Values)) {
-    let mut values =
-        Values { records: 0, columns: Vec::with_capacity(nodes.len() * SLICE.min(batch.records)) };
-    let mut column = Vec::with_capacity(SLICE.min(batch.records));
+    let mut columns = COLUMNS.take();
+    columns.resize(columns.len().max(nodes.len() * SLICE), 0);
     for first in (0..batch.records).step_by(SLICE) {
-        let records = first..batch.records.min(first + SLICE);
-        values.records = records.len();
-        values.columns.clear();
-        for node in nodes {
-            evaluate(node, &values, batch, records.clone(), &mut column);
-            values.columns.append(&mut column);
+        let slice = first..batch.records.min(first + SLICE);
+        let records = slice.len();
+        for (index, node) in nodes.iter().enumerate() {
+            let (before, rest) = columns.split_at_mut(index * records);
+            evaluate(node, &Values { records, columns: before }, batch, slice.clone(), &mut rest[..records]);
         }
-        visit(records, &values);
+        visit(slice, &Values { records, columns: &columns });
     }
+    COLUMNS.set(columns);
 }
 
-/// Adds records to a tally. `start_of` says where, for each record, the tally's sums begin.
-fn count(tally: Tally, values: &Values, sums: &mut [i128], start_of: impl Fn(usize) -> usize) {
-    let (Tally::Count(test) | Tally::Total(test, _) | Tally::Histogram(test, ..)) = tally;
-    let tests = values.of(test.id()).iter().enumerate();
+/// Adds records to a tally. Each is given as its place in the slice, and where the tally's sums begin for it.
+fn count(tally: Tally, values: &Values, sums: &mut [i128], records: impl Iterator<Item = (usize, usize)>) {
+    let tests = values.tests(tally);
+    let counted = records.filter(|(place, _)| tests[*place] == 1);
     match tally {
-        Tally::Count(_) => tests.for_each(|(record, test)| sums[start_of(record)] += test),
+        Tally::Count(_) => counted.for_each(|(_, start)| sums[start] += 1),
         Tally::Total(_, term) => {
-            let counted = tests.zip(values.of(term.id())).filter(|((_, test), _)| **test == 1);
-            counted.for_each(|((record, _), term)| sums[start_of(record)] += term);
+            let terms = values.of(term.id());
+            counted.for_each(|(place, start)| sums[start] += terms[place]);
         }
         Tally::Histogram(_, term, _) => {
-            for ((record, test), bucket) in tests.zip(values.of(term.id())) {
-                sums[start_of(record) + usize::try_from(*bucket).expect("a bucket is an index")] += test;
+            let buckets = values.of(term.id());
+            for (place, start) in counted {
+                sums[start + usize::try_from(buckets[place]).expect("a bucket is an index")] += 1;
             }
         }
     }
@@ -205,42 +242,46 @@ fn count(tally: Tally, values: &Values, sums: &mut [i128], start_of: impl Fn(usi
 
 /// One node's value for each of some records, given those of the nodes before it. A test is 1 or 0.
 /// Arithmetic saturates only for a record that is too large to count.
-fn evaluate(node: &Node, values: &Values, batch: &Batch, records: Range<usize>, out: &mut Vec<i128>) {
+fn evaluate(node: &Node, values: &Values, batch: &Batch, records: Range<usize>, out: &mut [i128]) {
     let field = |index: usize| batch.columns[index][records.clone()].iter().copied();
     let each = |node: usize| values.of(node).iter().copied();
     let pairs = |a: usize, b: usize| each(a).zip(each(b));
     match *node {
         Node::Field(index) => {
-            out.extend(field(index).map(|it| if it == Batch::ABSENT { 0 } else { i128::from(it) }))
+            write(out, field(index).map(|it| if it == Batch::ABSENT { 0 } else { i128::from(it) }))
         }
-        Node::Constant(constant) => out.resize(records.len(), constant),
-        Node::Arithmetic(Arithmetic::Add, a, b) => out.extend(pairs(a, b).map(|(a, b)| a.saturating_add(b))),
+        Node::Constant(constant) => out.fill(constant),
+        Node::Arithmetic(Arithmetic::Add, a, b) => write(out, pairs(a, b).map(|(a, b)| a.saturating_add(b))),
         Node::Arithmetic(Arithmetic::Subtract, a, b) => {
-            out.extend(pairs(a, b).map(|(a, b)| a.saturating_sub(b)))
+            write(out, pairs(a, b).map(|(a, b)| a.saturating_sub(b)))
         }
-        Node::Arithmetic(Arithmetic::Multiply, a, b) => out.extend(pairs(a, b).map(|(a, b)| product(a, b))),
+        Node::Arithmetic(Arithmetic::Multiply, a, b) => write(out, pairs(a, b).map(|(a, b)| product(a, b))),
         Node::Arithmetic(Arithmetic::Min, a, b) | Node::And(a, b) => {
-            out.extend(pairs(a, b).map(|(a, b)| a.min(b)))
+            write(out, pairs(a, b).map(|(a, b)| a.min(b)))
         }
         Node::Arithmetic(Arithmetic::Max, a, b) | Node::Or(a, b) => {
-            out.extend(pairs(a, b).map(|(a, b)| a.max(b)))
+            write(out, pairs(a, b).map(|(a, b)| a.max(b)))
         }
-        Node::Indicator(test) => out.extend(each(test)),
+        Node::Indicator(test) => write(out, each(test)),
         Node::Bucket(term, ref bounds) => {
-            out.extend(each(term).map(|term| bounds.iter().filter(|bound| **bound < term).count() as i128));
+            write(out, each(term).map(|term| bounds.iter().filter(|bound| **bound < term).count() as i128));
         }
-        Node::Always => out.resize(records.len(), 1),
-        Node::Present(index) => out.extend(field(index).map(|it| i128::from(it != Batch::ABSENT))),
+        Node::Always => out.fill(1),
+        Node::Present(index) => write(out, field(index).map(|it| i128::from(it != Batch::ABSENT))),
         Node::Within(term, least, most) => {
-            out.extend(each(term).map(|it| i128::from((least..=most).contains(&it))))
+            write(out, each(term).map(|it| i128::from((least..=most).contains(&it))))
         }
         Node::Matches(index, ref pattern) => {
             let matches =
                 |value| batch.dictionary(index).get(value).is_some_and(|text| passes(pattern, text));
-            out.extend(field(index).map(|it| i128::from(matches(it))));
+            write(out, field(index).map(|it| i128::from(matches(it))));
         }
-        Node::Not(test) => out.extend(each(test).map(|test| 1 - test)),
+        Node::Not(test) => write(out, each(test).map(|test| 1 - test)),
     }
+}
+
+fn write(out: &mut [i128], values: impl Iterator<Item = i128>) {
+    out.iter_mut().zip(values).for_each(|(out, value)| *out = value);
 }
 
 /// Looking for an overflow is slow, and the product of two 64-bit numbers has none.

@@ -1,6 +1,6 @@
 //! A rule's true sums over its windows, for the whole fleet or with some input left out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use safezone_protocol::Tick;
@@ -75,11 +75,10 @@ impl<'a> Oracle<'a> {
     pub fn of_config(ledger: &'a Ledger, config: usize) -> impl Iterator<Item = Self> {
         let (rules, start) = (&ledger.summarizer().configs[config], ledger.summarizer().start_of(config));
         rules.rules().iter().map(move |rule| {
-            let place =
-                match ledger.summarizer().keyed_rules().position(|(_, keyed)| std::ptr::eq(keyed, rule)) {
-                    Some(series) => Place::Keyed(series),
-                    None => Place::Pane(rule.pane_indexes.iter().map(|index| start + index).collect()),
-                };
+            let place = match ledger.summarizer().series_of(rule) {
+                Some(series) => Place::Keyed(series),
+                None => Place::Pane(rule.pane_indexes.iter().map(|index| start + index).collect()),
+            };
             Self { rule, lease_ms: rules.lease_ms(), ledger, place }
         })
     }
@@ -111,7 +110,7 @@ impl<'a> Oracle<'a> {
         let Place::Keyed(series) = self.place else { return };
         let Some(series) = all.and_then(|all| all.get(series)) else { return };
         for tick in series.ticks() {
-            series.read(tick, |key, _| visit(tick, key as usize));
+            series.read(tick..tick + 1, |key, _| visit(tick, key as usize));
         }
     }
 
@@ -160,8 +159,9 @@ impl<'a> Oracle<'a> {
         gaps: &[Gap],
         mut visit: impl FnMut(Tick, &Table),
     ) -> Option<()> {
-        let gaps: Vec<&Gap> = gaps.iter().filter(|gap| !self.ledger.rows(gap.site).is_empty()).collect();
-        if !gaps.iter().all(|gap| self.ledger.has_sums_of(gap.site)) {
+        let mut left_out = apart(gaps);
+        left_out.retain(|(site, _)| !self.ledger.rows(*site).is_empty());
+        if !left_out.iter().all(|(site, _)| self.ledger.has_sums_of(*site)) {
             return None;
         }
         let (keys, dims) = (self.keys().len(), self.rule.windows.len());
@@ -179,8 +179,8 @@ impl<'a> Oracle<'a> {
         for tick in ticks.start().0..=ticks.end().0 {
             for (window, (dims, held)) in &mut windows {
                 let now = covered(window, tick);
-                (held.end..now.end).for_each(|entering| self.apply(entering, 1, dims, &gaps, &mut table));
-                (held.start..now.start).for_each(|leaving| self.apply(leaving, -1, dims, &gaps, &mut table));
+                self.apply(held.end..now.end, 1, dims, &left_out, &mut table);
+                self.apply(held.start..now.start, -1, dims, &left_out, &mut table);
                 *held = now;
             }
             visit(Tick(tick), &table);
@@ -189,10 +189,22 @@ impl<'a> Oracle<'a> {
         Some(())
     }
 
-    /// Adds one tick's input to some of the table's sums, or takes it away.
-    fn apply(&self, tick: u64, sign: i128, dims: &[usize], gaps: &[&Gap], table: &mut Table) {
-        let left_out: BTreeSet<usize> =
-            gaps.iter().filter(|gap| gap.ticks.contains(&Tick(tick))).map(|gap| gap.site).collect();
+    /// Adds the input of some ticks to some of the table's sums, or takes it away.
+    fn apply(
+        &self,
+        ticks: Range<u64>,
+        sign: i128,
+        dims: &[usize],
+        left_out: &[SiteTicks],
+        table: &mut Table,
+    ) {
+        if ticks.is_empty() {
+            return;
+        }
+        let left_out = left_out
+            .iter()
+            .map(|(site, gap)| (*site, gap.start.max(ticks.start)..gap.end.min(ticks.end)))
+            .filter(|(_, ticks)| !ticks.is_empty());
         let entries = &self.ledger.entries;
         match &self.place {
             Place::Pane(indexes) => {
@@ -200,17 +212,17 @@ impl<'a> Oracle<'a> {
                     let totals = table.touch(0);
                     dims.iter().for_each(|&dim| totals[dim] += sign * sums[indexes[dim]]);
                 };
-                entries.totals.get(&tick).into_iter().for_each(|sums| add(sums, sign));
-                for site in left_out {
-                    let rows = self.rows(site, &(Tick(tick)..=Tick(tick)));
+                entries.totals.range(ticks.clone()).for_each(|(_, sums)| add(sums, sign));
+                for (site, ticks) in left_out {
+                    let rows = self.rows(site, &(Tick(ticks.start)..=Tick(ticks.end - 1)));
                     rows.iter().for_each(|row| add(&self.ledger.sums(site, row), -sign));
                 }
             }
             &Place::Keyed(series) => {
-                let theirs = left_out.iter().map(|site| (&entries.sites[site].keyed, -sign));
-                for (all, sign) in [(&entries.keyed, sign)].into_iter().chain(theirs) {
+                let theirs = left_out.map(|(site, ticks)| (&entries.sites[&site].keyed, ticks, -sign));
+                for (all, ticks, sign) in [(&entries.keyed, ticks.clone(), sign)].into_iter().chain(theirs) {
                     let Some(series) = all.get(series) else { continue };
-                    series.read(tick, |key, sums| {
+                    series.read(ticks, |key, sums| {
                         let totals = table.touch(key as usize);
                         dims.iter().for_each(|&dim| totals[dim] += sign * sums[dim]);
                     });
@@ -218,6 +230,22 @@ impl<'a> Oracle<'a> {
             }
         }
     }
+}
+
+/// A site, and some ticks.
+type SiteTicks = (usize, Range<u64>);
+
+/// The same input as some gaps, with none of it named twice.
+fn apart(gaps: &[Gap]) -> Vec<SiteTicks> {
+    let ticks = |gap: &Gap| (gap.site, gap.ticks.start().0..gap.ticks.end().0.saturating_add(1));
+    let mut all: Vec<SiteTicks> = gaps.iter().map(ticks).collect();
+    all.sort_unstable_by_key(|(site, ticks)| (*site, ticks.start));
+    all.dedup_by(|(site, next), (last_site, last)| {
+        let overlaps = site == last_site && next.start <= last.end;
+        last.end = if overlaps { last.end.max(next.end) } else { last.end };
+        overlaps
+    });
+    all
 }
 
 /// The ticks that a window covers once `tick` has ended, from the definition in `docs/reference/rules.md`:
