@@ -155,6 +155,8 @@ fn code(reason: &Reason) -> ReasonCode {
         Reason::Incomplete(_, Caveat::LostInput) => ReasonCode::LostInput,
         Reason::Incomplete(_, Caveat::InputBlocked) => ReasonCode::InputBlocked,
         Reason::Incomplete(_, Caveat::TooManyGroups) => ReasonCode::TooManyGroups,
+        Reason::NoSites => ReasonCode::NoSites,
+        Reason::Maintenance => ReasonCode::Maintenance,
         Reason::Unrecognized => ReasonCode::Unrecognized,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
         Reason::Undefined(Undefined::NoVariance) => ReasonCode::NoVariance,
@@ -185,6 +187,8 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
         Reason::Incomplete(site, Caveat::InputBlocked) => {
             format!("{} has been unable to take records for a lease", name(site))
         }
+        Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
+        Reason::Maintenance => "all of its sites are away for maintenance".into(),
         Reason::Unrecognized => "the leader runs a newer release; ask it why".into(),
         Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),
         Reason::Undefined(Undefined::NoVariance) => "a field that must vary has no variance".into(),

@@ -164,12 +164,11 @@ impl<'a> ServedRule<'a> {
         self.copy.statuses.of_groups(&self.rule.name).filter_map(|last| covered(last, self.view))
     }
 
-    /// The stored states of the rule and its groups, leaving out any that an earlier definition left behind.
-    fn states(&self) -> impl Iterator<Item = (&'a Group, &'a AlertState)> {
+    /// The stored states of the rule and its groups, as far as they have survived any edit.
+    fn states(&self) -> impl Iterator<Item = (&'a Group, AlertState)> {
         let from_first = self.copy.stored.alerts.range(AlertId::of_rule(&self.rule.name)..);
         let own = from_first.take_while(|(id, _)| id.rule == self.rule.name);
-        own.filter(|(_, state)| state.fingerprint == self.rule.fingerprint)
-            .map(|(id, state)| (&id.group, state))
+        own.map(|(id, state)| (&id.group, state.under(self.rule)))
     }
 
     /// A group with no status of its own is UNCERTAIN while its own sites are in doubt, and otherwise SAFE. It has no value,
@@ -178,7 +177,13 @@ impl<'a> ServedRule<'a> {
         let mut change = Change { group: group.clone(), ..self.last.clone() };
         let calm = |found: Decision| Decision { cut: found.cut, ..Decision::default() };
         change.status = match change.status {
-            Status::Safe(found) | Status::Firing(found) => Status::Safe(calm(found)),
+            // A rule fires whatever it cannot see, so only the view says that some of its keys are not watched.
+            Status::Safe(found) | Status::Firing(found) => match &self.live.reason {
+                Some(reason) if !self.is_doubt_elsewhere(group) => {
+                    Status::Uncertain { reason: reason.clone(), missing: Vec::new(), partial: None }
+                }
+                _ => Status::Safe(calm(found)),
+            },
             Status::Uncertain { partial: Some(found), .. } if self.is_doubt_elsewhere(group) => {
                 Status::Safe(calm(found))
             }
@@ -224,8 +229,8 @@ impl<'a> ServedRule<'a> {
     fn render(&self, last: &Change) -> RuleStatus {
         let mut status = render::status(last, self.live, self.view, &self.copy.stored.fleet);
         let state = self.copy.stored.alerts.get(&last.alert());
-        if let Some(state) = state.filter(|state| state.fingerprint == self.rule.fingerprint) {
-            render::add_waits(&mut status, state);
+        if let Some(state) = state.map(|state| state.under(self.rule)) {
+            render::add_waits(&mut status, &state);
         }
         status
     }

@@ -77,7 +77,7 @@ impl Inspector {
         for RuleView { name, reason, .. } in &health.view.rules {
             let (Some(rule), Some(reason)) = (rules.get(name), reason) else { continue };
             let faulty_site = match *reason {
-                Reason::MissingSites => None,
+                Reason::MissingSites | Reason::Maintenance => None,
                 Reason::DuplicateSite(site)
                 | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked) => Some(site),
                 _ => {

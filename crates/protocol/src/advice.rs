@@ -104,15 +104,18 @@ pub struct Situation<'a> {
 /// Something to order, for one keyed rule and its sites.
 #[derive(Clone, Copy, Debug)]
 pub enum KeyedAdvice {
-    /// Give a directive about one of the keys that have just been judged, by its place among them.
+    /// Give a directive about the key that has this number at the leader.
     Direct(usize, Mode),
     /// Have a site state this of the keys that have no directive.
     Stance(SiteId, Stance),
-    /// Ask all sites for the open keys, and have them answer this many ticks late.
-    Ask(u64),
-    /// Cut the groups whose waits end by this tick.
-    AskBetween(Tick),
-    /// Go on to the next round, and leave this one uncovered.
+    /// Ask all sites for the open keys.
+    Ask {
+        /// Whether the answers may travel with the next heartbeat. They do only if no key is due before then.
+        with_next_round: bool,
+    },
+    /// Send every site the directives that it lacks.
+    Order,
+    /// Go on to the next round if its tick has ended, although keys are open.
     Skip,
 }
 
@@ -123,10 +126,10 @@ pub struct KeyedSituation<'a> {
     pub now: Now,
     /// Those of its sites that are present.
     pub sites: &'a [SiteId],
-    /// How many keys have been judged since it was last asked.
-    pub judged: usize,
-    /// Whether the rule cannot be served for long without a query.
-    pub needs_query: bool,
+    /// How many keys the leader knows of.
+    pub keys: usize,
+    /// Whether some of them are open.
+    pub has_open_keys: bool,
 }
 
 /// Stands in for the policy. The lab uses it to show that no advice, however bad, causes a wrong status.

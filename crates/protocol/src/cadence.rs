@@ -2,8 +2,8 @@
 
 use safezone_rules::{Rule, RuleSet};
 
-use crate::timing::{PROMISE_MS, Schedule};
-use crate::{Now, Tick};
+use crate::timing::{BEAT_STEP_TICKS, PROMISE_MS, Schedule};
+use crate::{Now, TICK_MS, Tick};
 
 /// An order is sent this many ticks before the end of the tick that it asks for, so that sites have it when they seal.
 const LEAD_TICKS: u64 = 2;
@@ -14,6 +14,12 @@ const MAX_AHEAD_TICKS: u64 = 50;
 /// A new leader asks for at most this many judged ticks that a wait has missed. Sites keep no more.
 pub(crate) const MISSED_TICKS: u64 = 3;
 
+/// Bounds the tables of groups that a site keeps. A `for` of a minute takes this many heartbeats of a 10 s lease.
+const PAST_HEARTBEATS: u64 = 7;
+
+/// The same for a rule that is judged at beats, whose keys are left open only when a query has no room for them.
+const PAST_BEATS: u64 = 2;
+
 /// When one rule is judged. Sites and the leader derive the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Cadence {
@@ -23,19 +29,31 @@ pub(crate) struct Cadence {
     pub is_slow: bool,
     /// How long after the end of the last judged tick a status may be served.
     pub deadline_ms: u64,
+    /// For how many judged ticks before the latest a keyed rule's groups can be asked for. It is 0 for any other rule.
+    pub past: u64,
 }
 
 impl Cadence {
     pub fn of(rule: &Rule, lease_ms: u64, schedule: Schedule) -> Self {
-        if rule.for_ms >= lease_ms {
-            Self {
-                interval: schedule.heartbeat_ticks,
-                is_slow: true,
-                deadline_ms: PROMISE_MS.max(2 * lease_ms),
-            }
+        let is_slow = rule.for_ms >= lease_ms;
+        let (interval, deadline_ms, past) = if is_slow {
+            let past = rule.for_ms.div_ceil(schedule.heartbeat_ticks * TICK_MS).min(PAST_HEARTBEATS);
+            (schedule.heartbeat_ticks, PROMISE_MS.max(2 * lease_ms), past)
         } else {
-            Self { interval: schedule.beat_ticks, is_slow: false, deadline_ms: PROMISE_MS }
-        }
+            (schedule.beat_ticks, PROMISE_MS, PAST_BEATS)
+        };
+        Self { interval, is_slow, deadline_ms, past: if rule.is_keyed() { past } else { 0 } }
+    }
+
+    /// For how long a calm key may go unproved before it must be cut. It cannot fire in that time, as its `for` is
+    /// longer. It is 0 unless the rule is keyed and slow.
+    pub fn backlog_ticks(self) -> u64 {
+        if self.is_slow { self.past * self.interval } else { 0 }
+    }
+
+    /// The first judged tick after `tick`.
+    pub fn next(self, tick: Tick) -> Tick {
+        self.judged_at(tick) + self.interval
     }
 
     /// The beat of the next heartbeat, for a site that reports now. With a slow rule, all sites' heartbeats fall
@@ -78,5 +96,34 @@ impl Cadence {
     pub fn missed(self, seen: Tick, ended: Tick) -> impl Iterator<Item = Tick> {
         let ticks = (0..MISSED_TICKS).rev().map(move |back| self.judged_at(ended) - back * self.interval);
         ticks.filter(move |tick| self.is_slow && seen <= *tick && *tick < ended)
+    }
+}
+
+impl Schedule {
+    /// Whether a site's sealed tick holds a keyed rule's groups: at beats, and where a wait that began at one ends.
+    pub fn seals_groups_at(self, rule: &Rule, tick: Tick) -> bool {
+        // A schedule does not hold the lease, which is less than this.
+        if rule.for_ms >= (self.heartbeat_ticks + self.beat_ticks + 10) * TICK_MS {
+            return tick.0.is_multiple_of(self.heartbeat_ticks);
+        }
+        let ends_wait = |ms: u64| {
+            self.pane_from(Tick(ms.div_ceil(TICK_MS))).0 % self.beat_ticks == tick.0 % self.beat_ticks
+        };
+        [0, rule.for_ms, rule.keep_firing_for_ms].into_iter().any(ends_wait)
+    }
+
+    /// The first tick from `from` on that holds them. A wait that began under another beat may end at any tick.
+    pub(crate) fn next_groups_at(self, rule: &Rule, from: Tick) -> Tick {
+        (from.0..)
+            .map(Tick)
+            .find(|tick| self.seals_groups_at(rule, *tick))
+            .expect("every heartbeat holds them")
+    }
+
+    /// The first tick from `from` on at which a site can seal its groups.
+    pub(crate) fn pane_from(self, from: Tick) -> Tick {
+        let step =
+            if self.beat_ticks.is_multiple_of(BEAT_STEP_TICKS) { BEAT_STEP_TICKS } else { self.beat_ticks };
+        Tick(from.0.next_multiple_of(step))
     }
 }

@@ -20,7 +20,6 @@ mod monitor;
 mod outbox;
 mod policy;
 mod publish;
-mod rounds;
 mod route;
 mod sealed;
 pub mod site;

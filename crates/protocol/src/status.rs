@@ -1,6 +1,7 @@
 //! What clients are told, and the evidence for it.
 
 use std::fmt;
+use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule};
@@ -150,6 +151,10 @@ pub enum Reason {
     Incomplete(SiteId, Caveat),
     /// The statistic has no value.
     Undefined(Undefined),
+    /// The rule selects no site.
+    NoSites,
+    /// All of its sites are away for maintenance.
+    Maintenance,
     /// The store holds a reason that a newer release wrote, and that this one does not know.
     Unrecognized,
 }
@@ -172,7 +177,67 @@ pub enum Status {
     },
 }
 
+/// A status, less the details that may move without a new epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Gist {
+    Safe,
+    Firing,
+    /// With the kind of its reason, and its partial finding if it has one.
+    Uncertain(Discriminant<Reason>, Option<Partial>),
+}
+
+/// A partial finding, less its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Partial {
+    Back,
+    /// With a digest of its cut's sites. Pages must know whether it later turns back over the same ones.
+    Across(u64),
+}
+
+impl Gist {
+    /// That of a status with this reason and finding. There is none with neither.
+    pub fn of(reason: Option<&Reason>, finding: Option<(bool, &Cut)>) -> Option<Self> {
+        let Some(reason) = reason else { return Some(if finding?.0 { Self::Firing } else { Self::Safe }) };
+        let digest = |cut: &Cut| {
+            cut.inputs
+                .iter()
+                .fold(0_u64, |sum, it| sum.wrapping_mul(1_000_003).wrapping_add(u64::from(it.site.0) + 1))
+        };
+        let partial =
+            finding.map(|(across, cut)| if across { Partial::Across(digest(cut)) } else { Partial::Back });
+        Some(Self::Uncertain(discriminant(reason), partial))
+    }
+
+    /// The same, whichever sites its partial finding is over.
+    pub fn over_any_sites(self) -> Self {
+        match self {
+            Self::Uncertain(kind, Some(Partial::Across(_))) => {
+                Self::Uncertain(kind, Some(Partial::Across(0)))
+            }
+            other => other,
+        }
+    }
+
+    pub fn is_uncertain(self) -> bool {
+        matches!(self, Self::Uncertain(..))
+    }
+
+    /// Whether it fires, or its partial finding does.
+    pub fn is_across(self) -> bool {
+        matches!(self, Self::Firing | Self::Uncertain(_, Some(Partial::Across(_))))
+    }
+}
+
 impl Status {
+    /// UNCERTAIN if there is a reason. Otherwise it is SAFE or FIRING, for which there must be a decision.
+    pub(crate) fn of(reason: Option<Reason>, missing: &[SiteId], decision: Option<Decision>) -> Option<Self> {
+        Some(match (reason, decision) {
+            (Some(reason), partial) => Self::Uncertain { reason, missing: missing.to_vec(), partial },
+            (None, Some(decision)) if decision.across => Self::Firing(decision),
+            (None, decision) => Self::Safe(decision?),
+        })
+    }
+
     /// The decision behind the status, whole or partial.
     pub fn decision(&self) -> Option<&Decision> {
         match self {

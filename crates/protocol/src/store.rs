@@ -129,7 +129,7 @@ pub struct HighWaterMark {
 /// What a new leader must know about an alert to carry on where the last one stopped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AlertState {
-    /// The fingerprint of the rule. The state says nothing about a rule that has since been redefined.
+    /// The rule's two [`Rule::wait_fingerprints`], side by side.
     pub fingerprint: u64,
     /// The alert over all of the rule's sites.
     pub whole: Track,
@@ -138,6 +138,27 @@ pub struct AlertState {
 }
 
 impl AlertState {
+    /// What is left of it under a rule that may have been edited since. An alert that fires goes on, and a wait survives
+    /// only if it is still a wait for the same thing.
+    #[must_use]
+    pub fn under(self, rule: &Rule) -> Self {
+        let [to_fire, to_recover] = rule.wait_fingerprints.map(u64::from);
+        let carry = |track: Track| {
+            let is_same = if track.firing {
+                self.fingerprint & 0xffff_ffff == to_recover
+            } else {
+                self.fingerprint >> 32 == to_fire
+            };
+            // Earlier releases stored the fingerprint of the whole rule.
+            Track { wait: track.wait.filter(|_| is_same || self.fingerprint == rule.fingerprint), ..track }
+        };
+        Self {
+            fingerprint: to_fire << 32 | to_recover,
+            whole: carry(self.whole),
+            partial: carry(self.partial),
+        }
+    }
+
     /// Since when the value has been seen across the limit, if the alert is waiting out its `for`. Once its partial
     /// finding has paged, on-call is waiting for nothing.
     pub fn pending_since(&self) -> Option<Tick> {

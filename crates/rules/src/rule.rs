@@ -36,6 +36,9 @@ pub struct Rule {
     pub windows: Vec<Window>,
     /// Equal for two rules exactly when their names are, and everything that their statuses depend on.
     pub fingerprint: u64,
+    /// Hashes of what a wait for `for` is about, and one for `keep_firing_for`: the value, its windows, and the limit in
+    /// force. A wait survives an edit that leaves its hash alone.
+    pub wait_fingerprints: [u32; 2],
     /// For each of the condition's sums, what it adds up, in words.
     pub sum_names: Vec<String>,
     /// For each of the condition's sums, its index in a pane. Sums that differ only in their windows have

@@ -54,6 +54,10 @@ pub enum ReasonCode {
     NoVariance,
     /// A denominator is zero, or a root or logarithm is outside its domain.
     OutOfDomain,
+    /// The rule or group has no site.
+    NoSites,
+    /// All of its sites are away for maintenance.
+    Maintenance,
     /// A reason that a newer release has added.
     #[serde(other)]
     Unrecognized,

@@ -54,25 +54,25 @@ impl Advise for Dice {
     }
 }
 
-/// It mostly asks soon when it must, since only a rule that is served can be served wrongly.
+/// It is asked a hundred times a second, and speaks more often while keys are open, when it can do most harm.
 fn advise_keyed(rng: &mut SmallRng, situation: KeyedSituation<'_>) -> Option<KeyedAdvice> {
-    let KeyedSituation { now, sites, judged, needs_query } = situation;
-    if judged > 0 && rng.random_ratio(1, 4) {
+    let KeyedSituation { sites, keys, has_open_keys, .. } = situation;
+    if keys > 0 && rng.random_ratio(1, 40) {
         let mut gap = || KeyFloor::under(*[0.0, 0.01, 1.0, 100.0, 1e9, -1.0].choose(rng)?);
         let mode = *[Mode::Push, Mode::Default, Mode::Floor(gap()?, gap()?)].choose(rng)?;
-        return Some(KeyedAdvice::Direct(rng.random_range(0..=judged), mode));
+        return Some(KeyedAdvice::Direct(rng.random_range(0..=2 * keys), mode));
     }
-    if !rng.random_ratio(1, if needs_query { 15 } else { 600 }) {
+    if !rng.random_ratio(1, if has_open_keys { 30 } else { 300 }) {
         return None;
     }
     Some(match rng.random_range(0..6) {
         0 => KeyedAdvice::Skip,
-        1 => KeyedAdvice::AskBetween(now.tick() - 15 + rng.random_range(0..30)),
-        2 => KeyedAdvice::Stance(
+        1 | 2 => KeyedAdvice::Order,
+        3 => KeyedAdvice::Stance(
             *sites.choose(rng)?,
             *[Stance::Exceptions, Stance::Lend, Stance::Push].choose(rng)?,
         ),
-        _ => KeyedAdvice::Ask(*[0, 0, 0, 0, 3, 15, 90].choose(rng)?),
+        _ => KeyedAdvice::Ask { with_next_round: rng.random() },
     })
 }
 

@@ -1,22 +1,8 @@
 //! The status of a grouped rule itself, which follows from those of its groups.
 
-use std::sync::Arc;
-
-use crate::monitor::alert::{Cause, Gist};
-use crate::{Cut, Decision, Reason, SiteId, Status};
-
-/// What the groups over one set of sites come to.
-pub(super) struct Summary<'a> {
-    /// Why their statuses are uncertain.
-    pub reason: Option<&'a Reason>,
-    pub missing: &'a [SiteId],
-    /// Whether any of them fires, or has a partial finding that is across.
-    pub firing: bool,
-    /// Whether that has just changed.
-    pub is_news: bool,
-    /// The latest cut, if there is one to go by.
-    pub cut: Option<Box<dyn Fn() -> Arc<Cut> + 'a>>,
-}
+use crate::monitor::{Scope, Summary};
+use crate::status::Gist;
+use crate::{Decision, SiteId, Status};
 
 /// It is UNCERTAIN while any of its groups is, and otherwise FIRING while any is.
 #[derive(Clone, Debug, Default)]
@@ -29,33 +15,34 @@ impl GroupedRule {
         self.shown.is_some()
     }
 
-    /// The rule's status, if it has changed. It names the cut of the groups that changed it, and has no value.
-    pub fn publish(&mut self, summaries: &[Summary<'_>]) -> Option<Status> {
-        let reason = summaries.iter().find_map(|summary| summary.reason);
-        let across = summaries.iter().any(|summary| summary.firing);
-        let decisive = summaries.iter().filter(|summary| summary.firing == across && summary.cut.is_some());
-        let cut = decisive.max_by_key(|summary| summary.is_news).and_then(|summary| summary.cut.as_ref());
-        let gist = match reason {
-            // A cut is on its way, as after an edit. The last partial finding stands until then.
-            Some(_) if cut.is_none() && matches!(self.shown, Some(Gist::Uncertain(..))) => return None,
-            // After a change of rules or fleet, the partial finding stands until the cut that is on its way has come.
-            Some(_) if cut.is_none() && matches!(self.shown, Some(Gist::Uncertain(..))) => return None,
-            Some(reason) => Gist::Uncertain(Cause::of(reason), cut.map(|_| across)),
-            None if cut.is_none() => return None,
-            None if across => Gist::Firing,
-            None => Gist::Safe,
-        };
+    /// The rule's status, if it has changed, given what the groups over each set of its sites come to. It names the
+    /// latest cut that agrees with it, which is that of the groups that changed it, and has no value.
+    pub fn publish<'a>(
+        &mut self,
+        parts: impl Iterator<Item = (&'a Summary, &'a Scope)> + Clone,
+    ) -> Option<Status> {
+        let summaries = || parts.clone().map(|(summary, _)| summary);
+        let across = summaries().any(|summary| summary.firing);
+        let fires = summaries().any(|summary| summary.firing && summary.reason.is_none());
+        // What a rule cannot see keeps it from being SAFE, and not from firing.
+        let mut doubted = summaries().filter(|summary| !(fires && summary.is_whole));
+        let reason = doubted.find_map(|summary| summary.reason.as_ref());
+        let decisive = summaries().filter(|summary| summary.firing == across);
+        let cut = decisive.filter_map(|summary| summary.cut.as_ref()).max_by_key(|cut| cut.tick);
+        // After a change of rules or fleet, the partial finding stands until the cut that is on its way has come.
+        if cut.is_none() && self.shown.is_some_and(Gist::is_uncertain) {
+            return None;
+        }
+        let gist = Gist::of(reason, cut.map(|cut| (across, &**cut)))?.over_any_sites();
         if self.shown.replace(gist) == Some(gist) {
             return None;
         }
-        let decision = cut.map(|cut| Decision { across, cut: cut(), ..Decision::default() });
-        let mut missing: Vec<SiteId> =
-            summaries.iter().flat_map(|summary| summary.missing).copied().collect();
+        let mut missing: Vec<SiteId> = parts.clone().flat_map(|(_, scope)| &scope.missing).copied().collect();
         missing.sort_unstable();
-        Some(match reason {
-            Some(reason) => Status::Uncertain { reason: reason.clone(), missing, partial: decision },
-            None if across => Status::Firing(decision?),
-            None => Status::Safe(decision?),
-        })
+        Status::of(
+            reason.cloned(),
+            &missing,
+            cut.map(|cut| Decision { across, cut: cut.clone(), ..Decision::default() }),
+        )
     }
 }

@@ -4,7 +4,6 @@
 //! policy's advice, send the orders, probe the late, and publish. Nothing here decides a status.
 
 mod grouped;
-mod keyed;
 mod orders;
 mod reports;
 mod rules;
@@ -17,18 +16,17 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
-use self::keyed::{MonitoredKeys, Setting};
 use self::orders::Orders;
-use self::rules::{Monitored, RunningRule};
+use self::rules::{Monitored, RunningRule, Setting};
 use crate::advice::Adviser;
-use crate::monitor::Scope;
+use crate::monitor::{Changes, Scope};
 use crate::outbox::Outbox;
 use crate::policy::Policy;
 use crate::publish::Publisher;
 use crate::sites::SiteTracker;
 use crate::store::{AlertState, Fleet, Rules, Stored};
 use crate::timing::{CUT_DEADLINE_MS, Distance, PATIENCE_MS, Schedule};
-use crate::{AlertId, Bounds, CoordinatorId, Epoch, Now, SiteId, Term, View};
+use crate::{AlertId, Bounds, Caveat, CoordinatorId, Epoch, Now, Reason, SiteId, Term, Tick, View};
 
 /// How often the site tracker is gone through for leases and late sites.
 const LIVENESS_CHECK_MS: u64 = 30;
@@ -104,11 +102,8 @@ impl Leader {
             publisher: Publisher::new(now, me, term, distance, stored),
             stepped_ms: now.steady_ms,
         };
-        leader.lay_out(now);
-        if epoch == Epoch::default() {
-            let keyed = leader.running.iter_mut().flat_map(|running| &mut running.keyed);
-            keyed.for_each(|keys| keys.monitor.ignore_before(now.tick()));
-        }
+        // Nobody watched anything before the first leader.
+        leader.lay_out(now, if epoch == Epoch::default() { now.tick() - 1 } else { stored.fleet.regrouped });
         leader
     }
 
@@ -158,7 +153,7 @@ impl Leader {
         self.claimed = true;
         self.sites.set_claimed(now, self.term);
         self.orders.announce();
-        self.drop_unclaimed_states(now);
+        self.end_lost_alerts(now, Vec::new());
     }
 
     /// This coordinator's copy of the store has moved on.
@@ -213,11 +208,11 @@ impl Leader {
         let sites =
             running.monitored.iter().map(|monitored| self.scopes[monitored.scope].present.len()).sum();
         let is_affordable = self.policy.affords_cut(sites);
-        let mut wanted =
-            running.monitored.iter_mut().filter(|monitored| !monitored.monitor.is_being_cut(now)).peekable();
+        let plain = running.monitored.iter_mut().filter_map(Monitored::plain_mut);
+        let mut wanted = plain.filter(|(plain, _)| !plain.monitor.is_being_cut(now)).peekable();
         let is_on_its_way = wanted.peek().is_none();
-        for monitored in wanted.filter(|_| is_affordable) {
-            monitored.monitor.ask(now, now.tick() - 1, &self.scopes[monitored.scope].present);
+        for (plain, scope) in wanted.filter(|_| is_affordable) {
+            plain.monitor.poll(now, now.tick() - 1, &self.scopes[scope].present);
         }
         is_on_its_way || is_affordable
     }
@@ -231,10 +226,8 @@ impl Leader {
             // The cuts that were under way are stale, and it is not the sites that let their deadlines pass.
             self.sites.pardon(now);
             for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
-                monitored.monitor.distrust(now, &self.scopes[monitored.scope]);
-            }
-            for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
-                keys.monitor.distrust(now, &self.scopes[keys.scope]);
+                let scope = &self.scopes[monitored.scope];
+                monitored.monitor_mut().restart(now, scope);
             }
         }
         let liveness_check = now.steady_ms >= self.liveness_check_ms;
@@ -256,7 +249,7 @@ impl Leader {
         }
     }
 
-    /// Starts every rule afresh under new rules or a new fleet. A rule that is unchanged keeps its status.
+    /// Starts every rule afresh under new rules or a new fleet. Its alerts go on, and so do its statuses if it is unchanged.
     fn reconfigure(&mut self, now: Now, rules: Option<Rules>, fleet: Option<Arc<Fleet>>) {
         if let Some(fleet) = fleet {
             self.sites.set_fleet(now, &fleet);
@@ -267,41 +260,31 @@ impl Leader {
             self.schedule = Schedule::new(rules.set.lease_ms(), self.schedule.distance);
             self.rules = rules;
         }
-        let mut old: BTreeMap<u64, RunningRule> =
-            self.running.drain(..).map(|old| (old.rule.fingerprint, old)).collect();
+        let (old_rules, old_scopes) = (std::mem::take(&mut self.running), std::mem::take(&mut self.scopes));
+        let old_rules: BTreeMap<_, _> = old_rules.iter().map(|old| (&old.rule.name, old)).collect();
         self.orders = Orders::after(self.orders.version(), self.rules.set.source());
-        self.lay_out(now);
-        for index in 0..self.running.len() {
-            match old.remove(&self.running[index].rule.fingerprint) {
-                Some(old) => {
-                    self.running[index].succeed(old).into_iter().for_each(|id| self.end_group(now, id))
-                }
-                None => self.introduce(now, index),
+        self.lay_out(now, now.tick() - 1);
+        let filling = Reason::Incomplete(self.sites.members().next().unwrap_or_default(), Caveat::Filling);
+        let (mut changes, mut ended) = (Changes::default(), Vec::new());
+        for running in &mut self.running {
+            let old = old_rules.get(&running.rule.name);
+            ended.extend(old.into_iter().flat_map(|old| running.succeed(old, &self.scopes, &old_scopes)));
+            if old.is_none_or(|old| old.rule.fingerprint != running.rule.fingerprint) {
+                let monitors = running.monitored.iter_mut().map(Monitored::monitor_mut);
+                monitors.for_each(|monitor| monitor.introduce(now, filling.clone(), &mut changes));
             }
         }
-        self.drop_unclaimed_states(now);
+        self.queue(now, changes);
+        self.end_lost_alerts(now, ended);
     }
 
-    /// Makes the monitors, and has each take a cut.
-    fn lay_out(&mut self, now: Now) {
+    /// Makes the monitors, and has each take a cut. None of them starts a wait before `watched_since`.
+    fn lay_out(&mut self, now: Now, watched_since: Tick) {
         let session = (now.unix_ms + self.orders.version()) << u8::BITS | u64::from(self.me.0);
-        let setting = Setting { session, schedule: self.schedule, bounds: self.bounds, saved: &self.saved };
+        let (schedule, bounds, sites, saved) = (self.schedule, self.bounds, &self.sites, &self.saved);
+        let setting = Setting { now, session, schedule, bounds, sites, saved, watched_since };
         (self.running, self.scopes) = rules::lay_out(&self.rules.set, &self.fleet, setting);
         self.policy.set_sites(self.fleet.members().count());
-        for scope in &mut self.scopes {
-            scope.refresh(now, &self.sites);
-        }
-        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
-            monitored.monitor.begin(now, &self.scopes[monitored.scope]);
-        }
-        for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
-            keys.monitor.ignore_before(self.fleet.regrouped);
-            keys.monitor.begin(now, &self.scopes[keys.scope]);
-        }
-    }
-
-    fn monitored_keys(&self) -> impl Iterator<Item = &MonitoredKeys> {
-        self.running.iter().flat_map(|running| &running.keyed)
     }
 
     fn monitored(&self) -> impl Iterator<Item = &Monitored> {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Leader;
-use super::rules::Monitored;
+use super::rules::{Monitored, Plain};
 use crate::message::{Ask, Directive, Order, ToSite};
-use crate::monitor::Method;
+use crate::monitor::plain::Method;
 use crate::outbox::Outbox;
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId, Tick};
@@ -68,10 +68,11 @@ impl Orders {
 impl Leader {
     /// Sends the orders that have been drawn up, if there are any.
     pub(super) fn send_orders(&mut self, now: Now, outbox: &mut Outbox) {
-        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
-            monitored.stopwatch.observe(now, &monitored.monitor, self.scopes[monitored.scope].present.len());
-            let (rule, aim) = (monitored.rule, monitored.aim.take());
-            for (site, tick) in monitored.monitor.take_asks() {
+        let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
+        for (plain, scope) in monitored.filter_map(Monitored::plain_mut) {
+            plain.stopwatch.observe(now, &plain.monitor, self.scopes[scope].present.len());
+            let (rule, aim) = (plain.monitor.index(), plain.aim.take());
+            for (site, tick) in plain.monitor.take_asks() {
                 self.orders.draft(site).push(Ask { tick, rule, aim });
             }
         }
@@ -99,16 +100,17 @@ impl Leader {
 
     /// The sites that have owed the leader their sums for this long.
     pub(super) fn late_sites(&self, now: Now, late_ms: u64) -> Vec<SiteId> {
-        let cuts = self.monitored().flat_map(|monitored| monitored.monitor.pending().values());
-        let keyed = self.monitored_keys().flat_map(|keys| keys.monitor.awaited());
-        let awaited = cuts.flat_map(|cut| cut.awaited()).chain(keyed);
+        let awaited = self.monitored().flat_map(|monitored| monitored.monitor().prover().awaited());
         awaited.filter(|(_, since_ms)| now.steady_ms >= since_ms + late_ms).map(|(site, _)| site).collect()
     }
 
     /// Probes, on every route, the sites that owe a heartbeat, a confirmation or their sums.
     pub(super) fn chase(&mut self, now: Now, outbox: &mut Outbox) {
         // Only a cut that may fire an alert at once is worth the haste.
-        let urgent = self.monitored().filter(|it| it.monitor.rule().for_ms == 0 && !it.monitor.is_firing());
+        let urgent = self
+            .monitored()
+            .filter_map(Monitored::plain)
+            .filter(|it| it.monitor.rule().for_ms == 0 && !it.monitor.is_firing());
         let mut late = self.late_sites(now, PATIENCE_MS);
         late.extend(urgent.flat_map(|monitored| monitored.stopwatch.stragglers(now, &monitored.monitor)));
         for site in self.sites.due_probes(now, late) {
@@ -119,9 +121,9 @@ impl Leader {
     /// An order that brings one site up to date, whatever it has missed, and has it say where it stands.
     pub(super) fn probe(&mut self, now: Now, site: SiteId) -> ToSite {
         self.sites.probe_sent(now, site);
-        let owed = self.monitored_at(site).flat_map(|monitored| {
+        let owed = self.monitored_at(site).filter_map(Monitored::plain).flat_map(|monitored| {
             let awaiting = monitored.monitor.pending().iter().filter(move |(_, cut)| cut.awaits(site));
-            awaiting.map(|(tick, _)| Ask { tick: *tick, rule: monitored.rule, aim: None })
+            awaiting.map(|(tick, _)| Ask { tick: *tick, rule: monitored.monitor.index(), aim: None })
         });
         ToSite::Order(Order { probe: true, ..self.order_for(site, owed.collect()) })
     }
@@ -136,17 +138,16 @@ impl Leader {
     fn order_for(&self, site: SiteId, asks: Vec<Ask>) -> Order {
         let addressee = self.sites.addressee(site);
         let since = if addressee.version < self.orders.first_version { 0 } else { addressee.version };
-        let directive = |monitored: &Monitored| match monitored.monitor.method() {
+        let directive = |Plain { monitor, .. }: &Plain| match monitor.method() {
             Method::Unset => None,
-            Method::Push => Some((monitored.rule, Directive::Push)),
+            Method::Push => Some((monitor.index(), Directive::Push)),
             Method::Floors(proof) => {
-                Some((monitored.rule, Directive::Floors(proof.reference().clone(), proof.share_of(site))))
+                Some((monitor.index(), Directive::Floors(proof.reference().clone(), proof.share_of(site))))
             }
         };
-        let keyed = self.running.iter().enumerate().filter(|(_, running)| !running.keyed.is_empty());
-        let keyed = keyed.filter_map(|(index, it)| {
-            Some((index, it.keyed[it.place_of(site, &self.scopes)?].order_for(site)))
-        });
+        let keyed = self.monitored_at(site).filter_map(Monitored::keyed);
+        let keyed =
+            keyed.map(|it| (it.monitor.index(), it.monitor.order_for(site, it.policy.stance_for(site))));
         Order {
             leader: self.me,
             term: self.term,
@@ -158,6 +159,7 @@ impl Leader {
             since,
             directives: self
                 .monitored_at(site)
+                .filter_map(Monitored::plain)
                 .filter(|monitored| monitored.version > since)
                 .filter_map(directive)
                 .collect(),

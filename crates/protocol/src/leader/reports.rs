@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use super::Leader;
+use super::rules::{Kind, Monitored};
 use crate::message::Report;
-use crate::monitor::Part;
+use crate::monitor::plain::Part;
 use crate::outbox::Outbox;
 use crate::sites::Floors;
 use crate::{CoordinatorId, Now, SiteId};
@@ -39,11 +40,14 @@ impl Leader {
 
     /// A keyed rule's sections name their session and number themselves, so they can be taken from any report.
     fn take_keyed(&mut self, site: SiteId, report: &mut Report) {
-        for (index, running) in self.running.iter_mut().enumerate().filter(|(_, it)| !it.keyed.is_empty()) {
-            let Some(place) = running.place_of(site, &self.scopes) else { continue };
+        for (index, running) in self.running.iter_mut().enumerate().filter(|(_, it)| it.rule.is_keyed()) {
+            let Some(Kind::Keyed(keyed)) = running.monitored_at(site, &self.scopes).map(|it| &mut it.kind)
+            else {
+                continue;
+            };
             let section =
                 report.keyed.extract_if(.., |(rule, _)| *rule == index).next().map(|(_, section)| section);
-            running.keyed[place].monitor.take(site, (report.process.incarnation, report.log), section);
+            keyed.monitor.take_section(site, (report.process.incarnation, report.log), section);
         }
     }
 
@@ -52,21 +56,22 @@ impl Leader {
         let was_news = floors == Floors::Add && report.standing.is_some_and(|standing| standing.wants_ack);
         self.policy.spend(usize::from(floors == Floors::Add) + usize::from(was_news));
         for running in self.running.iter_mut().filter(|_| floors == Floors::Replace) {
-            if let Some(monitored) =
-                running.place_of(site, &self.scopes).and_then(|place| running.monitored.get_mut(place))
+            if let Some((plain, _)) = running.monitored_at(site, &self.scopes).and_then(Monitored::plain_mut)
             {
-                monitored.monitor.forget(site);
+                plain.monitor.forget(site);
             }
         }
         for sample in report.samples {
-            let Some(running) = self.running.get_mut(sample.rule) else { continue };
-            let Some(place) = running.place_of(site, &self.scopes) else { continue };
-            let Some(monitored) = running.monitored.get_mut(place) else { continue };
-            monitored.tuner.note_sample(
+            let monitored = self
+                .running
+                .get_mut(sample.rule)
+                .and_then(|running| running.monitored_at(site, &self.scopes));
+            let Some((plain, scope)) = monitored.and_then(Monitored::plain_mut) else { continue };
+            plain.tuner.note_sample(
                 was_news && sample.promise.as_ref().is_some_and(|it| it.broke),
-                &self.scopes[monitored.scope],
+                &self.scopes[scope],
             );
-            monitored.monitor.take(
+            plain.monitor.take_part(
                 site,
                 Part { log: report.log, sample: Arc::new(sample) },
                 floors != Floors::Ignore,

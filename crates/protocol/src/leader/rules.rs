@@ -6,23 +6,36 @@ use std::sync::Arc;
 use safezone_rules::{Rule, RuleSet};
 
 use super::grouped::GroupedRule;
-use super::keyed::{MonitoredKeys, Setting};
 use super::stopwatch::Stopwatch;
 use crate::cadence::Cadence;
 use crate::message::{Aim, RuleIndex};
-use crate::monitor::alert::{Alert, Gist};
-use crate::monitor::{Monitor, Scope};
+use crate::monitor::keyed::{KeyedMonitor, KeyedProver};
+use crate::monitor::plain::{PlainMonitor, PlainProver};
+use crate::monitor::{Monitor, Names, Prover, Scope, Subject};
 use crate::policy::Tuner;
-use crate::store::Fleet;
-use crate::{AlertId, Group, SiteId};
+use crate::policy::keyed::KeyedPolicy;
+use crate::sites::SiteTracker;
+use crate::store::{AlertState, Fleet};
+use crate::timing::Schedule;
+use crate::{AlertId, Bounds, Group, Now, SiteId, Tick};
 
-/// One rule over one scope: the kernel's monitor, and the policy's notes on it.
+/// One rule over one scope.
 #[derive(Clone, Debug)]
 pub(super) struct Monitored {
-    pub id: AlertId,
-    pub rule: RuleIndex,
     pub scope: usize,
-    pub monitor: Monitor,
+    pub kind: Kind,
+}
+
+/// The kernel with one of its two provers, and the policy's notes on it.
+#[derive(Clone, Debug)]
+pub(super) enum Kind {
+    Plain(Box<Plain>),
+    Keyed(Box<Keyed>),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Plain {
+    pub monitor: PlainMonitor,
     pub tuner: Tuner,
     /// The version of the plan that last set the monitor's method.
     pub version: u64,
@@ -31,103 +44,155 @@ pub(super) struct Monitored {
     pub stopwatch: Stopwatch,
 }
 
+#[derive(Clone, Debug)]
+pub(super) struct Keyed {
+    pub monitor: KeyedMonitor,
+    pub policy: KeyedPolicy,
+}
+
+impl Monitored {
+    pub fn monitor(&self) -> &Monitor<dyn Prover> {
+        match &self.kind {
+            Kind::Plain(plain) => &plain.monitor,
+            Kind::Keyed(keyed) => &keyed.monitor,
+        }
+    }
+
+    pub fn monitor_mut(&mut self) -> &mut Monitor<dyn Prover> {
+        match &mut self.kind {
+            Kind::Plain(plain) => &mut plain.monitor,
+            Kind::Keyed(keyed) => &mut keyed.monitor,
+        }
+    }
+
+    pub fn plain(&self) -> Option<&Plain> {
+        if let Kind::Plain(plain) = &self.kind { Some(plain) } else { None }
+    }
+
+    /// With the index of its scope.
+    pub fn plain_mut(&mut self) -> Option<(&mut Plain, usize)> {
+        if let Kind::Plain(plain) = &mut self.kind { Some((plain, self.scope)) } else { None }
+    }
+
+    pub fn keyed(&self) -> Option<&Keyed> {
+        if let Kind::Keyed(keyed) = &self.kind { Some(keyed) } else { None }
+    }
+}
+
 /// One rule, and its monitors.
 #[derive(Clone, Debug)]
 pub(super) struct RunningRule {
     pub rule: Arc<Rule>,
     /// One, or one for each group of site labels.
     pub monitored: Vec<Monitored>,
-    /// A keyed rule has these instead.
-    pub keyed: Vec<MonitoredKeys>,
-    /// For each of the rule's sites, its place in `monitored` or `keyed`. Empty if there is just one.
+    /// For each of the rule's sites, its place in `monitored`. Empty if there is just one.
     places: BTreeMap<SiteId, usize>,
     /// The status of the rule itself, if it has groups.
     pub own: Option<GroupedRule>,
 }
 
 impl RunningRule {
-    /// The monitor that a site counts for, if any.
+    /// The place of the monitor that a site counts for, if any.
     pub fn place_of(&self, site: SiteId, scopes: &[Scope]) -> Option<usize> {
-        match self.scopes().next().filter(|_| self.places.is_empty()) {
-            Some(only) => scopes[only].members.binary_search(&site).is_ok().then_some(0),
-            None => self.places.get(&site).copied(),
+        match &self.monitored[..] {
+            [only] => scopes[only.scope].members.binary_search(&site).is_ok().then_some(0),
+            _ => self.places.get(&site).copied(),
         }
     }
 
-    /// The scope of each of its monitors.
-    pub fn scopes(&self) -> impl Iterator<Item = usize> {
-        self.monitored.iter().map(|monitored| monitored.scope).chain(self.keyed.iter().map(|keys| keys.scope))
+    /// The monitor that a site counts for, if any.
+    pub fn monitored_at(&mut self, site: SiteId, scopes: &[Scope]) -> Option<&mut Monitored> {
+        self.place_of(site, scopes).map(|place| &mut self.monitored[place])
     }
 
-    /// Takes over the statuses of the same rule from before a change of rules or fleet. Returns the groups that
-    /// have no sites any more, and whose last status was not SAFE.
-    pub fn succeed(&mut self, old: Self) -> Vec<AlertId> {
-        self.own = old.own;
-        for old in old.keyed {
-            if let Some(keys) = self.keyed.iter_mut().find(|keys| keys.labels == old.labels) {
-                keys.succeed(old);
-            }
+    /// Whether every one of its monitors has a status.
+    pub fn is_ready(&self) -> bool {
+        self.monitored.iter().all(|monitored| monitored.monitor().summary().is_some())
+    }
+
+    /// Goes on from the rule of the same name from before a change of rules or fleet. Returns the alerts that it can no
+    /// longer have, and that clients were last told are not SAFE.
+    pub fn succeed(&mut self, old: &Self, scopes: &[Scope], old_scopes: &[Scope]) -> Vec<AlertId> {
+        if old.rule.fingerprint == self.rule.fingerprint {
+            self.own.clone_from(&old.own);
         }
         let mut ended = Vec::new();
-        for old in old.monitored {
-            match self.monitored.iter_mut().find(|monitored| monitored.id == old.id) {
-                Some(monitored) => monitored.monitor.succeed(old.monitor),
-                None if old.id.group.is_empty() || old.monitor.shown() == Some(Gist::Safe) => {}
-                None => ended.push(old.id),
+        for old in &old.monitored {
+            let is_heir = |new: &&mut Monitored| new.monitor().names().are_same(old.monitor().names());
+            let Some(heir) = self.monitored.iter_mut().find(is_heir) else {
+                ended.extend(old.monitor().unresolved());
+                continue;
+            };
+            let has_same_sites = scopes[heir.scope].members == old_scopes[old.scope].members;
+            heir.monitor_mut().succeed(old.monitor(), has_same_sites);
+            if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
+                heir.monitor.keep_baseline(&old.monitor);
             }
         }
         ended
     }
 }
 
-/// Lays out the monitors for a rule set and a fleet.
+/// What the monitors of one layout are made from.
+#[derive(Clone, Copy)]
+pub(super) struct Setting<'a> {
+    pub now: Now,
+    /// Higher than that of any earlier layout in this term, and unlike any of another term.
+    pub session: u64,
+    pub schedule: Schedule,
+    pub bounds: Bounds,
+    pub sites: &'a SiteTracker,
+    /// The alerts' states in the store.
+    pub saved: &'a BTreeMap<AlertId, AlertState>,
+    /// No wait starts before this tick.
+    pub watched_since: Tick,
+}
+
+/// Lays out the monitors for a rule set and a fleet. Each begins by taking a cut.
 pub(super) fn lay_out(
     rules: &RuleSet,
     fleet: &Arc<Fleet>,
     setting: Setting<'_>,
 ) -> (Vec<RunningRule>, Vec<Scope>) {
-    let Setting { schedule, saved, .. } = setting;
-    let mut scopes: BTreeMap<Vec<SiteId>, usize> = BTreeMap::new();
-    let all_sums = rules.rules().iter().map(|rule| rule.range.len()).sum();
-    let lay_out_rule = |(index, rule): (RuleIndex, &Rule)| {
+    let (mut running, mut scopes, mut known) =
+        (Vec::new(), Vec::new(), BTreeMap::<Vec<SiteId>, usize>::new());
+    for (index, rule) in rules.rules().iter().enumerate() {
         let (rule, groups) = (Arc::new(rule.clone()), partition(rule, fleet));
-        let cadence = Cadence::of(&rule, rules.lease_ms(), schedule);
         let (mut places, mut monitored, is_split) = (BTreeMap::new(), Vec::new(), groups.len() > 1);
-        let mut keyed = Vec::new();
-        for (place, (group, members)) in groups.into_iter().enumerate() {
+        for (place, (labels, members)) in groups.into_iter().enumerate() {
             places.extend(members.iter().filter(|_| is_split).map(|site| (*site, place)));
-            let (next, sites) = (scopes.len(), members.clone());
-            let scope = *scopes.entry(members).or_insert(next);
-            if rule.is_keyed() {
-                keyed.push(MonitoredKeys::new(
-                    (rule.clone(), index, rules.lease_ms()),
-                    (group, scope, sites),
-                    setting,
-                ));
-                continue;
-            }
-            let id = AlertId { rule: rule.name.clone(), group };
-            let alert = Alert::new(&rule, rules.lease_ms(), saved.get(&id).copied());
-            let (monitor, tuner) =
-                (Monitor::new(rule.clone(), index, cadence, alert), Tuner::new(cadence, all_sums));
-            monitored.push(Monitored {
-                id,
-                rule: index,
-                scope,
-                monitor,
-                tuner,
-                version: 0,
-                aim: None,
-                stopwatch: Stopwatch::default(),
+            let scope = *known.entry(members).or_insert_with_key(|members| {
+                let mut scope = Scope::new(scopes.len(), fleet.clone(), members.clone());
+                scope.refresh(setting.now, setting.sites);
+                scopes.push(scope);
+                scopes.len() - 1
             });
+            let kind = start(rules, index, Names::new(rule.clone(), labels), &scopes[scope], setting);
+            monitored.push(Monitored { scope, kind });
         }
-        RunningRule { own: rule.is_grouped().then(GroupedRule::default), rule, monitored, keyed, places }
-    };
-    let running = rules.rules().iter().enumerate().map(lay_out_rule).collect();
-    let mut scopes: Vec<Scope> =
-        scopes.into_iter().map(|(members, id)| Scope::new(id, fleet.clone(), members)).collect();
-    scopes.sort_by_key(|scope| scope.id);
+        running.push(RunningRule {
+            own: rule.is_grouped().then(GroupedRule::default),
+            rule,
+            monitored,
+            places,
+        });
+    }
     (running, scopes)
+}
+
+fn start(rules: &RuleSet, index: RuleIndex, names: Names, scope: &Scope, setting: Setting<'_>) -> Kind {
+    let Setting { now, session, schedule, bounds, saved, watched_since, .. } = setting;
+    let (rule, lease_ms) = (names.rule().clone(), rules.lease_ms());
+    let cadence = Cadence::of(&rule, lease_ms, schedule);
+    let subject = Subject { names, index, lease_ms, cadence, watched_since };
+    if rule.is_keyed() {
+        let prover = KeyedProver::new(&subject, schedule, session, scope.members.len(), bounds);
+        let monitor = Monitor::new(now, subject, prover, scope, saved);
+        return Kind::Keyed(Box::new(Keyed { monitor, policy: KeyedPolicy::new() }));
+    }
+    let monitor = Monitor::new(now, subject, PlainProver::new(rule, index, cadence), scope, saved);
+    let tuner = Tuner::new(cadence, rules.rules().iter().map(|rule| rule.range.len()).sum());
+    Kind::Plain(Box::new(Plain { monitor, tuner, version: 0, aim: None, stopwatch: Stopwatch::default() }))
 }
 
 /// A rule's sites, by the labels in its `by`. A rule with no sites gets one empty set, so that it still has a status.

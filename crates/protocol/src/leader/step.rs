@@ -4,17 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Leader;
-use super::grouped::Summary;
 use super::orders::Orders;
-use super::rules::Monitored;
-use crate::advice::{Advice, Situation};
+use super::rules::{Keyed, Kind, Monitored, Plain};
+use crate::advice::{Advice, Adviser, KeyedAdvice, KeyedSituation, Situation};
 use crate::message::Reference;
-use crate::monitor::{Method, Proof, Scope};
+use crate::monitor::plain::{Method, Proof};
+use crate::monitor::{Changes, Scope};
 use crate::outbox::Outbox;
 use crate::policy::Subject;
-use crate::store::AlertState;
 use crate::timing::CUT_DEADLINE_MS;
-use crate::{AlertId, Caveat, Cut, Decision, Event, Now, Reason, SiteId, Status};
+use crate::{AlertId, Cut, Decision, Event, Now, SiteId, Status};
 
 impl Leader {
     /// A site is missing once its lease has ended, or it has owed its sums until the deadline.
@@ -28,145 +27,139 @@ impl Leader {
         }
         let changed: Vec<bool> =
             self.scopes.iter_mut().map(|scope| scope.refresh(now, &self.sites)).collect();
-        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
-            if changed[monitored.scope] {
-                monitored.monitor.sites_changed(&self.scopes[monitored.scope]);
-                monitored.tuner.note_sites_changed();
-            }
+        let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
+        for (plain, scope) in monitored.filter_map(Monitored::plain_mut).filter(|(_, scope)| changed[*scope])
+        {
+            plain.monitor.sites_changed(&self.scopes[scope]);
+            plain.tuner.note_sites_changed();
         }
     }
 
     /// Steps every monitor, and queues what has changed for the store.
     pub(super) fn judge(&mut self, now: Now, outbox: &mut Outbox) {
-        let (mut changes, mut states) = (Vec::new(), Vec::new());
+        let mut changes = Changes::default();
         for running in &mut self.running {
-            let mut news = Vec::new();
-            for (place, monitored) in running.monitored.iter_mut().enumerate() {
-                let status = monitored.monitor.step(now, &self.scopes[monitored.scope]);
-                let decision = status.as_ref().and_then(Status::decision);
-                if let Some(times) =
-                    decision.and_then(|decision| monitored.stopwatch.stop(now, decision.cut.tick))
-                {
-                    outbox.event(Event::Decided(monitored.id.clone(), times));
-                }
-                news.extend(status.is_some().then_some(place));
-                // A grouped rule that has no sites has no group to speak of.
-                if running.own.is_none() || !monitored.id.group.is_empty() {
-                    changes.extend(status.map(|status| (monitored.id.clone(), status)));
-                    states.extend(monitored.monitor.take_state().map(|state| (monitored.id.clone(), state)));
+            for monitored in &mut running.monitored {
+                let (scope, known) = (&self.scopes[monitored.scope], changes.statuses.len());
+                monitored.monitor_mut().step(now, scope, &mut changes);
+                let Some((plain, _)) = monitored.plain_mut() else { continue };
+                for (id, status) in &changes.statuses[known..] {
+                    let times =
+                        status.decision().and_then(|decision| plain.stopwatch.stop(now, decision.cut.tick));
+                    times.into_iter().for_each(|times| outbox.event(Event::Decided(id.clone(), times)));
                 }
             }
-            for keys in &mut running.keyed {
-                keys.judge(now, &self.scopes[keys.scope], &mut changes, &mut states);
-            }
-            let is_ready = running.monitored.iter().all(|monitored| monitored.monitor.shown().is_some())
-                && running.keyed.iter().all(|keys| keys.monitor.summary().is_some());
+            let is_ready = running.is_ready();
             if let Some(own) = running.own.as_mut().filter(|_| is_ready) {
-                let summary = |(place, monitored)| summary(monitored, &self.scopes, news.contains(&place));
-                let keyed = running.keyed.iter().filter_map(|keys| keys.summary(&self.scopes[keys.scope]));
-                let summaries: Vec<Summary<'_>> =
-                    running.monitored.iter().enumerate().map(summary).chain(keyed).collect();
-                changes.extend(
-                    own.publish(&summaries).map(|status| (AlertId::of_rule(&running.rule.name), status)),
-                );
+                let parts = running
+                    .monitored
+                    .iter()
+                    .filter_map(|it| Some((it.monitor().summary()?, &self.scopes[it.scope])));
+                changes
+                    .statuses
+                    .extend(own.publish(parts).map(|status| (AlertId::of_rule(&running.rule.name), status)));
             }
         }
-        changes.into_iter().for_each(|(id, status)| self.publisher.push(now, id, self.rules.version, status));
-        states.into_iter().for_each(|(id, state)| self.save(id, state));
+        self.queue(now, changes);
     }
 
     pub(super) fn take_advice(&mut self, now: Now, outbox: &mut Outbox) {
-        for keys in self.running.iter_mut().flat_map(|running| &mut running.keyed) {
-            let scope = &self.scopes[keys.scope];
-            let advice = keys.take_advice(now, scope, self.adviser.as_ref());
-            advice.sites.into_iter().for_each(|site| self.orders.draft_keyed(site, None));
-            if let Some(tick) = advice.everyone {
-                scope.present.iter().for_each(|site| self.orders.draft_keyed(*site, Some(tick)));
+        let mut plain = Vec::new();
+        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
+            let scope = &self.scopes[monitored.scope];
+            match &mut monitored.kind {
+                Kind::Plain(monitored) => plain.push((monitored, scope)),
+                Kind::Keyed(keyed) => {
+                    advise_keyed(now, keyed, scope, self.adviser.as_ref(), &mut self.orders)
+                }
             }
         }
         let advice = if let Some(adviser) = &self.adviser {
-            let advise = |monitored: &Monitored| {
-                let (rule, sites) = (monitored.monitor.rule(), &self.scopes[monitored.scope].present);
-                adviser.advise(Situation { now, rule, sites, sums: &monitored.monitor.cut()?.total })
+            let advise = |plain: &Plain, scope: &Scope| {
+                let (rule, sums) = (plain.monitor.rule(), &plain.monitor.cut()?.total);
+                adviser.advise(Situation { now, rule, sites: &scope.present, sums })
             };
-            self.monitored().map(advise).collect()
+            plain.iter().map(|(plain, scope)| advise(plain, scope)).collect()
         } else {
-            let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
-            let mut subjects: Vec<Subject<'_>> = monitored
-                .map(|it| Subject {
-                    monitor: &it.monitor,
-                    scope: &self.scopes[it.scope],
-                    tuner: &mut it.tuner,
-                })
+            let mut subjects: Vec<Subject<'_>> = plain
+                .iter_mut()
+                .map(|(it, scope)| Subject { monitor: &it.monitor, scope, tuner: &mut it.tuner })
                 .collect();
             self.policy.advise(now, self.schedule, &mut subjects)
         };
-        for (monitored, advice) in
-            self.running.iter_mut().flat_map(|running| &mut running.monitored).zip(advice)
-        {
-            if let Some(advice) = advice {
-                follow(now, advice, monitored, &self.scopes[monitored.scope], &mut self.orders, outbox);
-            }
+        for ((plain, scope), advice) in plain.into_iter().zip(advice) {
+            advice.into_iter().for_each(|advice| follow(now, advice, plain, scope, &mut self.orders, outbox));
         }
     }
 
-    /// Gives a rule that has just been applied its first status.
-    pub(super) fn introduce(&mut self, now: Now, index: usize) {
-        let running = &mut self.running[index];
-        let reason = Reason::Incomplete(self.sites.members().next().unwrap_or_default(), Caveat::Filling);
-        running.keyed.iter_mut().for_each(|keys| keys.monitor.introduce(now, reason.clone()));
-        for monitored in &mut running.monitored {
-            let status = monitored.monitor.introduce(now, reason.clone());
-            if let Some(status) = status.filter(|_| running.own.is_none()) {
-                self.publisher.push(now, monitored.id.clone(), self.rules.version, status);
-            }
-        }
-    }
-
-    /// Removes the stored states of alerts that are no more. A group that fired and has lost its sites is resolved.
-    pub(super) fn drop_unclaimed_states(&mut self, now: Now) {
-        let claimed: BTreeSet<&AlertId> = self.monitored().map(|monitored| &monitored.id).collect();
-        let unclaimed = self
-            .saved
-            .iter()
-            .filter(|(id, _)| !claimed.contains(id) && !self.monitored_keys().any(|keys| keys.claims(id)));
-        for (id, state) in unclaimed.map(|(id, state)| (id.clone(), *state)).collect::<Vec<_>>() {
-            let is_running = self.running.iter().any(|running| running.rule.fingerprint == state.fingerprint);
-            if is_running && (state.whole.firing || state.partial.firing) {
-                self.end_group(now, id.clone());
-            }
-            self.save(id, None);
-        }
-    }
-
-    /// A group has no sites any more. It has no records, so it is not across.
-    pub(super) fn end_group(&mut self, now: Now, id: AlertId) {
+    /// Ends the alerts that no monitor can have any more: those in `ended`, and any that the store holds a state for.
+    ///
+    /// A group that has lost its sites, or its place in its rule's `by`, has no records, and so is not across. A rule
+    /// that has been removed has no statuses at all.
+    pub(super) fn end_lost_alerts(&mut self, now: Now, ended: Vec<AlertId>) {
+        let is_lost =
+            |id: &AlertId| !self.monitored().any(|monitored| monitored.monitor().names().include(id));
+        let lost: Vec<_> = self.saved.iter().filter(|(id, _)| is_lost(id)).collect();
+        let fired = lost.iter().filter(|(_, state)| state.whole.firing || state.partial.firing);
+        let mut ended: BTreeSet<AlertId> = fired.map(|(id, _)| (*id).clone()).chain(ended).collect();
+        ended.retain(|id| {
+            !id.group.is_empty() && self.running.iter().any(|running| running.rule.name == id.rule)
+        });
         let cut = Arc::new(Cut { tick: now.tick() - 1, fleet_version: self.fleet.version, ..Cut::default() });
-        self.publisher.push(
-            now,
-            id.clone(),
-            self.rules.version,
-            Status::Safe(Decision { cut, ..Decision::default() }),
-        );
-        self.save(id, None);
+        let safe = |id| (id, Status::Safe(Decision { cut: cut.clone(), ..Decision::default() }));
+        let states = lost.into_iter().map(|(id, _)| (id.clone(), None)).collect();
+        self.queue(now, Changes { statuses: ended.into_iter().map(safe).collect(), states });
     }
 
-    fn save(&mut self, id: AlertId, state: Option<AlertState>) {
-        let before = match state {
-            Some(state) => self.saved.insert(id.clone(), state),
-            None => self.saved.remove(&id),
-        };
-        if before != state {
-            self.publisher.set_alert(id, state);
+    /// Queues changes for the store.
+    pub(super) fn queue(&mut self, now: Now, changes: Changes) {
+        for (id, status) in changes.statuses {
+            self.publisher.push(now, id, self.rules.version, status);
+        }
+        for (id, state) in changes.states {
+            let before = match state {
+                Some(state) => self.saved.insert(id.clone(), state),
+                None => self.saved.remove(&id),
+            };
+            if before != state {
+                self.publisher.set_alert(id, state);
+            }
         }
     }
 }
 
-/// Hands one piece of advice to the kernel.
+/// Hands a keyed rule's monitor the advice for it, and drafts the orders that it then owes.
+fn advise_keyed(
+    now: Now,
+    Keyed { monitor, policy }: &mut Keyed,
+    scope: &Scope,
+    adviser: Option<&Adviser>,
+    orders: &mut Orders,
+) {
+    let (keys, has_open_keys) = (monitor.prover().table().len(), monitor.keys().open().len() > 0);
+    let all = match adviser {
+        Some(adviser) => {
+            adviser.advise_keyed(KeyedSituation { now, sites: &scope.present, keys, has_open_keys })
+        }
+        None => policy.advise(now, monitor, scope),
+    };
+    for advice in all {
+        if let KeyedAdvice::Stance(site, stance) = advice {
+            policy.set_stance(site, stance);
+            orders.draft_keyed(site, None);
+        }
+        monitor.follow(now, advice, scope);
+    }
+    let (sites, everyone) = monitor.take_orders();
+    sites.into_iter().for_each(|site| orders.draft_keyed(site, None));
+    scope.present.iter().filter(|_| everyone.is_some()).for_each(|site| orders.draft_keyed(*site, everyone));
+}
+
+/// Hands one piece of advice to the monitor of a rule that has no keys.
 fn follow(
     now: Now,
     advice: Advice,
-    monitored: &mut Monitored,
+    monitored: &mut Plain,
     scope: &Scope,
     orders: &mut Orders,
     outbox: &mut Outbox,
@@ -175,18 +168,25 @@ fn follow(
     if !monitored.monitor.cadence().can_ask_for(now, tick) {
         return;
     }
+    let id = || {
+        monitored
+            .monitor
+            .names()
+            .id_of(None)
+            .unwrap_or_else(|| AlertId::of_rule(&monitored.monitor.rule().name))
+    };
     let method = match advice {
         Advice::Poll { mut sites, aim, .. } => {
             sites.retain(|site: &SiteId| scope.present.binary_search(site).is_ok());
             monitored.aim = aim;
-            return monitored.monitor.ask(now, tick, &sites);
+            return monitored.monitor.poll(now, tick, &sites);
         }
         Advice::Resync { sums, aims, shares, why, .. } => {
-            outbox.event(Event::Resync(monitored.id.clone(), why));
+            outbox.event(Event::Resync(id(), why));
             Method::Floors(Proof::new(Reference::new(orders.next_version(), tick, sums, aims), shares))
         }
         Advice::Push { why, .. } => {
-            outbox.event(Event::Pushing(monitored.id.clone(), why));
+            outbox.event(Event::Pushing(id(), why));
             Method::Push
         }
     };
@@ -194,16 +194,4 @@ fn follow(
     monitored.version = orders.next_version();
     // Sites that are away must confirm this version too, before they count again.
     scope.members.iter().for_each(|site| _ = orders.draft(*site));
-}
-
-fn summary<'a>(monitored: &'a Monitored, scopes: &'a [Scope], is_news: bool) -> Summary<'a> {
-    let (monitor, scope) = (&monitored.monitor, &scopes[monitored.scope]);
-    let cut = monitor.cut().filter(|cut| !cut.void);
-    Summary {
-        reason: monitor.reason(),
-        missing: &scope.missing,
-        firing: monitor.is_firing() && !monitored.id.group.is_empty(),
-        is_news,
-        cut: cut.map(|cut| Box::new(|| cut.inputs(scope)) as Box<dyn Fn() -> Arc<Cut>>),
-    }
 }

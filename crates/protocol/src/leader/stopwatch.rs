@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::event::CutTimes;
-use crate::monitor::Monitor;
+use crate::monitor::plain::PlainMonitor;
 use crate::{Now, SiteId, Tick};
 
 /// When no more than one site in this many still owes its sums…
@@ -30,7 +30,7 @@ struct Lap {
 
 impl Stopwatch {
     /// Notes how far each cut has come. `sites` is how many a cut needs.
-    pub fn observe(&mut self, now: Now, monitor: &Monitor, sites: usize) {
+    pub fn observe(&mut self, now: Now, monitor: &PlainMonitor, sites: usize) {
         self.laps.retain(|tick, _| monitor.pending().contains_key(tick));
         for (tick, cut) in monitor.pending() {
             let (answers, awaited) = (cut.answers(), cut.awaited().len());
@@ -47,7 +47,11 @@ impl Stopwatch {
     }
 
     /// The last few sites of each cut that has stalled.
-    pub fn stragglers<'a>(&'a self, now: Now, monitor: &'a Monitor) -> impl Iterator<Item = SiteId> + 'a {
+    pub fn stragglers<'a>(
+        &'a self,
+        now: Now,
+        monitor: &'a PlainMonitor,
+    ) -> impl Iterator<Item = SiteId> + 'a {
         let stalled = monitor.pending().iter().filter(move |(tick, cut)| {
             let has_stalled = |lap: &Lap| now.unix_ms >= lap.awaited.1 + STALL_MS;
             cut.awaited().len() * FEW <= cut.answers() && self.laps.get(tick).is_some_and(has_stalled)

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use super::Leader;
-use super::rules::RunningRule;
-use crate::monitor::{Method, Scope};
+use super::rules::{Kind, Monitored, RunningRule};
+use crate::monitor::Scope;
+use crate::monitor::plain::Method;
 use crate::outbox::Outbox;
 use crate::policy::Tuner;
 use crate::publish::Snapshot;
@@ -31,10 +32,11 @@ impl Leader {
 
     pub(crate) fn sites(&self, now: Now) -> Vec<SiteView> {
         let records = |site| {
-            let counts = self.monitored_at(site).map(|monitored| Tuner::records_of(&monitored.monitor, site));
-            let exact = counts.max().and_then(|count| u64::try_from(count).ok());
-            let rough = self.monitored_keys().filter_map(|keys| keys.records_at(site));
-            rough.chain(exact).max().unwrap_or(0)
+            let count = |monitored: &Monitored| match &monitored.kind {
+                Kind::Plain(plain) => u64::try_from(Tuner::records_of(&plain.monitor, site)).ok(),
+                Kind::Keyed(keyed) => Some(keyed.monitor.prover().streams().get(site)?.last()?.records()),
+            };
+            self.monitored_at(site).filter_map(count).max().unwrap_or(0)
         };
         self.sites.views(now, records)
     }
@@ -44,16 +46,18 @@ impl Leader {
     }
 
     pub(crate) fn groups(&self, fingerprint: u64) -> Vec<GroupView> {
-        let Some(running) = self.running.iter().find(|running| running.rule.fingerprint == fingerprint)
-        else {
-            return Vec::new();
-        };
-        let of_labels = running.monitored.iter().filter_map(|it| {
-            let cut = it.monitor.cut().filter(|cut| !cut.void)?;
-            let estimate = it.tuner.estimate();
-            Some(GroupView { id: it.id.clone(), tick: cut.tick, sums: cut.total.clone(), estimate })
+        let monitored =
+            self.monitored().filter(|monitored| monitored.monitor().rule().fingerprint == fingerprint);
+        let groups = monitored.flat_map(|monitored| {
+            let estimate = monitored.plain().and_then(|plain| plain.tuner.estimate());
+            monitored.monitor().last_cuts().map(move |(id, tick, sums)| GroupView {
+                id,
+                tick,
+                sums: sums.to_vec(),
+                estimate,
+            })
         });
-        of_labels.chain(running.keyed.iter().flat_map(|keys| keys.groups())).collect()
+        groups.collect()
     }
 
     pub(super) fn publish(&mut self, now: Now, outbox: &mut Outbox) {
@@ -71,11 +75,9 @@ fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTra
     let mut valid_until_ms = sites.lease_end_ms(sites.members()).unwrap_or(u64::MAX);
     // A replica serves only statuses of this term, so a monitor that has none yet need hold up no other. Otherwise a
     // site that is slow to answer a new leader would keep the alerts of other regions from every client.
-    let plain =
-        running.iter().flat_map(|running| &running.monitored).filter(|it| it.monitor.shown().is_some());
-    let keyed = running.iter().flat_map(|running| &running.keyed).filter(|it| it.monitor.summary().is_some());
-    let plain = plain.map(|monitored| monitored.monitor.valid_until_unix_ms());
-    let mut limits = plain.chain(keyed.map(|keys| keys.valid_until_unix_ms())).peekable();
+    let monitors = running.iter().flat_map(|running| &running.monitored).map(Monitored::monitor);
+    let mut limits =
+        monitors.filter(|it| it.summary().is_some()).map(|it| it.valid_until_unix_ms()).peekable();
     if limits.peek().is_none() && !running.is_empty() {
         return None;
     }
@@ -92,39 +94,38 @@ fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTra
 
 /// `checked` has, for each scope, the tick through which its sites have confirmed their checks.
 fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Option<RuleView> {
-    let lacks_status = running.monitored.iter().any(|monitored| monitored.monitor.shown().is_none())
-        || running.keyed.iter().any(|keys| keys.monitor.summary().is_none());
-    if lacks_status || running.own.as_ref().is_some_and(|own| !own.has_status()) {
+    if !running.is_ready() || running.own.as_ref().is_some_and(|own| !own.has_status()) {
         return None;
     }
     let all = || running.monitored.iter();
     let list = |of: fn(&Scope) -> &[SiteId]| {
-        let mut sites: Vec<SiteId> = running.scopes().flat_map(|scope| of(&scopes[scope])).copied().collect();
+        let mut sites: Vec<SiteId> = all().flat_map(|it| of(&scopes[it.scope])).copied().collect();
         sites.sort_unstable();
         sites
     };
-    let checked_through =
-        all().map(|it| it.monitor.cut().map_or(Tick(0), |cut| cut.tick).max(checked[it.scope]));
-    let keyed = || running.keyed.iter().map(|keys| &keys.monitor);
-    let checked_through = checked_through.chain(keyed().filter_map(|monitor| monitor.covered_through()));
-    let only = running.monitored.first().filter(|_| running.own.is_none());
-    let cut = only.and_then(|only| only.monitor.cut()).filter(|cut| !cut.void);
-    let has_floors = all().all(|monitored| matches!(monitored.monitor.method(), Method::Floors(_)))
-        && keyed().all(|monitor| monitor.has_zone());
+    let checked_through = |it: &Monitored| match &it.kind {
+        Kind::Plain(plain) => {
+            Some(plain.monitor.cut().map_or(Tick(0), |cut| cut.tick).max(checked[it.scope]))
+        }
+        Kind::Keyed(keyed) => keyed.monitor.covered_through(),
+    };
+    let has_floors = |it: &Monitored| match &it.kind {
+        Kind::Plain(plain) => matches!(plain.monitor.method(), Method::Floors(_)),
+        Kind::Keyed(keyed) => keyed.monitor.prover().has_zone(),
+    };
+    let reason = |it: &Monitored| it.monitor().reason(&scopes[it.scope]);
+    let doubted = all().filter(|it| running.rule.is_keyed() && reason(it).is_some());
+    let only = all().next().filter(|_| running.own.is_none()).and_then(Monitored::plain);
+    let cut = only.and_then(|only| only.monitor.cut()).filter(|cut| !cut.is_void());
     Some(RuleView {
         name: running.rule.name.clone(),
         missing: list(|scope| &scope.missing),
         excluded: list(|scope| &scope.excluded),
-        doubted: (running.keyed.iter())
-            .filter(|keys| keys.monitor.summary().is_none_or(|summary| summary.reason.is_some()))
-            .filter_map(|keys| scopes[keys.scope].members.first().copied())
-            .collect(),
-        checked_through: checked_through.min().unwrap_or_default(),
-        reason: (all().find_map(|monitored| monitored.monitor.reason()))
-            .or_else(|| keyed().find_map(|monitor| monitor.summary()?.reason.as_ref()))
-            .cloned(),
-        exact: cut.and_then(|cut| Some(Point { tick: cut.tick, value: cut.value.ok()? })),
+        doubted: doubted.filter_map(|it| scopes[it.scope].members.first().copied()).collect(),
+        checked_through: all().filter_map(checked_through).min().unwrap_or_default(),
+        reason: all().find_map(reason),
+        exact: cut.and_then(|cut| Some(Point { tick: cut.tick, value: cut.value? })),
         estimate: only.and_then(|only| only.tuner.estimate()),
-        mode: if has_floors { Mode::Zone } else { Mode::Pushing },
+        mode: if all().all(has_floors) { Mode::Zone } else { Mode::Pushing },
     })
 }

@@ -14,10 +14,10 @@ pub use self::keys::KeyCount;
 use self::keys::KeyTally;
 pub use self::sums::GroupReading;
 use self::sums::SumsTally;
+use crate::cadence::Cadence;
 use crate::message::ToSite;
 use crate::message::lookup::{Answer, Found, Lookup, MAX_TICKS, Question};
 use crate::outbox::Outbox;
-use crate::rounds::Rounds;
 use crate::store::Stored;
 use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS, Schedule};
 use crate::{Group, Now, SiteId, SiteView};
@@ -155,7 +155,7 @@ impl Setting<'_> {
         let rules = &self.stored.rules.set;
         let rule = rules.rules().iter().find(|rule| rule.fingerprint == fingerprint)?;
         let interval = if rule.is_keyed() {
-            Rounds::of(rule, rules.lease_ms(), self.schedule).interval
+            Cadence::of(rule, rules.lease_ms(), self.schedule).interval
         } else {
             self.schedule.beat_ticks
         };

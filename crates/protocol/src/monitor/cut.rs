@@ -1,39 +1,28 @@
-//! Cuts: the sums of many sites at one and the same tick.
+//! Cuts: the answers of many sites about one and the same tick.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use safezone_rules::Rule;
-use safezone_zones::{Condition, Finding, Undefined};
-
 use super::Scope;
-use crate::message::Sample;
-use crate::{Caveat, LogId, Now, Reason, SiteId, Tick};
+use super::prover::Source;
+use crate::{Caveat, Cut, Inputs, Now, Reason, SiteId, Tick};
 
-/// One site's part of a cut.
+/// The answers that have come for one tick. It is a cut once every site that is present has sent its part.
 #[derive(Clone, Debug)]
-pub(crate) struct Part {
-    pub log: LogId,
-    pub sample: Arc<Sample>,
-}
-
-impl Part {
-    /// False if the site did not have the sums that it was asked for, and sent zeros in their place.
-    pub(super) fn has_sums(&self) -> bool {
-        self.sample.caveat != Some(Caveat::Filling)
-    }
-}
-
-/// The sums that have come for one tick. It is a cut once every site that is present has sent them.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct PendingCut {
+pub(crate) struct PendingCut<Part> {
     parts: BTreeMap<SiteId, Part>,
-    /// The sites that owe their sums, and since when on the steady clock they could have sent them.
+    /// The sites that owe their part, and since when on the steady clock they could have sent it.
     awaited: BTreeMap<SiteId, u64>,
 }
 
-impl PendingCut {
-    /// Waits for a site's sums. False if they have come, or are awaited already.
+impl<Part> Default for PendingCut<Part> {
+    fn default() -> Self {
+        Self { parts: BTreeMap::new(), awaited: BTreeMap::new() }
+    }
+}
+
+impl<Part> PendingCut<Part> {
+    /// Waits for a site's part. False if it has come, or is awaited already.
     pub(super) fn wait_for(&mut self, now: Now, tick: Tick, site: SiteId) -> bool {
         let is_new = !self.expects(site);
         if is_new {
@@ -42,7 +31,7 @@ impl PendingCut {
         is_new
     }
 
-    /// Waits for these sites, even for those whose sums have come.
+    /// Waits for these sites to answer once `tick` has ended, even for those whose parts have come.
     pub(super) fn wait_again(&mut self, now: Now, tick: Tick, sites: &[SiteId]) {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
         for site in sites {
@@ -64,7 +53,7 @@ impl PendingCut {
         self.parts.get(&site)
     }
 
-    /// Whether a site's sums have come or are awaited.
+    /// Whether a site's part has come or is awaited.
     pub fn expects(&self, site: SiteId) -> bool {
         self.parts.contains_key(&site) || self.awaited.contains_key(&site)
     }
@@ -73,12 +62,12 @@ impl PendingCut {
         self.awaited.contains_key(&site)
     }
 
-    /// The sites that owe their sums, and since when.
+    /// The sites that owe their parts, and since when.
     pub fn awaited(&self) -> impl ExactSizeIterator<Item = (SiteId, u64)> {
         self.awaited.iter().map(|(site, since_ms)| (*site, *since_ms))
     }
 
-    /// How many sites' sums have come.
+    /// How many sites' parts have come.
     pub fn answers(&self) -> usize {
         self.parts.len()
     }
@@ -97,60 +86,31 @@ impl PendingCut {
         !self.is_waiting() && self.expects_all(present)
     }
 
-    pub(super) fn complete(mut self, tick: Tick, rule: &Rule, scope: &Scope) -> CompletedCut {
-        self.wait_only_for(&scope.present);
-        assert!(self.parts.values().all(|part| part.sample.tick == tick), "a cut mixes ticks");
-        let mut cut = CompletedCut::new(tick, Arc::new(self.parts), &rule.condition);
-        let lost = scope.lost_input(rule, tick).map(|site| Reason::Incomplete(site, Caveat::LostInput));
-        cut.flaw = (!cut.covers(scope)).then_some(Reason::MissingSites).or(lost).or(cut.flaw);
-        cut
+    /// The parts of the sites that are present.
+    pub(super) fn into_parts(mut self, present: &[SiteId]) -> BTreeMap<SiteId, Part> {
+        self.wait_only_for(present);
+        self.parts
     }
 }
 
-/// A cut of the sites that were present.
-#[derive(Clone, Debug)]
-pub(crate) struct CompletedCut {
-    pub tick: Tick,
-    pub parts: Arc<BTreeMap<SiteId, Part>>,
-    pub total: Vec<i128>,
-    /// The value, or why there is none.
-    pub value: Result<f64, Undefined>,
-    /// Why neither SAFE nor FIRING may rest on it: it lacks something, or something has been in doubt since.
-    pub flaw: Option<Reason>,
-    /// Whether it says nothing of use even about the data at hand, so that another is needed.
-    pub void: bool,
-}
-
-impl CompletedCut {
-    fn new(tick: Tick, parts: Arc<BTreeMap<SiteId, Part>>, condition: &Condition) -> Self {
-        let total = add_up(condition.dims(), parts.values().map(|part| &part.sample.sums[..]));
-        let caveats = parts.iter().filter_map(|(site, part)| Some((*site, part.sample.caveat.clone()?)));
-        let worst = caveats.min_by_key(|(_, caveat)| *caveat != Caveat::Filling);
-        let void = matches!(worst, Some((_, Caveat::Filling)));
-        let flaw = worst.map(|(site, caveat)| Reason::Incomplete(site, caveat));
-        let value = match condition.judge(&total) {
-            Finding::Safe(value) | Finding::Across(value) => Ok(value),
-            Finding::Undefined(why) => Err(why),
-        };
-        Self { tick, parts, total, value, flaw, void }
+/// What sums with these inputs and caveats can be used for, and why they are not whole. The sites are in order.
+pub(super) fn source_of<'a>(
+    tick: Tick,
+    parts: impl Iterator<Item = (Inputs, Option<&'a Caveat>)>,
+    scope: &Scope,
+) -> (Source, Option<Reason>) {
+    let (inputs, caveats): (Vec<_>, Vec<_>) = parts.unzip();
+    let is_left_out = |site: &SiteId| inputs.binary_search_by_key(site, |inputs| inputs.site).is_err();
+    // A site that is filling has sent zeros in place of its sums, which is worse than any other caveat.
+    let caveats = inputs.iter().zip(caveats).filter_map(|(inputs, caveat)| Some((inputs.site, caveat?)));
+    let worst = caveats.min_by_key(|(_, caveat)| **caveat != Caveat::Filling);
+    let missing = scope.present.iter().any(is_left_out).then_some(Reason::MissingSites);
+    let flaw = worst.map(|(site, caveat)| Reason::Incomplete(site, caveat.clone())).or(missing);
+    if inputs.is_empty() || matches!(worst, Some((_, Caveat::Filling))) {
+        return (Source::Void, flaw);
     }
-
-    /// Whether it has the sums of all the scope's sites, but for those that are away for maintenance.
-    pub(super) fn covers(&self, scope: &Scope) -> bool {
-        scope.missing.is_empty() && scope.present.iter().all(|site| self.parts.contains_key(site))
-    }
-
-    /// Leaves out the sites that have been lost. If that changes the side, the cut is too old to go by.
-    pub(super) fn narrow(&mut self, condition: &Condition, scope: &Scope) {
-        let is_present = |site: &SiteId| scope.present.binary_search(site).is_ok();
-        if !self.parts.keys().all(is_present) {
-            let mut parts = BTreeMap::clone(&self.parts);
-            parts.retain(|site, _| is_present(site));
-            let narrowed = Self::new(self.tick, Arc::new(parts), condition);
-            let moved = condition.judge(&self.total).side() != condition.judge(&narrowed.total).side();
-            *self = Self { flaw: self.flaw.take(), void: self.void || moved, ..narrowed };
-        }
-    }
+    let excluded = scope.excluded.iter().copied().filter(is_left_out).collect();
+    (Source::Cut(Arc::new(Cut { tick, fleet_version: scope.fleet.version, inputs, excluded })), flaw)
 }
 
 /// Ingest keeps honest sums far from overflow. Wrapping only stops a dishonest site from crashing the leader.

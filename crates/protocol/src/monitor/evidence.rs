@@ -1,13 +1,12 @@
-//! What is published with a status: the cut's inputs, and the sites that moved the value.
+//! The sites and regions that moved a value, which are published with its status.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use safezone_zones::Condition;
 
 use super::Scope;
-use super::cut::{CompletedCut, add_up, difference};
-use crate::{Cut, Decision, Inputs, Mover, RegionMover, SiteId};
+use super::cut::{add_up, difference};
+use crate::{Mover, RegionMover, SiteId};
 
 /// The label that says which region a site is in.
 const REGION: &str = "region";
@@ -17,58 +16,6 @@ const MOVERS: usize = 10;
 
 /// A value that differs by less than this part of itself may differ only by rounding.
 const ROUNDING: f64 = 1e-12;
-
-impl CompletedCut {
-    /// The batches behind it.
-    pub fn inputs(&self, scope: &Scope) -> Arc<Cut> {
-        let inputs = self.parts.iter().map(|(site, part)| Inputs {
-            site: *site,
-            log: part.log,
-            span: part.sample.span,
-        });
-        let excluded = scope.excluded.iter().copied().filter(|site| !self.parts.contains_key(site));
-        let fleet_version = scope.fleet.version;
-        Arc::new(Cut {
-            tick: self.tick,
-            fleet_version,
-            inputs: inputs.collect(),
-            excluded: excluded.collect(),
-        })
-    }
-
-    /// The value with its evidence. Movers are measured from `earlier`. The alert fills in `across`.
-    pub(super) fn decision(&self, condition: &Condition, scope: &Scope, earlier: Option<&Self>) -> Decision {
-        let earlier = earlier.filter(|earlier| earlier.tick < self.tick);
-        let (movers, regions) = match self.value {
-            Ok(value) => {
-                let before = earlier.and_then(|earlier| earlier.value.ok());
-                let rose = value > before.unwrap_or(condition.limit.threshold());
-                let comparison = Comparison { condition, total: &self.total, value, rose };
-                comparison.movers(
-                    &self.sums_by_site(),
-                    &earlier.map(Self::sums_by_site).unwrap_or_default(),
-                    scope,
-                )
-            }
-            Err(_) => Default::default(),
-        };
-        Decision {
-            value: self.value.ok(),
-            across: false,
-            cut: self.inputs(scope),
-            compares_sites: self.value.is_ok(),
-            movers,
-            regions,
-            moved_since: earlier.map(|earlier| earlier.tick),
-            sums: self.total.clone(),
-            earlier_sums: earlier.map(|earlier| earlier.total.clone()),
-        }
-    }
-
-    fn sums_by_site(&self) -> SumsBySite<'_> {
-        self.parts.iter().map(|(site, part)| (*site, &part.sample.sums[..])).collect()
-    }
-}
 
 pub(super) type SumsBySite<'a> = BTreeMap<SiteId, &'a [i128]>;
 

@@ -1,417 +1,470 @@
 //! The kernel, which alone decides a status and how long it holds. docs/safety.md gives the argument.
 //!
-//! A [`Monitor`] watches one rule over one set of sites. Its invariants, which it asserts:
+//! A [`Monitor`] watches one rule over one set of sites. Its [`Prover`] says what it knows of each key, and a rule
+//! with no keys counts as having one. The invariants:
 //!
-//! 1. `covered_through` is a tick that has ended. Only a completed cut or a proof moves it forward.
-//! 2. A proof moves it by one judged tick, and only keeps the side that the last cut found.
+//! 1. A key is SAFE or FIRING only as far as it has been proved or cut. Until then it is open, or else not watched.
+//! 2. An alert takes its cuts in order. It starts or stops firing only on a cut that has the sums of all the sites at
+//!    hand, and that cut is published before the next is judged.
 //! 3. SAFE and FIRING rest on a cut of every site, with nothing in doubt.
+//! 4. Statuses are served only until the rule's deadline after the last round, the end of any wait, and the first
+//!    tick at which an open key could have changed.
+//! 5. The kernel asks for every cut that this takes, in as many pieces as it needs.
 //!
-//! A status is served only until the rule's deadline after `covered_through`. Whoever calls the methods that take
-//! advice, with whatever arguments, can therefore waste messages or time, but cannot cause a wrong status.
+//! Whoever gives advice, with whatever arguments, can therefore waste messages or time, but cannot cause a wrong status.
 
-pub(crate) mod alert;
+mod alert;
 mod cut;
 mod evidence;
 pub(crate) mod keyed;
-mod proof;
+mod keys;
+mod names;
+pub(crate) mod plain;
+mod prover;
 mod scope;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_rules::Rule;
-use safezone_zones::{Finding, Side};
 
-use self::alert::{Alert, Gist, Observation};
-pub(crate) use self::cut::{CompletedCut, Part, PendingCut, add_up, difference};
-pub(crate) use self::proof::Proof;
+pub(crate) use self::cut::{PendingCut, add_up, difference};
+pub(crate) use self::keys::Keys;
+pub(crate) use self::names::Names;
+use self::prover::{Need, Round, Source};
+pub(crate) use self::prover::{Prover, Slot};
 pub(crate) use self::scope::Scope;
+use self::watch::Basis;
 use crate::cadence::Cadence;
-use crate::message::{Goal, RuleIndex};
+use crate::message::RuleIndex;
+use crate::status::Gist;
 use crate::store::AlertState;
-use crate::timing::PATIENCE_MS;
-use crate::{Now, Reason, SiteId, Status, Tick};
+use crate::timing::{PATIENCE_MS, READ_LEASE_MS};
+use crate::{AlertId, Caveat, Cut, Now, Reason, Status, Tick};
 
-/// How the sites are to keep the leader informed.
+/// What a monitor is of.
 #[derive(Clone, Debug)]
-pub(crate) enum Method {
-    /// They have not been told. Each judged tick takes a cut.
-    Unset,
-    /// They send their sums at every judged tick.
-    Push,
-    /// They keep floors, and say when one breaks.
-    Floors(Proof),
+pub(crate) struct Subject {
+    pub names: Names,
+    pub index: RuleIndex,
+    pub lease_ms: u64,
+    pub cadence: Cadence,
+    /// No wait starts before this tick. Until then nobody watched the rule, or it had other sites.
+    pub watched_since: Tick,
+}
+
+/// What all the keys of one monitor come to.
+#[derive(Clone, Debug)]
+pub(crate) struct Summary {
+    /// Why their statuses are uncertain. There is none while one of them fires and its own finding is whole.
+    pub reason: Option<Reason>,
+    /// Whether one of them fires, or its partial finding does.
+    pub firing: bool,
+    /// The latest cut, if there is one to go by.
+    pub cut: Option<Arc<Cut>>,
+    /// Whether the findings are whole, so that the keys which are watched are SAFE or FIRING.
+    pub is_whole: bool,
+}
+
+/// What has changed in a step.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Changes {
+    pub statuses: Vec<(AlertId, Status)>,
+    pub states: Vec<(AlertId, Option<AlertState>)>,
+}
+
+/// The last round of all keys.
+#[derive(Clone, Debug)]
+struct Cover {
+    tick: Tick,
+    /// When it came, on the steady clock.
+    came_ms: u64,
+    /// Why it was not whole, or has been in doubt since.
+    flaw: Option<Reason>,
+    unwatched: Option<Reason>,
+    /// Whether every key has been settled at some moment since the monitor last started.
+    is_trusted: bool,
 }
 
 /// One rule over one set of sites.
 #[derive(Clone, Debug)]
-pub(crate) struct Monitor {
-    rule: Arc<Rule>,
-    index: RuleIndex,
-    cadence: Cadence,
-    method: Method,
-    pending: BTreeMap<Tick, PendingCut>,
-    /// The latest completed cut, less the sites that have been lost since.
-    cut: Option<CompletedCut>,
-    /// The latest cut that was whole.
-    whole_cut: Option<CompletedCut>,
-    /// The cut at which the alert last started or stopped firing, and which it did. Movers are measured from it.
-    baseline: Option<(CompletedCut, bool)>,
-    alert: Alert,
-    /// Why the status is uncertain.
-    reason: Option<Reason>,
-    /// The status was right at every judged tick up to this one.
-    covered_through: Option<Tick>,
-    /// What `covered_through` was before a proof moved it. A report that was still on its way takes it back there.
-    before_proof: Option<Tick>,
-    /// The last tick that a proof covered, even if that was taken back.
-    reached: Tick,
-    /// The judged tick that the floors at hand failed to prove.
-    unproved: Option<Tick>,
-    /// The sums that sites must be asked for.
-    asks: Vec<(SiteId, Tick)>,
+pub(crate) struct Monitor<P: ?Sized> {
+    subject: Subject,
+    keys: Keys,
+    cover: Option<Cover>,
+    /// The latest cut.
+    latest: Option<Basis>,
+    /// Why no finding can be whole now.
+    doubt: Option<Reason>,
+    /// Why nothing can be SAFE now, though a finding can be whole and can fire.
+    blindness: Option<Reason>,
+    summary: Option<Summary>,
+    /// The instant of the fleet's time until which the statuses may be served.
+    valid_until_unix_ms: Option<u64>,
+    /// The cuts that the statuses are waiting for, the most urgent first.
+    needs: Vec<Need>,
+    prover: P,
 }
 
-impl Monitor {
-    /// A monitor that has no status to serve until it has completed a cut.
-    pub fn new(rule: Arc<Rule>, index: RuleIndex, cadence: Cadence, alert: Alert) -> Self {
-        Self {
-            rule,
-            index,
-            cadence,
-            method: Method::Unset,
-            pending: BTreeMap::new(),
-            cut: None,
-            whole_cut: None,
-            baseline: None,
-            alert,
-            reason: None,
-            covered_through: None,
-            before_proof: None,
-            reached: Tick(0),
-            unproved: None,
-            asks: Vec::new(),
+impl<P: Prover> Monitor<P> {
+    /// A monitor that goes on from the alerts' states in the store. It has no status until it has had a cut.
+    pub fn new(
+        now: Now,
+        subject: Subject,
+        prover: P,
+        scope: &Scope,
+        saved: &BTreeMap<AlertId, AlertState>,
+    ) -> Self {
+        let keys = Keys::new(subject.names.rule().clone(), subject.lease_ms, subject.cadence);
+        let (cover, latest, doubt, blindness, summary, valid_until_unix_ms, needs) = Default::default();
+        let mut monitor = Self {
+            subject,
+            keys,
+            cover,
+            latest,
+            doubt,
+            blindness,
+            summary,
+            valid_until_unix_ms,
+            needs,
+            prover,
+        };
+        for (key, state) in monitor.subject.names.own_states(saved) {
+            monitor.keys.watch(monitor.prover.slot_for(key.as_ref()), state);
         }
+        monitor.restart(now, scope);
+        monitor
     }
+}
 
-    /// Takes over the status of the same alert's monitor from before a change of rules or fleet.
-    pub fn succeed(&mut self, old: Self) {
-        self.alert.succeed(old.alert);
-        (self.reason, self.covered_through) = (old.reason, old.covered_through);
-        self.baseline = old.baseline;
-    }
-
-    /// The first status of a rule that has just been applied. It claims nothing, so it needs no cover.
-    pub fn introduce(&mut self, now: Now, reason: Reason) -> Option<Status> {
-        self.covered_through = Some(now.tick() - 1);
-        let reason = self.reason.insert(reason);
-        self.alert.publish(Some((reason, &[])), None::<fn() -> _>)
-    }
-
-    /// Drops all cover and takes a cut. The leader has just started, or has slept while reports piled up unread.
-    pub fn distrust(&mut self, now: Now, scope: &Scope) {
-        (self.covered_through, self.before_proof) = (None, None);
-        self.pending.clear();
-        self.begin(now, scope);
-    }
-
-    /// Takes a first cut, and those of the ticks that an alert's wait may have missed under its last leader.
-    pub fn begin(&mut self, now: Now, scope: &Scope) {
-        let seen = [true, false].into_iter().filter_map(|whole| self.alert.track(whole).wait);
-        let missed = seen.map(|wait| wait.seen).min().map(|seen| self.cadence.missed(seen, now.tick() - 1));
-        for tick in missed.into_iter().flatten().chain([now.tick() - 1]) {
-            self.ask(now, tick, &scope.present);
-        }
-    }
-
-    /// Advice: asks sites for their sums at a tick, unless they have sent them or are about to.
-    pub fn ask(&mut self, now: Now, tick: Tick, sites: &[SiteId]) {
-        let cut = self.pending.entry(tick).or_default();
-        self.asks
-            .extend(sites.iter().filter(|site| cut.wait_for(now, tick, **site)).map(|site| (*site, tick)));
-    }
-
-    /// Advice: has every site follow another method from `tick` on, and send its sums for that tick.
-    pub fn set_method(&mut self, now: Now, tick: Tick, method: Method, scope: &Scope) {
-        (self.method, self.unproved) = (method, None);
-        self.pending.entry(tick).or_default().wait_again(now, tick, &scope.present);
-        self.asks.extend(scope.present.iter().map(|site| (*site, tick)));
-    }
-
-    /// Takes a site's sums. Its floors are taken too if `in_order`: no earlier report of its has been missed.
-    pub fn take(&mut self, site: SiteId, part: Part, in_order: bool) {
-        let tick = part.sample.tick;
-        if part.sample.sums.len() != self.rule.condition.dims() {
-            return;
-        }
-        if let Some(cut) = self.pending.get_mut(&tick) {
-            cut.add(site, part.clone());
-        }
-        if let (Method::Floors(proof), true) = (&mut self.method, in_order) {
-            proof.accept(site, part.sample);
-        }
-        self.reconsider(Some(tick));
-    }
-
-    /// Drops a site's floors, since it is about to state all those that it still keeps.
-    pub fn forget(&mut self, site: SiteId) {
-        if let Method::Floors(proof) = &mut self.method {
-            proof.forget(site);
-        }
-        self.reconsider(None);
-    }
-
-    /// Sites have gone missing or returned.
-    pub fn sites_changed(&mut self, scope: &Scope) {
-        self.pending.values_mut().for_each(|cut| cut.wait_only_for(&scope.present));
-        let condition = Goal::limit_for(&self.rule, self.is_firing());
-        self.cut.iter_mut().for_each(|cut| cut.narrow(&condition, scope));
-        self.alert.sites_changed();
-        self.reconsider(None);
-    }
-
-    /// Something that a proof rested on has changed, as of `tick` if that is known.
-    fn reconsider(&mut self, tick: Option<Tick>) {
-        self.unproved = None;
-        if self.before_proof.is_some() && tick <= self.covered_through {
-            self.covered_through = self.before_proof.take();
-        }
-    }
-
-    /// Judges the cuts that have completed and the tick that is due. Returns the status, if it has changed.
-    pub fn step(&mut self, now: Now, scope: &Scope) -> Option<Status> {
+impl<P: Prover + ?Sized> Monitor<P> {
+    /// Serves nothing more until every site has answered. The leader has just started, or has slept while reports
+    /// piled up unread, or its clock was wrong and has been set back.
+    pub fn restart(&mut self, now: Now, scope: &Scope) {
         let ended = now.tick() - 1;
-        if self.covered_through > Some(ended) {
-            // The leader's clock was wrong and has been set back. What it took for the past is yet to come.
-            (self.cut, self.whole_cut) = (None, None);
-            self.distrust(now, scope);
-        }
-        let doubt = scope.doubt(self.index, &self.rule, ended);
-        let doubt = doubt.as_ref();
-        self.expect(now, scope);
-        self.complete_cuts(ended, scope, doubt);
-        if let (Some(cut), Some(doubt)) = (&mut self.cut, doubt) {
-            cut.flaw = Some(doubt.clone());
-        }
-        self.prove(self.cadence.judged_at(ended), scope);
-        if doubt.is_none() && scope.is_flapping() {
-            self.return_to_whole_cut(self.cadence.judged_at(ended), scope);
-        }
-        if let Some(tick) = self.needed_cut(now, scope, doubt) {
-            self.ask(now, tick, &scope.present);
-        }
-        assert!(self.covered_through <= Some(ended), "a tick that has not ended is covered");
-        self.publish(scope, doubt)
+        (self.cover, self.valid_until_unix_ms) = (None, None);
+        self.needs.clear();
+        self.latest.take_if(|latest| latest.tick > ended);
+        self.keys.watches_mut().for_each(|(_, watch)| watch.judged = watch.judged.min(ended));
+        self.prover.restart(now, scope, &self.keys);
     }
 
-    /// Gets ready for the sums that sites send unasked at the coming judged tick, and at the one before.
-    fn expect(&mut self, now: Now, scope: &Scope) {
-        let coming = self.cadence.coming(now);
-        if self.covered_through < Some(coming) && !self.pending.contains_key(&coming) {
-            let cut = self.pending.entry(coming).or_default();
-            if matches!(self.method, Method::Push) {
-                cut.wait_again(now, coming, &scope.present);
-            }
+    /// Goes on from the monitor of the same groups from before a change of rules or fleet. If its rule is the same,
+    /// its statuses stand for as long as they would have.
+    pub fn succeed(&mut self, old: &Monitor<dyn Prover + '_>, has_same_sites: bool) {
+        let is_same = old.rule().fingerprint == self.rule().fingerprint;
+        for (slot, old_watch) in old.keys.alerts().filter(|(_, watch)| watch.owes_status) {
+            let watch = self.keys.watch(self.prover.slot_for(old.prover.key(slot)), None);
+            (watch.owes_status, watch.flaw) = (true, old_watch.flaw.clone());
+            watch.shown = old_watch.shown.filter(|_| is_same);
         }
-        self.pending.retain(|tick, cut| cut.is_waiting() || *tick + self.cadence.interval >= coming);
-    }
-
-    fn complete_cuts(&mut self, ended: Tick, scope: &Scope, doubt: Option<&Reason>) {
-        let is_complete = |_: &Tick, cut: &mut PendingCut| cut.is_complete(&scope.present);
-        // A cut that starts or stops the firing is published before the next is judged, since it moves the limit
-        // in force. See `a_cut_that_moves_the_limit_is_published_before_the_next_is_judged`.
-        let firing = |alert: &Alert| (alert.is_firing(true), alert.is_firing(false));
-        let fired = firing(&self.alert);
-        while firing(&self.alert) == fired {
-            let Some((tick, pending)) = self.pending.extract_if(..=ended, is_complete).next() else { break };
-            if self.cut.as_ref().is_some_and(|cut| cut.tick > tick) {
-                continue;
-            }
-            let mut cut = pending.complete(tick, &self.rule, scope);
-            cut.flaw = doubt.cloned().or(cut.flaw);
-            let whole = cut.flaw.is_none();
-            if !cut.void {
-                let finding = Goal::limit_for(&self.rule, self.alert.is_firing(whole)).judge(&cut.total);
-                let across = matches!(finding, Finding::Across(_));
-                self.alert.observe(Observation { tick, across, whole, is_cut: true });
-            } else if tick >= self.cadence.judged_at(ended) && !scope.is_filling(self.index) {
-                // A site that has just restarted lacks this tick. Were it missing, the wait would go on, so it does
-                // here too. See `a_wait_survives_a_site_that_lacks_a_judged_tick_and_answers_just_in_time`.
-                self.alert.carry_waits(tick);
-            }
-            self.whole_cut = whole.then(|| cut.clone()).or(self.whole_cut.take());
-            self.cut = Some(cut);
-            (self.covered_through, self.before_proof, self.unproved) = (Some(tick), None, None);
+        if has_same_sites && old.rule().wait_fingerprints[0] == self.rule().wait_fingerprints[0] {
+            self.subject.watched_since = old.subject.watched_since;
+        }
+        if is_same {
+            (self.summary, self.valid_until_unix_ms) = (old.summary.clone(), old.valid_until_unix_ms);
         }
     }
 
-    /// Covers the judged tick `due` if the floors show that the value is still on the last cut's side.
-    fn prove(&mut self, due: Tick, scope: &Scope) {
-        let Some(covered) = self.covered_through.filter(|covered| *covered < due) else { return };
-        let is_outdated = self.is_whole() && self.cut.as_ref().is_some_and(|cut| cut.void);
-        if self.unproved == Some(due)
-            || covered.max(self.reached) + self.cadence.interval < due
-            || is_outdated
-        {
-            return;
+    /// Makes a rule that has just been applied or edited UNCERTAIN until its first cut. That claims nothing, so it needs no cover.
+    pub fn introduce(&mut self, now: Now, reason: Reason, changes: &mut Changes) {
+        for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| watch.owes_status) {
+            (watch.flaw, watch.shown) = (Some(reason.clone()), Gist::of(Some(&reason), None));
+            let id = self.subject.names.id_of(self.prover.key(slot));
+            changes.statuses.extend(id.zip(Status::of(Some(reason.clone()), &[], None)));
         }
-        let Some(goal) = self.goal().filter(|goal| self.proves(*goal, due, scope)) else {
-            self.unproved = Some(due);
-            return;
-        };
-        (self.covered_through, self.before_proof, self.reached) = (Some(due), Some(covered), due);
-        let (across, whole) = (goal.side == Side::Across, self.is_whole());
-        if self.cut.as_ref().is_some_and(|cut| !cut.void) {
-            self.alert.observe(Observation { tick: due, across, whole, is_cut: false });
-        }
+        self.summary = Some(Summary { reason: Some(reason), firing: false, cut: None, is_whole: false });
+        self.valid_until_unix_ms = Some(now.unix_ms + self.subject.cadence.deadline_ms);
     }
 
-    fn proves(&self, goal: Goal, tick: Tick, scope: &Scope) -> bool {
-        let Method::Floors(proof) = &self.method else { return false };
-        proof
-            .bound(&self.rule, goal, tick, &scope.present, self.pending.get(&tick))
-            .is_some_and(|it| it > 0.0)
-    }
-
-    /// A site that keeps dropping out would cost a cut at each return. If the floors of all the sites prove that
-    /// the value is on the safe side, as it was at the last whole cut, then SAFE rests on that cut again.
-    fn return_to_whole_cut(&mut self, due: Tick, scope: &Scope) {
-        let calm =
-            self.alert.track(true) == Default::default() && self.alert.track(false) == Default::default();
-        let was_safe = |cut: &CompletedCut| {
-            cut.covers(scope) && matches!(self.rule.condition.judge(&cut.total), Finding::Safe(_))
-        };
-        if !self.is_whole()
-            && calm
-            && self.covered_through >= Some(due)
-            && self.whole_cut.as_ref().is_some_and(was_safe)
-            && self.proves(Goal::new(&self.rule, false, Side::Safe), due, scope)
-        {
-            self.cut.clone_from(&self.whole_cut);
-        }
-    }
-
-    /// The tick of a cut that the status is waiting for, whatever the advice.
-    fn needed_cut(&self, now: Now, scope: &Scope, doubt: Option<&Reason>) -> Option<Tick> {
+    /// Takes in all that the prover has learnt, and asks for the cuts that are needed.
+    pub fn step(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
         let ended = now.tick() - 1;
-        let is_asked = |from: Tick, to: Tick| {
-            self.pending.range(from..=to).any(|(_, cut)| cut.is_waiting() && cut.expects_all(&scope.present))
-        };
-        let Some(cut) = &self.cut else { return (!is_asked(Tick(0), ended)).then_some(ended) };
-        let is_outdated =
-            (cut.flaw.is_some() && doubt.is_none()) || (cut.void && !scope.is_filling(self.index));
-        if (is_outdated || self.covered_through.is_none()) && cut.tick < ended && !is_asked(cut.tick, ended) {
-            return Some(ended);
-        }
-        if let Some(end) = self.alert.wait_ends(self.is_whole()).map(|end| self.cadence.cut_for(end))
-            && end <= Cadence::horizon(now)
-            && !cut.void
-            && !is_asked(end, end.max(ended))
+        if self.cover.as_ref().map(|cover| cover.tick).max(self.latest.as_ref().map(|it| it.tick))
+            > Some(ended)
         {
-            return Some(end.max(ended));
+            self.restart(now, scope);
         }
-        let due = self.cadence.judged_at(ended);
-        let is_overdue = self.covered_through < Some(due) && now.unix_ms >= due.end_ms() + PATIENCE_MS;
-        (is_overdue && !is_asked(due, ended)).then_some(due)
+        let mut has_news = self.note_doubts(ended, scope);
+        while let Some(round) = self.prover.round(now, scope, &self.keys) {
+            assert!(round.tick <= ended, "a tick that has not ended is judged");
+            let is_past = matches!(round.source, Source::Past);
+            self.take(now, round, scope);
+            if !is_past {
+                self.publish(scope, changes);
+            }
+            has_news = true;
+        }
+        // A read lease is granted ahead, so a key is given up while there is still time to store that.
+        let soon = Tick::at((now.unix_ms + READ_LEASE_MS).saturating_sub(self.subject.cadence.deadline_ms));
+        has_news |= self.keys.give_up(soon, |slot| self.prover.origin(slot));
+        if has_news {
+            self.publish(scope, changes);
+            self.summarize(scope);
+            self.needs = self.find_needs(scope);
+        }
+        self.ask_for_needs(now, scope);
     }
 
-    fn publish(&mut self, scope: &Scope, doubt: Option<&Reason>) -> Option<Status> {
-        let Some(cut) = self.cut.as_ref().filter(|cut| !cut.void) else {
-            // With no cut to go by, a status that is already uncertain waits for the one that is on its way.
-            // So does a new leader, which would otherwise drop its predecessor's partial finding for a moment.
-            let doubt = doubt.filter(|_| self.cut.is_some() || self.alert.shown().is_some());
-            let reason = doubt.or_else(|| self.cut.as_ref()?.flaw.as_ref())?.clone();
-            let is_news = !matches!(self.alert.shown(), Some(Gist::Uncertain(..)));
-            let reason = self.reason.insert(reason);
-            let publish = || self.alert.publish(Some((reason, &scope.missing)), None::<fn() -> _>);
-            return is_news.then(publish).flatten();
+    /// Marks every finding at hand as flawed while there is a doubt. It stays so afterward. True if anything is new.
+    fn note_doubts(&mut self, ended: Tick, scope: &Scope) -> bool {
+        let (doubt, blindness) =
+            (scope.doubt(self.subject.index, self.rule(), ended), scope.blindness(self.subject.index));
+        if (&doubt, &blindness) == (&self.doubt, &self.blindness) {
+            return false;
+        }
+        if doubt.is_some() {
+            self.cover.iter_mut().for_each(|cover| cover.flaw.clone_from(&doubt));
+            self.latest.iter_mut().for_each(|latest| latest.flaw.clone_from(&doubt));
+            self.keys.watches_mut().for_each(|(_, watch)| watch.flaw.clone_from(&doubt));
+        }
+        (self.doubt, self.blindness) = (doubt, blindness);
+        true
+    }
+
+    fn take(&mut self, now: Now, round: Round, scope: &Scope) {
+        let (tick, subject) = (round.tick, &self.subject);
+        let earlier_flaw = match (round.is_fresh, round.is_of_all_keys) {
+            (true, _) => None,
+            (false, true) => self.cover.as_ref().and_then(|cover| cover.flaw.clone()),
+            (false, false) => self.latest.as_ref().and_then(|latest| latest.flaw.clone()),
         };
-        // A group with no value is not across. A rule that has no groups cannot say that much.
-        let undefined = cut.value.err().filter(|_| self.rule.by.is_empty());
-        self.reason = cut.flaw.clone().or(undefined.map(Reason::Undefined));
-        assert!(self.reason.is_some() || (doubt.is_none() && scope.missing.is_empty()), "a site is in doubt");
-        let evidence =
-            || cut.decision(&self.rule.condition, scope, self.baseline.as_ref().map(|(cut, _)| cut));
-        let doubt = self.reason.as_ref().map(|reason| (reason, &scope.missing[..]));
-        let status = self.alert.publish(doubt, undefined.is_none().then_some(evidence))?;
-        let fires = self.alert.is_firing(self.is_whole());
-        if status.decision().is_some() && self.baseline.as_ref().is_none_or(|(_, fired)| *fired != fires) {
-            self.baseline = Some((cut.clone(), fires));
+        let is_void = matches!(round.source, Source::Void)
+            || matches!(round.flaw, Some(Reason::Incomplete(_, Caveat::Filling)));
+        let basis = Basis {
+            tick,
+            cut: if let (Source::Cut(cut), false) = (&round.source, is_void) {
+                Some(cut.clone())
+            } else {
+                None
+            },
+            flaw: scope.doubt(subject.index, self.rule(), tick).or(round.flaw.clone()).or(earlier_flaw),
+            is_void,
+            may_start_wait: !is_void && tick >= subject.watched_since.max(scope.away_since),
+        };
+        if round.is_of_all_keys {
+            self.extend_cover(now, &round, basis.flaw.clone());
         }
-        Some(status)
+        if !matches!(round.source, Source::Past) {
+            if let Some(cover) =
+                self.cover.as_mut().filter(|cover| tick >= cover.tick && basis.flaw.is_some())
+            {
+                cover.flaw.clone_from(&basis.flaw);
+            }
+            match (&round.source, &mut self.latest) {
+                (_, Some(latest)) if tick < latest.tick => {}
+                (Source::Floors, Some(latest)) => latest.flaw = basis.flaw.clone().or(latest.flaw.take()),
+                (Source::Floors, None) => self.latest = Some(Basis { is_void: true, ..basis.clone() }),
+                _ => self.latest = Some(basis.clone()),
+            }
+        }
+        self.keys.take(round, &basis);
     }
 
-    /// The instant of the fleet's time until which the status may be served.
-    pub fn valid_until_unix_ms(&self) -> Option<u64> {
-        self.alert.shown()?;
-        Some(self.covered_through?.end_ms() + self.cadence.deadline_ms)
+    fn extend_cover(&mut self, now: Now, round: &Round, flaw: Option<Reason>) {
+        let (cadence, old) = (self.subject.cadence, self.cover.take());
+        let last = old.as_ref().map(|cover| cover.tick);
+        if last < Some(round.tick) {
+            // An earlier leader may have left calm keys open for as long as the sites keep their past.
+            let oldest =
+                (round.tick - cadence.backlog_ticks()).max(self.subject.watched_since.min(round.tick));
+            self.keys.advance(last.unwrap_or(cadence.judged_at(oldest - 1)), round.tick);
+        }
+        let is_news = round.is_fresh && (last < Some(round.tick) || round.has_other_sites);
+        self.cover = Some(Cover {
+            tick: round.tick.max(last.unwrap_or_default()),
+            came_ms: old.as_ref().filter(|_| !is_news).map_or(now.steady_ms, |cover| cover.came_ms),
+            flaw,
+            unwatched: round.unwatched.map(|site| Reason::Incomplete(site, Caveat::TooManyGroups)),
+            is_trusted: old.is_some_and(|cover| cover.is_trusted),
+        });
     }
 
-    /// What the floors must prove: the side that the last cut found, of the limit that is now in force.
-    pub fn goal(&self) -> Option<Goal> {
-        let (cut, firing) = (self.cut.as_ref()?, self.alert.is_firing(self.is_whole()));
-        let side = Goal::limit_for(&self.rule, firing).judge(&cut.total).side()?;
-        Some(Goal::new(&self.rule, firing, side))
+    fn publish(&mut self, scope: &Scope, changes: &mut Changes) {
+        let (names, mut statuses) = (&self.subject.names, Vec::new());
+        for (slot, watch) in self.keys.watches_mut() {
+            if let Some(status) = watch.publish(names.rule(), self.blindness.as_ref(), &scope.missing) {
+                let is_certain = !matches!(status, Status::Uncertain { .. });
+                assert!(
+                    !is_certain || (self.doubt.is_none() && scope.missing.is_empty()),
+                    "a site is in doubt"
+                );
+                statuses.push((slot, status));
+            }
+            if let Some(state) = watch.alert.take_state() {
+                changes.states.extend(names.id_of(self.prover.key(slot)).map(|id| (id, state)));
+            }
+        }
+        let decisions =
+            statuses.iter_mut().filter_map(|(slot, status)| Some((*slot, status.decision_mut()?)));
+        self.prover.explain(decisions.collect(), scope);
+        let named = statuses
+            .into_iter()
+            .filter_map(|(slot, status)| Some((names.id_of(self.prover.key(slot))?, status)));
+        changes.statuses.extend(named);
     }
 
-    fn is_whole(&self) -> bool {
-        self.cut.as_ref().is_some_and(|cut| cut.flaw.is_none())
+    /// Why the keys that are watched are not all SAFE or FIRING.
+    fn flaw(&self) -> Option<Reason> {
+        // No wait starts on a round that is not whole, so a slow rule's calm keys cannot fire before the next.
+        let of_round =
+            self.cover.as_ref().filter(|_| !self.subject.cadence.is_slow).and_then(|it| it.flaw.as_ref());
+        let of_cut = self.latest.as_ref().and_then(|latest| latest.flaw.as_ref());
+        let mut with_room = self.keys.alerts().filter(|(_, watch)| watch.crowded_site().is_none());
+        self.doubt
+            .as_ref()
+            .or(of_round)
+            .or(of_cut)
+            .or_else(|| with_room.find_map(|(_, it)| it.flaw.as_ref()))
+            .cloned()
+    }
+
+    fn summarize(&mut self, scope: &Scope) {
+        let shown = || self.keys.alerts().filter_map(|(_, watch)| watch.shown);
+        let (fires, firing) = (shown().any(|gist| gist == Gist::Firing), shown().any(Gist::is_across));
+        let (flaw, cut) = (self.flaw(), self.latest.as_ref().and_then(|latest| latest.cut.clone()));
+        let reason = flaw.clone().or(self.blind_spot(scope).filter(|_| !fires));
+        let is_settled =
+            self.cover.is_some() && self.keys.are_settled() && (cut.is_some() || reason.is_some());
+        // While keys are open, the news that is certain goes out at once, and the rest waits for them.
+        let is_urgent = |old: &Summary| {
+            (flaw.is_some() && old.is_whole)
+                || if reason.is_some() { firing || old.reason.is_none() } else { fires }
+        };
+        if is_settled || self.summary.as_ref().is_some_and(is_urgent) {
+            self.summary = Some(Summary { reason, firing, cut, is_whole: flaw.is_none() });
+        }
+        let Some(cover) = self.cover.as_mut().filter(|cover| cover.is_trusted || is_settled) else { return };
+        cover.is_trusted = true;
+        let of_keys =
+            self.keys.all_right_through(self.summary.as_ref().is_some_and(|summary| summary.is_whole));
+        let right_through = of_keys.map_or(cover.tick, |tick| tick.min(cover.tick));
+        self.valid_until_unix_ms = Some(right_through.end_ms() + self.subject.cadence.deadline_ms);
+    }
+
+    fn find_needs(&self, scope: &Scope) -> Vec<Need> {
+        let Some(cover) = &self.cover else { return Vec::new() };
+        let wait_ends = self.keys.wait_ends().map(|(_, end)| self.subject.cadence.cut_for(end)).min();
+        let lacks_cut = self.latest.as_ref().is_none_or(|latest| latest.is_void)
+            || self.keys.alerts().any(|(_, watch)| !watch.is_judged);
+        let is_outdated = (self.flaw().is_some() && self.doubt.is_none())
+            || (lacks_cut && !scope.is_filling(self.subject.index) && !scope.present.is_empty());
+        let judged =
+            self.keys.alerts().map(|(_, watch)| watch.judged).chain(self.latest.iter().map(|it| it.tick));
+        let from = judged.fold(cover.tick + u64::from(cover.flaw.is_some()), Tick::max);
+        let whole = is_outdated.then_some(Need::Whole(from));
+        let open = self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick));
+        [wait_ends.map(Need::WaitEnds), whole, open].into_iter().flatten().collect()
+    }
+
+    fn ask_for_needs(&mut self, now: Now, scope: &Scope) {
+        let Some(cover) = &self.cover else { return };
+        // The policy has a moment to settle open keys more cheaply.
+        let is_due = |need: &&Need| match need {
+            Need::Open(_) => now.steady_ms > cover.came_ms + PATIENCE_MS,
+            Need::WaitEnds(tick) => *tick <= Cadence::horizon(now),
+            Need::Whole(_) => true,
+        };
+        let next = |need: &Need| Some((*need, self.prover.tick_for(now, *need, scope)?));
+        let Some((need, tick)) = self.needs.iter().filter(is_due).find_map(next) else { return };
+        let wanted = match need {
+            Need::WaitEnds(_) => {
+                self.keys.wait_ends().filter(|(_, end)| *end <= tick).map(|(slot, _)| (slot, tick)).collect()
+            }
+            Need::Open(_) => self.keys.wanted(),
+            Need::Whole(_) => {
+                let alerts = self
+                    .keys
+                    .alerts()
+                    .filter(|(_, watch)| watch.judged <= tick)
+                    .map(|(slot, _)| (slot, tick));
+                let open = self.keys.wanted().into_iter().filter(|_| tick == cover.tick);
+                BTreeMap::from_iter(alerts.chain(open)).into_iter().collect()
+            }
+        };
+        let left_out = self.prover.ask(now, tick, wanted, scope, &self.keys);
+        self.keys.pass_over(&left_out);
     }
 }
 
 /// What the leader and the policy may look at.
-impl Monitor {
+impl<P: Prover + ?Sized> Monitor<P> {
     pub fn rule(&self) -> &Arc<Rule> {
-        &self.rule
+        self.subject.names.rule()
+    }
+
+    pub fn names(&self) -> &Names {
+        &self.subject.names
+    }
+
+    pub fn index(&self) -> RuleIndex {
+        self.subject.index
     }
 
     pub fn cadence(&self) -> Cadence {
-        self.cadence
+        self.subject.cadence
     }
 
-    pub fn method(&self) -> &Method {
-        &self.method
+    pub fn prover(&self) -> &P {
+        &self.prover
     }
 
-    pub fn cut(&self) -> Option<&CompletedCut> {
-        self.cut.as_ref()
+    pub fn keys(&self) -> &Keys {
+        &self.keys
     }
 
-    pub fn pending(&self) -> &BTreeMap<Tick, PendingCut> {
-        &self.pending
+    /// What its keys come to. Until that is known, none of its statuses is served.
+    pub fn summary(&self) -> Option<&Summary> {
+        self.summary.as_ref()
     }
 
-    /// Whether an exact value has just been had, or will soon be without asking.
-    pub fn is_being_cut(&self, now: Now) -> bool {
-        (matches!(self.method, Method::Push) && !self.cadence.is_slow)
-            || self.pending.values().any(PendingCut::is_waiting)
-            || self.cut.as_ref().is_some_and(|cut| cut.tick >= now.tick() - 1)
+    /// The instant of the fleet's time until which its statuses may be served.
+    pub fn valid_until_unix_ms(&self) -> Option<u64> {
+        self.valid_until_unix_ms
     }
 
+    /// Whether some open key must be cut now.
+    pub fn has_due_keys(&self) -> bool {
+        self.cover.as_ref().is_some_and(|cover| self.keys.is_any_due_at(cover.tick))
+    }
+
+    /// The tick of the last round of all keys.
     pub fn covered_through(&self) -> Option<Tick> {
-        self.covered_through
+        self.cover.as_ref().map(|cover| cover.tick)
     }
 
-    pub fn reason(&self) -> Option<&Reason> {
-        self.reason.as_ref()
+    /// Why a key that has no status of its own is not SAFE, if the findings are whole.
+    pub fn blind_spot(&self, scope: &Scope) -> Option<Reason> {
+        let site = self.keys.unwatched().or(scope.crowded_site(self.subject.index));
+        let unwatched = self.cover.as_ref().and_then(|cover| cover.unwatched.clone());
+        self.blindness
+            .clone()
+            .or(unwatched)
+            .or(site.map(|site| Reason::Incomplete(site, Caveat::TooManyGroups)))
     }
 
-    pub fn shown(&self) -> Option<Gist> {
-        self.alert.shown()
+    /// Why it is uncertain now, or why some of its keys are.
+    pub fn reason(&self, scope: &Scope) -> Option<Reason> {
+        let mut alerts = self.keys.alerts().filter(|_| !self.rule().is_keyed());
+        match alerts.next() {
+            Some((_, only)) => only.reason(self.rule(), self.blindness.as_ref()),
+            None => self.summary.as_ref()?.reason.clone().or_else(|| self.blind_spot(scope)),
+        }
     }
 
-    /// Whether the alert fires, or its partial finding does while there is no whole cut.
-    pub fn is_firing(&self) -> bool {
-        self.alert.is_firing(self.is_whole())
+    /// The alerts that clients have been told are not SAFE.
+    pub fn unresolved(&self) -> impl Iterator<Item = AlertId> {
+        let unresolved =
+            self.keys.alerts().filter(|(_, watch)| watch.shown.is_some_and(|gist| gist != Gist::Safe));
+        unresolved.filter_map(|(slot, _)| self.subject.names.id_of(self.prover.key(slot)))
     }
 
-    /// The sums that sites must now be asked for.
-    pub fn take_asks(&mut self) -> Vec<(SiteId, Tick)> {
-        std::mem::take(&mut self.asks)
-    }
-
-    /// The alert's state for the store, if it has changed.
-    pub fn take_state(&mut self) -> Option<Option<AlertState>> {
-        self.alert.take_state()
+    /// The tick and the sums of each alert's last cut.
+    pub fn last_cuts(&self) -> impl Iterator<Item = (AlertId, Tick, &[i128])> {
+        self.keys.alerts().filter_map(|(slot, watch)| {
+            let (tick, sums) = watch.last_cut()?;
+            Some((self.subject.names.id_of(self.prover.key(slot))?, tick, sums))
+        })
     }
 }

@@ -21,13 +21,15 @@ pub(crate) struct Scope {
     pub missing: Vec<SiteId>,
     /// The members that are away with an operator's leave.
     pub excluded: Vec<SiteId>,
+    /// Every member that is missing or excluded has been so since this tick, at the latest.
+    pub away_since: Tick,
     doubts: Doubts,
 }
 
 impl Scope {
     pub fn new(id: usize, fleet: Arc<Fleet>, members: Vec<SiteId>) -> Self {
-        let (present, missing, excluded, doubts) = Default::default();
-        Self { id, fleet, members, present, missing, excluded, doubts }
+        let (present, missing, excluded, away_since, doubts) = Default::default();
+        Self { id, fleet, members, present, missing, excluded, away_since, doubts }
     }
 
     /// Looks at the sites again. True if any has come or gone.
@@ -35,6 +37,7 @@ impl Scope {
         let has_leave = |site: &SiteId| self.fleet.sites[site.index()].maintenance_at(now.unix_ms).is_some();
         let (present, away): (Vec<SiteId>, Vec<SiteId>) =
             self.members.iter().partition(|site| sites.is_present(**site));
+        self.away_since = away.iter().map(|site| sites.away_since(*site)).max().unwrap_or_default();
         let (excluded, missing): (Vec<SiteId>, Vec<SiteId>) = away.into_iter().partition(has_leave);
         self.doubts = sites.doubts(now, present.iter().chain(&missing).copied());
         let has_changed = present != self.present;
@@ -44,12 +47,19 @@ impl Scope {
 
     /// Why no cut at `tick` could give a rule the status SAFE or FIRING.
     pub fn doubt(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> Option<Reason> {
-        self.doubts.reason(index, rule.span_ticks(), tick)
+        let has_no_site = self.present.is_empty() && self.missing.is_empty();
+        let why = if self.members.is_empty() { Reason::NoSites } else { Reason::Maintenance };
+        has_no_site.then_some(why).or_else(|| self.doubts.reason(index, rule.span_ticks(), tick))
     }
 
-    /// A site whose lost input is still in a rule's window at `tick`.
-    pub fn lost_input(&self, rule: &Rule, tick: Tick) -> Option<SiteId> {
-        self.doubts.lost_input(rule.span_ticks(), tick)
+    /// Why a rule cannot be SAFE, although its findings can be whole and can fire.
+    pub fn blindness(&self, _index: RuleIndex) -> Option<Reason> {
+        None
+    }
+
+    /// A site that has no room for some of a rule's keys. The others are still watched.
+    pub fn crowded_site(&self, index: RuleIndex) -> Option<SiteId> {
+        self.doubts.crowded_site(index)
     }
 
     /// Whether some site is still filling a rule's window from its log.

@@ -4,11 +4,12 @@ use safezone_rules::Rule;
 use safezone_zones::{Limit, Side};
 
 use crate::message::{Goal, Sample};
-use crate::monitor::{CompletedCut, Method, Monitor, Proof, Scope, add_up, difference};
+use crate::monitor::plain::{CompletedCut, Method, PlainMonitor, Proof};
+use crate::monitor::{Scope, add_up, difference};
 use crate::{SiteId, Tick, tuning};
 
 /// A site's newest known sums: its base, or its part of the last cut.
-pub(crate) fn newest_of(monitor: &Monitor, site: SiteId) -> Option<&Sample> {
+pub(crate) fn newest_of(monitor: &PlainMonitor, site: SiteId) -> Option<&Sample> {
     let base = if let Method::Floors(proof) = monitor.method() { proof.base_of(site) } else { None };
     let part = monitor.cut().and_then(|cut| cut.parts.get(&site)).map(|part| &*part.sample);
     part.into_iter().chain(base).max_by_key(|sample| sample.tick)
@@ -31,7 +32,7 @@ pub(super) struct Estimate {
 
 impl Estimate {
     /// From the sites' own trends if they keep floors, and otherwise from the last cut and the one before.
-    pub fn new(monitor: &Monitor, scope: &Scope, earlier: Option<&CompletedCut>) -> Option<Self> {
+    pub fn new(monitor: &PlainMonitor, scope: &Scope, earlier: Option<&CompletedCut>) -> Option<Self> {
         let (rule, cut) = (monitor.rule(), monitor.cut()?);
         let newest: Vec<&Sample> =
             scope.present.iter().filter_map(|site| newest_of(monitor, *site)).collect();
@@ -50,7 +51,7 @@ impl Estimate {
                     .is_some_and(|sample| trend_of(sample) > tuning::LEADING_PART * estimate.trend.abs())
             };
             estimate.leading_sites = scope.present.iter().copied().filter(leads).collect();
-        } else if let Some((earlier, Ok(before), Ok(after))) =
+        } else if let Some((earlier, Some(before), Some(after))) =
             earlier.map(|it| (it.tick, it.value, cut.value))
         {
             estimate.trend = toward_firing(rule) * (after - before) / ticks_from(earlier, cut.tick).max(1.0);
@@ -80,7 +81,7 @@ pub(super) struct Doubt {
 impl Doubt {
     /// `heartbeat_ticks` is the age at which a sloping floor is stated afresh, while that is still to come.
     pub fn new(
-        monitor: &Monitor,
+        monitor: &PlainMonitor,
         proof: &Proof,
         scope: &Scope,
         goal: Goal,

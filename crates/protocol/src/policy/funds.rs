@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::budget::{Expense, MessageBudget};
 use crate::advice::Advice;
-use crate::monitor::{Monitor, Scope};
+use crate::monitor::Scope;
+use crate::monitor::plain::PlainMonitor;
 use crate::{SiteId, Tick};
 
 /// The budget, less what has been asked for and not yet paid. All rules share a site's order, and its answer.
@@ -22,10 +23,10 @@ impl<'a> Funds<'a> {
     pub fn new<'m>(
         budget: &'a MessageBudget,
         sites: usize,
-        monitors: impl Iterator<Item = &'m Monitor>,
+        monitors: impl Iterator<Item = &'m PlainMonitor>,
     ) -> Self {
         let mut awaited: BTreeMap<Tick, usize> = BTreeMap::new();
-        for (tick, cut) in monitors.flat_map(Monitor::pending) {
+        for (tick, cut) in monitors.flat_map(PlainMonitor::pending) {
             let most = awaited.entry(*tick).or_default();
             *most = cut.awaited().len().max(*most);
         }

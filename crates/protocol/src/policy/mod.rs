@@ -18,12 +18,13 @@ use self::tuner::Facts;
 pub(crate) use self::tuner::Tuner;
 use crate::Now;
 use crate::advice::{Advice, Why};
-use crate::monitor::{Method, Monitor, Scope};
+use crate::monitor::Scope;
+use crate::monitor::plain::{Method, PlainMonitor};
 use crate::timing::Schedule;
 
 /// One monitor, as the policy sees it.
 pub(crate) struct Subject<'a> {
-    pub monitor: &'a Monitor,
+    pub monitor: &'a PlainMonitor,
     pub scope: &'a Scope,
     pub tuner: &'a mut Tuner,
 }

@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use safezone_rules::{Rule, RuleSet};
 
-use crate::cadence::MISSED_TICKS;
+use crate::cadence::{Cadence, MISSED_TICKS};
 use crate::message::keyed::Window;
 use crate::message::{Ask, RuleIndex, Sample};
-use crate::rounds::Rounds;
 use crate::timing::Schedule;
 use crate::{Caveat, GroupSums, SealedTick, Tick};
 
@@ -59,9 +58,10 @@ impl History {
     /// Drops the tables of groups that no leader can ask for any more.
     fn drop_tables(&mut self, latest: &SealedTick, schedule: Schedule) {
         let can_be_asked = |rule: &Rule, tick: Tick| {
-            let rounds = Rounds::of(rule, latest.rules.lease_ms(), schedule);
-            let oldest = rounds.at(latest.tick) - (rounds.backlog + 1) * rounds.interval;
-            latest.tick.since(tick) <= RECENT_GROUPS_TICKS || (tick >= oldest && rounds.at(tick) == tick)
+            let cadence = Cadence::of(rule, latest.rules.lease_ms(), schedule);
+            let oldest = cadence.judged_at(latest.tick) - cadence.backlog_ticks() - cadence.interval;
+            latest.tick.since(tick) <= RECENT_GROUPS_TICKS
+                || (tick >= oldest && cadence.judged_at(tick) == tick)
         };
         let all = self.heartbeats.iter_mut().chain(&mut self.older).chain(&mut self.recent);
         for SealedTick { tick, rules, groups, .. } in all {

@@ -16,6 +16,7 @@ pub(crate) struct Doubts {
     /// The latest loss of input.
     pub(super) loss: Option<(Tick, SiteId)>,
     pub(super) caveats: BTreeMap<RuleIndex, (SiteId, Caveat)>,
+    crowded: BTreeMap<RuleIndex, SiteId>,
 }
 
 impl Doubts {
@@ -39,9 +40,16 @@ impl Doubts {
         matches!(self.caveats.get(&rule), Some((_, Caveat::Filling)))
     }
 
+    /// A site that has no room for some of the rule's keys.
+    pub fn crowded_site(&self, rule: RuleIndex) -> Option<SiteId> {
+        self.crowded.get(&rule).copied()
+    }
+
     /// Keeps one caveat for each rule. `Filling` hides the others, because it makes even a partial finding useless.
     pub(super) fn add_caveat(&mut self, site: SiteId, rule: RuleIndex, caveat: &Caveat) {
-        if *caveat == Caveat::Filling || !self.caveats.contains_key(&rule) {
+        if *caveat == Caveat::TooManyGroups {
+            self.crowded.entry(rule).or_insert(site);
+        } else if *caveat == Caveat::Filling || !self.caveats.contains_key(&rule) {
             self.caveats.insert(rule, (site, caveat.clone()));
         }
     }

@@ -36,6 +36,8 @@ pub(crate) enum Floors {
 #[derive(Clone, Debug, Default)]
 pub(super) struct SiteProgress {
     pub presence: Presence,
+    /// Unless it is present, it has been missing since this tick at the latest.
+    pub away_since: Tick,
     pub route: Route,
     /// If it has never been heard, it is waited for until then.
     pub expected_until_ms: u64,

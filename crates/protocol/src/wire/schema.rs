@@ -85,6 +85,8 @@ enums! {
     Reason {
         0 => MissingSites, 1 => DuplicateSite(site), 2 => Incomplete(site, caveat), 3 => Undefined(why),
         4 => Unrecognized,
+        5 => NoSites,
+        6 => Maintenance,
     }
     Undefined { 0 => TooFewRecords, 1 => NoVariance, 2 => OutOfDomain }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_zones::{Condition, Finding, Statistic};
+use safezone_zones::{Condition, Finding, Limit, Statistic};
 use serde::Deserialize;
 use toml::Spanned;
 use xxhash_rust::xxh3::xxh3_64;
@@ -90,6 +90,7 @@ impl<'a> Rules<'a> {
         let sites = entry.sites.as_ref().map(|text| within(self.source, text, SiteSelector::compile));
         let mut rule = Rule {
             fingerprint: 0,
+            wait_fingerprints: [0; 2],
             name,
             value: entry.value.get_ref().clone(),
             filter: entry.r#where.as_ref().map(|filter| filter.get_ref().clone()),
@@ -121,6 +122,8 @@ impl<'a> Rules<'a> {
             return Err(Mistake::new(&entry.name.span(), message, "merge rules by adding a field to `by`"));
         }
         rule.fingerprint = fingerprint(&rule);
+        rule.wait_fingerprints =
+            [rule.condition.limit, rule.recovery().limit].map(|limit| wait_fingerprint(&rule, limit));
         Ok(rule)
     }
 
@@ -176,6 +179,11 @@ fn fingerprint(rule: &Rule) -> u64 {
     ];
     let options: String = options.into_iter().flatten().collect();
     xxh3_64(format!("{name} {:?} {window_ticks} {condition:?}{options}", rule.sum_keys()).as_bytes())
+}
+
+fn wait_fingerprint(rule: &Rule, limit: Limit) -> u32 {
+    let text = format!("{:?} {:?} {:?} {limit:?}", rule.sum_keys(), rule.windows, rule.condition.statistic);
+    u32::try_from(xxh3_64(text.as_bytes()) >> 32).expect("half of 64 bits fit")
 }
 
 impl RuleEntry {

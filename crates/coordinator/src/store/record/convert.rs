@@ -175,6 +175,8 @@ impl From<&Reason> for schema::Reason {
             Reason::Undefined(Undefined::TooFewRecords) => plain("too_few_records"),
             Reason::Undefined(Undefined::NoVariance) => plain("no_variance"),
             Reason::Undefined(Undefined::OutOfDomain) => plain("out_of_domain"),
+            Reason::NoSites => plain("no_sites"),
+            Reason::Maintenance => plain("maintenance"),
             Reason::Unrecognized => plain("unrecognized"),
         }
     }
@@ -195,6 +197,8 @@ impl From<schema::Reason> for Reason {
             "too_few_records" => Self::Undefined(Undefined::TooFewRecords),
             "no_variance" => Self::Undefined(Undefined::NoVariance),
             "out_of_domain" => Self::Undefined(Undefined::OutOfDomain),
+            "no_sites" => Self::NoSites,
+            "maintenance" => Self::Maintenance,
             _ => Self::Unrecognized,
         }
     }

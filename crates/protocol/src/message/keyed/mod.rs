@@ -184,6 +184,12 @@ pub struct Update {
 }
 
 impl Update {
+    /// Roughly how many records the site's window has.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is from 1 to 2^64")]
+    pub(crate) fn records(&self) -> u64 {
+        if self.size == 0 { 0 } else { libm::exp2(f64::from(self.size) / 4.0) as u64 }
+    }
+
     /// Whether it changes any statement.
     pub fn has_news(&self) -> bool {
         self.start.is_some() || !(self.floored.is_empty() && self.pushed.is_empty() && self.moved.is_empty())

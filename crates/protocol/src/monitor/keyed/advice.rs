@@ -1,131 +1,133 @@
-//! Taking the policy's advice, and telling sites what follows from it. No argument here can cause a wrong status.
+//! Talking to the sites: their reports, the orders that they are owed, and the policy's advice.
 
-use super::cut::PendingQuery;
-use super::{KeyedMonitor, Slot};
-use crate::message::keyed::{KeyedOrder, Mode, Query, Stance};
-use crate::monitor::Scope;
-use crate::{Now, SiteId, Tick};
+use super::query::Asked;
+use super::{KeyedMonitor, KeyedProver};
+use crate::advice::KeyedAdvice;
+use crate::message::keyed::{KeyedOrder, KeyedReport, Mode, Stance};
+use crate::monitor::prover::{Slot, Wanted};
+use crate::monitor::{Keys, Scope};
+use crate::{LogId, Now, SiteId, Tick};
 
-impl KeyedMonitor {
-    /// Advice: has every site follow a directive about a key. It is ignored if they would push too many.
-    pub fn direct(&mut self, slot: Slot, mode: Mode) {
-        if mode != Mode::Push || self.directory.pushed() < self.room {
+/// A site's stream has up to twice `max_groups` keys of its own, and as many again that this leader and the last have
+/// named. No update speaks of this many times that.
+const MAX_NAMED: usize = 8;
+
+impl KeyedProver {
+    /// Has every site follow a directive about a key. It is ignored if they would push too many.
+    fn direct(&mut self, slot: Slot, mode: Mode) {
+        if mode != Mode::Push || self.has_room_to_push() {
             self.directory.direct(slot, mode, self.tick);
         }
     }
 
-    /// Advice: leaves this round uncovered, and goes on to the next. False unless that tick has ended, and is a beat.
-    ///
-    /// A crossing that lasts for 3 s is found no later there than a query would find it here.
-    pub fn skip_round(&mut self, now: Now) -> bool {
-        let next = self.tick + self.rounds.interval;
-        let skips = self.is_idle() && self.rounds.backlog == 0 && next < now.tick();
-        if skips {
-            std::mem::take(&mut self.open).into_keys().for_each(|slot| _ = self.table.change(slot));
-            self.open_round(now, next);
-        }
-        skips
-    }
-
-    /// Advice: asks all sites for the open keys, and has them push those from now on. They answer `delay` ticks late.
-    #[expect(clippy::cast_possible_truncation, reason = "a backlog is a few rounds")]
-    pub fn ask(&mut self, now: Now, delay: u64, scope: &Scope) {
-        if !self.is_idle() {
-            return;
-        }
-        // The groups that have an alert go first, and then those that the leader has known longest.
-        let mut open: Vec<_> = self.open.keys().copied().collect();
-        open.sort_by_cached_key(|slot| (!self.has_alert(*slot), self.directory.mode(*slot).is_none()));
-        let (mut keys, mut rows) = (Vec::new(), 0);
-        for slot in open {
-            let depth =
-                (self.tick.since(self.open[&slot]) / self.rounds.interval).min(self.rounds.backlog) as u8 + 1;
-            rows += usize::from(depth);
-            self.direct(slot, Mode::Push);
-            if rows <= self.room && self.directory.mode(slot) == Some(Mode::Push) {
-                keys.push((self.directory.direct(slot, Mode::Push, self.tick), depth, slot));
-            } else if !self.has_alert(slot) {
-                self.open.remove(&slot);
-                self.gave_up = true;
-            }
-        }
-        self.start_query(now, (self.tick, delay), keys, scope);
-    }
-
-    /// Advice: asks all sites for the groups whose waits end by `tick`, which lies between this round and the next.
-    pub fn ask_between(&mut self, now: Now, tick: Tick, scope: &Scope) {
-        if self.is_idle()
-            && self.open.is_empty()
-            && (self.tick + 1..self.tick + self.rounds.interval).contains(&tick)
-        {
-            let slots: Vec<_> =
-                self.alerts.wait_ends().filter(|(_, end)| *end <= tick).map(|(slot, _)| slot).collect();
-            self.open.extend(slots.iter().map(|slot| (*slot, tick)));
-            let keys = slots
-                .into_iter()
-                .map(|slot| (self.directory.direct(slot, Mode::Push, tick), 1, slot))
-                .collect();
-            self.start_query(now, (tick, 0), keys, scope);
-        }
-    }
-
-    fn start_query(
+    /// Asks all sites for as many of these keys as fit, and has them push those from now on while there is room for
+    /// that. They answer `delay` ticks after `tick`. Returns the keys that are left for the next query.
+    pub(super) fn start_query(
         &mut self,
         now: Now,
         (tick, delay): (Tick, u64),
-        mut keys: Vec<(u32, u8, Slot)>,
+        wanted: Vec<Wanted>,
         scope: &Scope,
+        keys: &Keys,
+    ) -> Vec<Slot> {
+        let (mut asked, mut left_out, mut rows) = (Vec::new(), Vec::new(), 0);
+        for (slot, first) in self.by_urgency(wanted, keys) {
+            let past = (tick.since(first) / self.cadence.interval).min(self.cadence.past);
+            let depth = u8::try_from(past + 1).expect("sites keep only a few rounds");
+            rows += usize::from(depth);
+            if rows > self.room && !asked.is_empty() {
+                left_out.push(slot);
+                continue;
+            }
+            self.direct(slot, Mode::Push);
+            // A key that cannot be pushed still needs a serial to be asked for by.
+            let mode = self.directory.mode(slot).unwrap_or(Mode::Default);
+            asked.push(Asked { serial: self.directory.direct(slot, mode, self.tick), depth, slot });
+        }
+        self.queries.start(now, (tick, delay), asked, self.table.dims(), scope);
+        left_out
+    }
+
+    /// Puts first the keys that are furthest from being proved. Those that have an alert take turns with those that
+    /// have none, so that a flood of either kind leaves half of the room to the other.
+    fn by_urgency(&self, wanted: Vec<Wanted>, keys: &Keys) -> impl Iterator<Item = Wanted> + use<> {
+        let describe =
+            |wanted: Wanted| (keys.has_alert(wanted.0), self.bound(wanted.0).unwrap_or(0.0), wanted);
+        let mut all: Vec<_> = wanted.into_iter().map(describe).collect();
+        all.sort_by(|a, b| b.0.cmp(&a.0).then(a.1.total_cmp(&b.1)));
+        let mut turns: Vec<_> =
+            all.chunk_by(|a, b| a.0 == b.0).flat_map(|kind| kind.iter().map(|it| it.2).enumerate()).collect();
+        turns.sort_by_key(|(turn, _)| *turn);
+        turns.into_iter().map(|(_, wanted)| wanted)
+    }
+}
+
+impl KeyedMonitor {
+    /// Takes in any report of a site's, with its section if it has one. That may be a repeat, or follow a gap.
+    pub fn take_section(
+        &mut self,
+        site: SiteId,
+        (incarnation, log): (u64, LogId),
+        section: Option<KeyedReport>,
     ) {
-        keys.sort_unstable();
-        self.queries += 1;
-        let (serials, depths, slots) = keys.into_iter().collect();
-        let query = Query { id: self.queries, tick, delay, serials, depths };
-        let since_ms = now.steady_ms + (tick + delay).end_ms().saturating_sub(now.unix_ms);
-        self.query = Some(PendingQuery::new(query, slots, self.table.dims(), &scope.present, since_ms));
+        let prover = &mut self.prover;
+        prover.streams.follow_process(site, incarnation);
+        let Some(section) = section.filter(|section| section.session == prover.session) else { return };
+        // Updates wait in a queue, so one that no correct site could send is dropped here. That leaves a gap.
+        let (keys, dims) = (MAX_NAMED * prover.rule.key_limits.max_groups, prover.table.dims());
+        let updates = section.updates.into_iter().filter(|update| update.fits(keys, dims));
+        updates.for_each(|update| prover.streams.take(site, log, update));
+        prover.streams.apply(site, prover.tick, &mut prover.table, &prover.directory);
+        section.answer.into_iter().for_each(|answer| prover.queries.take(site, log, answer));
+    }
+
+    /// Follows a piece of advice as far as that delays no status. None of it can cause a wrong one.
+    pub fn follow(&mut self, now: Now, advice: KeyedAdvice, scope: &Scope) {
+        let (prover, keys) = (&mut self.prover, &mut self.keys);
+        let (next, is_idle) = (prover.tick + prover.cadence.interval, prover.idle_after().is_some());
+        match advice {
+            KeyedAdvice::Direct(slot, mode) if prover.table.has(slot) && is_idle => prover.direct(slot, mode),
+            KeyedAdvice::Ask { with_next_round } if is_idle => {
+                let may_wait = with_next_round && prover.cadence.is_slow && !keys.is_any_due_at(prover.tick);
+                let delay = if may_wait { prover.cadence.interval } else { 0 };
+                let left_out = prover.start_query(now, (prover.tick, delay), keys.wanted(), scope, keys);
+                keys.pass_over(&left_out);
+            }
+            // A crossing that lasts for 3 s is found no later in the next round than a query would find it in this one.
+            KeyedAdvice::Skip if is_idle && !prover.cadence.is_slow && next < now.tick() => {
+                prover.open_round(now, next)
+            }
+            KeyedAdvice::Order => prover.queries.order_everyone(next),
+            _ => {}
+        }
     }
 
     /// What a site is to be told. It is state, so it may be repeated.
     pub fn order_for(&self, site: SiteId, stance: Option<Stance>) -> KeyedOrder {
-        let stream = self.streams.get(site);
+        let prover = &self.prover;
+        let stream = prover.streams.get(site);
         let last = stream.and_then(|stream| stream.last());
-
         // A process that has just replaced another need not speak of a tick that the other has been judged for.
         let is_judged =
-            self.waiting_since_ms.is_none() && stream.is_some_and(|stream| stream.has_statements());
-        let query = self.query.as_ref().filter(|query| query.awaited.binary_search(&site).is_ok());
+            prover.waiting_since_ms.is_none() && stream.is_some_and(|stream| stream.has_statements());
         KeyedOrder {
-            session: self.session,
-            share: self.share,
-            room: self.room.try_into().unwrap_or(u32::MAX),
-            interval: self.rounds.interval,
-            every_round: self.rounds.backlog > 0,
+            session: prover.session,
+            share: prover.share,
+            room: prover.room.try_into().unwrap_or(u32::MAX),
+            interval: prover.cadence.interval,
+            every_round: prover.cadence.is_slow,
             stance,
             have: last.map_or(0, |last| last.number),
             resend: stream.is_none_or(|stream| stream.lacks_updates()),
-            from: if is_judged { self.tick + self.rounds.interval } else { self.tick },
-            directives: self.directory.since(last.map_or(0, |last| last.version), &self.table),
-            query: query.map(|query| query.query.clone()),
+            from: if is_judged { prover.tick + prover.cadence.interval } else { prover.tick },
+            directives: prover.directory.since(last.map_or(0, |last| last.version), &prover.table),
+            query: prover.queries.pending().and_then(|query| query.for_site(site)),
         }
     }
 
-    /// The sites that owe an update or an answer, and since when on the steady clock.
-    pub fn awaited(&self) -> impl Iterator<Item = (SiteId, u64)> {
-        let updates = self
-            .waiting_since_ms
-            .into_iter()
-            .flat_map(|ms| self.streams.awaited(self.tick).map(move |site| (site, ms)));
-        updates.chain(
-            self.query.iter().flat_map(|query| query.awaited.iter().map(|site| (*site, query.since_ms))),
-        )
-    }
-
-    /// The sites that must be told at once what their streams lack.
-    pub fn take_sites_to_order(&mut self) -> Vec<SiteId> {
-        std::mem::take(&mut self.streams.to_order)
-    }
-
-    /// The keys that have been judged since the last call.
-    pub fn take_judged(&mut self) -> Vec<Slot> {
-        std::mem::take(&mut self.judged)
+    /// The sites that must be told at once what their streams lack. If every site is owed an order, it also gives the
+    /// tick after which they will answer that.
+    pub fn take_orders(&mut self) -> (Vec<SiteId>, Option<Tick>) {
+        (std::mem::take(&mut self.prover.streams.to_order), self.prover.queries.take_order())
     }
 }

@@ -1,50 +1,37 @@
-//! The kernel of a keyed rule, which alone decides its groups' statuses. docs/groups.md gives the argument.
+//! The prover of a keyed rule. docs/groups.md gives the method.
 //!
-//! It goes in **rounds**, one for each judged tick. A round closes when every site's statements at that tick are
-//! known. Each key is then **cut** if all sites state its sums, **proved** if it is calm and its floors add up to 0 or
-//! more, and otherwise **open**. A key that nobody has mentioned is proved by the default floor. Invariants:
-//!
-//! 1. The table's totals are those of the members' statements at the round's tick, and at no later one.
-//! 2. A group's status changes only on a cut, or to UNCERTAIN.
-//! 3. `covered_through` moves to a round only when no open key could have changed its status by then.
-//!
-//! The methods that take advice can waste bytes or time, but cannot cause a wrong status.
+//! It goes in rounds, one for each judged tick. A round closes when every site's statements at that tick are known, and
+//! the table's totals are then those of that tick and of no later one. Every key that any site has mentioned is exact
+//! if all sites state its sums, proved if its floors add up to 0 or more, and otherwise open. A key that nobody has
+//! mentioned is proved by the default floor.
 
 mod advice;
-mod alerts;
-mod cut;
 mod directory;
-mod judge;
+mod explain;
+mod query;
 mod statements;
 mod streams;
 mod table;
-mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::DefaultZone;
 
-use self::alerts::Alerts;
-pub(crate) use self::alerts::Changes;
-use self::cut::PendingQuery;
 use self::directory::Directory;
-use self::statements::Statements;
+use self::explain::Explainer;
+use self::query::{Answers, PendingQuery, Queries};
 use self::streams::Streams;
-pub(crate) use self::table::{Slot, Totals};
+pub(crate) use self::table::Totals;
 use self::table::{Table, WHOLE_SHARE};
+use super::cut::source_of;
+use super::prover::{Finding, Need, Prover, Round, Slot, Source, Wanted};
+use super::{Keys, Monitor, Scope, Subject};
+use crate::cadence::Cadence;
 use crate::message::RuleIndex;
-use crate::message::keyed::KeyedReport;
-use crate::monitor::Scope;
-use crate::rounds::Rounds;
-use crate::store::AlertState;
-use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, PROMISE_MS, Schedule};
-use crate::{Bounds, Caveat, Cut, LogId, Now, Reason, SiteId, TICK_MS, Tick};
-
-/// A site's stream has up to twice `max_groups` keys of its own, and as many again that this leader and the last have
-/// named. No update speaks of this many times that.
-const MAX_NAMED: usize = 8;
+use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
+use crate::{Bounds, Caveat, Decision, Inputs, Now, SiteId, Tick};
 
 /// By this long after a tick's end, a site that had news has been heard.
 const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
@@ -52,188 +39,74 @@ const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
 /// A leader that has fallen further behind than this goes on from the latest judged tick.
 const MAX_ROUNDS_BEHIND: u64 = 2;
 
-/// What the groups of one monitor come to.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Summary {
-    /// Why they are uncertain.
-    pub reason: Option<Reason>,
-    /// Whether a group fires, or its partial finding does.
-    pub firing: bool,
-    /// The latest cut. There is always one when there is no reason, and it is whole.
-    pub cut: Option<Arc<Cut>>,
-}
+pub(crate) type KeyedMonitor = Monitor<KeyedProver>;
 
-/// One keyed rule over one set of sites.
 #[derive(Clone, Debug)]
-pub(crate) struct KeyedMonitor {
+pub(crate) struct KeyedProver {
+    rule: Arc<Rule>,
     index: RuleIndex,
     session: u64,
     zone: Option<DefaultZone>,
     schedule: Schedule,
-    rounds: Rounds,
+    cadence: Cadence,
     /// Each site's share. Half of the whole stays with the leader, where it covers the sites that exceed theirs.
     share: u32,
-    /// The most keys whose sums one site may state.
+    /// The most keys whose sums one site may state, and the most rows of sums in one query.
     room: usize,
     table: Table,
     directory: Directory,
     streams: Streams,
-    alerts: Alerts,
     /// The tick of the round.
     tick: Tick,
     /// While the round waits for updates: since when, on the steady clock.
     waiting_since_ms: Option<u64>,
-    /// The tick of the last round that did not follow another. Keys may have been unproved before it.
-    first: Tick,
-    /// Such keys are asked for at earlier ticks, but at none before this. The monitor's sites were others then.
-    earliest: Tick,
+    /// What the keys were last judged with.
+    judged: Option<Judged>,
     /// How many rounds were skipped before any was judged.
     skipped: u64,
-    /// Whether the leader has slept since the last query.
-    has_slept: bool,
-    /// What the round was last judged with.
-    round: Option<judge::Round>,
-    /// The open keys, each with the first tick at which it was not proved.
-    open: BTreeMap<Slot, Tick>,
-    /// Whether some open keys were given up in this round, for lack of room.
-    gave_up: bool,
-    query: Option<PendingQuery>,
-    queries: u64,
-    /// The tick of the last query that was answered, and its keys in order. Late news of those adds nothing.
-    answered: (Tick, Vec<Slot>),
-    /// The latest cut, and why it is not whole or has been in doubt since.
-    cut: Option<(Arc<Cut>, Option<Reason>)>,
-    summary: Option<Summary>,
-    covered_through: Option<Tick>,
-    /// The keys that have been judged since the policy last looked.
-    judged: Vec<Slot>,
+    queries: Queries,
+    /// The findings of the last query that the kernel has yet to take, the oldest tick first.
+    findings: VecDeque<Round>,
+    explainer: Explainer,
 }
 
-impl KeyedMonitor {
-    /// A monitor of `sites` sites that goes on from the alerts that the store holds.
-    pub fn new(
-        (rule, index, lease_ms): (Arc<Rule>, RuleIndex, u64),
-        (schedule, bounds): (Schedule, Bounds),
-        (session, sites): (u64, usize),
-        saved: Vec<(GroupKey, AlertState)>,
-    ) -> Self {
-        let (rounds, dims, sites) =
-            (Rounds::of(&rule, lease_ms, schedule), rule.condition.dims(), sites.max(1));
+/// What the members of a closed round have in common.
+#[derive(Clone, Copy, Debug)]
+struct Judged {
+    /// How many times the keys have been judged.
+    count: u64,
+    /// Their shares, added up.
+    shared: u64,
+    /// How many of them do not push every key, if all have spoken of this tick.
+    selective: Option<usize>,
+}
+
+impl KeyedProver {
+    pub fn new(subject: &Subject, schedule: Schedule, session: u64, sites: usize, bounds: Bounds) -> Self {
+        let (rule, index, cadence) = (subject.names.rule().clone(), subject.index, subject.cadence);
+        let (dims, sites) = (rule.condition.dims(), sites.max(1));
         let room = (bounds.sums / (sites * (dims + 1))).min(2 * rule.key_limits.max_groups);
-        let mut table = Table::new(dims, rule.key_limits.max_groups.max(saved.len()));
-        let mut alerts = Alerts::new(rule.clone(), lease_ms);
-        for (key, state) in saved {
-            table.admit(&key).into_iter().for_each(|slot| alerts.restore(slot, state));
-        }
         Self {
             index,
             session,
             zone: rule.condition.default_zone(),
             schedule,
-            rounds,
+            cadence,
             share: u32::try_from(WHOLE_SHARE / 2 / sites as u64).expect("half of the whole fits 32 bits"),
             room,
-            table,
+            table: Table::new(dims, rule.key_limits.max_groups),
             directory: Directory::default(),
             // Sites may still push the keys of the last leader's directives.
             streams: Streams::new(2 * room, bounds.key_numbers),
-            alerts,
             tick: Tick(0),
             waiting_since_ms: None,
-            first: Tick(0),
-            earliest: Tick(0),
+            judged: None,
             skipped: 0,
-            has_slept: false,
-            round: None,
-            open: BTreeMap::new(),
-            gave_up: false,
-            query: None,
-            queries: 0,
-            answered: Default::default(),
-            cut: None,
-            summary: None,
-            covered_through: None,
-            judged: Vec::new(),
+            queries: Queries::default(),
+            findings: VecDeque::new(),
+            explainer: Explainer::default(),
+            rule,
         }
-    }
-
-    /// Opens the first round.
-    pub fn begin(&mut self, now: Now, scope: &Scope) {
-        self.first = self.rounds.at(now.tick() - 1);
-        self.streams.keep_only(&scope.present, &mut self.table);
-        self.streams.admit(&scope.present);
-        self.open_round(now, self.first);
-    }
-
-    /// Starts no wait before `tick`, because nobody was watching these sites then.
-    pub fn ignore_before(&mut self, tick: Tick) {
-        self.earliest = tick;
-    }
-
-    /// Goes on with the summary of the same groups' monitor from before a change of rules or fleet.
-    pub fn succeed(&mut self, old: Self, has_same_sites: bool) {
-        if has_same_sites {
-            self.earliest = old.earliest;
-        }
-        (self.summary, self.covered_through) = (old.summary, old.covered_through);
-    }
-
-    /// The first summary of a rule that has just been applied. It claims nothing, so it needs no cover.
-    pub fn introduce(&mut self, now: Now, reason: Reason) {
-        self.covered_through = Some(now.tick() - 1);
-        self.summary = Some(Summary { reason: Some(reason), firing: false, cut: None });
-    }
-
-    /// Drops all cover until every site has answered a query. The leader has slept while reports piled up unread.
-    pub fn distrust(&mut self, now: Now, scope: &Scope) {
-        (self.covered_through, self.query, self.has_slept) = (None, None, true);
-        self.begin(now, scope);
-    }
-
-    /// Takes in any report of a site's, with its section if it has one. That may be a repeat, or follow a gap.
-    pub fn take(&mut self, site: SiteId, (incarnation, log): (u64, LogId), section: Option<KeyedReport>) {
-        self.streams.follow_process(site, incarnation);
-        let Some(section) = section.filter(|section| section.session == self.session) else { return };
-        // Updates wait in a queue, so one that no correct site could send is dropped here. That leaves a gap.
-        let (keys, dims) = (MAX_NAMED * self.alerts.rule().key_limits.max_groups, self.table.dims());
-        let updates = section.updates.into_iter().filter(|update| update.fits(keys, dims));
-        updates.for_each(|update| self.streams.take(site, log, update));
-        self.streams.apply(site, self.tick, &mut self.table, &self.directory);
-        if let (Some(query), Some(answer)) = (&mut self.query, section.answer) {
-            query.take(site, log, answer);
-        }
-    }
-
-    /// Why no group's finding at `tick` can be whole. Keys that some site does not watch leave the others whole.
-    fn doubt_at(&self, tick: Tick, scope: &Scope) -> Option<Reason> {
-        let doubt = scope.doubt(self.index, self.alerts.rule(), tick);
-        doubt.filter(|doubt| !matches!(doubt, Reason::Incomplete(_, Caveat::TooManyGroups)))
-    }
-
-    /// Judges every round and query that is complete.
-    pub fn step(&mut self, now: Now, scope: &Scope) -> Changes {
-        self.streams.keep_only(&scope.present, &mut self.table);
-        if self.streams.admit(&scope.present) {
-            // A site that returns is asked for the round's tick, so that the statuses need not wait for the next.
-            self.waiting_since_ms = self.waiting_since_ms.max(Some(now.steady_ms));
-        }
-        if let Some(query) = &mut self.query {
-            query.awaited.retain(|site| scope.present.binary_search(site).is_ok());
-        }
-        while self.finish_round(now, scope) {
-            let (next, latest) = (self.tick + self.rounds.interval, self.rounds.at(now.tick() - 1));
-            if next > latest {
-                break;
-            }
-            if latest.since(next) > MAX_ROUNDS_BEHIND * self.rounds.interval {
-                self.begin(now, scope);
-            } else {
-                self.open_round(now, next);
-            }
-        }
-        assert!(self.covered_through < Some(now.tick()), "a tick that has not ended is covered");
-        self.summarize(now, scope);
-        self.alerts.take_changes()
     }
 
     fn open_round(&mut self, now: Now, tick: Tick) {
@@ -244,97 +117,251 @@ impl KeyedMonitor {
         }
     }
 
-    /// Takes the round as far as it can go. True if it is covered.
-    fn finish_round(&mut self, now: Now, scope: &Scope) -> bool {
-        if let Some(query) = self.query.take_if(|it| it.awaited.is_empty() && it.query.tick < now.tick()) {
-            self.judge_query(&query, scope);
-            self.has_slept = false;
+    /// Takes the sites that have gone missing out of the round, and lets those that have returned into it.
+    fn follow_sites(&mut self, now: Now, scope: &Scope) {
+        self.streams.keep_only(&scope.present, &mut self.table);
+        if self.streams.admit(&scope.present) {
+            // A site that returns is asked for the round's tick, so that the statuses need not wait for the next.
+            self.waiting_since_ms = self.waiting_since_ms.max(Some(now.steady_ms));
+            self.queries.drop_if_put_off(now);
         }
-        self.streams.apply_all(self.tick, &mut self.table, &self.directory);
-        let closes = self.waiting_since_ms.is_some();
-        if closes {
-            let is_early =
-                now.unix_ms < self.tick.end_ms() + if self.all_have_spoken() { 0 } else { NEWS_MS };
-            if is_early || self.query.is_some() || self.streams.awaited(self.tick).next().is_some() {
-                return false;
-            }
-            if self.should_skip_first_round(scope) {
-                (self.first, self.skipped) = (self.tick + self.rounds.interval, self.skipped + 1);
-                self.open_round(now, self.first);
-                return false;
-            }
-            (self.waiting_since_ms, self.gave_up) = (None, false);
-            self.streams.close(self.tick, &mut self.table);
-            self.streams.retry_overflowed(self.tick);
-        }
-        self.judge_round(closes, scope);
-        let is_covered = !self.is_blocked();
-        if is_covered {
-            self.covered_through = Some(self.tick);
-        }
-        is_covered
     }
 
-    /// When a new term changes the beat, sites have no groups for the last tick that would have been a beat. That is no
-    /// reason to be uncertain, and the next beat comes in time.
-    fn should_skip_first_round(&self, scope: &Scope) -> bool {
-        let is_blank = |(_, statements): (_, &Statements)| statements.window.caveat == Some(Caveat::Filling);
-        self.round.is_none()
-            && self.skipped < MAX_ROUNDS_BEHIND
-            && self.rounds.interval * TICK_MS <= PROMISE_MS
-            && self.doubt_at(self.tick, scope).is_none()
-            && self.streams.statements().any(is_blank)
+    /// Closes the round that is waiting, if every site that must speak of its tick has.
+    fn close_round(&mut self, now: Now, scope: &Scope) -> bool {
+        let is_early = now.unix_ms < self.tick.end_ms() + if self.all_have_spoken() { 0 } else { NEWS_MS };
+        if is_early || self.queries.pending().is_some() || self.streams.awaited(self.tick).next().is_some() {
+            return false;
+        }
+        // When a new term changes the beat, sites have no groups for the last tick that would have been a beat. That is
+        // no reason to be uncertain, and the next beat comes in time.
+        let may_skip = self.judged.is_none() && self.skipped < MAX_ROUNDS_BEHIND && !self.cadence.is_slow;
+        let is_blank = || self.streams.statements().any(|(_, it)| it.window.caveat == Some(Caveat::Filling));
+        if may_skip && scope.doubt(self.index, &self.rule, self.tick).is_none() && is_blank() {
+            self.skipped += 1;
+            self.open_round(now, self.tick + self.cadence.interval);
+            return false;
+        }
+        self.waiting_since_ms = None;
+        self.streams.close(self.tick, &mut self.table);
+        self.streams.retry_overflowed(self.tick);
+        true
     }
 
     fn all_have_spoken(&self) -> bool {
         self.streams.statements().all(|(_, statements)| statements.tick == self.tick)
     }
 
-    /// Whether the status of some open key may have changed by the round's tick.
-    pub fn is_blocked(&self) -> bool {
-        self.has_slept || self.is_blocked_at(self.tick)
+    /// Judges every key that is known, when the round has just closed or a site has had more to say of it.
+    fn judge(&mut self, is_fresh: bool, scope: &Scope, keys: &Keys) -> Option<Round> {
+        let (has_other_sites, changed) = (self.streams.take_changed(), self.table.take_changed());
+        if !is_fresh && !has_other_sites && changed.is_empty() {
+            return None;
+        }
+        let is_unused = |slot: &Slot| {
+            self.table.totals(*slot).names == 0 && !keys.holds(*slot) && self.directory.mode(*slot).is_none()
+        };
+        let unused: Vec<Slot> = self.table.slots().filter(is_unused).collect();
+        self.table.free(&unused);
+
+        let members = || self.streams.statements();
+        let parts = members().map(|(site, it)| {
+            (Inputs { site, log: it.log, span: it.window.span }, it.window.caveat.as_ref())
+        });
+        let (source, flaw) = source_of(self.tick, parts, scope);
+        let selective = self.all_have_spoken().then(|| members().filter(|(_, it)| !it.pushes_all).count());
+        let source =
+            if selective.is_none() && matches!(source, Source::Cut(_)) { Source::Floors } else { source };
+        let count = self.judged.map_or(0, |judged| judged.count) + 1;
+        self.judged = Some(Judged { count, shared: members().map(|(_, it)| it.share).sum(), selective });
+        self.explainer.note_round(&source);
+
+        let crowded = || members().filter(|(_, statements)| statements.window.crowded);
+        let with_records: BTreeSet<(Slot, SiteId)> = crowded()
+            .flat_map(|(site, it)| {
+                it.rows(self.table.dims()).filter(|row| has_records(row.1)).map(move |row| (row.0, site))
+            })
+            .collect();
+        let crowded: Vec<SiteId> = crowded().map(|(site, _)| site).collect();
+        let finding = |slot: Slot| {
+            if !self.is_exact(slot) {
+                return self
+                    .bound(slot)
+                    .is_none_or(|bound| bound < 0.0 || bound.is_nan())
+                    .then_some(Finding::Open);
+            }
+            let without_room = crowded.iter().copied().find(|site| !with_records.contains(&(slot, *site)));
+            Some(exact(self.table.sums(slot).to_vec(), self.table.totals(slot).names > 0, without_room))
+        };
+        let findings = self.table.slots().filter_map(|slot| Some((slot, finding(slot)?))).collect();
+        let unwatched = crowded.first().copied();
+        Some(Round {
+            tick: self.tick,
+            source,
+            is_of_all_keys: true,
+            is_fresh,
+            has_other_sites,
+            flaw,
+            unwatched,
+            findings,
+        })
     }
 
-    /// Whether that would be so at `tick`, if the open keys stayed open.
-    pub fn is_blocked_at(&self, tick: Tick) -> bool {
-        let longest = self.rounds.backlog * self.rounds.interval;
-        let is_due =
-            |slot: Slot, since: Tick| tick >= since + longest || (tick >= since && self.has_alert(slot));
-        self.open.iter().any(|(slot, since)| is_due(*slot, *since))
+    fn finish_query(&mut self, answers: Answers, scope: &Scope, keys: &Keys) {
+        let is_known = |slot: Slot| self.table.totals(slot).names > 0;
+        self.findings = answers.rounds(self.cadence.interval, scope, is_known, keys);
+        self.explainer.note_answers(answers, self.findings.back().map(|round| &round.source));
+    }
+}
+
+fn has_records(sums: &[i128]) -> bool {
+    sums.iter().any(|sum| *sum != 0)
+}
+
+/// A count that fires below its limit has a value with no records, for as long as the key `is_remembered`.
+fn exact(sums: Vec<i128>, is_remembered: bool, without_room: Option<SiteId>) -> Finding {
+    if is_remembered || has_records(&sums) || without_room.is_some() {
+        Finding::Exact(sums, without_room)
+    } else {
+        Finding::Absent(sums)
+    }
+}
+
+impl Prover for KeyedProver {
+    fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        if self.findings.is_empty() {
+            self.explainer.forget_answers();
+            self.follow_sites(now, scope);
+            if let Some(answers) = self.queries.take_answers(now, scope) {
+                self.finish_query(answers, scope, keys);
+            }
+        }
+        if let Some(round) = self.findings.pop_front() {
+            return Some(round);
+        }
+        self.streams.apply_all(self.tick, &mut self.table, &self.directory);
+        if self.waiting_since_ms.is_none() {
+            let (next, latest) = (self.tick + self.cadence.interval, self.cadence.judged_at(now.tick() - 1));
+            let revision = self.judge(false, scope, keys);
+            if revision.is_some()
+                || next > latest
+                || self.queries.pending().is_some()
+                || keys.holds_up_rounds()
+            {
+                return revision;
+            }
+            let is_far_behind = latest.since(next) > MAX_ROUNDS_BEHIND * self.cadence.interval;
+            self.open_round(now, if is_far_behind { latest } else { next });
+            self.streams.apply_all(self.tick, &mut self.table, &self.directory);
+        }
+        self.close_round(now, scope).then(|| self.judge(true, scope, keys))?
     }
 
-    fn summarize(&mut self, now: Now, scope: &Scope) {
-        let doubt = self.doubt_at(now.tick() - 1, scope);
-        if let Some(doubt) = &doubt {
-            self.alerts.doubt(doubt, &self.table, scope);
-            self.cut.iter_mut().for_each(|(_, flaw)| *flaw = Some(doubt.clone()));
+    fn restart(&mut self, now: Now, scope: &Scope, keys: &Keys) {
+        let tick = self.cadence.judged_at(now.tick() - 1);
+        self.follow_sites(now, scope);
+        self.open_round(now, tick);
+        // At the very start every site begins a new stream, which is an answer too.
+        if self.streams.statements().next().is_some() || self.queries.pending().is_some() {
+            self.ask(now, tick, Vec::new(), scope, keys);
         }
-        if let Some(summary) = self.summary.as_mut().filter(|summary| summary.reason.is_none()) {
-            summary.reason.clone_from(&doubt);
-        }
-        let Some(round) = &self.round else { return };
-        let (fires, firing) = self.alerts.firing();
-        let crowded = round.coverage.crowded.first().or(scope.present.first().filter(|_| self.gave_up));
-        let unwatched = crowded.map(|site| Reason::Incomplete(*site, Caveat::TooManyGroups)).or(scope.doubt(
-            self.index,
-            self.alerts.rule(),
-            now.tick() - 1,
-        ));
-        let cut_flaw = self.cut.as_ref().map_or(Some(Reason::MissingSites), |(_, flaw)| flaw.clone());
-        let reason =
-            doubt.clone().or(round.coverage.flaw.clone()).or(cut_flaw).or(unwatched.filter(|_| !fires));
-        // While keys are open, the news that is certain goes out at once, and the rest waits for them.
-        let was_certain = self.summary.as_ref().is_some_and(|summary| summary.reason.is_none());
-        // When a missing site returns, a group keeps its partial finding until its key is cut. That is no ground for
-        // FIRING. See `a_keyed_rule_survives_any_two_faults`.
-        let is_firing_news = if reason.is_some() { firing } else { fires };
-        let has_evidence = self.cut.is_some() || reason == round.coverage.flaw;
-        if (self.covered_through == Some(self.tick) && has_evidence && !self.is_blocked())
-            || (reason.is_some() && was_certain)
-            || (is_firing_news && self.summary.is_some())
+    }
+
+    fn tick_for(&self, now: Now, need: Need, _: &Scope) -> Option<Tick> {
+        if self.waiting_since_ms.is_some()
+            || self.queries.pending().is_some_and(|query| !query.is_put_off(now))
         {
-            self.summary =
-                Some(Summary { reason, firing, cut: self.cut.as_ref().map(|(cut, _)| cut.clone()) });
+            return None;
         }
+        let next = self.tick + self.cadence.interval;
+        match need {
+            Need::Open(_) => Some(self.tick),
+            Need::Whole(from) if from <= self.tick => Some(self.tick),
+            // The next round is near, unless it is a heartbeat away. Sites then seal their groups for the occasion.
+            Need::Whole(_) => {
+                let soon = self.schedule.pane_from(Cadence::horizon(now) + 2);
+                (self.cadence.is_slow && soon < next).then_some(soon)
+            }
+            Need::WaitEnds(end) => Some(self.schedule.next_groups_at(&self.rule, end))
+                .filter(|tick| (self.tick + 1..next).contains(tick) && *tick <= Cadence::horizon(now)),
+        }
+    }
+
+    fn ask(&mut self, now: Now, tick: Tick, wanted: Vec<Wanted>, scope: &Scope, keys: &Keys) -> Vec<Slot> {
+        self.start_query(now, (tick, 0), wanted, scope, keys)
+    }
+
+    fn awaited(&self) -> Box<dyn Iterator<Item = (SiteId, u64)> + '_> {
+        let owe_updates = |since_ms| self.streams.awaited(self.tick).map(move |site| (site, since_ms));
+        let owe_answers = self.queries.pending().into_iter().flat_map(PendingQuery::awaited);
+        Box::new(self.waiting_since_ms.into_iter().flat_map(owe_updates).chain(owe_answers))
+    }
+
+    fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) {
+        self.explainer.explain(decisions, &self.rule.condition, &self.streams, scope);
+    }
+
+    fn slot_for(&mut self, key: Option<&GroupKey>) -> Slot {
+        self.table.insert(key.expect("the alerts of a keyed rule have keys"))
+    }
+
+    fn key(&self, slot: Slot) -> Option<&GroupKey> {
+        Some(self.table.key(slot))
+    }
+
+    fn origin(&self, _: Slot) -> SiteId {
+        let busiest = self.streams.statements().max_by_key(|(_, statements)| statements.numbers());
+        busiest.map(|(site, _)| site).unwrap_or_default()
+    }
+}
+
+/// What the leader and the policy may look at.
+impl KeyedProver {
+    pub fn has_zone(&self) -> bool {
+        self.zone.is_some()
+    }
+
+    /// The tick of the round.
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    /// How many times the keys have been judged, if the round has closed and no query is under way.
+    pub fn idle_after(&self) -> Option<u64> {
+        self.judged
+            .filter(|_| self.waiting_since_ms.is_none() && self.queries.pending().is_none())
+            .map(|it| it.count)
+    }
+
+    /// A lower bound on a key's margin, if the rule has a default zone.
+    pub fn bound(&self, slot: Slot) -> Option<f64> {
+        Some(self.table.bound(slot, self.zone.as_ref()?, self.judged?.shared))
+    }
+
+    /// The records behind the sums that sites state of a key.
+    pub fn records(&self, slot: Slot) -> i128 {
+        self.rule.condition.count(self.table.sums(slot))
+    }
+
+    /// Whether every site states a key's sums.
+    pub fn is_exact(&self, slot: Slot) -> bool {
+        self.judged.and_then(|judged| judged.selective) == Some(self.table.totals(slot).pushers)
+    }
+
+    /// Whether sites can be told to push one more key.
+    pub fn has_room_to_push(&self) -> bool {
+        self.directory.pushed() < self.room
+    }
+
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn streams(&self) -> &Streams {
+        &self.streams
     }
 }

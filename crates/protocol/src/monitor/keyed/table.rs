@@ -6,8 +6,7 @@ use safezone_zones::DefaultZone;
 use crate::GroupSlots;
 use crate::message::keyed::KeyFloor;
 
-/// A key's place in the table. Another key may take it once nothing refers to it.
-pub(crate) type Slot = usize;
+pub(super) use crate::monitor::Slot;
 
 /// The shares that add up to a whole limit.
 pub(super) const WHOLE_SHARE: u64 = 1 << 32;
@@ -66,12 +65,25 @@ impl Table {
 
     /// A key's slot. `None` if it has none, and the table is full.
     pub(super) fn admit(&mut self, key: &GroupKey) -> Option<Slot> {
-        self.keys.find(key.as_bytes()).or_else(|| {
-            let slot = (self.len() < self.max_keys).then(|| self.keys.insert(key.clone()))?;
-            self.totals.resize(self.keys.end(), Totals::default());
-            self.sums.resize(self.keys.end() * self.dims, 0);
-            Some(slot)
-        })
+        self.keys.find(key.as_bytes()).or_else(|| (self.len() < self.max_keys).then(|| self.insert(key)))
+    }
+
+    /// A key's slot, even if the table is full.
+    pub(super) fn insert(&mut self, key: &GroupKey) -> Slot {
+        let slot = self.keys.find(key.as_bytes()).unwrap_or_else(|| self.keys.insert(key.clone()));
+        self.totals.resize(self.keys.end(), Totals::default());
+        self.sums.resize(self.keys.end() * self.dims, 0);
+        slot
+    }
+
+    /// Whether a slot has a key.
+    pub fn has(&self, slot: Slot) -> bool {
+        self.keys.key(slot).is_some()
+    }
+
+    /// The slots that have a key, in order.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        (0..self.keys.end()).filter(|slot| self.has(*slot))
     }
 
     pub fn len(&self) -> usize {
@@ -101,18 +113,6 @@ impl Table {
             self.changed.push(slot);
         }
         (totals, &mut self.sums[slot * self.dims..][..self.dims])
-    }
-
-    pub(super) fn change_all(&mut self) {
-        for slot in 0..self.keys.end() {
-            if self.keys.key(slot).is_some() {
-                self.change(slot);
-            }
-        }
-    }
-
-    pub(super) fn has_changes(&self) -> bool {
-        !self.changed.is_empty()
     }
 
     pub(super) fn take_changed(&mut self) -> Vec<Slot> {

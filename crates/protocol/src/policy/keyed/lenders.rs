@@ -51,16 +51,20 @@ impl Lenders {
 
     /// Whether some of the latest recruits have yet to state their floors.
     pub fn are_awaited(&self, monitor: &KeyedMonitor) -> bool {
-        let stance = |site: &SiteId| Some(monitor.streams().get(*site)?.last()?.stance);
+        let stance = |site: &SiteId| Some(monitor.prover().streams().get(*site)?.last()?.stance);
         self.recruits.iter().any(|site| stance(site) == Some(Stance::Exceptions))
     }
 
     /// Returns the sites that are to start lending, given how many keys are not proved, or soon will not be.
     pub fn review(&mut self, in_need: usize, monitor: &KeyedMonitor, present: &[SiteId]) -> Vec<SiteId> {
-        let tick = monitor.tick();
+        let tick = monitor.prover().tick();
         let describe = |site: &SiteId| {
-            let update =
-                monitor.streams().get(*site)?.last().filter(|update| update.stance != Stance::Push)?;
+            let update = monitor
+                .prover()
+                .streams()
+                .get(*site)?
+                .last()
+                .filter(|update| update.stance != Stance::Push)?;
             let lends = self.stance_for(*site).unwrap_or(update.stance) == Stance::Lend;
             Some((libm::exp2(f64::from(update.size) / 4.0), *site, lends))
         };
@@ -74,8 +78,8 @@ impl Lenders {
         };
         let (mut records, mut count) = (lenders().map(|site| site.0).sum::<f64>(), lenders().count());
 
-        let is_in_demand = in_need >= MANY_KEYS.max(monitor.table().len() / MANY_KEYS);
-        let last_demand = if is_in_demand || monitor.is_blocked() {
+        let is_in_demand = in_need >= MANY_KEYS.max(monitor.prover().table().len() / MANY_KEYS);
+        let last_demand = if is_in_demand || monitor.has_due_keys() {
             self.last_demand.insert(tick)
         } else {
             self.last_demand.get_or_insert(tick)
@@ -92,13 +96,16 @@ impl Lenders {
             _ => USUAL_PART,
         };
         // A key that no lender has is found open at its first exception. Such surprises pay for more lenders.
-        if monitor.is_blocked() && monitor.open().any(|slot| monitor.table().totals(slot).credit() == 0.0) {
-            self.earned += SURPRISE_KEYS * sites.len() as f64 / monitor.table().len() as f64;
+        if monitor.has_due_keys()
+            && monitor.keys().open().any(|slot| monitor.prover().table().totals(slot).credit() == 0.0)
+        {
+            self.earned += SURPRISE_KEYS * sites.len() as f64 / monitor.prover().table().len() as f64;
         }
         self.recruits.clear();
         for &(size, site, _) in sites.iter().filter(|site| !site.2) {
             let has_earned = self.earned >= 1.0 && reach(records, count) < LARGEST_PART;
-            if (reach(records, count) >= wanted && !has_earned) || count * monitor.table().len() > MAX_FLOORS
+            if (reach(records, count) >= wanted && !has_earned)
+                || count * monitor.prover().table().len() > MAX_FLOORS
             {
                 break;
             }

@@ -12,15 +12,12 @@ use self::lenders::Lenders;
 use self::pushed::PushedKeys;
 use self::storm::{Storm, has_few_keys};
 use self::trends::Trends;
-use crate::advice::{Adviser, KeyedAdvice, KeyedSituation};
+use crate::advice::KeyedAdvice;
 use crate::message::keyed::{Mode, Stance};
 use crate::monitor::Scope;
 use crate::monitor::keyed::{KeyedMonitor, Totals};
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId, Tick};
-
-/// An order for a cut between rounds is sent this many ticks before its tick ends.
-const LEAD_TICKS: u64 = 2;
 
 /// With a long `for` and many keys, each site may cost this many messages in a round to show waits early…
 const SPARE_MESSAGES: f64 = 0.3;
@@ -43,15 +40,6 @@ const TAKEOVER_TICKS: u64 = 600;
 /// A query for more keys than this waits for new lenders, who may make most of it needless.
 const LARGE_QUERY: usize = 200;
 
-/// Who must be sent an order.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Advice {
-    /// Every site, and the tick after which it will answer.
-    pub everyone: Option<Tick>,
-    /// These sites, which answer at once.
-    pub sites: Vec<SiteId>,
-}
-
 #[derive(Clone, Debug)]
 pub(crate) struct KeyedPolicy {
     lenders: Lenders,
@@ -61,6 +49,8 @@ pub(crate) struct KeyedPolicy {
     /// The last round that was looked at, and the last in which all sites were sent an order.
     round: Option<Tick>,
     ordered: Option<Tick>,
+    /// How many times the keys had been judged when it last looked.
+    judgement: u64,
     /// The last round in which sites were asked to lend.
     recruited: Option<Tick>,
     /// Whether sites have yet to be told to start or stop pushing every key.
@@ -80,6 +70,7 @@ impl KeyedPolicy {
             trends: Trends::default(),
             round: None,
             ordered: None,
+            judgement: 0,
             recruited: None,
             owes_stances: false,
             tokens: SAVED_MESSAGES - QUERY_MESSAGES,
@@ -95,138 +86,100 @@ impl KeyedPolicy {
         self.lenders.stance_for(site).or(self.storm.has_happened().then_some(Stance::Exceptions))
     }
 
+    /// A site is to state this by default from its next order on.
+    pub fn set_stance(&mut self, site: SiteId, stance: Stance) {
+        self.lenders.set_stance(site, stance);
+    }
+
     /// Advises the monitor, which has just taken a step.
-    pub fn step(&mut self, now: Now, monitor: &mut KeyedMonitor, scope: &Scope) -> Advice {
-        let mut advice = Advice { everyone: None, sites: monitor.take_sites_to_order() };
-        if !monitor.is_idle() || (now.steady_ms < self.waits_until_ms && self.lenders.are_awaited(monitor)) {
+    pub fn advise(&mut self, now: Now, monitor: &KeyedMonitor, scope: &Scope) -> Vec<KeyedAdvice> {
+        let (prover, mut advice) = (monitor.prover(), Vec::new());
+        let Some(judgement) = prover.idle_after() else { return advice };
+        if now.steady_ms < self.waits_until_ms && self.lenders.are_awaited(monitor) {
             return advice;
         }
-        let (tick, rounds) = (monitor.tick(), monitor.rounds());
+        let (tick, cadence, open) = (prover.tick(), monitor.cadence(), monitor.keys().open().len());
         let is_new_round = self.round.replace(tick) != Some(tick);
-        let judged = monitor.take_judged();
-        self.pushed.note_inherited(&judged, monitor);
-        let is_urgent = rounds.backlog == 0 && self.trends.update(&judged, monitor);
+        let is_news = std::mem::replace(&mut self.judgement, judgement) != judgement;
+        if is_news {
+            self.pushed.note_inherited(monitor);
+        }
+        let is_urgent = is_news && !cadence.is_slow && self.trends.update(monitor);
         if is_new_round {
             self.owes_stances |= self.storm.update(monitor);
             self.tokens = (self.tokens + SPARE_MESSAGES).min(SAVED_MESSAGES);
             self.pushed.update(monitor);
         }
-        let cannot_wait = monitor.is_blocked() || (has_few_keys(monitor) && monitor.open().len() > 0);
-        if (is_new_round || monitor.is_blocked()) && self.recruited != Some(tick) {
-            let in_need =
-                monitor.open().len().max(if is_urgent { self.trends.thin(monitor).len() } else { 0 });
+
+        let is_due = monitor.has_due_keys();
+        let cannot_wait = is_due || (has_few_keys(monitor) && open > 0);
+        if (is_new_round || is_due) && self.recruited != Some(tick) {
+            let in_need = open.max(if is_urgent { self.trends.thin(monitor).len() } else { 0 });
             let recruits = self.lenders.review(in_need, monitor, &scope.present);
-            let is_large = monitor.open().len() > LARGE_QUERY;
-            advice.sites.extend(&recruits);
+            advice.extend(recruits.iter().map(|site| KeyedAdvice::Stance(*site, Stance::Lend)));
             self.recruited = (!recruits.is_empty()).then_some(tick);
-            if !recruits.is_empty() && (is_large || !cannot_wait) {
+            if !recruits.is_empty() && (open > LARGE_QUERY || !cannot_wait) {
                 self.waits_until_ms = now.steady_ms + PATIENCE_MS;
                 return advice;
             }
         }
 
-        let next = tick + rounds.interval;
+        let next = tick + cadence.interval;
         // Lenders that have sealed the next tick meanwhile have stated their floors for that one.
-        if self.recruited == Some(tick) && monitor.open().len() > LARGE_QUERY && monitor.skip_round(now) {
+        if self.recruited == Some(tick) && open > LARGE_QUERY && !cadence.is_slow && next < now.tick() {
+            advice.push(KeyedAdvice::Skip);
             return advice;
         }
-        let idle_rounds = tick.since(*self.ordered.get_or_insert(tick)) / rounds.interval;
-        let is_affordable = idle_rounds >= MIN_SPACING.max(rounds.backlog + 1);
-        let is_incident = |slot| seems_across(monitor.table().totals(slot), scope.present.len());
+        let idle_rounds = tick.since(*self.ordered.get_or_insert(tick)) / cadence.interval;
+        let is_affordable = idle_rounds >= MIN_SPACING.max(cadence.backlog_ticks() / cadence.interval + 1);
+        let is_incident = |slot| seems_across(prover.table().totals(slot), scope.present.len());
         let shows_pending =
-            !monitor.is_blocked() && self.tokens >= QUERY_MESSAGES && monitor.open().any(is_incident);
-        advice.everyone = if cannot_wait || shows_pending || monitor.lacks_whole_cut(scope) {
+            !is_due && self.tokens >= QUERY_MESSAGES && monitor.keys().open().any(is_incident);
+        let order = if cannot_wait || shows_pending {
             self.tokens -= if shows_pending { QUERY_MESSAGES } else { 0.0 };
-            self.prepare_order(monitor);
-            monitor.ask(now, 0, scope);
+            self.prepare_order(monitor, &mut advice);
             self.storm.spend(1.0);
-            Some(tick)
-        } else if monitor.is_blocked_at(next) {
-            self.prepare_order(monitor);
-            monitor.ask(now, rounds.interval, scope);
-            Some(next)
+            Some(KeyedAdvice::Ask { with_next_round: false })
+        } else if monitor.keys().is_any_due_at(next) {
+            self.prepare_order(monitor, &mut advice);
+            Some(KeyedAdvice::Ask { with_next_round: true })
         } else if self.owes_stances {
-            self.prepare_order(monitor);
-            Some(next)
-        } else if is_affordable
-            && !self.storm.is_pushing()
-            && (is_urgent || (is_new_round && self.is_order_worthwhile(idle_rounds, monitor)))
-        {
-            self.prepare_order(monitor).then_some(next)
+            self.prepare_order(monitor, &mut advice);
+            Some(KeyedAdvice::Order)
         } else {
-            end_waits(now, monitor, scope)
+            let is_wanted = is_affordable
+                && !self.storm.is_pushing()
+                && (is_urgent || (is_new_round && self.is_order_worthwhile(idle_rounds, monitor)));
+            (is_wanted && self.prepare_order(monitor, &mut advice)).then_some(KeyedAdvice::Order)
         };
-        advice
-    }
-
-    /// Hands the monitor an adviser's advice in place of its own.
-    pub fn defer_to(
-        &mut self,
-        adviser: &Adviser,
-        now: Now,
-        monitor: &mut KeyedMonitor,
-        scope: &Scope,
-    ) -> Advice {
-        let mut advice = Advice { everyone: None, sites: monitor.take_sites_to_order() };
-        let judged = monitor.take_judged();
-        let needs_query = monitor.is_idle() && (monitor.is_blocked() || monitor.lacks_whole_cut(scope));
-        let situation = KeyedSituation { now, sites: &scope.present, judged: judged.len(), needs_query };
-        for piece in adviser.advise_keyed(situation) {
-            let mut due = monitor.tick();
-            match piece {
-                KeyedAdvice::Direct(nth, mode) => {
-                    judged.get(nth).into_iter().for_each(|slot| monitor.direct(*slot, mode))
-                }
-                KeyedAdvice::Stance(site, stance) => self.lenders.set_stance(site, stance),
-                KeyedAdvice::Ask(delay) => {
-                    monitor.ask(now, delay, scope);
-                    due = due + delay;
-                }
-                KeyedAdvice::AskBetween(tick) => monitor.ask_between(now, tick, scope),
-                KeyedAdvice::Skip => _ = monitor.skip_round(now),
-            }
-            advice.everyone = Some(due);
-        }
-        advice.everyone = end_waits(now, monitor, scope).or(advice.everyone);
+        advice.extend(order);
         advice
     }
 
     /// Whether to send an order that only saves bytes, or silence.
     fn is_order_worthwhile(&self, idle_rounds: u64, monitor: &KeyedMonitor) -> bool {
-        let (rounds, calm) = (monitor.rounds(), self.pushed.calm(monitor).count());
+        let (cadence, calm) = (monitor.cadence(), self.pushed.calm(monitor).count());
         // Sites speak at every beat for as long as any key is pushed.
-        let ends_pushing = rounds.backlog == 0 && calm > 0 && calm == self.pushed.len();
-        let is_takeover_due = self.pushed.has_inherited() && idle_rounds * rounds.interval >= TAKEOVER_TICKS;
+        let ends_pushing = !cadence.is_slow && calm > 0 && calm == self.pushed.len();
+        let is_takeover_due = self.pushed.has_inherited() && idle_rounds * cadence.interval >= TAKEOVER_TICKS;
         ends_pushing || is_takeover_due || calm as u64 * idle_rounds >= ORDER_COST
     }
 
-    /// Gives all the directives that should ride on an order to every site. False if there are none.
-    fn prepare_order(&mut self, monitor: &mut KeyedMonitor) -> bool {
-        let version = monitor.directory().version();
-        if monitor.rounds().backlog == 0 {
-            self.trends.thin(monitor).into_iter().for_each(|slot| monitor.direct(slot, Mode::Push));
+    /// Adds all the directives that should ride on an order to every site. False if there are none.
+    fn prepare_order(&mut self, monitor: &KeyedMonitor, advice: &mut Vec<KeyedAdvice>) -> bool {
+        let mut directives = Vec::new();
+        if !monitor.cadence().is_slow && monitor.prover().has_room_to_push() {
+            directives.extend(self.trends.thin(monitor).into_iter().map(|slot| (slot, Mode::Push)));
         }
-        for (slot, margin) in self.pushed.direct(monitor) {
+        for (slot, margin) in self.pushed.direct(monitor, &mut directives) {
             self.trends.release(slot, margin);
         }
-        self.ordered = Some(monitor.tick());
+        self.ordered = Some(monitor.prover().tick());
         self.owes_stances = false;
         self.storm.spend(1.0);
-        monitor.directory().version() != version
+        advice.extend(directives.iter().map(|(slot, mode)| KeyedAdvice::Direct(*slot, *mode)));
+        !directives.is_empty()
     }
-}
-
-/// Cuts the groups whose waits end before the next round, and returns the tick of that cut. Without it they would end
-/// up to a beat late, so it is done whoever advises.
-fn end_waits(now: Now, monitor: &mut KeyedMonitor, scope: &Scope) -> Option<Tick> {
-    let (tick, rounds) = (monitor.tick(), monitor.rounds());
-    if !monitor.is_idle() || rounds.backlog > 0 {
-        return None;
-    }
-    let is_due = |end: &Tick| *end > tick && *end < tick + rounds.interval && *end < now.tick() + LEAD_TICKS;
-    let end = monitor.next_wait_end().filter(is_due)?;
-    monitor.ask_between(now, end, scope);
-    (!monitor.is_idle()).then_some(end)
 }
 
 /// Whether an open key looks like an incident, and not like a small key or one that lenders have only just failed to cover.

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::message::keyed::{KeyFloor, Mode};
-use crate::monitor::keyed::{KeyedMonitor, Slot};
+use crate::monitor::Slot;
+use crate::monitor::keyed::KeyedMonitor;
 
 /// The weight of the last round in a key's averages.
 const WEIGHT: f64 = 0.15;
@@ -51,22 +52,23 @@ impl PushedKeys {
         !self.inherited.is_empty()
     }
 
-    pub fn note_inherited(&mut self, judged: &[Slot], monitor: &KeyedMonitor) {
+    pub fn note_inherited(&mut self, monitor: &KeyedMonitor) {
         let is_inherited = |slot: &Slot| {
-            monitor.table().totals(*slot).pushers > 0 && monitor.directory().mode(*slot).is_none()
+            monitor.prover().table().totals(*slot).pushers > 0
+                && monitor.prover().directory().mode(*slot).is_none()
         };
-        self.inherited.retain(is_inherited);
-        self.inherited.extend(judged.iter().copied().filter(is_inherited));
+        self.inherited = monitor.prover().table().slots().filter(is_inherited).collect();
     }
 
     /// Takes in a round.
     pub fn update(&mut self, monitor: &KeyedMonitor) {
-        for slot in monitor.directory().pushed_slots() {
+        for slot in monitor.prover().directory().pushed_slots() {
             let key = self.keys.entry(slot).or_default();
-            if !monitor.is_cut(slot) {
+            if !monitor.prover().is_exact(slot) {
                 continue;
             }
-            let (margin, moves) = (monitor.bound(slot).unwrap_or(0.0), monitor.table().totals(slot).moves);
+            let (margin, moves) =
+                (monitor.prover().bound(slot).unwrap_or(0.0), monitor.prover().table().totals(slot).moves);
             if key.rounds > 0 {
                 let (step, weight) = (margin - key.margin, WEIGHT.max(1.0 / f64::from(key.rounds)));
                 key.step += weight * (step - key.step);
@@ -83,22 +85,26 @@ impl PushedKeys {
             let steps = MIN_STEPS.max(SITE_STEPS * key.movers.sqrt());
             let is_roomy = key.margin > steps * key.square.sqrt() && key.margin > -LASTING_ROUNDS * key.step;
             // With no zone, sites push every key anyway.
-            let is_needless = || monitor.bound(slot).is_none() || monitor.records(slot) == 0;
-            key.rounds >= MIN_ROUNDS && !monitor.has_alert(slot) && (is_roomy || is_needless())
+            let is_needless =
+                || monitor.prover().bound(slot).is_none() || monitor.prover().records(slot) == 0;
+            key.rounds >= MIN_ROUNDS && !monitor.keys().has_alert(slot) && (is_roomy || is_needless())
         };
         let calm = self.keys.iter().filter(move |(slot, key)| is_calm(**slot, key));
         calm.map(|(slot, key)| (*slot, key.margin.max(0.0)))
     }
 
     /// Takes over the inherited keys, and has sites keep floors for the calm ones. Returns those, with their margins.
-    pub fn direct(&mut self, monitor: &mut KeyedMonitor) -> Vec<(Slot, f64)> {
-        std::mem::take(&mut self.inherited).into_iter().for_each(|slot| monitor.direct(slot, Mode::Push));
+    pub fn direct(&mut self, monitor: &KeyedMonitor, directives: &mut Vec<(Slot, Mode)>) -> Vec<(Slot, f64)> {
+        directives.extend(std::mem::take(&mut self.inherited).into_iter().map(|slot| (slot, Mode::Push)));
         let calm: Vec<_> = self.calm(monitor).collect();
         for &(slot, margin) in &calm {
             let gap = |parts: f64| KeyFloor::under(GAP_PART * margin / parts.max(1.0)).unwrap_or_default();
-            let mode = Mode::Floor(gap(monitor.streams().len() as f64), gap(monitor.records(slot) as f64));
-            let is_needless = monitor.bound(slot).is_none() || monitor.records(slot) == 0;
-            monitor.direct(slot, if is_needless { Mode::Default } else { mode });
+            let mode = Mode::Floor(
+                gap(monitor.prover().streams().len() as f64),
+                gap(monitor.prover().records(slot) as f64),
+            );
+            let is_needless = monitor.prover().bound(slot).is_none() || monitor.prover().records(slot) == 0;
+            directives.push((slot, if is_needless { Mode::Default } else { mode }));
             self.keys.remove(&slot);
         }
         calm

@@ -26,7 +26,7 @@ const MAX_ROUNDS: u64 = 2_400;
 
 /// Whether the leader knows of so few keys that pushing them all is always an affordable way out.
 pub(super) fn has_few_keys(monitor: &KeyedMonitor) -> bool {
-    monitor.table().len() <= FEW_KEYS
+    monitor.prover().table().len() <= FEW_KEYS
 }
 
 #[derive(Clone, Debug, Default)]
@@ -54,18 +54,19 @@ impl Storm {
 
     /// Takes in a round. True if sites are to start or stop pushing.
     pub fn update(&mut self, monitor: &KeyedMonitor) -> bool {
-        let (tick, keys, is_slow) = (monitor.tick(), monitor.table().len(), monitor.rounds().backlog > 0);
-        let is_cheap = has_few_keys(monitor) && (is_slow || monitor.directory().pushed() > 0);
+        let (tick, keys, is_slow) =
+            (monitor.prover().tick(), monitor.prover().table().len(), monitor.cadence().is_slow);
+        let is_cheap = has_few_keys(monitor) && (is_slow || monitor.prover().directory().pushed() > 0);
         let (income, burst) = if is_cheap { SMALL_BUDGET } else { BUDGET };
         // With a long `for`, many keys cost few messages by waiting.
         self.debt = if is_slow && !is_cheap { 0.0 } else { (self.debt - income).max(0.0) };
-        let interval = monitor.rounds().interval;
+        let interval = monitor.cadence().interval;
         let recent = self.spell.filter(|(end, rounds)| tick.since(*end) < rounds * interval);
         let spelling = if recent.is_some() { 0.0 } else { keys as f64 / KEYS_FOR_A_MESSAGE };
         let is_overdrawn = self.debt > burst + spelling;
         let is_inherited =
-            self.spell.is_none() && monitor.streams().any(|update| update.stance == Stance::Push);
-        if !self.is_pushing && monitor.has_zone() && (is_overdrawn || is_inherited) {
+            self.spell.is_none() && monitor.prover().streams().any(|update| update.stance == Stance::Push);
+        if !self.is_pushing && monitor.prover().has_zone() && (is_overdrawn || is_inherited) {
             let rounds = recent.map_or(ROUNDS, |(_, rounds)| (2 * rounds).min(MAX_ROUNDS));
             self.spell = Some((tick + rounds * interval, rounds));
         }

@@ -5,7 +5,8 @@
 
 use crate::Tick;
 use crate::message::keyed::Mode;
-use crate::monitor::keyed::{KeyedMonitor, Slot};
+use crate::monitor::Slot;
+use crate::monitor::keyed::KeyedMonitor;
 
 /// The weight of the last round in the rate at which a bound falls.
 const WEIGHT: f64 = 0.3;
@@ -32,13 +33,13 @@ struct Trend {
 pub(super) struct Trends(Vec<Trend>);
 
 impl Trends {
-    /// Takes in the keys that have been judged. True if one calls for an order.
-    pub fn update(&mut self, judged: &[Slot], monitor: &KeyedMonitor) -> bool {
-        let (tick, mut is_urgent) = (monitor.tick(), false);
-        for &slot in judged {
+    /// Takes in the keys, which have just been judged. True if one calls for an order.
+    pub fn update(&mut self, monitor: &KeyedMonitor) -> bool {
+        let (tick, mut is_urgent) = (monitor.prover().tick(), false);
+        for slot in monitor.prover().table().slots() {
             self.0.resize(self.0.len().max(slot + 1), Trend::default());
             let trend = &mut self.0[slot];
-            let Some(bound) = monitor.bound(slot).filter(|_| has_floors(slot, monitor)) else {
+            let Some(bound) = monitor.prover().bound(slot).filter(|_| has_floors(slot, monitor)) else {
                 (trend.last, trend.fall) = (None, 0.0);
                 continue;
             };
@@ -65,21 +66,22 @@ impl Trends {
 }
 
 fn has_floors(slot: Slot, monitor: &KeyedMonitor) -> bool {
-    monitor.table().totals(slot).names > 0
-        && !monitor.is_cut(slot)
-        && monitor.directory().mode(slot) != Some(Mode::Push)
+    monitor.prover().table().totals(slot).names > 0
+        && !monitor.prover().is_exact(slot)
+        && monitor.prover().directory().mode(slot) != Some(Mode::Push)
 }
 
 impl Trend {
     fn fall_now(&self, monitor: &KeyedMonitor) -> f64 {
-        let rounds = self.last.map_or(0, |(tick, _)| monitor.tick().since(tick) / monitor.rounds().interval);
+        let rounds =
+            self.last.map_or(0, |(tick, _)| monitor.prover().tick().since(tick) / monitor.cadence().interval);
         self.fall * libm::pow(1.0 - WEIGHT, rounds as f64)
     }
 
     fn is_under(&self, (rounds, part): (f64, f64), slot: Slot, monitor: &KeyedMonitor) -> bool {
         let Some((_, bound)) = self.last else { return false };
-        let debts = monitor.table().totals(slot).debts();
-        let released_at = self.released_at.filter(|_| monitor.directory().mode(slot).is_some());
+        let debts = monitor.prover().table().totals(slot).debts();
+        let released_at = self.released_at.filter(|_| monitor.prover().directory().mode(slot).is_some());
         let reserve = released_at.map_or(debts, |margin| debts.min(RELEASED_PART * margin));
         bound - rounds * self.fall_now(monitor).max(0.0) < part * reserve
     }

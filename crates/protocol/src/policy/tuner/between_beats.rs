@@ -6,7 +6,7 @@ use super::{Facts, Tuner};
 use crate::advice::{Advice, Why};
 use crate::cadence::Cadence;
 use crate::message::Goal;
-use crate::monitor::Method;
+use crate::monitor::plain::Method;
 use crate::policy::Expense;
 use crate::{Tick, tuning};
 
@@ -14,7 +14,7 @@ impl Tuner {
     /// A recovery can wait for the beat, and so can an alert that has a `for`.
     pub(super) fn hasten_alert(&mut self, facts: Facts<'_>) -> Option<Advice> {
         let is_urgent =
-            facts.monitor.rule().for_ms == 0 && !facts.monitor.is_firing() && !facts.monitor.cut()?.void;
+            facts.monitor.rule().for_ms == 0 && !facts.monitor.is_firing() && !facts.monitor.cut()?.is_void();
         is_urgent.then(|| self.cut_at_crossing(facts).or_else(|| self.follow_leading_sites(facts)))?
     }
 

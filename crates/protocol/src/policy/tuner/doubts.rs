@@ -9,7 +9,7 @@ use super::reference::aim;
 use super::{Facts, Stage, Tuner};
 use crate::advice::{Advice, Why};
 use crate::message::Goal;
-use crate::monitor::Proof;
+use crate::monitor::plain::Proof;
 use crate::policy::Expense;
 use crate::policy::estimate::Doubt;
 use crate::timing::MAX_ROUND_TRIP_MS;

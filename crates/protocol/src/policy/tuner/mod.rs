@@ -13,7 +13,8 @@ use super::estimate::{Estimate, newest_of};
 use super::funds::Funds;
 use crate::advice::{Advice, Why};
 use crate::cadence::Cadence;
-use crate::monitor::{CompletedCut, Method, Monitor, Scope};
+use crate::monitor::Scope;
+use crate::monitor::plain::{CompletedCut, Method, PlainMonitor};
 use crate::timing::Schedule;
 use crate::{Now, SiteId, Tick, tuning};
 
@@ -68,7 +69,7 @@ pub(crate) struct Tuner {
 pub(super) struct Facts<'a> {
     pub now: Now,
     pub schedule: Schedule,
-    pub monitor: &'a Monitor,
+    pub monitor: &'a PlainMonitor,
     pub scope: &'a Scope,
     pub funds: &'a Funds<'a>,
     /// Whether some rule that is near its limit has these sites pushing.
@@ -108,7 +109,7 @@ impl Tuner {
     }
 
     /// The records behind a site's newest known sums.
-    pub fn records_of(monitor: &Monitor, site: SiteId) -> i128 {
+    pub fn records_of(monitor: &PlainMonitor, site: SiteId) -> i128 {
         newest_of(monitor, site).map_or(0, |sample| monitor.rule().condition.count(&sample.sums).max(0))
     }
 
@@ -175,7 +176,7 @@ impl Tuner {
         self.stage = self.stage.max(Stage::Planned);
         let is_cut = || monitor.pending().range(tick..).any(|(_, cut)| cut.expects_all(&facts.scope.present));
         match monitor.method() {
-            _ if monitor.covered_through() >= Some(tick) => None,
+            _ if monitor.is_settled_at(tick) => None,
             Method::Unset if self.always_pushes => Some(Advice::Push { tick, why: Why::Heartbeats }),
             Method::Unset => Some(self.resync_or_push(facts, Why::Start)),
             Method::Push => is_first.then(|| self.stop_pushing(facts))?,

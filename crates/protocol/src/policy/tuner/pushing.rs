@@ -3,7 +3,8 @@
 use super::{Facts, Tuner};
 use crate::advice::{Advice, Why};
 use crate::message::Goal;
-use crate::monitor::{CompletedCut, Monitor, Part, difference};
+use crate::monitor::difference;
+use crate::monitor::plain::{CompletedCut, Part, PlainMonitor};
 use crate::policy::Expense;
 use crate::policy::estimate::Estimate;
 use crate::{SiteId, tuning};
@@ -19,9 +20,9 @@ pub(super) struct Savings {
 
 impl Savings {
     /// Takes in the last of `cuts`, which has just been pushed.
-    pub fn add_beat(&mut self, monitor: &Monitor, cuts: &[CompletedCut], estimate: Option<&Estimate>) {
+    pub fn add_beat(&mut self, monitor: &PlainMonitor, cuts: &[CompletedCut], estimate: Option<&Estimate>) {
         let ([first, second, last], rule) = (cuts, monitor.rule()) else { return };
-        let goal = monitor.goal().filter(|_| !last.void);
+        let goal = monitor.goal().filter(|_| !last.is_void());
         let zone = goal.and_then(|goal| Goal::limit_for(rule, goal.recovery).zone(&last.total));
         let Some((goal, zone)) = goal.zip(zone) else {
             self.messages = 0.0;

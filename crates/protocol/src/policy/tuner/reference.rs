@@ -5,7 +5,7 @@ use safezone_zones::Side;
 use super::{Facts, Stage, Tuner};
 use crate::advice::{Advice, Why};
 use crate::message::{Aim, Goal};
-use crate::monitor::{Monitor, Proof};
+use crate::monitor::plain::{PlainMonitor, Proof};
 use crate::policy::Expense;
 use crate::policy::estimate::{motion_of, newest_of};
 use crate::policy::shares::{Weight, share_out};
@@ -70,7 +70,7 @@ impl Tuner {
 }
 
 /// What must be proved after a cut that may find either side. With floors for both, that takes no second order.
-fn both_sides(monitor: &Monitor) -> Vec<Goal> {
+fn both_sides(monitor: &PlainMonitor) -> Vec<Goal> {
     let (rule, firing) = (monitor.rule(), monitor.is_firing());
     let has_wait = if firing { rule.keep_firing_for_ms > 0 } else { rule.for_ms > 0 };
     let fires_after = |across: bool| if has_wait { firing } else { across };

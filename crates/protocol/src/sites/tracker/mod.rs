@@ -76,7 +76,14 @@ impl SiteTracker {
             // If others have a mark and this site has none, then no leader has ever heard it.
             let was_silent = mark.map_or(!stored.marks.is_empty(), |mark| mark.is_silent);
             let wait_ms = if was_silent { SECOND_WAIT_MS } else { CUT_DEADLINE_MS };
-            (!member.retired).then(|| SiteProgress::new(presence, mark, now.steady_ms + wait_ms))
+            // The last leader went without a silent site from a lease after it last heard it, or sooner.
+            let lease_ended = mark
+                .filter(|mark| mark.is_silent)
+                .map(|mark| mark.tick + stored.rules.set.lease_ms() / TICK_MS);
+            let away_since = lease_ended.map_or(now.tick(), |tick| tick.min(now.tick())) - 1;
+            let mut progress = SiteProgress::new(presence, mark, now.steady_ms + wait_ms);
+            progress.away_since = away_since;
+            (!member.retired).then_some(progress)
         };
         Self {
             sites: SiteId::number(&stored.fleet.sites).map(start).collect(),
@@ -182,6 +189,11 @@ impl SiteTracker {
             progress.losses_ms.push(now.steady_ms);
             progress.losses_ms.drain(..progress.losses_ms.len().saturating_sub(FLAPS));
         }
+        if progress.presence == Presence::Present
+            && (progress.heard_ms.is_some() || progress.away_since == Tick(0))
+        {
+            progress.away_since = now.tick() - 1;
+        }
         (progress.presence, progress.probed_ms) = (Presence::Absent, None);
         self.has_changed = true;
     }
@@ -211,6 +223,11 @@ impl SiteTracker {
 
     pub fn is_present(&self, site: SiteId) -> bool {
         self.get(site).is_some_and(|progress| progress.presence == Presence::Present)
+    }
+
+    /// The tick since which a site that is not present has been missing, at the latest.
+    pub fn away_since(&self, site: SiteId) -> Tick {
+        self.get(site).map(|progress| progress.away_since).unwrap_or_default()
     }
 
     /// Whether orders go to a site: it is present, or on its way back.

@@ -16,8 +16,9 @@ use std::sync::Arc;
 
 use safezone_rules::Rule;
 
-use super::cut::{PendingCut, add_up, difference};
+use super::Part;
 use crate::message::{Goal, Reference, Sample, Share};
+use crate::monitor::{PendingCut, add_up, difference};
 use crate::{SiteId, Tick};
 
 /// Covers the rounding in a sum of floors, relative to their size.
@@ -67,7 +68,7 @@ impl Proof {
         goal: Goal,
         tick: Tick,
         sites: &[SiteId],
-        known: Option<&PendingCut>,
+        known: Option<&PendingCut<Part>>,
     ) -> Option<f64> {
         let zone = self.reference.zone_of(rule, goal)?;
         let (mut floors, mut shared, mut points) = (0.0, 0_u64, Vec::with_capacity(sites.len()));

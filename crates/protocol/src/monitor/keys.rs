@@ -1,0 +1,307 @@
+//! What the kernel holds about single keys. A key that is in none of these lists is calm, and is proved at every round.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_rules::Rule;
+use safezone_zones::Side;
+
+use super::prover::{Finding, Round, Slot, Source, Wanted};
+use super::watch::{Basis, Watch};
+use crate::cadence::Cadence;
+use crate::store::AlertState;
+use crate::{Caveat, Reason, SiteId, TICK_MS, Tick};
+
+/// A key that has been neither proved nor cut at some judged tick.
+#[derive(Clone, Copy, Debug)]
+struct Open {
+    /// The last tick at which it was.
+    settled: Tick,
+    room: Room,
+}
+
+/// Whether there has been room to ask the sites for an open key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Room {
+    Enough,
+    /// It has been left out of a query, and waits for the next.
+    PassedOver,
+    /// Its time ran out meanwhile. It is not watched until it is proved or cut, and this site is named for that.
+    GivenUp(SiteId),
+}
+
+/// The keys of one monitor.
+#[derive(Clone, Debug)]
+pub(crate) struct Keys {
+    rule: Arc<Rule>,
+    lease_ms: u64,
+    cadence: Cadence,
+    watches: BTreeMap<Slot, Watch>,
+    open: BTreeMap<Slot, Open>,
+    /// The tick of the last round of all keys.
+    tick: Tick,
+    /// The last tick before that one at which they are known to have been settled, unless they are open.
+    settled: Tick,
+}
+
+/// What a prover and the policy may look at.
+impl Keys {
+    /// Whether a key fires, waits, or owes clients a status. Floors alone cannot settle such a key of a keyed rule.
+    pub fn has_alert(&self, slot: Slot) -> bool {
+        self.watches.get(&slot).is_some_and(|watch| !watch.is_idle())
+    }
+
+    /// Whether anything here refers to a slot, which then cannot be given to another key.
+    pub fn holds(&self, slot: Slot) -> bool {
+        self.watches.contains_key(&slot) || self.open.contains_key(&slot)
+    }
+
+    /// Whether a key fires, or its partial finding does while its last cut is not whole.
+    pub fn is_firing(&self, slot: Slot) -> bool {
+        self.watches.get(&slot).is_some_and(Watch::is_firing)
+    }
+
+    /// Whether a key's last cut is whole, with nothing in doubt since.
+    pub fn is_whole(&self, slot: Slot) -> bool {
+        self.watches.get(&slot).is_some_and(|watch| watch.flaw.is_none() && watch.last_cut().is_some())
+    }
+
+    /// Whether a calm key lacks only a whole cut to be SAFE, and is settled at the judged tick `due`.
+    pub fn may_rest_on_floors(&self, slot: Slot, due: Tick) -> bool {
+        let lacks_cut = |watch: &Watch| watch.flaw.is_some() && watch.alert.is_calm();
+        self.watches.get(&slot).is_some_and(lacks_cut) && self.settled_through(slot) >= due
+    }
+
+    /// The last ticks that kept a key's waits going.
+    pub fn waits_seen(&self, slot: Slot) -> impl Iterator<Item = Tick> {
+        self.watches.get(&slot).into_iter().flat_map(|watch| watch.alert.waits_seen())
+    }
+
+    pub fn open(&self) -> impl ExactSizeIterator<Item = Slot> {
+        self.open.keys().copied()
+    }
+
+    /// The last tick at which a key was proved or cut.
+    pub fn settled_through(&self, slot: Slot) -> Tick {
+        self.open.get(&slot).map_or(self.tick, |open| open.settled)
+    }
+
+    /// Whether some open key must be cut once the round at `tick` has closed.
+    pub fn is_any_due_at(&self, tick: Tick) -> bool {
+        self.due_at(tick).next().is_some()
+    }
+
+    /// Whether some open key must be cut now, and there has been no lack of room for it.
+    pub fn holds_up_rounds(&self) -> bool {
+        self.due_at(self.tick).any(|open| open.room == Room::Enough)
+    }
+
+    /// A calm key of a slow rule may wait for as long as the sites keep its past, since it cannot fire any sooner.
+    fn due_at(&self, tick: Tick) -> impl Iterator<Item = &Open> {
+        let is_due = move |slot: Slot, open: &Open| {
+            tick >= self.cadence.next(open.settled) + self.cadence.backlog_ticks() || self.has_alert(slot)
+        };
+        self.open.iter().filter(move |(slot, open)| is_due(**slot, open)).map(|(_, open)| open)
+    }
+}
+
+/// What the kernel does with them.
+impl Keys {
+    pub(super) fn new(rule: Arc<Rule>, lease_ms: u64, cadence: Cadence) -> Self {
+        let (watches, open, tick, settled) = Default::default();
+        Self { rule, lease_ms, cadence, watches, open, tick, settled }
+    }
+
+    /// Starts to watch a key, from the state that the store holds for it if it is not being watched yet.
+    pub(super) fn watch(&mut self, slot: Slot, saved: Option<AlertState>) -> &mut Watch {
+        self.watches.entry(slot).or_insert_with(|| Watch::new(&self.rule, self.lease_ms, saved))
+    }
+
+    /// The keys that have an alert.
+    pub(super) fn alerts(&self) -> impl Iterator<Item = (Slot, &Watch)> {
+        self.watches.iter().filter(|(_, watch)| !watch.is_idle()).map(|(slot, watch)| (*slot, watch))
+    }
+
+    pub(super) fn watches_mut(&mut self) -> impl Iterator<Item = (Slot, &mut Watch)> {
+        self.watches.iter_mut().map(|(slot, watch)| (*slot, watch))
+    }
+
+    /// Moves on to a round of all keys at `tick`. The one before it was at `settled`.
+    pub(super) fn advance(&mut self, settled: Tick, tick: Tick) {
+        (self.settled, self.tick) = (settled, tick);
+        // An idle key is kept until now, so that no older finding can follow the cut that made it so.
+        self.watches.retain(|_, watch| !watch.is_idle() || watch.judged >= tick);
+    }
+
+    /// Takes in what a round has found. `basis` is that of its exact findings.
+    pub(super) fn take(&mut self, round: Round, basis: &Basis) {
+        if round.is_of_all_keys {
+            assert!(round.findings.is_sorted_by(|a, b| a.0 < b.0), "a round lists each key once, in order");
+            let is_listed =
+                |slot: &Slot| round.findings.binary_search_by_key(slot, |(slot, _)| *slot).is_ok();
+            // The rest are proved not to be across. That settles a calm key, but an alert needs a cut.
+            let alerts: Vec<Slot> =
+                self.alerts().map(|(slot, _)| slot).filter(|slot| !is_listed(slot)).collect();
+            self.open.retain(|slot, _| is_listed(slot) || alerts.binary_search(slot).is_ok());
+            alerts.into_iter().for_each(|slot| self.leave_open(slot, round.has_other_sites));
+        }
+        for (slot, finding) in round.findings {
+            let is_known = !matches!(finding, Finding::Absent(_));
+            let is_settled = match (finding, &round.source) {
+                (Finding::Exact(sums, Some(site)), _) if basis.flaw.is_none() => {
+                    let flaw = Some(Reason::Incomplete(site, Caveat::TooManyGroups));
+                    self.take_sums(
+                        slot,
+                        Basis { flaw, ..basis.clone() },
+                        (sums, is_known),
+                        round.is_of_all_keys,
+                    )
+                }
+                (Finding::Exact(sums, _) | Finding::Absent(sums), _) => {
+                    self.take_sums(slot, basis.clone(), (sums, is_known), round.is_of_all_keys)
+                }
+                (Finding::Proved { across }, _) => {
+                    !self.lacks_past(slot, round.tick, across)
+                        && self.watch(slot, None).take_proof(round.tick, across, basis.may_start_wait)
+                }
+                (Finding::SafeAgain(sums), Source::Cut(cut)) if basis.flaw.is_none() => {
+                    let rule = self.rule.clone();
+                    self.watch(slot, None).return_to(&rule, cut.clone(), sums)
+                }
+                (Finding::SafeAgain(_) | Finding::Open, _) => false,
+            };
+            if matches!(round.source, Source::Past) {
+                continue;
+            } else if is_settled {
+                self.open.remove(&slot);
+            } else {
+                self.leave_open(slot, round.has_other_sites);
+            }
+        }
+    }
+
+    /// Takes in a key's sums, unless they are out of order. True if that settles it at the latest round.
+    fn take_sums(
+        &mut self,
+        slot: Slot,
+        basis: Basis,
+        (sums, is_known): (Vec<i128>, bool),
+        is_unasked: bool,
+    ) -> bool {
+        let judged = self.watches.get(&slot).map(|watch| watch.judged);
+        if judged > Some(basis.tick) {
+            return judged >= Some(self.tick);
+        }
+        if is_unasked && self.cadence.past > 0 {
+            let is_across = || is_known && self.rule.condition.judge(&sums).side() == Some(Side::Across);
+            if judged.is_none() && !is_across() {
+                return true;
+            }
+            if self.lacks_past(slot, basis.tick, self.is_firing(slot) || is_across()) && !basis.is_void {
+                return false;
+            }
+        }
+        let (tick, rule) = (basis.tick, self.rule.clone());
+        self.watch(slot, None).take_sums(&rule, basis, sums, is_known);
+        tick >= self.tick
+    }
+
+    /// Whether a key went unsettled at some judged tick before this one, and a wait may hang on that.
+    fn lacks_past(&self, slot: Slot, tick: Tick, across: bool) -> bool {
+        self.first_wanted(slot) < tick && (across || self.waits_seen(slot).next().is_some())
+    }
+
+    /// The first judged tick at which a key's sums are needed.
+    fn first_wanted(&self, slot: Slot) -> Tick {
+        let watch = self.watches.get(&slot);
+        let must_wait =
+            watch.map_or(self.rule.for_ms > 0, |watch| watch.alert.must_wait(watch.flaw.is_none()));
+        let settled = self.open.get(&slot).map_or(self.settled, |open| open.settled);
+        let settled = settled.max(watch.map_or(Tick(0), |watch| watch.judged));
+        if must_wait { self.cadence.next(settled).min(self.tick) } else { self.tick }
+    }
+
+    /// Notes that a key is not settled at the latest round, unless it has been cut at that tick or since.
+    fn leave_open(&mut self, slot: Slot, has_other_sites: bool) {
+        let judged = self.watches.get(&slot).filter(|watch| watch.is_judged).map(|watch| watch.judged);
+        if judged < Some(self.tick) || (judged == Some(self.tick) && has_other_sites) {
+            let settled = self.settled.max(judged.filter(|judged| *judged < self.tick).unwrap_or_default());
+            self.open.entry(slot).or_insert(Open { settled, room: Room::Enough });
+        }
+    }
+
+    /// Every open key.
+    pub(super) fn wanted(&self) -> Vec<Wanted> {
+        self.open().map(|slot| (slot, self.first_wanted(slot))).collect()
+    }
+
+    /// The keys that are not open and are waiting to start or stop firing, with the first tick at which they can.
+    pub(super) fn wait_ends(&self) -> impl Iterator<Item = (Slot, Tick)> {
+        let can_end = |(slot, watch): &(Slot, &Watch)| {
+            watch.last_cut().is_some() && (self.cadence.past == 0 || !self.open.contains_key(slot))
+        };
+        let end = |(slot, watch): (Slot, &Watch)| Some((slot, watch.alert.wait_ends(watch.flaw.is_none())?));
+        self.alerts().filter(can_end).filter_map(end)
+    }
+
+    /// These keys did not fit into a query.
+    pub(super) fn pass_over(&mut self, slots: &[Slot]) {
+        for slot in slots {
+            self.open.entry(*slot).and_modify(|open| {
+                open.room = if open.room == Room::Enough { Room::PassedOver } else { open.room };
+            });
+        }
+    }
+
+    /// Gives up the keys that have been passed over and could have changed their status by `tick`. True if there is any.
+    pub(super) fn give_up(&mut self, tick: Tick, origin: impl Fn(Slot) -> SiteId) -> bool {
+        let is_overdue = |(slot, open): &(&Slot, &Open)| {
+            open.room == Room::PassedOver && self.right_through(**slot, open) < tick
+        };
+        let overdue: Vec<Slot> = self.open.iter().filter(is_overdue).map(|(slot, _)| *slot).collect();
+        for &slot in &overdue {
+            self.open.entry(slot).and_modify(|open| open.room = Room::GivenUp(origin(slot)));
+            self.watches.entry(slot).and_modify(|watch| watch.give_up(origin(slot)));
+        }
+        !overdue.is_empty()
+    }
+
+    /// A site that is named for a key which is not watched.
+    pub(super) fn unwatched(&self) -> Option<SiteId> {
+        let given_up = |open: &Open| if let Room::GivenUp(site) = open.room { Some(site) } else { None };
+        self.open
+            .values()
+            .find_map(given_up)
+            .or_else(|| self.alerts().find_map(|(_, watch)| watch.crowded_site()))
+    }
+
+    /// Whether every key is proved, cut, given up, or free to wait.
+    pub(super) fn are_settled(&self) -> bool {
+        self.due_at(self.tick).all(|open| matches!(open.room, Room::GivenUp(_)))
+            && self.alerts().all(|(_, watch)| watch.is_judged)
+    }
+
+    /// The last tick at which no key can have been due to change its status. A key that is served as UNCERTAIN claims
+    /// nothing, and does not count. `are_certain` says how keys that have no status of their own are served.
+    pub(super) fn all_right_through(&self, are_certain: bool) -> Option<Tick> {
+        let is_certain = |slot: &Slot| {
+            let shown =
+                self.watches.get(slot).filter(|watch| watch.owes_status).and_then(|watch| watch.shown);
+            shown.map_or(are_certain, |shown| !shown.is_uncertain())
+        };
+        let watched = self
+            .open
+            .iter()
+            .filter(|(slot, open)| !matches!(open.room, Room::GivenUp(_)) && is_certain(slot));
+        // A wait starts at a judged tick, and the value may have crossed just after the one before.
+        let waits = self.alerts().filter(|(slot, watch)| watch.flaw.is_none() && is_certain(slot));
+        let waits = waits.filter_map(|(_, watch)| Some(watch.alert.wait_ends(true)? - self.cadence.interval));
+        watched.map(|(slot, open)| self.right_through(*slot, open)).chain(waits).min()
+    }
+
+    /// The last tick at which an open key cannot have been due to change its status.
+    fn right_through(&self, slot: Slot, open: &Open) -> Tick {
+        let wait = (self.rule.for_ms / TICK_MS).min(self.cadence.backlog_ticks());
+        open.settled + if self.has_alert(slot) { 0 } else { wait }
+    }
+}

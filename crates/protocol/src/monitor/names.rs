@@ -1,0 +1,66 @@
+//! From a monitor's keys to the names of their alerts, and back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_rules::{GroupBy, GroupKey, Rule};
+
+use crate::store::AlertState;
+use crate::{AlertId, Group};
+
+/// A rule, and the labels in its `by` that one monitor's sites have in common.
+#[derive(Clone, Debug)]
+pub(crate) struct Names {
+    rule: Arc<Rule>,
+    labels: Group,
+}
+
+impl Names {
+    pub fn new(rule: Arc<Rule>, labels: Group) -> Self {
+        Self { rule, labels }
+    }
+
+    pub fn rule(&self) -> &Arc<Rule> {
+        &self.rule
+    }
+
+    /// Whether another monitor's alerts have the same names, although its rule may have been edited since.
+    pub fn are_same(&self, other: &Self) -> bool {
+        (&self.rule.name, &self.rule.by_names, &self.labels)
+            == (&other.rule.name, &other.rule.by_names, &other.labels)
+    }
+
+    /// Whether an alert is one of these.
+    pub fn include(&self, id: &AlertId) -> bool {
+        id.rule == self.rule.name
+            && id.group.0.iter().map(|(name, _)| name).eq(&self.rule.by_names)
+            && id.group.split(&self.rule).1 == self.labels
+    }
+
+    /// The alert of a key. A rule that is grouped by labels which no site has cannot name any.
+    pub fn id_of(&self, key: Option<&GroupKey>) -> Option<AlertId> {
+        let mut values = key.into_iter().flat_map(GroupKey::values);
+        let mut labels = self.labels.0.iter().map(|(_, value)| value.as_str());
+        let entry = |(entry, name): (&GroupBy, &String)| {
+            let value =
+                if entry.field().is_some() { values.next().unwrap_or_default() } else { labels.next()? };
+            Some((name.clone(), value.to_owned()))
+        };
+        let group = self.rule.by.iter().zip(&self.rule.by_names).map(entry).collect::<Option<_>>()?;
+        Some(AlertId { rule: self.rule.name.clone(), group: Group(group) })
+    }
+
+    /// The keys that have an alert from the start, with their stored states. A rule with no keys always has its one.
+    pub(super) fn own_states(
+        &self,
+        saved: &BTreeMap<AlertId, AlertState>,
+    ) -> Vec<(Option<GroupKey>, Option<AlertState>)> {
+        if !self.rule.is_keyed() {
+            return vec![(None, self.id_of(None).and_then(|id| saved.get(&id).copied()))];
+        }
+        let of_rule =
+            saved.range(AlertId::of_rule(&self.rule.name)..).take_while(|(id, _)| id.rule == self.rule.name);
+        let own = of_rule.filter(|(id, _)| self.include(id));
+        own.map(|(id, state)| (id.group.split(&self.rule).0, Some(*state))).collect()
+    }
+}

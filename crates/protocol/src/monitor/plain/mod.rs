@@ -1,0 +1,337 @@
+//! The prover of a rule that has no keys. It proves a judged tick from the sites' floors, or cuts it.
+
+mod cut;
+mod proof;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_rules::{GroupKey, Rule};
+use safezone_zones::Side;
+
+pub(crate) use self::cut::{CompletedCut, Part};
+pub(crate) use self::proof::Proof;
+use super::prover::{Finding, Need, Prover, Round, Slot, Source, Wanted};
+use super::{Keys, Monitor, PendingCut, Scope};
+use crate::cadence::Cadence;
+use crate::message::{Goal, RuleIndex};
+use crate::{Decision, Now, SiteId, Tick};
+
+/// The rule's one key.
+const KEY: Slot = 0;
+
+pub(crate) type PlainMonitor = Monitor<PlainProver>;
+
+/// How the sites are to keep the leader informed.
+#[derive(Clone, Debug)]
+pub(crate) enum Method {
+    /// They have not been told. Each judged tick takes a cut.
+    Unset,
+    /// They send their sums at every judged tick.
+    Push,
+    /// They keep floors, and say when one breaks.
+    Floors(Proof),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct PlainProver {
+    rule: Arc<Rule>,
+    index: RuleIndex,
+    cadence: Cadence,
+    method: Method,
+    pending: BTreeMap<Tick, PendingCut<Part>>,
+    /// The latest completed cut, less the sites that have been lost since.
+    cut: Option<CompletedCut>,
+    /// Whether every site has answered since it last started. Until then, reports of broken floors may be unread.
+    has_answers: bool,
+    /// The latest cut that was whole.
+    whole_cut: Option<CompletedCut>,
+    /// The cut at which the alert last started or stopped firing, and which it did. Movers are measured from it.
+    baseline: Option<(CompletedCut, bool)>,
+    /// The last judged tick that the floors were tried on, and whether they proved it. `None` has them tried again.
+    tried: Option<(Tick, bool)>,
+    has_lost_sites: bool,
+    /// The sums that sites must be asked for.
+    asks: Vec<(SiteId, Tick)>,
+}
+
+impl PlainProver {
+    pub fn new(rule: Arc<Rule>, index: RuleIndex, cadence: Cadence) -> Self {
+        let (pending, cut, whole_cut, baseline, tried, asks) = Default::default();
+        let (method, has_answers, has_lost_sites) = (Method::Unset, false, false);
+        Self {
+            rule,
+            index,
+            cadence,
+            method,
+            pending,
+            cut,
+            has_answers,
+            whole_cut,
+            baseline,
+            tried,
+            has_lost_sites,
+            asks,
+        }
+    }
+
+    fn ask_sites(&mut self, now: Now, tick: Tick, sites: &[SiteId]) {
+        let cut = self.pending.entry(tick).or_default();
+        self.asks
+            .extend(sites.iter().filter(|site| cut.wait_for(now, tick, **site)).map(|site| (*site, tick)));
+    }
+
+    /// Something that the floors rest on has changed, as of `tick` if that is known. A proof of an earlier tick stands.
+    fn reconsider(&mut self, tick: Option<Tick>) {
+        self.tried.take_if(|(tried, is_proved)| !*is_proved || tick <= Some(*tried));
+    }
+
+    /// Gets ready for the sums that sites send unasked at the coming judged tick, and at the one before.
+    fn expect(&mut self, now: Now, scope: &Scope) {
+        let coming = self.cadence.coming(now);
+        let is_cut = self.has_answers && self.cut.as_ref().is_some_and(|cut| cut.tick >= coming);
+        if !is_cut && !self.pending.contains_key(&coming) {
+            let cut = self.pending.entry(coming).or_default();
+            if matches!(self.method, Method::Push) {
+                cut.wait_again(now, coming, &scope.present);
+            }
+        }
+        // A cut that took long is as good as any. See `a_cut_that_completes_over_a_beat_late_is_judged`.
+        self.pending.retain(|tick, cut| {
+            *tick + self.cadence.interval >= coming || cut.is_waiting() || cut.is_complete(&scope.present)
+        });
+    }
+
+    /// Makes a cut the latest, and gives its finding.
+    fn adopt(&mut self, cut: CompletedCut) -> Round {
+        let source = cut.inputs.clone().map_or(Source::Void, Source::Cut);
+        let round = Round::new(cut.tick, source, vec![(KEY, Finding::Exact(cut.total.clone(), None))]);
+        let round = Round { flaw: cut.flaw.clone(), ..round };
+        (self.cut, self.tried) = (Some(cut), None);
+        round
+    }
+
+    fn narrow(&mut self, scope: &Scope, keys: &Keys) -> Option<Round> {
+        let cut = self.cut.as_ref().filter(|_| std::mem::take(&mut self.has_lost_sites))?;
+        let narrowed = cut.narrowed(&Goal::limit_for(&self.rule, keys.is_firing(KEY)), scope)?;
+        Some(Round { is_fresh: false, ..self.adopt(narrowed) })
+    }
+
+    fn complete(&mut self, ended: Tick, scope: &Scope) -> Option<Round> {
+        let latest = self.cut.as_ref().map(|cut| cut.tick);
+        let mut complete = self.pending.extract_if(..=ended, |_, cut| cut.is_complete(&scope.present));
+        let (tick, pending) = complete.find(|(tick, _)| Some(*tick) >= latest)?;
+        let cut = CompletedCut::new(tick, pending.into_parts(&scope.present), &self.rule.condition, scope);
+        self.has_answers = true;
+        Some(Round { is_of_all_keys: true, ..self.adopt(cut) })
+    }
+
+    /// Says whether the floors show that the value is still on the last cut's side at the judged tick `due`.
+    fn prove(&mut self, due: Tick, scope: &Scope, keys: &Keys) -> Option<Round> {
+        let is_news = self.cut.as_ref()?.tick < due && self.tried.is_none_or(|(tried, _)| tried < due);
+        if !is_news || !self.has_answers {
+            return None;
+        }
+        let goal = self.goal(keys).filter(|goal| self.proves(*goal, due, scope));
+        self.tried = Some((due, goal.is_some()));
+        let finding =
+            goal.map_or(Finding::Open, |goal| Finding::Proved { across: goal.side == Side::Across });
+        Some(Round { is_of_all_keys: true, ..Round::new(due, Source::Floors, vec![(KEY, finding)]) })
+    }
+
+    fn proves(&self, goal: Goal, tick: Tick, scope: &Scope) -> bool {
+        let Method::Floors(proof) = &self.method else { return false };
+        proof
+            .bound(&self.rule, goal, tick, &scope.present, self.pending.get(&tick))
+            .is_some_and(|it| it > 0.0)
+    }
+
+    /// A site that keeps dropping out would cost a cut at each return. If the floors of all the sites prove that
+    /// the value is on the safe side, as it was at the last whole cut, then SAFE rests on that cut again.
+    fn return_to_whole_cut(&mut self, due: Tick, scope: &Scope, keys: &Keys) -> Option<Round> {
+        let cut =
+            self.whole_cut.as_ref().filter(|_| scope.is_flapping() && keys.may_rest_on_floors(KEY, due))?;
+        let is_safe = scope.doubt(self.index, &self.rule, due).is_none()
+            && scope.present.iter().all(|site| cut.parts.contains_key(site))
+            && self.rule.condition.judge(&cut.total).side() == Some(Side::Safe)
+            && self.proves(Goal::new(&self.rule, false, Side::Safe), due, scope);
+        let source = Source::Cut(cut.inputs.clone().filter(|_| is_safe)?);
+        let tick = self.cut.replace(cut.clone()).map_or(due, |last| last.tick.max(due));
+        self.tried = Some((due, true));
+        Some(Round {
+            is_of_all_keys: true,
+            ..Round::new(tick, source, vec![(KEY, Finding::SafeAgain(cut.total.clone()))])
+        })
+    }
+
+    fn goal(&self, keys: &Keys) -> Option<Goal> {
+        let side =
+            Goal::limit_for(&self.rule, keys.is_firing(KEY)).judge(&self.cut.as_ref()?.total).side()?;
+        Some(Goal::new(&self.rule, keys.is_firing(KEY), side))
+    }
+}
+
+impl Prover for PlainProver {
+    fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        let (ended, tick_of) =
+            (now.tick() - 1, |cut: &Option<CompletedCut>| cut.as_ref().map(|cut| cut.tick));
+        if keys.is_whole(KEY) && tick_of(&self.cut) != tick_of(&self.whole_cut) {
+            self.whole_cut.clone_from(&self.cut);
+        }
+        self.expect(now, scope);
+        let due = self.cadence.judged_at(ended);
+        (self.narrow(scope, keys))
+            .or_else(|| self.complete(ended, scope))
+            .or_else(|| self.prove(due, scope, keys))
+            .or_else(|| self.return_to_whole_cut(due, scope, keys))
+    }
+
+    /// It also cuts the ticks that the alert's wait may have missed meanwhile.
+    fn restart(&mut self, now: Now, scope: &Scope, keys: &Keys) {
+        let ended = now.tick() - 1;
+        self.pending.clear();
+        (self.has_answers, self.tried) = (false, None);
+        if self.cut.take_if(|cut| cut.tick > ended).is_some() {
+            self.whole_cut = None;
+        }
+        let missed = keys.waits_seen(KEY).min().map(|seen| self.cadence.missed(seen, ended));
+        for tick in missed.into_iter().flatten().chain([ended]) {
+            self.ask_sites(now, tick, &scope.present);
+        }
+    }
+
+    fn tick_for(&self, now: Now, need: Need, scope: &Scope) -> Option<Tick> {
+        let (ended, last) = (now.tick() - 1, self.cut.as_ref()?.tick);
+        let (from, tick) = match need {
+            Need::Open(due) => (due, due),
+            Need::WaitEnds(end) => (end, end.max(ended)),
+            Need::Whole(from) => (last, Some(ended).filter(|ended| *ended >= from && *ended > last)?),
+        };
+        let is_coming = |cut: &PendingCut<Part>| cut.is_waiting() && cut.expects_all(&scope.present);
+        (!self.pending.range(from..=tick.max(ended)).any(|(_, cut)| is_coming(cut))).then_some(tick)
+    }
+
+    fn ask(&mut self, now: Now, tick: Tick, _: Vec<Wanted>, scope: &Scope, _: &Keys) -> Vec<Slot> {
+        self.ask_sites(now, tick, &scope.present);
+        Vec::new()
+    }
+
+    fn awaited(&self) -> Box<dyn Iterator<Item = (SiteId, u64)> + '_> {
+        Box::new(self.pending.values().flat_map(PendingCut::awaited))
+    }
+
+    fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) {
+        for (cut, (_, decision)) in self.cut.iter().zip(decisions) {
+            cut.explain(decision, &self.rule.condition, scope, self.baseline.as_ref().map(|(cut, _)| cut));
+            if self.baseline.as_ref().is_none_or(|(_, fired)| *fired != decision.across) {
+                self.baseline = Some((cut.clone(), decision.across));
+            }
+        }
+    }
+
+    fn slot_for(&mut self, _: Option<&GroupKey>) -> Slot {
+        KEY
+    }
+
+    fn key(&self, _: Slot) -> Option<&GroupKey> {
+        None
+    }
+
+    fn origin(&self, _: Slot) -> SiteId {
+        unreachable!("there is always room for one key")
+    }
+}
+
+/// What the sites say, and the policy's advice. No argument here can cause a wrong status.
+impl PlainMonitor {
+    /// Advice: asks sites for their sums at a tick, unless they have sent them or are about to.
+    pub fn poll(&mut self, now: Now, tick: Tick, sites: &[SiteId]) {
+        self.prover.ask_sites(now, tick, sites);
+    }
+
+    /// Advice: has every site follow another method from `tick` on, and send its sums for that tick.
+    pub fn set_method(&mut self, now: Now, tick: Tick, method: Method, scope: &Scope) {
+        let prover = &mut self.prover;
+        prover.method = method;
+        prover.tried.take_if(|(_, is_proved)| !*is_proved);
+        prover.pending.entry(tick).or_default().wait_again(now, tick, &scope.present);
+        prover.asks.extend(scope.present.iter().map(|site| (*site, tick)));
+    }
+
+    /// Takes a site's sums. Its floors are taken too if `in_order`: no earlier report of its has been missed.
+    pub fn take_part(&mut self, site: SiteId, part: Part, in_order: bool) {
+        let (prover, tick) = (&mut self.prover, part.sample.tick);
+        if part.sample.sums.len() != prover.rule.condition.dims() {
+            return;
+        }
+        if let Some(cut) = prover.pending.get_mut(&tick) {
+            cut.add(site, part.clone());
+        }
+        if let (Method::Floors(proof), true) = (&mut prover.method, in_order) {
+            proof.accept(site, part.sample);
+        }
+        prover.reconsider(Some(tick));
+    }
+
+    /// Drops a site's floors, since it is about to state all those that it still keeps.
+    pub fn forget(&mut self, site: SiteId) {
+        if let Method::Floors(proof) = &mut self.prover.method {
+            proof.forget(site);
+        }
+        self.prover.reconsider(None);
+    }
+
+    /// Sites have gone missing or returned.
+    pub fn sites_changed(&mut self, scope: &Scope) {
+        self.prover.pending.values_mut().for_each(|cut| cut.wait_only_for(&scope.present));
+        self.prover.has_lost_sites = true;
+        self.prover.reconsider(None);
+    }
+
+    /// Goes on measuring movers from where the same alert's last monitor did.
+    pub fn keep_baseline(&mut self, old: &Self) {
+        self.prover.baseline.clone_from(&old.prover.baseline);
+    }
+
+    /// The sums that sites must now be asked for.
+    pub fn take_asks(&mut self) -> Vec<(SiteId, Tick)> {
+        std::mem::take(&mut self.prover.asks)
+    }
+}
+
+/// What the leader and the policy may look at.
+impl PlainMonitor {
+    pub fn method(&self) -> &Method {
+        &self.prover.method
+    }
+
+    pub fn cut(&self) -> Option<&CompletedCut> {
+        self.prover.cut.as_ref()
+    }
+
+    pub fn pending(&self) -> &BTreeMap<Tick, PendingCut<Part>> {
+        &self.prover.pending
+    }
+
+    /// What the floors must prove: the side that the last cut found, of the limit that is now in force.
+    pub fn goal(&self) -> Option<Goal> {
+        self.prover.goal(&self.keys)
+    }
+
+    /// Whether the alert fires, or its partial finding does while there is no whole cut.
+    pub fn is_firing(&self) -> bool {
+        self.keys.is_firing(KEY)
+    }
+
+    /// Whether it has been proved or cut at `tick`, or since.
+    pub fn is_settled_at(&self, tick: Tick) -> bool {
+        self.cover.is_some() && self.keys.settled_through(KEY) >= tick
+    }
+
+    /// Whether an exact value has just been had, or will soon be without asking.
+    pub fn is_being_cut(&self, now: Now) -> bool {
+        (matches!(self.method(), Method::Push) && !self.cadence().is_slow)
+            || self.pending().values().any(PendingCut::is_waiting)
+            || self.cut().is_some_and(|cut| cut.tick >= now.tick() - 1)
+    }
+}

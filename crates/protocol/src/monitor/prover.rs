@@ -1,0 +1,122 @@
+//! What the kernel asks of a prover, and all that a prover can tell it.
+//!
+//! A prover talks to the sites and does the arithmetic. It never decides a status: it says what it knows of each key
+//! at each tick, and the kernel takes whatever it does not vouch for to be unknown.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use safezone_rules::GroupKey;
+
+use super::{Keys, Scope};
+use crate::{Cut, Decision, Now, Reason, SiteId, Tick};
+
+/// A key's number in its prover. A rule with no keys has one, whose number is 0.
+pub(crate) type Slot = usize;
+
+/// What a prover has learnt about one tick.
+#[derive(Clone, Debug)]
+pub(crate) struct Round {
+    pub tick: Tick,
+    pub source: Source,
+    /// Whether it speaks of every key. A key that it does not list is then proved not to be across the limit.
+    pub is_of_all_keys: bool,
+    /// False if it only revises what the sites said of this tick before. Any doubt about that then still stands.
+    pub is_fresh: bool,
+    /// Whether a site's words have come or gone as a whole, so that keys which were cut at this tick must be cut again.
+    pub has_other_sites: bool,
+    /// Why none of its findings is whole.
+    pub flaw: Option<Reason>,
+    /// A site that has keys which nobody watches. Only a round of all keys says so.
+    pub unwatched: Option<SiteId>,
+    pub findings: Vec<(Slot, Finding)>,
+}
+
+impl Round {
+    /// Fresh and flawless findings about the listed keys alone.
+    pub fn new(tick: Tick, source: Source, findings: Vec<(Slot, Finding)>) -> Self {
+        let (flaw, unwatched) = (None, None);
+        Self {
+            tick,
+            source,
+            is_of_all_keys: false,
+            is_fresh: true,
+            has_other_sites: false,
+            flaw,
+            unwatched,
+            findings,
+        }
+    }
+}
+
+/// What the findings of a round rest on.
+#[derive(Clone, Debug)]
+pub(crate) enum Source {
+    /// Floors, so none of them is exact.
+    Floors,
+    /// The sums of these inputs. Only this can start or stop a firing.
+    Cut(Arc<Cut>),
+    /// A cut that has no site, or lacks the sums of one that is present. Its findings can only keep a wait going.
+    Void,
+    /// The sums at an earlier tick, at which these keys were open. A cut of the latest tick follows at once.
+    Past,
+}
+
+/// What is known of one key at one tick.
+#[derive(Clone, Debug)]
+pub(crate) enum Finding {
+    /// Its sums, and a site that may have left some of its records out for lack of room.
+    Exact(Vec<i128>, Option<SiteId>),
+    /// No site has heard of it. It is not across, even where a known key with no records would be.
+    Absent(Vec<i128>),
+    /// The floors show that it is across the limit in force, or that it is not.
+    Proved { across: bool },
+    /// The floors of all its sites show that it is safe, as it was with these sums at the round's older cut.
+    SafeAgain(Vec<i128>),
+    /// Nothing.
+    Open,
+}
+
+/// Why the kernel needs a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// Keys are open at this judged tick.
+    Open(Tick),
+    /// A wait can end at this tick, or at any later one.
+    WaitEnds(Tick),
+    /// Nothing is in doubt, but the last cut is not whole. The next must be at this tick or later.
+    Whole(Tick),
+}
+
+/// A key to cut, and the first judged tick whose sums are wanted.
+pub(crate) type Wanted = (Slot, Tick);
+
+/// Finds out on which side of its limit each key of one rule is.
+pub(crate) trait Prover: Debug {
+    /// The next thing that it has learnt. It is called until there is nothing.
+    fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round>;
+
+    /// Proves nothing more until every site has answered it. Reports may have piled up unread, or there were none.
+    fn restart(&mut self, now: Now, scope: &Scope, keys: &Keys);
+
+    /// The tick at which to ask for a cut now. `None` if one is on its way, or cannot be had yet.
+    fn tick_for(&self, now: Now, need: Need, scope: &Scope) -> Option<Tick>;
+
+    /// Asks all sites for the sums of some keys, and returns those that it had no room for.
+    fn ask(&mut self, now: Now, tick: Tick, wanted: Vec<Wanted>, scope: &Scope, keys: &Keys) -> Vec<Slot>;
+
+    /// The sites that owe an answer, and since when on the steady clock.
+    fn awaited(&self) -> Box<dyn Iterator<Item = (SiteId, u64)> + '_>;
+
+    /// Adds to decisions which sites moved their values.
+    fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope);
+
+    /// The number of a key that has an alert. There is always room for one.
+    fn slot_for(&mut self, key: Option<&GroupKey>) -> Slot;
+
+    /// The key that has a number, if the rule has keys.
+    fn key(&self, slot: Slot) -> Option<&GroupKey>;
+
+    /// The site to name when there is no room for a key.
+    fn origin(&self, slot: Slot) -> SiteId;
+}

@@ -1,0 +1,168 @@
+//! One key that the kernel cannot leave to the floors: its alert, its last cut, and what clients have been told.
+
+use std::sync::Arc;
+
+use safezone_rules::Rule;
+use safezone_zones::{Finding, Undefined};
+
+use super::alert::{Alert, Observation};
+use crate::message::Goal;
+use crate::status::Gist;
+use crate::store::AlertState;
+use crate::{Caveat, Cut, Decision, Reason, SiteId, Status, Tick};
+
+/// What a key's sums at one tick can be used for.
+#[derive(Clone, Debug)]
+pub(super) struct Basis {
+    pub tick: Tick,
+    /// The cut that a status would name. There is none if the cut is void, or of a past tick.
+    pub cut: Option<Arc<Cut>>,
+    /// Why it is not whole, or has been in doubt since.
+    pub flaw: Option<Reason>,
+    /// Whether it lacks sums that the sites at hand should have had.
+    pub is_void: bool,
+    pub may_start_wait: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Watch {
+    pub alert: Alert,
+    /// The tick of its last exact finding. It takes none that is older.
+    pub judged: Tick,
+    /// Whether this monitor has had such a finding, or has given up on one.
+    pub is_judged: bool,
+    /// Why that finding is not whole, or has been in doubt since.
+    pub flaw: Option<Reason>,
+    evidence: Option<Evidence>,
+    /// What clients were last told under this term and these rules.
+    pub shown: Option<Gist>,
+    /// Whether clients must be told its status even if that is SAFE. They take a key that is not mentioned to be so.
+    pub owes_status: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Evidence {
+    cut: Arc<Cut>,
+    sums: Vec<i128>,
+    value: Result<f64, Undefined>,
+    across: bool,
+}
+
+impl Watch {
+    pub fn new(rule: &Rule, lease_ms: u64, saved: Option<AlertState>) -> Self {
+        let alert = Alert::new(rule, lease_ms, saved);
+        Self {
+            judged: alert.waits_seen().min().unwrap_or_default(),
+            is_judged: false,
+            flaw: None,
+            evidence: None,
+            shown: None,
+            owes_status: !rule.is_keyed() || alert.is_firing(true) || alert.is_firing(false),
+            alert,
+        }
+    }
+
+    /// Whether it fires, or its partial finding does while its last cut is not whole.
+    pub fn is_firing(&self) -> bool {
+        self.alert.is_firing(self.flaw.is_none())
+    }
+
+    /// Whether it is no different from a key that was never mentioned.
+    pub fn is_idle(&self) -> bool {
+        self.alert.is_calm() && !self.owes_status
+    }
+
+    /// The tick and the sums of its last cut.
+    pub fn last_cut(&self) -> Option<(Tick, &[i128])> {
+        self.evidence.as_ref().map(|evidence| (evidence.cut.tick, &evidence.sums[..]))
+    }
+
+    /// The site that has no room for it, if that is why it is not whole.
+    pub fn crowded_site(&self) -> Option<SiteId> {
+        match self.flaw {
+            Some(Reason::Incomplete(site, Caveat::TooManyGroups)) => Some(site),
+            _ => None,
+        }
+    }
+
+    /// Takes in its sums. A key that is not `known` to any site is not across, whatever they are.
+    pub fn take_sums(&mut self, rule: &Rule, basis: Basis, sums: Vec<i128>, is_known: bool) {
+        assert!(basis.tick >= self.judged, "an alert takes its cuts in order");
+        assert!(!basis.is_void || basis.cut.is_none(), "no status can name a cut that lacks sums");
+        let whole = basis.flaw.is_none() && !basis.is_void;
+        let (value, across) = match Goal::limit_for(rule, self.alert.is_firing(whole)).judge(&sums) {
+            Finding::Across(value) => (Ok(value), is_known),
+            Finding::Safe(value) => (Ok(value), false),
+            Finding::Undefined(why) => (Err(why), false),
+        };
+        let Basis { tick, cut, flaw, may_start_wait, .. } = basis;
+        self.alert.observe(Observation { tick, across, whole, is_cut: cut.is_some(), may_start_wait });
+        self.evidence = cut.map(|cut| Evidence { cut, sums, value, across });
+        (self.judged, self.is_judged, self.flaw) = (tick, true, flaw);
+        self.owes_status |= self.alert.is_firing(whole);
+    }
+
+    /// Takes in a proof. False if it settles nothing: only a cut can find the value on another side than the last did.
+    pub fn take_proof(&mut self, tick: Tick, across: bool, may_start_wait: bool) -> bool {
+        // With no cut to go by, a proof has no side to keep. That will do only for a status that claims nothing.
+        let Some(evidence) = &self.evidence else { return self.flaw.is_some() };
+        if evidence.across == across {
+            let whole = self.flaw.is_none();
+            self.alert.observe(Observation { tick, across, whole, is_cut: false, may_start_wait });
+        }
+        evidence.across == across
+    }
+
+    /// Lets SAFE rest on an older cut again, if the alert is calm and that cut was safe.
+    pub fn return_to(&mut self, rule: &Rule, cut: Arc<Cut>, sums: Vec<i128>) -> bool {
+        let (Finding::Safe(value), true) = (rule.condition.judge(&sums), self.alert.is_calm()) else {
+            return false;
+        };
+        self.judged = cut.tick;
+        (self.evidence, self.flaw) = (Some(Evidence { cut, sums, value: Ok(value), across: false }), None);
+        true
+    }
+
+    /// There was no room to cut it in time, so its last cut no longer speaks for it.
+    pub fn give_up(&mut self, site: SiteId) {
+        (self.evidence, self.is_judged) = (None, true);
+        self.flaw.get_or_insert(Reason::Incomplete(site, Caveat::TooManyGroups));
+    }
+
+    /// Why it is uncertain. `blindness` is why the rule may not be seeing what would make it fire.
+    pub fn reason(&self, rule: &Rule, blindness: Option<&Reason>) -> Option<Reason> {
+        // A group with no value is not across. A rule that has no groups cannot say that much.
+        let undefined = self.evidence.as_ref().and_then(|it| it.value.err()).filter(|_| !rule.is_grouped());
+        let blindness = || blindness.filter(|_| !self.is_firing()).cloned();
+        self.flaw.clone().or_else(blindness).or(undefined.map(Reason::Undefined))
+    }
+
+    /// Its status, if clients are owed one that differs from the last.
+    pub fn publish(&mut self, rule: &Rule, blindness: Option<&Reason>, missing: &[SiteId]) -> Option<Status> {
+        // With no cut to go by, a status that is already uncertain waits for the one that is on its way. So does a new
+        // leader, which would otherwise drop its predecessor's partial finding for a moment.
+        let can_wait =
+            self.shown.map_or(!self.is_judged, |shown| shown.is_uncertain() || self.flaw.is_none());
+        if !self.owes_status || (self.evidence.is_none() && can_wait) {
+            return None;
+        }
+        let (reason, across) = (self.reason(rule, blindness), self.is_firing());
+        let has_finding = |it: &&Evidence| {
+            (reason.is_none() || self.flaw.is_some()) && (it.value.is_ok() || rule.is_grouped())
+        };
+        let evidence = self.evidence.as_ref().filter(has_finding);
+        let gist = Gist::of(reason.as_ref(), evidence.map(|it| (across, &*it.cut)))?;
+        self.owes_status = !rule.is_keyed() || gist != Gist::Safe;
+        if self.shown.replace(gist) == Some(gist) {
+            return None;
+        }
+        let decision = evidence.map(|it| Decision {
+            value: it.value.ok(),
+            across,
+            cut: it.cut.clone(),
+            sums: it.sums.clone(),
+            ..Decision::default()
+        });
+        Status::of(reason, missing, decision)
+    }
+}
