@@ -106,7 +106,7 @@ pub(super) fn source_of<'a>(
     let worst = caveats.min_by_key(|(_, caveat)| **caveat != Caveat::Filling);
     let missing = scope.present.iter().any(is_left_out).then_some(Reason::MissingSites);
     let flaw = worst.map(|(site, caveat)| Reason::Incomplete(site, caveat.clone())).or(missing);
-    if inputs.is_empty() || matches!(worst, Some((_, Caveat::Filling))) {
+    if scope.has_no_site() || matches!(worst, Some((_, Caveat::Filling))) {
         return (Source::Void, flaw);
     }
     let excluded = scope.excluded.iter().copied().filter(is_left_out).collect();

@@ -144,7 +144,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     pub fn restart(&mut self, now: Now, scope: &Scope) {
         let ended = now.tick() - 1;
         (self.cover, self.valid_until_unix_ms) = (None, None);
-        self.needs.clear();
+        self.needs = self.find_needs(scope);
         self.latest.take_if(|latest| latest.tick > ended);
         self.keys.watches_mut().for_each(|(_, watch)| watch.judged = watch.judged.min(ended));
         self.prover.restart(now, scope, &self.keys);
@@ -344,12 +344,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     fn find_needs(&self, scope: &Scope) -> Vec<Need> {
-        let Some(cover) = &self.cover else { return Vec::new() };
+        let Some(cover) = &self.cover else { return vec![Need::Whole(Tick(0))] };
         let wait_ends = self.keys.wait_ends().map(|(_, end)| self.subject.cadence.cut_for(end)).min();
         let lacks_cut = self.latest.as_ref().is_none_or(|latest| latest.is_void)
             || self.keys.alerts().any(|(_, watch)| !watch.is_judged);
         let is_outdated = (self.flaw().is_some() && self.doubt.is_none())
-            || (lacks_cut && !scope.is_filling(self.subject.index) && !scope.present.is_empty());
+            || (lacks_cut && !scope.is_filling(self.subject.index) && !scope.has_no_site());
         let judged =
             self.keys.alerts().map(|(_, watch)| watch.judged).chain(self.latest.iter().map(|it| it.tick));
         let from = judged.fold(cover.tick + u64::from(cover.flaw.is_some()), Tick::max);
@@ -359,10 +359,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     fn ask_for_needs(&mut self, now: Now, scope: &Scope) {
-        let Some(cover) = &self.cover else { return };
+        let (covered, came_ms) =
+            self.cover.as_ref().map(|cover| (cover.tick, cover.came_ms)).unwrap_or_default();
         // The policy has a moment to settle open keys more cheaply.
         let is_due = |need: &&Need| match need {
-            Need::Open(_) => now.steady_ms > cover.came_ms + PATIENCE_MS,
+            Need::Open(_) => now.steady_ms > came_ms + PATIENCE_MS,
             Need::WaitEnds(tick) => *tick <= Cadence::horizon(now),
             Need::Whole(_) => true,
         };
@@ -379,7 +380,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                     .alerts()
                     .filter(|(_, watch)| watch.judged <= tick)
                     .map(|(slot, _)| (slot, tick));
-                let open = self.keys.wanted().into_iter().filter(|_| tick == cover.tick);
+                let open = self.keys.wanted().into_iter().filter(|_| tick == covered);
                 BTreeMap::from_iter(alerts.chain(open)).into_iter().collect()
             }
         };

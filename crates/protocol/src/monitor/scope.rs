@@ -45,11 +45,15 @@ impl Scope {
         has_changed
     }
 
+    /// Whether it has no site to wait for: it has none at all, or all are away for maintenance.
+    pub fn has_no_site(&self) -> bool {
+        self.present.is_empty() && self.missing.is_empty()
+    }
+
     /// Why no cut at `tick` could give a rule the status SAFE or FIRING.
     pub fn doubt(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> Option<Reason> {
-        let has_no_site = self.present.is_empty() && self.missing.is_empty();
         let why = if self.members.is_empty() { Reason::NoSites } else { Reason::Maintenance };
-        has_no_site.then_some(why).or_else(|| self.doubts.reason(index, rule.span_ticks(), tick))
+        self.has_no_site().then_some(why).or_else(|| self.doubts.reason(index, rule.span_ticks(), tick))
     }
 
     /// Why a rule cannot be SAFE, although its findings can be whole and can fire.

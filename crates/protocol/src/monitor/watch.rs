@@ -96,7 +96,9 @@ impl Watch {
             Finding::Undefined(why) => (Err(why), false),
         };
         let Basis { tick, cut, flaw, may_start_wait, .. } = basis;
-        self.alert.observe(Observation { tick, across, whole, is_cut: cut.is_some(), may_start_wait });
+        // A rule that has no groups is UNCERTAIN while it has no value. That resolves no page, so it must not stop the firing.
+        let is_cut = cut.is_some() && (value.is_ok() || rule.is_grouped());
+        self.alert.observe(Observation { tick, across, whole, is_cut, may_start_wait });
         self.evidence = cut.map(|cut| Evidence { cut, sums, value, across });
         (self.judged, self.is_judged, self.flaw) = (tick, true, flaw);
         self.owes_status |= self.alert.is_firing(whole);
@@ -141,8 +143,10 @@ impl Watch {
     pub fn publish(&mut self, rule: &Rule, blindness: Option<&Reason>, missing: &[SiteId]) -> Option<Status> {
         // With no cut to go by, a status that is already uncertain waits for the one that is on its way. So does a new
         // leader, which would otherwise drop its predecessor's partial finding for a moment.
-        let can_wait =
-            self.shown.map_or(!self.is_judged, |shown| shown.is_uncertain() || self.flaw.is_none());
+        let can_wait = match self.flaw {
+            Some(Reason::NoSites | Reason::Maintenance) => false,
+            _ => self.shown.map_or(!self.is_judged, |shown| shown.is_uncertain() || self.flaw.is_none()),
+        };
         if !self.owes_status || (self.evidence.is_none() && can_wait) {
             return None;
         }

@@ -42,15 +42,25 @@ fn a_wait_survives_a_leader_that_sleeps_through_two_judged_ticks() {
 
 #[test]
 fn a_wait_goes_on_through_a_spell_of_uncertain() {
-    // Without site 1 the rest are not across, and without site 2 they are.
-    for missing in [1, 2] {
-        for mut stage in pending(1) {
-            stage.run_to(25.0);
-            stage.cut_off.insert((missing, 0));
-            assert_eq!(changes(&stage.run_to(50.0)), ["UNCERTAIN (MissingSites)"]);
-            stage.cut_off.clear();
-            assert_first(&stage.run_to(80.0), "FIRING", ON_TIME);
-        }
+    // Without site 2 the rest are still across.
+    for mut stage in pending(1) {
+        stage.run_to(25.0);
+        stage.cut_off.insert((2, 0));
+        assert_eq!(changes(&stage.run_to(50.0)), ["UNCERTAIN (MissingSites)"]);
+        stage.cut_off.clear();
+        assert_first(&stage.run_to(80.0), "FIRING", ON_TIME);
+    }
+}
+
+#[test]
+fn a_wait_ends_once_no_finding_has_been_across_for_a_lease() {
+    // Without site 1 the rest are not across, and nobody can tell whether the whole was meanwhile.
+    for mut stage in pending(1) {
+        stage.run_to(25.0);
+        stage.cut_off.insert((1, 0));
+        assert!(changes(&stage.run_to(50.0)).iter().all(|change| *change == "UNCERTAIN (MissingSites)"));
+        stage.cut_off.clear();
+        assert_first(&stage.run_to(130.0), "FIRING", 110.0..=130.0);
     }
 }
 
@@ -98,11 +108,19 @@ fn a_wait_survives_new_labels_and_another_rule() {
 }
 
 #[test]
-fn a_rule_that_is_redefined_waits_afresh() {
+fn a_wait_starts_afresh_when_the_limit_is_edited() {
+    let [mut stage, _] = pending(1);
+    stage.run_to(50.0);
+    stage.apply_rules(&config("10s", "for = '1m'").replace("below = 0.8", "below = 0.79"));
+    assert_first(&stage.run_to(130.0), "FIRING", 110.0..=130.0);
+}
+
+#[test]
+fn a_wait_survives_an_edit_that_leaves_the_value_the_window_and_the_limit_alone() {
     let [mut stage, _] = pending(1);
     stage.run_to(50.0);
     stage.apply_rules(&config("10s", "for = '1m'\nrecover_at = 0.9"));
-    assert_first(&stage.run_to(130.0), "FIRING", 110.0..=130.0);
+    assert_first(&stage.run_to(80.0), "FIRING", ON_TIME);
 }
 
 /// The leader proves a tick from the floors as soon as it has ended, and stores that the wait goes on. The report

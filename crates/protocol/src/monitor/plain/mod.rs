@@ -201,7 +201,8 @@ impl Prover for PlainProver {
     }
 
     fn tick_for(&self, now: Now, need: Need, scope: &Scope) -> Option<Tick> {
-        let (ended, last) = (now.tick() - 1, self.cut.as_ref()?.tick);
+        let ended = now.tick() - 1;
+        let last = self.cut.as_ref().filter(|_| self.has_answers).map_or(Tick(0), |cut| cut.tick);
         let (from, tick) = match need {
             Need::Open(due) => (due, due),
             Need::WaitEnds(end) => (end, end.max(ended)),

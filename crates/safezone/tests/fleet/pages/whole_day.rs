@@ -105,7 +105,6 @@ async fn a_day_of_storms_edits_restarts_and_failover_notifies_only_when_an_incid
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "an edit still restarts the wait of `for`, so the group is SAFE in the middle of its incident"]
 async fn the_same_day_is_as_quiet_for_a_rule_with_for() -> Result<()> {
     play(&format!("{CONFIG}for = '2s'\n")).await
 }
