@@ -34,6 +34,13 @@ pub struct KeyLimits {
     pub forget_after_ticks: u64,
 }
 
+impl KeyLimits {
+    /// Whether there is room under these for every key that `other` has room for.
+    pub fn are_as_wide_as(self, other: Self) -> bool {
+        self.max_groups >= other.max_groups && self.max_key_bytes >= other.max_key_bytes
+    }
+}
+
 /// Stands between the values of a key. No UTF-8 text contains it.
 pub(crate) const SEPARATOR: u8 = 0xFF;
 

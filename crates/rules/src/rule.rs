@@ -39,6 +39,8 @@ pub struct Rule {
     /// Hashes of what a wait for `for` is about, and one for `keep_firing_for`: the value, its windows, and the limit in
     /// force. A wait survives an edit that leaves its hash alone.
     pub wait_fingerprints: [u32; 2],
+    /// The same for its sums at a site, apart from the bounds on its keys. See [`Self::can_use_sums_of`].
+    pub(crate) sums_fingerprint: u64,
     /// For each of the condition's sums, what it adds up, in words.
     pub sum_names: Vec<String>,
     /// For each of the condition's sums, its index in a pane. Sums that differ only in their windows have
@@ -136,6 +138,14 @@ impl Rule {
     /// It leaves out the window, and is the same in every rule set.
     pub fn sum_keys(&self) -> &[u64] {
         &self.recipe.keys
+    }
+
+    /// Whether the sums that a site sealed for `older`, this rule as it was before an edit, are right for it too.
+    ///
+    /// They are unless the edit changed what is added up, over which ticks or by which fields, narrowed the bounds on
+    /// keys, or changed whether a silent key fires.
+    pub fn can_use_sums_of(&self, older: &Self) -> bool {
+        self.sums_fingerprint == older.sums_fingerprint && self.key_limits.are_as_wide_as(older.key_limits)
     }
 
     /// What its sums are, for a checker that adds records up by its own code: the nodes, each after its

@@ -1,4 +1,7 @@
 //! The sealed ticks that a site keeps at hand: the latest to answer cuts, and older beats to forecast from.
+//!
+//! Each keeps the rules that it was sealed with, so it goes on answering for a rule that is edited, as long as the edit
+//! leaves the rule's sums alone.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -66,11 +69,8 @@ impl History {
         let all = self.heartbeats.iter_mut().chain(&mut self.older).chain(&mut self.recent);
         for SealedTick { tick, rules, groups, .. } in all {
             groups.retain(|&(index, _)| {
-                let now = latest
-                    .rules
-                    .rules()
-                    .iter()
-                    .find(|rule| rule.fingerprint == rules.rules()[index].fingerprint);
+                let now =
+                    latest.rules.rules().iter().find(|rule| rule.can_use_sums_of(&rules.rules()[index]));
                 now.is_some_and(|rule| can_be_asked(rule, *tick))
             });
         }
@@ -151,6 +151,6 @@ pub(super) fn caveat(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
 /// The rule's index in the set that the tick was sealed with: nearly always the same set.
 fn find(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<RuleIndex> {
     let rules = sealed.rules.rules();
-    let same = |other: &Rule| other.fingerprint == rule.fingerprint;
+    let same = |other: &Rule| rule.can_use_sums_of(other);
     if rules.get(index).is_some_and(same) { Some(index) } else { rules.iter().position(same) }
 }

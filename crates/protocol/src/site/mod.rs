@@ -132,8 +132,12 @@ impl Site {
 
     /// Whether a tick that is about to be sealed must hold the groups of a keyed rule. A table of groups is costly, so
     /// it must only where the rule is judged, or where a query is waiting for it.
-    pub fn wants_groups(&self, rule: &Rule, tick: Tick) -> bool {
-        self.plan.schedule.seals_groups_at(rule, tick) || self.keyed.is_asked_for(rule, tick)
+    ///
+    /// After an edit the window runs the old rule for a few ticks more, and that may serve the new one.
+    pub fn wants_groups(&self, running: &Rule, tick: Tick) -> bool {
+        let mut served = self.plan.rules.rules().iter().filter(|rule| rule.can_use_sums_of(running));
+        served
+            .any(|rule| self.plan.schedule.seals_groups_at(rule, tick) || self.keyed.is_asked_for(rule, tick))
     }
 
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.

@@ -7,6 +7,7 @@ use crate::message::keyed::{Directives, KeyedOrder, Mode, Query};
 use crate::{GroupSums, Now};
 
 const FIELDS: &str = "fields = { customer.type = 'string', status.type = 'number' }";
+const PLAIN: &str = "value = 'mean(status >= 500)'\nabove = 0.1\nfor = '1m'\n";
 const KEYED: &str = "value = 'mean(status >= 500)'\nabove = 0.1\nfor = '1m'\nby = ['customer']\n";
 const HEARTBEAT_TICKS: u64 = 90;
 const START: Tick = Tick(100 * HEARTBEAT_TICKS);
@@ -129,6 +130,43 @@ impl Rig {
     }
 }
 
+/// What a site says of a heartbeat 20 s back, once a rule has been edited.
+fn answer_after_edit(rule: &str, from: &str, to: &str) -> Option<Result<i128, Caveat>> {
+    let mut rig = Rig::new(rule);
+    rig.seal_through(START + 200);
+    rig.ask(&rule.replace(from, to), START);
+    rig.answer(START)
+}
+
+#[test]
+fn an_edit_that_leaves_the_sums_alone_keeps_the_past_ticks() {
+    let options = ["recover_at = 0.05", "keep_firing_for = '1m'", "sites = \"a == 'b'\"", "min_records = 9"];
+    for rule in [PLAIN, KEYED] {
+        let kept = Some(Ok(START.0.into()));
+        assert_eq!(answer_after_edit(rule, "0.1", "0.2"), kept);
+        assert_eq!(answer_after_edit(rule, "'1m'", "'2m'"), kept);
+        for option in options {
+            assert_eq!(answer_after_edit(rule, "above", &format!("{option}\nabove")), kept, "{option}");
+        }
+    }
+    assert_eq!(answer_after_edit(KEYED, "above", "max_groups = 200000\nabove"), Some(Ok(START.0.into())));
+}
+
+#[test]
+fn past_ticks_are_no_use_to_a_rule_whose_sums_have_changed() {
+    let no_use = Some(Err(Caveat::Filling));
+    for rule in [PLAIN, KEYED] {
+        assert_eq!(answer_after_edit(rule, "500", "400"), no_use);
+        for option in ["window = '1m'", "where = 'status > 0'"] {
+            assert_eq!(answer_after_edit(rule, "above", &format!("{option}\nabove")), no_use, "{option}");
+        }
+    }
+    assert_eq!(answer_after_edit(KEYED, "['customer']", "['status']"), no_use);
+    assert_eq!(answer_after_edit(KEYED, "above", "max_groups = 5\nabove"), no_use);
+    // A table that was kept for `above` lacks the silent keys, which are the ones that fire `below`.
+    assert_eq!(answer_after_edit(&KEYED.replace("mean", "sum"), "above", "below"), no_use);
+}
+
 #[test]
 fn a_slow_rule_is_answered_between_heartbeats_at_the_tick_that_a_query_names() {
     let (mut rig, asked) = (Rig::new(KEYED), START + 25);
@@ -140,6 +178,15 @@ fn a_slow_rule_is_answered_between_heartbeats_at_the_tick_that_a_query_names() {
     assert_eq!(rig.answer(asked), Some(Ok(asked.0.into())));
     rig.seal_through(START + HEARTBEAT_TICKS);
     assert_eq!(rig.tables_sealed, [START, asked, START + HEARTBEAT_TICKS]);
+}
+
+#[test]
+fn the_window_serves_an_edited_rule_before_it_has_switched_to_it() {
+    let (mut rig, asked) = (Rig::new(KEYED), START + 25);
+    rig.seal_through(asked - 3);
+    rig.ask(&KEYED.replace("0.1", "0.2"), asked);
+    rig.seal_through(asked);
+    assert_eq!(rig.answer(asked), Some(Ok(asked.0.into())));
 }
 
 #[test]

@@ -91,6 +91,7 @@ impl<'a> Rules<'a> {
         let mut rule = Rule {
             fingerprint: 0,
             wait_fingerprints: [0; 2],
+            sums_fingerprint: 0,
             name,
             value: entry.value.get_ref().clone(),
             filter: entry.r#where.as_ref().map(|filter| filter.get_ref().clone()),
@@ -121,9 +122,9 @@ impl<'a> Rules<'a> {
             let message = format!("a file holds at most {MAX_KEYED_RULES} rules with a field in `by`");
             return Err(Mistake::new(&entry.name.span(), message, "merge rules by adding a field to `by`"));
         }
-        rule.fingerprint = fingerprint(&rule);
         rule.wait_fingerprints =
             [rule.condition.limit, rule.recovery().limit].map(|limit| wait_fingerprint(&rule, limit));
+        (rule.fingerprint, rule.sums_fingerprint) = (fingerprint(&rule), sums_fingerprint(&rule));
         Ok(rule)
     }
 
@@ -184,6 +185,12 @@ fn fingerprint(rule: &Rule) -> u64 {
 fn wait_fingerprint(rule: &Rule, limit: Limit) -> u32 {
     let text = format!("{:?} {:?} {:?} {limit:?}", rule.sum_keys(), rule.windows, rule.condition.statistic);
     u32::try_from(xxh3_64(text.as_bytes()) >> 32).expect("half of 64 bits fit")
+}
+
+/// Hashes the rule's name, and everything that its sums depend on but for the bounds on its keys.
+fn sums_fingerprint(rule: &Rule) -> u64 {
+    let keeps_silent_keys = rule.key_limits.forget_after_ticks > 0;
+    xxh3_64(format!("{} {:?} {:?} {keeps_silent_keys}", rule.name, rule.sum_keys(), rule.windows).as_bytes())
 }
 
 impl RuleEntry {
