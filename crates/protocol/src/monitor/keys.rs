@@ -81,6 +81,14 @@ impl Keys {
         self.open.keys().copied()
     }
 
+    /// The open keys for which there was no room in time, with the site that is named for each.
+    pub fn given_up(&self) -> impl Iterator<Item = (Slot, SiteId)> {
+        self.open.iter().filter_map(|(slot, open)| match open.room {
+            Room::GivenUp(site) => Some((*slot, site)),
+            Room::Enough | Room::PassedOver => None,
+        })
+    }
+
     /// The last tick at which a key was proved or cut.
     pub fn settled_through(&self, slot: Slot) -> Tick {
         self.open.get(&slot).map_or(self.tick, |open| open.settled)
@@ -268,11 +276,8 @@ impl Keys {
 
     /// A site that is named for a key which is not watched.
     pub(super) fn unwatched(&self) -> Option<SiteId> {
-        let given_up = |open: &Open| if let Room::GivenUp(site) = open.room { Some(site) } else { None };
-        self.open
-            .values()
-            .find_map(given_up)
-            .or_else(|| self.alerts().find_map(|(_, watch)| watch.crowded_site()))
+        let given_up = self.given_up().next().map(|(_, site)| site);
+        given_up.or_else(|| self.alerts().find_map(|(_, watch)| watch.crowded_site()))
     }
 
     /// Whether every key is proved, cut, given up, or free to wait.

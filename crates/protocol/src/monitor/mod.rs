@@ -181,9 +181,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Takes in all that the prover has learnt, and asks for the cuts that are needed.
     pub fn step(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
         let ended = now.tick() - 1;
-        if self.cover.as_ref().map(|cover| cover.tick).max(self.latest.as_ref().map(|it| it.tick))
-            > Some(ended)
-        {
+        if self.covered_through().max(self.latest.as_ref().map(|latest| latest.tick)) > Some(ended) {
             self.restart(now, scope);
         }
         let mut has_news = self.note_doubts(ended, scope);
