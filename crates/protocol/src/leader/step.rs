@@ -100,8 +100,7 @@ impl Leader {
         let is_lost =
             |id: &AlertId| !self.monitored().any(|monitored| monitored.monitor().names().include(id));
         let lost: Vec<_> = self.saved.iter().filter(|(id, _)| is_lost(id)).collect();
-        let fired = lost.iter().filter(|(_, state)| state.whole.firing || state.partial.firing);
-        let mut ended: BTreeSet<AlertId> = fired.map(|(id, _)| (*id).clone()).chain(ended).collect();
+        let mut ended: BTreeSet<AlertId> = lost.iter().map(|(id, _)| (*id).clone()).chain(ended).collect();
         ended.retain(|id| {
             !id.group.is_empty() && self.running.iter().any(|running| running.rule.name == id.rule)
         });

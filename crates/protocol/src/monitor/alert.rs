@@ -132,9 +132,9 @@ impl Alert {
         }
     }
 
-    /// The state to store, if that has changed. The inner `None` removes it: a calm alert keeps nothing.
-    pub fn take_state(&mut self) -> Option<Option<AlertState>> {
-        let state = (!self.is_calm()).then_some(self.state);
+    /// The state to store, if that has changed. The inner `None` removes it: a calm alert keeps nothing, unless it `is_kept`.
+    pub fn take_state(&mut self, is_kept: bool) -> Option<Option<AlertState>> {
+        let state = (is_kept || !self.is_calm()).then_some(self.state);
         (std::mem::replace(&mut self.saved, state) != state).then_some(state)
     }
 }

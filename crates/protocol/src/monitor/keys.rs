@@ -99,11 +99,6 @@ impl Keys {
         self.due_at(tick).next().is_some()
     }
 
-    /// Whether some open key must be cut now, and there has been no lack of room for it.
-    pub fn holds_up_rounds(&self) -> bool {
-        self.due_at(self.tick).any(|open| open.room == Room::Enough)
-    }
-
     /// A calm key of a slow rule may wait for as long as the sites keep its past, since it cannot fire any sooner.
     fn due_at(&self, tick: Tick) -> impl Iterator<Item = &Open> {
         let is_due = move |slot: Slot, open: &Open| {

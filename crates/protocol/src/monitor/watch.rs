@@ -57,7 +57,7 @@ impl Watch {
             flaw: None,
             evidence: None,
             shown: None,
-            owes_status: !rule.is_keyed() || alert.is_firing(true) || alert.is_firing(false),
+            owes_status: !rule.is_keyed() || saved.is_some(),
             alert,
         }
     }

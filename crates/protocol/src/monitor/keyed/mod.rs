@@ -243,11 +243,9 @@ impl Prover for KeyedProver {
         if self.waiting_since_ms.is_none() {
             let (next, latest) = (self.tick + self.cadence.interval, self.cadence.judged_at(now.tick() - 1));
             let revision = self.judge(false, scope, keys);
-            if revision.is_some()
-                || next > latest
-                || self.queries.pending().is_some()
-                || keys.holds_up_rounds()
-            {
+            // Keys that are due get one query before the next round, or else a leader that is always late would never cut them.
+            let is_held_up = keys.is_any_due_at(self.tick) && self.queries.answered() < self.tick;
+            if revision.is_some() || next > latest || self.queries.pending().is_some() || is_held_up {
                 return revision;
             }
             let is_far_behind = latest.since(next) > MAX_ROUNDS_BEHIND * self.cadence.interval;

@@ -22,6 +22,8 @@ pub(super) struct Asked {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queries {
     count: u64,
+    /// The tick of the last one that was answered.
+    answered: Tick,
     pending: Option<PendingQuery>,
     /// Set while every site is owed an order, to the tick after which it will answer.
     order: Option<Tick>,
@@ -54,6 +56,10 @@ pub(super) struct Answers {
 impl Queries {
     pub fn pending(&self) -> Option<&PendingQuery> {
         self.pending.as_ref()
+    }
+
+    pub fn answered(&self) -> Tick {
+        self.answered
     }
 
     /// Asks the sites that are present, in place of any query that is under way.
@@ -110,6 +116,7 @@ impl Queries {
             !query.cut.is_waiting() && query.layout.query.tick < now.tick()
         };
         let PendingQuery { layout, cut } = self.pending.take_if(is_complete)?;
+        self.answered = layout.query.tick;
         Some(Answers { layout, by_site: cut.into_parts(&scope.present) })
     }
 }
