@@ -92,6 +92,8 @@ pub fn check(
             was_paged |= page.epoch == status.epoch && (page.is_firing || !open.0.is_empty());
             open.take(page);
         }
+        // Changes that are stored together are paged together, under the epoch of the last.
+        was_paged |= pages.peek().is_some_and(|page| page.is_firing && page.at_ms <= seen.at_ms + TICK_MS);
         if !case.definition.made(status)
             || until_ms > polled_ms.min(period_ms.end)
             || case.has_rollback(seen.at_ms, until_ms)
