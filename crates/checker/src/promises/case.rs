@@ -76,10 +76,13 @@ impl<'a> Case<'a> {
         let mut faults = scope.faults(faults, &record.maintenance, definition.longest_lease_ms());
         faults.retain(|fault| !matches!(fault.kind, FaultKind::Filling(_)) || definition.is_filled_by(fault));
         for fault in &mut faults {
-            // Lost input is missed for as long as this rule would count it, or remember its keys.
+            // Lost input is missed for as long as this rule would count it, and then for as long as it would remember its keys.
             if let FaultKind::InputLost { ticks, .. } = &fault.kind {
-                let reach_ticks = oracle.rule.span_ticks() + oracle.rule.key_limits.forget_after_ticks;
-                fault.until_ms = fault.until_ms.max((*ticks.end() + reach_ticks).end_ms());
+                fault.until_ms = fault.until_ms.max((*ticks.end() + oracle.rule.span_ticks()).end_ms());
+            }
+            if matches!(fault.kind, FaultKind::InputLost { .. } | FaultKind::NewLog(_)) {
+                let memory_ms = oracle.rule.key_limits.forget_after_ticks * TICK_MS;
+                fault.until_ms = fault.until_ms.saturating_add(memory_ms);
             }
         }
         faults.sort_by_key(|fault| fault.from_ms);

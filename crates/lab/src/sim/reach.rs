@@ -134,6 +134,10 @@ impl World<'_> {
             };
             if faults.iter().any(hides_site) {
                 *until_ms = (ended_ms + window_ms).max(*until_ms);
+                let new_log =
+                    FaultSpan { kind: FaultKind::NewLog(*site), from_ms: *from_ms, until_ms: *until_ms };
+                self.doubts.push((self.outside.record.faults.len(), ended_ms));
+                self.outside.record.faults.push(new_log);
             }
         }
     }

@@ -53,7 +53,7 @@ impl Scope {
     /// Why no cut at `tick` could give a rule the status SAFE or FIRING.
     pub fn doubt(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> Option<Reason> {
         let why = if self.members.is_empty() { Reason::NoSites } else { Reason::Maintenance };
-        self.has_no_site().then_some(why).or_else(|| self.doubts.reason(index, rule.span_ticks(), tick))
+        self.has_no_site().then_some(why).or_else(|| self.doubts.reason(index, rule.reach_ticks(), tick))
     }
 
     /// Why a rule cannot be SAFE, although its findings can be whole and can fire.

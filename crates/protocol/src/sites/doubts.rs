@@ -21,18 +21,17 @@ pub(crate) struct Doubts {
 
 impl Doubts {
     /// Why no cut at `tick` could decide a rule.
-    pub fn reason(&self, rule: RuleIndex, window_ticks: u64, tick: Tick) -> Option<Reason> {
+    pub fn reason(&self, rule: RuleIndex, reach_ticks: u64, tick: Tick) -> Option<Reason> {
         let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);
-        let lost =
-            self.lost_input(window_ticks, tick).map(|site| Reason::Incomplete(site, Caveat::LostInput));
+        let lost = self.lost_input(reach_ticks, tick).map(|site| Reason::Incomplete(site, Caveat::LostInput));
         let caveat =
             || self.caveats.get(&rule).map(|(site, caveat)| Reason::Incomplete(*site, caveat.clone()));
         self.duplicate.map(Reason::DuplicateSite).or(missing).or(lost).or_else(caveat)
     }
 
-    /// A site whose lost input is still in the window at `tick`.
-    pub fn lost_input(&self, window_ticks: u64, tick: Tick) -> Option<SiteId> {
-        self.loss.filter(|(through, _)| tick < *through + window_ticks).map(|(_, site)| site)
+    /// A site whose lost input still matters at `tick` to a rule that reaches back so far.
+    pub fn lost_input(&self, reach_ticks: u64, tick: Tick) -> Option<SiteId> {
+        self.loss.filter(|(through, _)| tick < *through + reach_ticks).map(|(_, site)| site)
     }
 
     /// Whether some site is still filling the rule's window from its log.
