@@ -39,7 +39,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<(u16, u8, &[u8])>| {
     for ticks in [0, 15, 60, 50_000] {
         let tick = Tick((window.tick().0 + ticks).next_multiple_of(15));
         push(&mut window, tick);
-        window.seal(tick);
+        window.seal(tick, |_, _| true);
     }
 });
 

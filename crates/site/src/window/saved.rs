@@ -83,6 +83,15 @@ impl Window {
     }
 }
 
+#[cfg(test)]
+impl SavedWindow {
+    /// Its bytes without the fields that have been added at the end.
+    pub(super) fn as_the_release_before(&self) -> Vec<u8> {
+        let Self { tick, position, gaps, generations, fills, tables, .. } = self;
+        postcard::to_allocvec(&(tick, position, gaps, generations, fills, tables)).expect("a vector has room")
+    }
+}
+
 impl SavedRules {
     pub fn of(rules: &RuleSet) -> Self {
         let names = rules.rules().iter().map(|rule| rule.name.clone()).collect();

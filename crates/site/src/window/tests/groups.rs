@@ -91,6 +91,17 @@ fn a_rule_that_fires_below_a_count_remembers_a_silent_key_for_the_stated_time() 
 }
 
 #[test]
+fn a_window_that_the_release_before_saved_is_restored_with_its_silent_keys() {
+    let mut site = Site::new(rules(&[("count()", 30, "by = ['key']\nbelow = 1")]));
+    site.take("silent", 1);
+    site.tick = site.tick + 300;
+    site.seal();
+    let saved = postcard::from_bytes(&site.window.save().as_the_release_before()).unwrap();
+    site.window = Window::restore(saved, site.window.rules(), LogId(1)).unwrap();
+    assert_eq!(at_next_beat(&mut site), watching(&["silent"], false));
+}
+
+#[test]
 fn a_higher_bound_keeps_a_table_that_is_whole_and_fills_again_one_that_has_overflowed() {
     for (keys, caveats) in [(&["a"][..], vec![]), (&["a", "b"], vec![(0, Caveat::Filling)])] {
         let mut site = Site::new(rules(&[("mean(x)", 60, "by = ['key']\nmax_groups = 1")]));
