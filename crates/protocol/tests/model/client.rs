@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use safezone_protocol::timing::Schedule;
 use safezone_protocol::{Change, Epoch, Group, Status, TICK_MS, Term, Tick};
 
 use crate::fault::{Fault, Node};
 use crate::rule::Rule;
 use crate::world::LEASE_MS;
+
+/// How long a site's sums take to become a finding: an order, its answer and a tick's end.
+const CUT_MS: u64 = 400;
 
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -16,6 +20,16 @@ pub struct Client {
     /// When the site that sees the crossing could last be heard by some coordinator, and last could not.
     site_up_ms: u64,
     site_down_ms: u64,
+    /// Since when it cannot be heard, while that lasts.
+    site_left_ms: Option<u64>,
+    /// When that site came back after so long that no finding may have been across for a lease. That ends a wait.
+    wait_lost_ms: Option<u64>,
+    /// When it came back after a whole lease away, before the wait was over and with the rest found to be back.
+    wait_ended_ms: Option<u64>,
+    /// Whether a partial finding has been served that is across, and one that is back.
+    was_paged: bool,
+    was_back: bool,
+    store_forgot: bool,
     /// Whether any fault so far gives cause for UNCERTAIN: to the alert that crosses, and to the calm one.
     has_cause: (bool, bool),
     epoch: Epoch,
@@ -31,6 +45,12 @@ impl Client {
             crossing,
             site_up_ms: 0,
             site_down_ms: 0,
+            site_left_ms: None,
+            wait_lost_ms: None,
+            wait_ended_ms: None,
+            was_paged: false,
+            was_back: false,
+            store_forgot: false,
             has_cause: (false, false),
             epoch: Epoch::default(),
             saw_wrong_status: false,
@@ -40,7 +60,31 @@ impl Client {
     }
 
     pub fn note_site(&mut self, now_ms: u64, can_be_heard: bool) {
+        if !can_be_heard {
+            self.site_left_ms.get_or_insert(now_ms);
+        } else if let Some(left_ms) = self.site_left_ms.take().filter(|_| self.rule.for_ms() > 0) {
+            self.note_absence(left_ms, now_ms);
+        }
         *(if can_be_heard { &mut self.site_up_ms } else { &mut self.site_down_ms }) = now_ms;
+    }
+
+    /// The other site alone is never across, so only the findings that have this one keep a wait going.
+    fn note_absence(&mut self, left_ms: u64, now_ms: u64) {
+        let Schedule { beat_ticks, heartbeat_ticks, .. } = Schedule::for_lease(LEASE_MS);
+        let interval = if self.rule.for_ms() >= LEASE_MS { heartbeat_ticks } else { beat_ticks };
+        let ended = Tick::at(left_ms) - 1;
+        let last_across = ended - ended.0 % interval;
+        if now_ms + CUT_MS >= last_across.end_ms() + LEASE_MS {
+            self.wait_lost_ms = Some(now_ms);
+        }
+        if self.was_back && now_ms > left_ms + LEASE_MS && left_ms < self.wait_end().end_ms() {
+            self.wait_ended_ms = Some(now_ms);
+        }
+    }
+
+    /// How much longer the rule may take to fire, because its wait has had to start again.
+    pub fn second_wait_ms(&self) -> u64 {
+        self.wait_lost_ms.map_or(0, |_| self.rule.for_ms())
     }
 
     /// A coordinator has read a report that the site sent at `sent_ms`. A lease runs from a site's last message, even
@@ -57,6 +101,7 @@ impl Client {
             Fault::DuplicateSite if self.rule == Rule::Regional => (true, false),
             _ => (true, true),
         };
+        self.store_forgot |= matches!(fault, Fault::StoreRollback | Fault::StoreWiped);
         self.has_cause = (self.has_cause.0 || crossing, self.has_cause.1 || calm);
     }
 
@@ -75,6 +120,9 @@ impl Client {
             // A key that has not been mentioned is SAFE, unless the rule is UNCERTAIN.
             None => !is_uncertain(&own.status) && !self.may_be_safe(now_ms),
         };
+        if let Some(Status::Uncertain { partial: Some(partial), .. }) = status {
+            *(if partial.across { &mut self.was_paged } else { &mut self.was_back }) = true;
+        }
         let fires = matches!(status, Some(Status::Firing(_)));
         self.saw_wrong_status |=
             !is_uncertain(&own.status) && fires != matches!(own.status, Status::Firing(_));
@@ -86,8 +134,13 @@ impl Client {
         fires && !is_uncertain(&own.status)
     }
 
+    /// The first tick at which the rule may fire.
+    fn wait_end(&self) -> Tick {
+        self.wait_ended_ms.map_or(self.crossing, |ms| Tick::at(ms) - 1) + self.rule.for_ms() / TICK_MS
+    }
+
     fn is_right(&self, now_ms: u64, status: &Status) -> bool {
-        let wait_end = self.crossing + self.rule.for_ms() / TICK_MS;
+        let wait_end = self.wait_end();
         match status {
             // With a `for`, a cut that is across is SAFE until the wait is over.
             Status::Safe(decision) => {
@@ -100,10 +153,13 @@ impl Client {
         }
     }
 
-    /// A site that cannot be heard may hide a crossing, but only until its lease ends. No failover excuses anything.
+    /// A site that cannot be heard may hide a crossing, but only until its lease ends. No failover excuses anything,
+    /// and nor does the absence of the other site. Once a partial finding has paged, there is no wait left.
     fn may_be_safe(&self, now_ms: u64) -> bool {
-        let wait_end_ms = self.crossing.end_ms() + self.rule.for_ms();
-        now_ms <= wait_end_ms.max(self.site_down_ms) + self.rule.deadline_ms() && !self.is_past_lease(now_ms)
+        let wait_end_ms = self.wait_lost_ms.unwrap_or(self.crossing.end_ms()) + self.rule.for_ms();
+        now_ms <= wait_end_ms.max(self.site_down_ms) + self.rule.deadline_ms()
+            && !self.is_past_lease(now_ms)
+            && (!self.was_paged || self.store_forgot)
     }
 
     fn is_past_lease(&self, now_ms: u64) -> bool {

@@ -134,9 +134,12 @@ impl World {
         (0..duration_ms / STEP_MS).for_each(|_| _ = self.step());
     }
 
-    /// Runs until every replica serves FIRING, for at most `patience_ms`.
+    /// Runs until every replica serves FIRING, for at most `patience_ms` and any wait that has had to start again.
     pub fn run_until_recovered(&mut self, patience_ms: u64) {
-        self.has_recovered = (0..patience_ms / STEP_MS).any(|_| self.step() == self.coordinators);
+        let end_ms = self.now_ms + patience_ms;
+        while !self.has_recovered && self.now_ms < end_ms + self.client.second_wait_ms() {
+            self.has_recovered = self.step() == self.coordinators;
+        }
     }
 
     /// Gives the number of replicas that serve FIRING.

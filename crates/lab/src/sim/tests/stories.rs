@@ -1,6 +1,7 @@
 //! The traps that are known by name, each set up on purpose.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use safezone_coordinator::json::State;
 
@@ -166,24 +167,46 @@ fn a_site_whose_disk_recovers_is_back_without_waiting_for_its_heartbeat() {
     assert_eq!(run(&plan).verdict.broken, []);
 }
 
-/// The checker would let this wait start again, so the product is held to it here.
-#[test]
-fn a_wait_goes_on_through_a_spell_of_uncertain() {
-    let (mut plan, crossing_ms) = plan(1, 3, FLOOD);
-    plan.rules =
-        safezone_rules::RuleSet::parse(&format!("{}\nfor = '6s'", plan.rules.source())).unwrap().into();
-    let bystander = (draw::scout(&plan.traffic).1 + 1) % 3;
-    plan.episodes.push(episode(
-        crossing_ms - 12_000,
-        16_000,
-        Fault::Isolate(Target::Site(bystander), Way::Both),
-    ));
+/// A rule with `for = "8s"` crosses for good, and a site that has no part in that is cut off for a spell. Gives the
+/// time of each change of status after the crossing. All times are counted from the crossing.
+fn wait_with_a_bystander_away(lease: &str, spell_ms: Range<i64>) -> Vec<(State, i64)> {
+    let (mut plan, crossing_ms) =
+        plan(1, 3, "push = [{ kind = 'surge', curve = [[0.5, 0], [0.5, 3], [1, 3]] }]");
+    let source = plan.rules.source().replace("lease = \"10s\"", &format!("lease = '{lease}'"));
+    plan.rules = safezone_rules::RuleSet::parse(&format!("{source}\nfor = '8s'")).unwrap().into();
+    let bystander = Target::Site((draw::scout(&plan.traffic).1 + 1) % 3);
+    let (at_ms, for_ms) =
+        (crossing_ms.saturating_add_signed(spell_ms.start), spell_ms.end.abs_diff(spell_ms.start));
+    plan.episodes.push(episode(at_ms, for_ms, Fault::Isolate(bystander, Way::Both)));
     let Outcome { record, verdict, start_ms, .. } = run(&plan);
     assert_eq!(verdict.broken, []);
-    let fired = record
-        .sightings
-        .iter()
-        .find(|seen| seen.status.status == safezone_coordinator::json::State::Firing)
-        .unwrap();
-    assert!(fired.at_ms - start_ms <= crossing_ms + 6000 + promises::DEADLINE_MS, "{fired:?}");
+    let since_crossing = |at_ms: u64| at_ms.checked_signed_diff(start_ms + crossing_ms).unwrap();
+    let mut changes =
+        Vec::from_iter(record.sightings.iter().map(|seen| (seen.status.status, since_crossing(seen.at_ms))));
+    changes.retain(|(_, at_ms)| *at_ms >= 0);
+    changes.dedup_by_key(|(status, _)| *status);
+    changes
+}
+
+/// The lease is short enough for the site to go missing, and to stay away for longer than one, within the wait.
+#[test]
+fn a_wait_goes_on_through_a_spell_of_uncertain() {
+    let changes = wait_with_a_bystander_away("2s", 2_500..7_500);
+    assert!(
+        matches!(changes[..], [.., (State::Uncertain, _), (State::Safe, _), (State::Firing, 8_000..=11_000)]),
+        "{changes:?}"
+    );
+}
+
+#[test]
+fn a_wait_that_began_on_a_partial_finding_starts_again_when_the_site_returns() {
+    let changes = wait_with_a_bystander_away("10s", -12_000..4_000);
+    let [.., (State::Safe, whole_ms), (State::Firing, fired_ms)] = changes[..] else { panic!("{changes:?}") };
+    assert!(whole_ms <= 7_000 && (12_000..=15_000).contains(&fired_ms), "{changes:?}");
+}
+
+#[test]
+fn once_a_partial_finding_has_paged_the_first_whole_cut_fires() {
+    let changes = wait_with_a_bystander_away("10s", -12_000..12_000);
+    assert!(matches!(changes[..], [(State::Uncertain, _), (State::Firing, 12_000..=15_000)]), "{changes:?}");
 }
