@@ -65,6 +65,15 @@ impl<'a> Definition<'a> {
         seen.is_current() && seen.at_ms < self.replaced_ms() && (is_settled || self.made(&seen.status))
     }
 
+    /// Whether a replica still gave this answer under it after the next was asked for, and under no longer a lease.
+    pub fn lingered(&self, seen: &Sighting) -> bool {
+        let mut later = self.record.configs.iter().zip(&self.namesakes).skip(self.configs.end);
+        seen.at_ms >= self.replaced_ms()
+            && self.made(&seen.status)
+            && later
+                .all(|(edit, (lease_ms, _))| seen.at_ms < edit.asked_ms || *lease_ms <= self.oracle.lease_ms)
+    }
+
     /// From when it was asked for until the next was.
     pub fn period_ms(&self) -> Range<u64> {
         self.record.configs[self.configs.start].asked_ms..self.replaced_ms().min(self.record.until_ms)

@@ -62,6 +62,10 @@ pub fn judge(
     let alert = Alert { name: rule.name.clone(), sightings: own.clone(), ..Alert::default() };
     case.count_excuses(&mut judge.verdict);
     leases::check_maintenance(&case, &served, &mut judge.verdict);
+    // An edit that is on its way does not suspend promise 4.
+    let lingering: Vec<&Sighting> =
+        judge.polls.iter().copied().filter(|seen| definition.lingered(seen)).collect();
+    leases::check(&case, &lingering, &mut judge.verdict);
     if !rule.is_grouped() {
         judge.scope(&case, &[alert], 1);
         return judge.verdict;

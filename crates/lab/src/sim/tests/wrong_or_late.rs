@@ -214,6 +214,18 @@ fn an_alert_that_an_edit_sends_back_to_waiting_is_wrong() {
 }
 
 #[test]
+fn safe_past_a_lease_is_wrong_while_an_edit_is_on_its_way() {
+    let mut plan = flood("for = '1s'");
+    plan.next_configs = vec![plan.rules.source().replace("for = '1s'", "for = '2s'")];
+    plan.episodes.push(episode(52_000, 0, Fault::ApplyRules(0)));
+    let mut record = sound(&plan);
+    let from_ms = record.from_ms;
+    record.configs[1].asked_ms = from_ms + 1000;
+    add_fault(&mut record, from_ms + 2000..from_ms + 15_000, FaultKind::Unreachable(0));
+    find(&promises::check(&record), Promise::UncertainPastLease, Wrong);
+}
+
+#[test]
 fn a_rule_that_ignores_an_edit_of_labels_is_wrong() {
     let mut plan = flood("sites = \"region == 'eu'\"");
     plan.labels = vec![[("region".into(), "eu".into())].into(); 3];
