@@ -232,12 +232,15 @@ async fn only_the_last_page_can_come_twice() {
 
 /// Whether each of the next requests to Alertmanager says that the alert has resolved.
 async fn resolutions(alertmanager: &mut Receiver, requests: usize) -> Vec<bool> {
-    let mut told = Vec::new();
+    let (mut told, mut watchdog_ends) = (Vec::new(), Vec::new());
     while told.len() < requests {
         let request = alertmanager.next().await;
-        assert_eq!(request.as_array().unwrap().last().unwrap()["labels"]["alertname"], "SafezoneWatchdog");
+        let watchdog = request.as_array().unwrap().last().unwrap();
+        assert_eq!(watchdog["labels"]["alertname"], "SafezoneWatchdog");
+        watchdog_ends.push(watchdog["endsAt"].as_str().unwrap().to_owned());
         told.push(request[0]["annotations"]["status"] == "SAFE");
     }
+    assert!(watchdog_ends.first() < watchdog_ends.last(), "the watchdog is not renewed");
     told
 }
 
