@@ -340,9 +340,10 @@ def no_page_is_lost_or_made_up(record, truth):
     for nth, page in enumerate(record["page"]):
         name, labels = page["page"]["id"], frozenset(page["page"]["alert"]["labels"].items())
         before, at = last_seen.get(name, (nth - 1, None))
-        # A new leader repeats the pages whose delivery was not recorded, each of which is the last of its alert.
+        # A new leader repeats the pages whose delivery was not recorded. Each is the last of its alert, and was
+        # delivered during an outage or just before one.
         is_handed_over = at and last_of_alert[labels] == name
-        is_handed_over = is_handed_over and any(truth.outages(role, at, page["at"]) for role in ("coordinator", "etcd"))
+        is_handed_over = is_handed_over and any(truth.outages(role, at, min(page["at"], at + PROMISE_MS)) for role in ("coordinator", "etcd"))
         yield verdict(page["at"], before == nth - 1 or is_handed_over or truth.lost_store(at, page["at"]), f"{name} came again after other pages")
         last_seen[name], last_of_alert[labels] = (nth, page["at"]), name
 

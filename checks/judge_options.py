@@ -215,10 +215,12 @@ def each_group_and_partial_finding_is_paged(record, truth):
                 continue
             fires = alert.was_firing_before(status["epoch"] + 1)
             for name, due in (alert.name, fires), ("SafezonePartialFinding", partial_is_open[status["epoch"]]):
+                if due is None:
+                    continue
                 for receiver in ["Alertmanager"] + ([] if truth.webhook_is_held_up(start, deadline) else ["the webhook"]):
                     said = words[receiver, name, alert.name, alert.group]
                     last = bisect.bisect(said, (deadline,))
-                    holds = due is None or (last > 0 and said[last - 1][1]) == due
+                    holds = (last > 0 and said[last - 1][1]) == due
                     yield verdict(start, holds, f"{receiver} was not told that {name} {'fires' if due else 'is over'} for {alert}: {status}")
 
 

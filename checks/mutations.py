@@ -7,7 +7,7 @@ import judge_options
 import options
 import workload
 from alerts import partial_is_across
-from record import Record
+from record import PROMISE_MS, Record
 from truth import Truth
 
 
@@ -350,6 +350,20 @@ def a_page_comes_again_after_its_resolution(record, truth):
     record["page"].append(first | {"at": record["page"][-1]["at"]})
 
 
+def a_new_leader_repeats_a_page_from_long_before(record, truth):
+    middle([] if truth.lost_store(0, truth.ended) else [True])
+    pages = record["page"]
+    for outage in truth.outages("coordinator", truth.began, truth.ended):
+        latest = {frozenset(page["page"]["alert"]["labels"].items()): page for page in pages if page["at"] < outage["back"]}
+        is_old = lambda page: not any(truth.outages(role, page["at"], page["at"] + PROMISE_MS) for role in ("coordinator", "etcd"))
+        # The very last page may always come twice.
+        old = [page for page in sorted(latest.values(), key=lambda page: page["at"])[:-1] if page["at"] < outage["began"] and is_old(page)]
+        if old:
+            pages.insert(sum(page["at"] < outage["back"] for page in pages), old[0] | {"at": outage["back"]})
+            return
+    middle([])
+
+
 def the_page_of_a_group_lacks_its_label(record, _):
     middle(turn for turn in record["alertmanager_turn"] if "customer" in turn["labels"])
     for turn in record["alertmanager_turn"]:
@@ -423,6 +437,7 @@ MUTATIONS = {
     a_partial_finding_is_not_paged: judge_options.each_group_and_partial_finding_is_paged,
     a_partial_finding_joins_an_open_alert: judge_options.each_group_and_partial_finding_is_paged,
     a_page_comes_again_after_its_resolution: judge.no_page_is_lost_or_made_up,
+    a_new_leader_repeats_a_page_from_long_before: judge.no_page_is_lost_or_made_up,
     the_page_of_a_group_lacks_its_label: judge_options.each_group_and_partial_finding_is_paged,
     one_page_of_a_group_is_lost: judge_options.no_page_of_a_group_is_lost_or_made_up,
     a_missing_site_is_not_paged: judge_options.a_missing_site_is_one_alert,
