@@ -59,6 +59,7 @@ Older entries use the names that the code had then:
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |
 | [the edges](edges.md) | Seeds with string keys, tiny bounds and edits, and how many it takes to find each known fault |
 | [network model](network-model.md) | TCP packet by packet, and how close it comes to real machines |
+| [blind rules](blind-rules.md) | Learning that no site has a key, without a message from the quiet ones |
 | [model check](model-check.md) | Every order of a few faults, on the shipped code |
 | [planted bugs](planted-bugs.md) | Showing that the tests can fail, and the bug that only a lucky seed had caught |
 | [one checker](one-checker.md) | Judging waits and 10,000 groups, and push with groups |

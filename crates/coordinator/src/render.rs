@@ -59,7 +59,8 @@ pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> jso
         let missing: Vec<_> =
             live.missing.iter().copied().filter(|&site| is_in_group(site, &last.group, fleet)).collect();
         // The rule's reason may be about another region than this group's.
-        if last.group.is_empty() || (*why == Reason::MissingSites && !missing.is_empty()) {
+        let is_own = why.site().is_some_and(|site| is_in_group(site, &last.group, fleet));
+        if last.group.is_empty() || is_own || (*why == Reason::MissingSites && !missing.is_empty()) {
             status.reason = Some(explain(why, &missing, fleet));
             status.reason_code = Some(code(why));
         }
@@ -157,6 +158,9 @@ fn code(reason: &Reason) -> ReasonCode {
         Reason::Incomplete(_, Caveat::TooManyGroups) => ReasonCode::TooManyGroups,
         Reason::NoSites => ReasonCode::NoSites,
         Reason::Maintenance => ReasonCode::Maintenance,
+        Reason::LateRecords(_) => ReasonCode::LateRecords,
+        Reason::NoKeys(_) => ReasonCode::NoKeys,
+        Reason::KeyTooLong => ReasonCode::KeyTooLong,
         Reason::Unrecognized => ReasonCode::Unrecognized,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
         Reason::Undefined(Undefined::NoVariance) => ReasonCode::NoVariance,
@@ -189,6 +193,15 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
         }
         Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
         Reason::Maintenance => "all of its sites are away for maintenance".into(),
+        Reason::LateRecords(site) => {
+            format!("{} has turned away most of the last 10 s's records as too old", name(site))
+        }
+        Reason::NoKeys(site) => {
+            format!("records reach {}, but none at any site has the fields in the rule's `by`", name(site))
+        }
+        Reason::KeyTooLong => {
+            "its key is longer than the rule's `max_key_bytes`, so it is not watched".into()
+        }
         Reason::Unrecognized => "the leader runs a newer release; ask it why".into(),
         Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),
         Reason::Undefined(Undefined::NoVariance) => "a field that must vary has no variance".into(),

@@ -114,10 +114,29 @@ impl<'a> ServedRule<'a> {
 
     /// The status of any group, whether or not the leader has ever mentioned it.
     pub fn group_status(&self, group: &Group) -> RuleStatus {
-        self.last_of(group).map_or_else(
+        let last = self.last_of(group);
+        let is_across = last.and_then(|last| last.status.decision()).is_some_and(|found| found.across);
+        // The leader ends the alert of a group that has lost its last site with a SAFE, which says nothing of its value.
+        if !is_across && let Some(reason) = self.why_never_watched(group) {
+            let status = Status::Uncertain { reason, missing: Vec::new(), partial: None };
+            let change = Change { group: group.clone(), status, ..last.unwrap_or(self.last).clone() };
+            let checked_through_tick = self.live.checked_through.0;
+            return RuleStatus { checked_through_tick, ..render::change(&change, &self.copy.stored.fleet) };
+        }
+        last.map_or_else(
             || self.render_without_own_cut(&self.implied_change(group)),
             |last| self.render(last),
         )
+    }
+
+    /// Why no record could count for a group, whatever the sites receive.
+    fn why_never_watched(&self, group: &Group) -> Option<Reason> {
+        let (fleet, (key, labels)) = (&self.copy.stored.fleet, group.split(self.rule));
+        let mut sites = fleet.members().filter(|(site, _)| render::is_in_group(*site, &labels, fleet));
+        if !sites.any(|(site, _)| fleet.sites[site.index()].group_in(self.rule).is_some()) {
+            return Some(Reason::NoSites);
+        }
+        (key?.as_bytes().len() > self.rule.key_limits.max_key_bytes).then_some(Reason::KeyTooLong)
     }
 
     /// The groups that fire, or whose partial finding is across.
@@ -198,18 +217,17 @@ impl<'a> ServedRule<'a> {
     fn is_doubt_elsewhere(&self, group: &Group) -> bool {
         let is_own = |&site| render::is_in_group(site, group, &self.copy.stored.fleet);
         // The view may be a moment older than the change, so the sites that the change names count too.
-        let (named, missing) = match &self.last.status {
-            Status::Uncertain {
-                reason: Reason::DuplicateSite(site) | Reason::Incomplete(site, _),
-                missing,
-                ..
-            } => (Some(site), &missing[..]),
-            Status::Uncertain { missing, .. } => (None, &missing[..]),
-            Status::Safe(_) | Status::Firing(_) => (None, &[][..]),
+        let of_change = match &self.last.status {
+            Status::Uncertain { reason, missing, .. } if self.view.epoch < self.last.epoch => {
+                let named: Vec<_> = missing.iter().copied().chain(reason.site()).collect();
+                if named.is_empty() {
+                    return false;
+                }
+                named
+            }
+            _ => Vec::new(),
         };
-        let is_news = self.view.epoch < self.last.epoch;
-        let of_change = named.into_iter().chain(missing).filter(|_| is_news);
-        let mut doubted = self.live.doubted.iter().chain(of_change).peekable();
+        let mut doubted = self.live.doubted.iter().chain(&of_change).peekable();
         doubted.peek().is_some() && !doubted.any(is_own)
     }
 
@@ -241,8 +259,19 @@ impl<'a> ServedRule<'a> {
         let status = self.group_status(group);
         let of_this_term = self.copy.history.newest_first().map_while(|past| covered(past, self.view));
         let mut of_group = of_this_term.filter(|past| past.group == *group && past.rule == self.rule.name);
-        let Some(past) = of_group.next().filter(|past| past.epoch.0 > status.epoch) else { return status };
-        let own = self.render(past);
-        if own.status == status.status { own } else { RuleStatus { epoch: own.epoch, ..status } }
+        let Some(past) = of_group.next() else { return status };
+        let (own, is_newer) = (self.render(past), past.epoch.0 > status.epoch);
+        match (own.status, status.status) {
+            // The leader ends each doubt about a key with another change of that key. The view may be older than both.
+            (State::Uncertain, State::Safe) if past.rules_version >= self.last.rules_version => {
+                RuleStatus { epoch: own.epoch.max(status.epoch), ..own }
+            }
+            _ if !is_newer => status,
+            (State::Safe, State::Safe) => own,
+            (State::Uncertain, State::Uncertain) => {
+                RuleStatus { reason: status.reason, reason_code: status.reason_code, ..own }
+            }
+            _ => RuleStatus { epoch: own.epoch, ..status },
+        }
     }
 }

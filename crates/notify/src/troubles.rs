@@ -79,9 +79,10 @@ impl Inspector {
             let faulty_site = match *reason {
                 Reason::MissingSites | Reason::Maintenance => None,
                 Reason::DuplicateSite(site)
+                | Reason::LateRecords(site)
                 | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked) => Some(site),
                 _ => {
-                    if matches!(reason, Reason::Incomplete(_, caveat) if *caveat != Caveat::Filling) {
+                    if reason.site().is_some() && !matches!(reason, Reason::Incomplete(_, Caveat::Filling)) {
                         self.rule_caveats.insert(rule.fingerprint, reason.clone());
                     }
                     troubles.push(of_rule(now_ms, rule, reason, &explain(reason, &[])));
@@ -101,8 +102,7 @@ impl Inspector {
         let window_ticks = stored.rules.set.longest_window_ticks();
         for view in health.sites.iter() {
             let Some(member) = stored.fleet.sites.get(view.site.index()) else { continue };
-            let caveat = view.fault.clone().map(|caveat| Reason::Incomplete(view.site, caveat));
-            let fault = view.duplicate.then_some(Reason::DuplicateSite(view.site)).or(caveat);
+            let fault = view.duplicate.then_some(Reason::DuplicateSite(view.site)).or(view.input_fault());
             of_sites.extend(fault.map(|reason| (view.site, Kind::SiteFaulty, explain(&reason, &[]))));
             let found = self.inspect_site(view, member, window_ticks);
             of_sites.extend(found.into_iter().map(|(kind, summary)| (view.site, kind, summary)));

@@ -35,6 +35,6 @@ pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
 pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
-pub use sealed::{Caveat, InputHealth, SealedTick, Span};
+pub use sealed::{Caveat, InputHealth, NoKeys, SealedTick, Span, Uncounted};
 pub use status::{AlertId, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status};
 pub use view::{GroupView, Mode, Point, RuleView, SiteView, View};

@@ -15,7 +15,7 @@ use safezone_zones::{Condition, Side, Zone};
 use self::keyed::{KeyedOrder, KeyedReport};
 use self::lookup::{Found, Lookup};
 use crate::timing::Distance;
-use crate::{Caveat, CoordinatorId, InputHealth, LogId, Now, SiteId, Span, Term, Tick, View};
+use crate::{Caveat, CoordinatorId, InputHealth, LogId, Now, SiteId, Span, Term, Tick, Uncounted, View};
 
 /// A rule's place in the rule set that a message names by its digest.
 pub type RuleIndex = usize;
@@ -216,6 +216,8 @@ pub struct Report {
     pub input: InputHealth,
     /// The rules whose sums are incomplete at `through`.
     pub caveats: Vec<(RuleIndex, Caveat)>,
+    /// What has reached it and is not counted, at `through`.
+    pub uncounted: Uncounted,
     /// The sums that it was asked for, and those that it has stated floors from.
     pub samples: Vec<Sample>,
     /// What it has to say of keyed rules.

@@ -49,7 +49,7 @@ impl Caveat {
     }
 }
 
-/// How a site's input is faring. It changes no status: it is for the fleet view, and for alerts on the pipeline.
+/// How a site's input is faring. These counts change no status: they are for the fleet view, and for alerts on the pipeline.
 ///
 /// The counts start from zero with each process, like Prometheus counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +62,42 @@ pub struct InputHealth {
     pub unreadable: u64,
     /// The ticks since a record was last accepted, or since the process started if none has been.
     pub idle_ticks: u64,
+}
+
+/// What reaches a site and is not counted. Unlike a [`Caveat`] it leaves the sums exact, so a rule still fires on them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Uncounted {
+    /// Whether the site has turned away most of the last 10 s's records as late.
+    pub is_mostly_late: bool,
+    /// The keyed rules whose window holds no record with a key, by index and in order.
+    pub no_keys: Vec<(usize, NoKeys)>,
+}
+
+/// A keyed rule's window that holds no record with a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NoKeys {
+    /// Since when it has held none.
+    pub since: Tick,
+    /// Since when it would have held records, had those had the fields in the rule's `by`. It is `None` if it is just empty.
+    pub keyless_since: Option<Tick>,
+}
+
+impl Uncounted {
+    /// `None` if the rule's window holds a record with a key.
+    pub(crate) fn without_keys(&self, rule: usize) -> Option<NoKeys> {
+        self.no_keys.binary_search_by_key(&rule, |(rule, _)| *rule).ok().map(|place| self.no_keys[place].1)
+    }
+
+    /// The rules that have records but no key, and since when they have had those records.
+    pub(crate) fn keyless(&self) -> impl Iterator<Item = (usize, Tick)> {
+        self.no_keys.iter().filter_map(|(rule, it)| Some((*rule, it.keyless_since?)))
+    }
+
+    /// Whether the change from `reported` is worth a report of its own. A quiet site's window empties and fills all
+    /// the time, so that waits for a heartbeat.
+    pub(crate) fn is_news(&self, reported: &Self) -> bool {
+        self.is_mostly_late != reported.is_mostly_late || self.keyless().ne(reported.keyless())
+    }
 }
 
 /// A site's window at a sealed tick.
@@ -80,6 +116,8 @@ pub struct SealedTick {
     pub spans: Vec<Option<Span>>,
     /// The rules, by index, whose sums are incomplete.
     pub caveats: Vec<(usize, Caveat)>,
+    /// What has reached the site and is not counted.
+    pub uncounted: Uncounted,
     /// The log that holds the batches.
     pub log: LogId,
     /// The position of the last batch stamped with this tick or an earlier one; 0 if there is none.

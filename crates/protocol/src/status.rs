@@ -155,8 +155,27 @@ pub enum Reason {
     NoSites,
     /// All of its sites are away for maintenance.
     Maintenance,
+    /// This site has turned away most of the last 10 s's records as late. Others may have too.
+    LateRecords(SiteId),
+    /// Records reach this site that lack the fields in the rule's `by`, and no site has one with them.
+    NoKeys(SiteId),
+    /// The group's key is longer than the rule's `max_key_bytes`.
+    KeyTooLong,
     /// The store holds a reason that a newer release wrote, and that this one does not know.
     Unrecognized,
+}
+
+impl Reason {
+    /// The site that it names.
+    pub fn site(&self) -> Option<SiteId> {
+        match self {
+            Self::DuplicateSite(site)
+            | Self::Incomplete(site, _)
+            | Self::LateRecords(site)
+            | Self::NoKeys(site) => Some(*site),
+            _ => None,
+        }
+    }
 }
 
 /// A rule's status.

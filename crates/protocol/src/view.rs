@@ -100,6 +100,9 @@ pub struct SiteView {
     pub duplicate: bool,
     /// Whether it says that it has lost input, or cannot take any. A rule gives only one reason, which may hide this.
     pub fault: Option<Caveat>,
+    /// Whether it has turned away most of the last 10 s's records as late.
+    #[serde(default)]
+    pub is_mostly_late: bool,
     /// The time since its last valid message, if this leader has had one.
     pub silent_ms: Option<u64>,
     /// How far its last message's tick was behind the leader's clock; negative if ahead.
@@ -114,4 +117,12 @@ pub struct SiteView {
     pub records: u64,
     /// How its input was faring at its last report, if this leader has had one.
     pub input: Option<InputHealth>,
+}
+
+impl SiteView {
+    /// What is wrong with its input, if that keeps every rule that it counts for from being SAFE.
+    pub fn input_fault(&self) -> Option<Reason> {
+        let incomplete = self.fault.clone().map(|caveat| Reason::Incomplete(self.site, caveat));
+        incomplete.or((self.present && self.is_mostly_late).then_some(Reason::LateRecords(self.site)))
+    }
 }

@@ -157,9 +157,9 @@ impl Rule {
     /// Gives `visit` each key among the batch's records that count, with what those add to each of the
     /// condition's sums. A key may come more than once, and then its sums add up. [`Self::key_limits`] are
     /// left to the caller. It does nothing unless the rule is keyed.
-    pub fn accumulate_groups(&self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) {
-        if self.is_keyed() {
-            self.recipe.accumulate_groups(batch, visit);
-        }
+    ///
+    /// True if some record would have counted, had it had the fields in the rule's `by`.
+    pub fn accumulate_groups(&self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) -> bool {
+        self.is_keyed() && self.recipe.accumulate_groups(batch, visit)
     }
 }

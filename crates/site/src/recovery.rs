@@ -235,7 +235,7 @@ impl Replay {
             for batch in &group.batches {
                 columns::unpack(batch.columns, batch.accepted as usize, rules.fields(), &mut records)
                     .context("a batch does not fit its fields")?;
-                pane.add(&Pane::of(rules, &records));
+                pane.add(&Pane::of(rules, &records).with_late(batch.flaws.late));
             }
             self.sequencer.replay(group.tick, group.span(), pane);
         }

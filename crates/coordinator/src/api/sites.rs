@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use safezone_net::http::ApiError;
 use safezone_protocol::store::{Fleet, Stored};
-use safezone_protocol::{Reason, SiteId, SiteView, Status, TICK_MS};
+use safezone_protocol::{SiteId, SiteView, Status, TICK_MS};
 use safezone_rules::Rule;
 
 use super::{Answer, Api, Shared};
@@ -72,10 +72,7 @@ impl Api {
                     until_unix_ms: maintenance.until_unix_ms,
                     reason: maintenance.reason.clone(),
                 }),
-                fault: view
-                    .fault
-                    .clone()
-                    .map(|caveat| render::explain(&Reason::Incomplete(view.site, caveat), &[], &fleet)),
+                fault: view.input_fault().map(|reason| render::explain(&reason, &[], &fleet)),
                 input: view.input.map(|input| Input {
                     rejected: input.rejected,
                     late: input.late,

@@ -58,6 +58,12 @@ pub enum ReasonCode {
     NoSites,
     /// All of its sites are away for maintenance.
     Maintenance,
+    /// A site has turned away most of the last 10 s's records as late.
+    LateRecords,
+    /// Records pass the rule's `where`, and none has the fields in its `by`.
+    NoKeys,
+    /// The group's key is longer than the rule's `max_key_bytes`.
+    KeyTooLong,
     /// A reason that a newer release has added.
     #[serde(other)]
     Unrecognized,

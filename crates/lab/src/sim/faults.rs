@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use safezone_protocol::SiteId;
+use safezone_protocol::{SiteId, TICK_MS};
 use safezone_simnet::{Node, Wall};
 
 use super::agenda::Detail;
 use super::operator::Edit;
 use super::plan::{Disk, Episode, Fault, Target, Way};
-use super::site::SiteHost;
+use super::site::{LATE_SPAN_TICKS, SiteHost};
 use super::sometimes::Sometimes;
 use super::world::{Event, World};
 use crate::promises::FaultKind;
@@ -79,6 +79,7 @@ impl World<'_> {
             (Fault::Jam(..), Some(node)) => drop(self.outside.network.jams_ms.remove(&node)),
             (Fault::ClockStep(_, by_ms), Some(node)) => self.clock_of(node).offset_ms -= by_ms,
             (Fault::FullDisk(site), _) => self.sites[*site].is_disk_full = false,
+            (Fault::LateInput(site, _), _) => self.sites[*site].late_percent = 0,
             (Fault::Hostile(site, _), _) => {
                 self.sites[*site].lie = None;
                 if !self.stopped.contains(&Node::Site(*site)) {
@@ -203,6 +204,10 @@ impl World<'_> {
                 return Some(self.start_duplicate(host, when));
             }
             Fault::Drought(sites) => sites.iter().for_each(|site| self.droughts[*site] += 1),
+            Fault::LateInput(site, percent) => {
+                self.sites[*site].late_percent = *percent;
+                self.healed_ms = self.healed_ms.max(when.end + LATE_SPAN_TICKS * TICK_MS);
+            }
             Fault::StoreStall => self.stall_store(when),
             Fault::StoreRollback(transactions) => {
                 self.outside.store.roll_back(*transactions);

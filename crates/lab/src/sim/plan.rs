@@ -242,6 +242,8 @@ pub enum Fault {
     Clone(usize),
     /// These sites get no input.
     Drought(Vec<usize>),
+    /// This many in a hundred of a site's batches are too old, and it turns their records away.
+    LateInput(usize, u64),
     /// The store answers nobody.
     StoreStall,
     /// The store forgets its last few transactions.

@@ -24,6 +24,9 @@ use crate::promises::{FaultKind, FaultSpan};
 /// The daemon takes the time that it kept for right, without asking, if its wall clock is this close to it.
 const AGREEMENT_MS: u64 = 1000;
 
+/// A site is blind while most of its records over this many ticks were late.
+pub const LATE_SPAN_TICKS: u64 = 100;
+
 /// What a site's process waits for.
 #[derive(Debug)]
 pub enum SiteTimer {
@@ -42,6 +45,8 @@ pub struct SiteHost {
     /// Its fsyncs hang until then.
     pub disk_busy_until_ms: u64,
     pub is_disk_full: bool,
+    /// How many in a hundred of its batches are too old.
+    pub late_percent: u64,
     pub lie: Option<Lie>,
     /// The fleet's time as its last process knew it, unless the machine has rebooted since.
     pub kept: Option<clock::Clock>,
@@ -71,6 +76,8 @@ struct Entry {
     tick: Tick,
     position: u64,
     batch: Arc<Batch>,
+    /// How many more records came with it, and were turned away.
+    late: u32,
 }
 
 struct Process {
@@ -91,6 +98,7 @@ impl SiteHost {
             clock,
             disk_busy_until_ms: 0,
             is_disk_full: false,
+            late_percent: 0,
             lie: None,
             kept: None,
             node,
@@ -109,7 +117,8 @@ impl SiteHost {
 
     /// Before the run: puts a batch into the log, as if the site had taken it at `tick`.
     pub fn backdate(&mut self, outside: &mut Outside, tick: Tick, batch: Batch) {
-        let entry = Entry { tick, position: self.log.entries.len() as u64 + 1, batch: Arc::new(batch) };
+        let entry =
+            Entry { tick, position: self.log.entries.len() as u64 + 1, batch: Arc::new(batch), late: 0 };
         entry.acknowledge(outside, self.site, self.log.id);
         self.log.entries.push(entry);
         self.log.sealed = tick;
@@ -227,10 +236,16 @@ impl SiteHost {
         self.links.get(&coordinator).is_some_and(|(link, _)| network.is_half_open(link.socket))
     }
 
-    pub fn ingest(&mut self, outside: &mut Outside, batch: Batch) {
+    pub fn ingest(&mut self, outside: &mut Outside, mut batch: Batch) {
         let now = self.now(outside);
         let Some(process) = &mut self.process else { return };
-        let mut entry = Entry { tick: Tick(0), position: 0, batch: Arc::new(batch) };
+        let mut late = 0;
+        // Multiplying by 37 spreads the late batches evenly over each hundred ticks.
+        if now.tick().0 % 100 * 37 % 100 < self.late_percent {
+            late = std::mem::take(&mut batch.records) as u32;
+            batch.columns.iter_mut().for_each(Vec::clear);
+        }
+        let mut entry = Entry { tick: Tick(0), position: 0, batch: Arc::new(batch), late };
         let pane = entry.pane(process.sequencer.rules(now));
         let group = process.sequencer.stamp(now, 1, pane);
         (entry.tick, entry.position) = (group.tick(), group.span().last);
@@ -276,6 +291,9 @@ impl SiteHost {
             process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick))
         {
             self.log.sealed = sealed.tick;
+            if self.node == Node::Site(self.site) && self.log.is_mostly_late() {
+                note_refusing_late(outside, self.site, sealed.tick);
+            }
             process.machine.handle_sealed(now, sealed);
         }
         self.carry_out(outside, now);
@@ -384,6 +402,15 @@ impl SiteHost {
     }
 }
 
+/// Tells the checker that a site is blind for the tick after `sealed`.
+fn note_refusing_late(outside: &mut Outside, site: usize, sealed: Tick) {
+    let (from_ms, until_ms, kind) = (sealed.end_ms(), (sealed + 1).end_ms(), FaultKind::RefusingLate(site));
+    match outside.record.faults.iter_mut().rfind(|fault| fault.kind == kind && fault.until_ms == from_ms) {
+        Some(fault) => fault.until_ms = until_ms,
+        None => outside.record.faults.push(FaultSpan { from_ms, until_ms, kind }),
+    }
+}
+
 impl Process {
     fn sync(&mut self, log: &mut Log, is_disk_full: bool) {
         if is_disk_full {
@@ -414,6 +441,13 @@ impl Log {
         let (id, rules) = (LogId(outside.agenda.rng.random()), outside.plan.rules.clone());
         Self { id, entries: Vec::new(), sealed: Tick(0), lost_through: None, term: Term(0), rules }
     }
+
+    /// Whether most records of the 10 s up to the last sealed tick were late. The site works that out by other code.
+    fn is_mostly_late(&self) -> bool {
+        let recent = self.entries.iter().rev().skip_while(|entry| entry.tick > self.sealed);
+        let recent = recent.take_while(|entry| entry.tick + LATE_SPAN_TICKS > self.sealed);
+        recent.map(|entry| i64::from(entry.late) - entry.batch.records as i64).sum::<i64>() > 0
+    }
 }
 
 impl Entry {
@@ -422,7 +456,7 @@ impl Entry {
     }
 
     fn pane(&self, rules: &RuleSet) -> Pane {
-        Pane::of(rules, &self.batch)
+        Pane::of(rules, &self.batch).with_late(self.late)
     }
 
     fn acknowledge(&self, outside: &mut Outside, site: usize, log: LogId) {

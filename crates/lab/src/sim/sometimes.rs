@@ -28,6 +28,10 @@ pub enum Sometimes {
     PartialFinding,
     /// lost input is noticed
     LostInput,
+    /// a site turns most of its records away as late
+    LateRecords,
+    /// no record has a key
+    NoKeys,
     /// the line into a coordinator is full
     LineFull,
     /// one of five coordinators takes over
@@ -71,10 +75,10 @@ impl Sometimes {
     fn needs(self) -> &'static [Feature] {
         use Sometimes::*;
         match self {
-            AlertOwedInFailover | PartialFinding | LostInput | LineFull | TakeoverAmongFive
+            AlertOwedInFailover | PartialFinding | LostInput | LateRecords | LineFull | TakeoverAmongFive
             | EndsWithMajority => &[],
             WaitAcrossFailover | WaitWithSiteMissing => &[Feature::Options],
-            SilentKeyFires | Storm | SteppedWindowFires | OffsetFires => &[Feature::Customers],
+            NoKeys | SilentKeyFires | Storm | SteppedWindowFires | OffsetFires => &[Feature::Customers],
             SiteHasNoRoom | KeyGivenUp | QueryAtBound | ReportTooLarge => {
                 &[Feature::Customers, Feature::Bounds]
             }
@@ -191,6 +195,8 @@ impl Reached {
                         self.note(Sometimes::CloneNoticed, self.cloned.contains(site))
                     }
                     Reason::Incomplete(_, Caveat::LostInput) => self.note(Sometimes::LostInput, true),
+                    Reason::LateRecords(_) => self.note(Sometimes::LateRecords, true),
+                    Reason::NoKeys(_) => self.note(Sometimes::NoKeys, true),
                     Reason::Incomplete(_, Caveat::TooManyGroups) => {
                         self.note(Sometimes::KeyGivenUp, self.crowded.is_empty())
                     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use crate::message::RuleIndex;
-use crate::sites::{Doubts, SiteTracker};
+use crate::sites::{Blindness, Doubts, SiteTracker};
 use crate::store::Fleet;
 use crate::{Now, Reason, SiteId, Tick};
 
@@ -24,12 +24,13 @@ pub(crate) struct Scope {
     /// Every member that is missing or excluded has been so since this tick, at the latest.
     pub away_since: Tick,
     doubts: Doubts,
+    blindness: Blindness,
 }
 
 impl Scope {
     pub fn new(id: usize, fleet: Arc<Fleet>, members: Vec<SiteId>) -> Self {
-        let (present, missing, excluded, away_since, doubts) = Default::default();
-        Self { id, fleet, members, present, missing, excluded, away_since, doubts }
+        let (present, missing, excluded, away_since, doubts, blindness) = Default::default();
+        Self { id, fleet, members, present, missing, excluded, away_since, doubts, blindness }
     }
 
     /// Looks at the sites again. True if any has come or gone.
@@ -40,6 +41,7 @@ impl Scope {
         self.away_since = away.iter().map(|site| sites.away_since(*site)).max().unwrap_or_default();
         let (excluded, missing): (Vec<SiteId>, Vec<SiteId>) = away.into_iter().partition(has_leave);
         self.doubts = sites.doubts(now, present.iter().chain(&missing).copied());
+        sites.update_blindness(&mut self.blindness, &present);
         let has_changed = present != self.present;
         (self.present, self.missing, self.excluded) = (present, missing, excluded);
         has_changed
@@ -57,8 +59,8 @@ impl Scope {
     }
 
     /// Why a rule cannot be SAFE, although its findings can be whole and can fire.
-    pub fn blindness(&self, _index: RuleIndex) -> Option<Reason> {
-        None
+    pub fn blindness(&self, index: RuleIndex) -> Option<Reason> {
+        self.blindness.reason(index)
     }
 
     /// A site that has no room for some of a rule's keys. The others are still watched.

@@ -12,7 +12,7 @@ use crate::cadence::{Cadence, MISSED_TICKS};
 use crate::message::keyed::Window;
 use crate::message::{Ask, RuleIndex, Sample};
 use crate::timing::Schedule;
-use crate::{Caveat, GroupSums, SealedTick, Tick};
+use crate::{Caveat, GroupSums, SealedTick, Tick, Uncounted};
 
 /// Covers a cut that is asked for a beat late and then waits out its deadline.
 const RECENT_TICKS: usize = 32;
@@ -91,6 +91,16 @@ impl History {
         [&self.heartbeats, &self.older, &self.recent]
             .into_iter()
             .find_map(|ticks| ticks.get(ticks.partition_point(|sealed| sealed.tick < tick)))
+    }
+
+    /// What the latest tick does not count, with the indexes of `rules`. It may have been sealed under others.
+    pub fn uncounted(&self, rules: &RuleSet) -> Uncounted {
+        let Some(latest) = self.latest() else { return Uncounted::default() };
+        let keyed = rules.rules().iter().enumerate().filter(|(_, rule)| rule.is_keyed());
+        let no_keys = keyed.filter_map(|(index, rule)| {
+            Some((index, latest.uncounted.without_keys(find(latest, index, rule)?)?))
+        });
+        Uncounted { is_mostly_late: latest.uncounted.is_mostly_late, no_keys: no_keys.collect() }
     }
 
     /// The sums that were asked for. For a tick that is not at hand it gives zeros, and says that they are no use.

@@ -28,7 +28,7 @@ use crate::cadence::Cadence;
 use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
 use crate::timing::Distance;
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
-use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick};
+use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick, Uncounted};
 
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
 const MAX_ASK_AHEAD_TICKS: u64 = 50;
@@ -86,6 +86,7 @@ pub struct Site {
     /// The number of the last report.
     number: u64,
     reported_caveats: Vec<(RuleIndex, Caveat)>,
+    reported_uncounted: Uncounted,
     outputs: VecDeque<Output>,
 }
 
@@ -126,6 +127,7 @@ impl Site {
             last_alarm: Tick(0),
             number: 0,
             reported_caveats: Vec::new(),
+            reported_uncounted: Uncounted::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -225,6 +227,7 @@ impl Site {
         let is_beat = std::mem::replace(&mut self.checked, beat) < beat;
         let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
             || (is_beat && self.caveats() != self.reported_caveats)
+            || (is_beat && self.history.uncounted(&self.plan.rules).is_news(&self.reported_uncounted))
             || self.has_outlived_loss()
             || self.raises_alarm(tick, beat);
         let keyed = self.keyed.urgency();
@@ -362,6 +365,7 @@ impl Site {
         report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt);
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
+        self.reported_uncounted.clone_from(&report.uncounted);
         report.standing = Some(Standing {
             number: self.number,
             complete,
@@ -389,6 +393,7 @@ impl Site {
             position: latest.position,
             input: latest.input,
             caveats: self.caveats(),
+            uncounted: self.history.uncounted(&self.plan.rules),
             samples,
             keyed: Vec::new(),
             standing: None,

@@ -81,6 +81,7 @@ impl Rig {
                 self.tables_sealed.push(tick);
             }
             let sealed = SealedTick {
+                uncounted: Default::default(),
                 tick,
                 rules: self.rules.clone(),
                 sums: sums[..rule.range.len()].to_vec(),

@@ -4,6 +4,7 @@
 //! of it to believe. The leader also keeps a [`SiteTracker`], which turns the reports that pass into leases and
 //! doubts. Nothing here knows what a rule computes.
 
+mod blindness;
 mod doubts;
 mod identity;
 mod integrity;
@@ -13,6 +14,7 @@ mod screen;
 mod tests;
 mod tracker;
 
+pub(crate) use self::blindness::Blindness;
 pub(crate) use self::doubts::Doubts;
 pub(crate) use self::progress::Floors;
 pub(crate) use self::screen::Screen;

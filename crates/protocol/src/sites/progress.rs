@@ -1,5 +1,6 @@
 //! How far one site has come: whether it is present, what it has confirmed, and what it owes.
 
+use super::blindness::Reported;
 use super::integrity::LogIntegrity;
 use crate::message::{LogRepair, Report, RuleIndex, Standing};
 use crate::route::Route;
@@ -66,6 +67,7 @@ pub(super) struct SiteProgress {
     pub probed_ms: Option<u64>,
     pub rules_digest: Option<u64>,
     pub caveats: Vec<(RuleIndex, Caveat)>,
+    pub reported: Reported,
     pub input: Option<InputHealth>,
     /// Whether a second process is waiting to be believed. Probes reach both, and settle it.
     pub is_challenged: bool,

@@ -56,6 +56,7 @@ impl Coordinator {
         self.reports += 1;
         let (number, next_due) = (self.reports, at(ms + 9000).tick());
         Report {
+            uncounted: Default::default(),
             process,
             term: TERM,
             rules_digest: self.stored.rules.set.digest(),

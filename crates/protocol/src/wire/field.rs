@@ -27,7 +27,7 @@ pub trait Field: Sized {
 
 /// Writes one message.
 pub struct Writer<'a> {
-    version: Version,
+    pub version: Version,
     memory: &'a mut Memory,
     bits: BitWriter<'a>,
 }
@@ -63,7 +63,7 @@ impl<'a> Writer<'a> {
 
 /// Reads one message.
 pub struct Reader<'a> {
-    version: Version,
+    pub version: Version,
     memory: &'a mut Memory,
     bits: BitReader<'a>,
     /// How much more memory its lists may take.
@@ -275,32 +275,42 @@ macro_rules! numbers {
     )*};
 }
 
-/// Sends structs as the fields that are listed, in that order, each with its [`Place`] if it has one.
+/// Sends structs as the fields that are listed, in that order, each with its [`Place`] if it has one. A field
+/// that is marked `[since V]` is left out on an older link, and is read from one as its default.
 macro_rules! structs {
-    ($($type:ident { $($name:ident $(: $place:ident)?),* $(,)? })*) => {$(
+    ($($type:ident { $($name:ident $(: $place:ident)? $([since $since:ident])?),* $(,)? })*) => {$(
         impl Field for $type {
             fn put(&self, writer: &mut Writer<'_>, _: Place) {
-                $(self.$name.put(writer, place!($name $(: $place)?));)*
+                $($(if writer.version >= Version::$since)? { self.$name.put(writer, place!($name $(: $place)?)); })*
             }
 
             fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
-                Ok(Self { $($name: Field::get(reader, place!($name $(: $place)?))?),* })
+                Ok(Self {$(
+                    $name: $(if reader.version < Version::$since { Default::default() } else)? {
+                        Field::get(reader, place!($name $(: $place)?))?
+                    }
+                ),*})
             }
         }
     )*};
 }
 
-/// Sends enums as the number that is given to the variant, and then its fields.
+/// Sends enums as the number that is given to the variant, and then its fields. On an older link, a variant that is
+/// marked `[since V, else Other]` is sent as that other.
 macro_rules! enums {
     ($($type:ident {$(
         $tag:literal => $variant:ident
             $(($($item:ident $(: $item_place:ident)?),*))?
             $({ $($name:ident $(: $place:ident)?),* })?
+            $([since $since:ident, else $older:ident])?
     ),* $(,)?})*) => {$(
         impl Field for $type {
             fn put(&self, writer: &mut Writer<'_>, _: Place) {
                 match self {$(
                     Self::$variant $(($($item),*))? $({ $($name),* })? => {
+                        $(if writer.version < Version::$since {
+                            return Self::$older.put(writer, Place::None);
+                        })?
                         u8::put(&$tag, writer, Place::None);
                         $($($item.put(writer, place!($item $(: $item_place)?));)*)?
                         $($($name.put(writer, place!($name $(: $place)?));)*)?

@@ -22,6 +22,8 @@ pub enum Place {
     Slope,
     Trend,
     Session,
+    NoKeysSince,
+    KeylessSince,
     /// There is a series for each of the rule's sums, in the order in which they are sent.
     Sum,
 

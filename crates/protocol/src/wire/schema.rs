@@ -6,9 +6,9 @@
 use safezone_rules::GroupKey;
 use safezone_zones::{Side, Undefined};
 
-use super::WireError;
 use super::field::{Field, Reader, Writer, enums, numbers, place, structs};
 use super::memory::Place;
+use super::{Version, WireError};
 use crate::clock::{Purpose, Reading};
 use crate::message::keyed::{Answer, KeyedOrder, KeyedReport, Update};
 use crate::message::lookup::{self, Found, KeySample, Lookup, Question, SiteSums};
@@ -18,8 +18,8 @@ use crate::message::{
 };
 use crate::timing::Distance;
 use crate::{
-    Caveat, CoordinatorId, Epoch, InputHealth, LogId, Mode, Point, Reason, RuleView, SiteId, Span, Term,
-    Tick, View,
+    Caveat, CoordinatorId, Epoch, InputHealth, LogId, Mode, NoKeys, Point, Reason, RuleView, SiteId, Span,
+    Term, Tick, Uncounted, View,
 };
 
 numbers!(CoordinatorId, Epoch, LogId, Share, SiteId, Term, Tick);
@@ -36,8 +36,10 @@ enums! {
 structs! {
     Report {
         process, term: Term, rules_digest: Digest, through: Through, log: Log, position: Position, input,
-        caveats, samples, standing, keyed,
+        caveats, samples, standing, keyed, uncounted [since V5],
     }
+    Uncounted { is_mostly_late, no_keys }
+    NoKeys { since: NoKeysSince, keyless_since: KeylessSince }
     Process { incarnation: Incarnation, boot_tick: BootTick, boot_position: BootPosition, lost_through: LostThrough }
     InputHealth { rejected: Rejected, late: Late, unreadable: Unreadable, idle_ticks: Idle }
     Sample { rule: Rule, tick: Tick, span, sums: Sum, caveat, promise }
@@ -85,8 +87,11 @@ enums! {
     Reason {
         0 => MissingSites, 1 => DuplicateSite(site), 2 => Incomplete(site, caveat), 3 => Undefined(why),
         4 => Unrecognized,
-        5 => NoSites,
-        6 => Maintenance,
+        5 => NoSites [since V5, else Unrecognized],
+        6 => Maintenance [since V5, else Unrecognized],
+        7 => LateRecords(site) [since V5, else Unrecognized],
+        8 => NoKeys(site) [since V5, else Unrecognized],
+        9 => KeyTooLong [since V5, else Unrecognized],
     }
     Undefined { 0 => TooFewRecords, 1 => NoVariance, 2 => OutOfDomain }
 }

@@ -197,6 +197,7 @@ impl World {
                 log: LogId(7),
                 position: 0,
                 input: Default::default(),
+                uncounted: Default::default(),
             };
             site.machine.handle_sealed(now, sealed);
         }

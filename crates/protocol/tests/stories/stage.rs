@@ -312,6 +312,7 @@ impl Stage {
                     log: LogId(7),
                     position: 0,
                     input: Default::default(),
+                    uncounted: Default::default(),
                 },
             );
         }

@@ -29,6 +29,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         through: tick,
         log: LogId(0x9f2c_55aa_1234),
         position,
+        uncounted: Default::default(),
         input: InputHealth { rejected: 11, late: 22, unreadable: 33, idle_ticks: 0 },
         caveats: Vec::new(),
         samples: vec![Sample { rule: 0, tick, span, sums, caveat: None, promise: None }],
@@ -210,4 +211,32 @@ pub fn between_peers() -> Vec<PeerMessage> {
         PeerMessage::Up(SiteId(17), pushed(0, vec![1_000, 2_000])),
         PeerMessage::Down(SiteId(17), ToSite::Order(ask(0, Distance::Local))),
     ]
+}
+
+pub const BLIND_REASONS: [Reason; 5] = [
+    Reason::NoSites,
+    Reason::Maintenance,
+    Reason::LateRecords(SiteId(3)),
+    Reason::NoKeys(SiteId(4)),
+    Reason::KeyTooLong,
+];
+
+/// A leader's heartbeat, in which one rule is uncertain.
+pub fn heartbeat_with(reason: Reason) -> PeerMessage {
+    let with_reason = |mut message: PeerMessage| {
+        let PeerMessage::LeaderHeartbeat { view: Some(view), .. } = &mut message else { return None };
+        let rules = &mut Arc::make_mut(view).rules;
+        rules.truncate(1);
+        rules[0].reason = Some(reason.clone());
+        Some(message)
+    };
+    between_peers().into_iter().find_map(with_reason).unwrap()
+}
+
+pub fn blind_report() -> Report {
+    let no_keys = vec![
+        (1, NoKeys { since: START - 50, keyless_since: None }),
+        (2, NoKeys { since: Tick(0), keyless_since: Some(START - 7) }),
+    ];
+    Report { uncounted: Uncounted { is_mostly_late: true, no_keys }, ..pushed(0, Vec::new()) }
 }

@@ -9,10 +9,10 @@ mod lookup_examples;
 use std::fmt::Debug;
 
 use proptest::prelude::*;
-use safezone_protocol::Tick;
 use safezone_protocol::message::{Floor, FromSite, Goal, PeerMessage, Promise, Report, ToSite};
 use safezone_protocol::timing::Distance;
 use safezone_protocol::wire::{Codec, Message, Version};
+use safezone_protocol::{Reason, Tick};
 use safezone_zones::Side;
 
 use self::examples::pushed;
@@ -42,9 +42,27 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
             ("lookups, to a site", send(version, lookup_examples::to_site())),
             ("lookups, from a site", send(version, lookup_examples::from_site())),
             ("lookups, between coordinators", send(version, lookup_examples::between_peers())),
+            ("what a site cannot count", send(version, [examples::blind_report(), examples::blind_report()])),
+            ("why a rule is blind", send(version, examples::BLIND_REASONS.map(examples::heartbeat_with))),
         ]);
     }
     conversations
+}
+
+#[test]
+fn an_older_link_leaves_out_what_a_site_cannot_count_and_the_reasons_that_it_does_not_know() {
+    fn through<M: Message>(message: &M) -> M {
+        let mut bytes = Vec::new();
+        Codec::new(Version::V4).encode(message, &mut bytes);
+        Codec::new(Version::V4).decode(&bytes).unwrap()
+    }
+    assert_eq!(through(&examples::blind_report()), pushed(0, Vec::new()));
+    for reason in examples::BLIND_REASONS {
+        assert_eq!(
+            through(&examples::heartbeat_with(reason)),
+            examples::heartbeat_with(Reason::Unrecognized)
+        );
+    }
 }
 
 #[test]

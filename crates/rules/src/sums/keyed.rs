@@ -14,7 +14,7 @@ use crate::{Batch, Decimal, FieldKind, KeyRef};
 const MAX_HELD_SUMS: usize = 1 << 16;
 
 impl Recipe {
-    pub fn accumulate_groups(&self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) {
+    pub fn accumulate_groups(&self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) -> bool {
         let dims = self.tallies.iter().map(|tally| tally.sums()).sum();
         let mut table = Table {
             recipe: self,
@@ -23,10 +23,12 @@ impl Recipe {
             rows: Rows::new(&self.by, batch),
             first_records: Vec::new(),
             sums: Vec::new(),
+            has_keyless: false,
             visit,
         };
         self.graph.evaluate(&self.steps, batch, &mut table);
         table.flush();
+        table.has_keyless
     }
 }
 
@@ -39,11 +41,15 @@ struct Table<'a, F> {
     /// For each row, a record that has its key.
     first_records: Vec<usize>,
     sums: Vec<i128>,
+    /// Whether a record has been left out only for lack of a key.
+    has_keyless: bool,
     visit: F,
 }
 
 impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
     fn take<L: Lane>(&mut self, columns: &Columns<L>, records: Range<usize>) {
+        self.has_keyless |=
+            columns.mask(self.recipe.counted_if_keyed).0 != columns.mask(self.recipe.counted).0;
         // Every tally passes only records that count for the rule, and those have all the key's fields.
         let mut row_starts = [0; CHUNK_RECORDS];
         columns.mask(self.recipe.counted).for_each_index(|at| {

@@ -12,6 +12,8 @@ pub(crate) struct Recipe {
     pub tallies: Vec<Tally>,
     /// Passes the records that count for the rule.
     pub(super) counted: Test,
+    /// Passes those too that lack only a field of the key.
+    pub(super) counted_if_keyed: Test,
     /// The nodes that are needed, each after its inputs.
     pub(super) steps: Vec<NodeId>,
     /// The record fields of a key, by index. It is empty unless the rule is keyed.
@@ -21,8 +23,15 @@ pub(crate) struct Recipe {
 }
 
 impl Recipe {
-    pub fn new(graph: Graph, counted: Test, tallies: Vec<Tally>, by: &[(usize, &Field)]) -> Self {
-        let steps = graph.needed_by(tallies.iter().flat_map(|tally| tally.inputs()).chain([counted.id()]));
+    pub fn new(
+        graph: Graph,
+        counted: Test,
+        counted_if_keyed: Test,
+        tallies: Vec<Tally>,
+        by: &[(usize, &Field)],
+    ) -> Self {
+        let tests = [counted.id(), counted_if_keyed.id()];
+        let steps = graph.needed_by(tallies.iter().flat_map(|tally| tally.inputs()).chain(tests));
         let by_keys: Vec<i128> = by.iter().map(|(_, field)| field_key(field)).collect();
         let keyed = |key: u64| match by {
             [] => key,
@@ -30,7 +39,7 @@ impl Recipe {
         };
         let keys = tallies.iter().flat_map(|tally| tally.keys(&graph)).map(keyed).collect();
         let by = by.iter().map(|&(index, field)| (index, field.kind.clone())).collect();
-        Self { graph, tallies, counted, steps, by, keys }
+        Self { graph, tallies, counted, counted_if_keyed, steps, by, keys }
     }
 
     /// How many passes over a batch's columns it takes.

@@ -5,6 +5,7 @@
 
 mod api;
 mod basics;
+mod blind;
 mod changes;
 mod clocks;
 mod commands;

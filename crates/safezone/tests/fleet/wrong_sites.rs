@@ -134,6 +134,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
         loop {
             let through = Tick::at(clock::unix_ms()) - 1;
             let mut report = Report {
+                uncounted: Default::default(),
                 process: Process {
                     incarnation: 1,
                     boot_tick: through - 100,

@@ -209,7 +209,7 @@ impl Api {
             accepted,
             flaws: FlawCounts { rejected: count(rejected), late: count(late), unreadable: count(unreadable) },
             columns,
-            pane,
+            pane: pane.with_late(count(late)),
             reply,
             _room: Box::new((Arc::clone(&upload.room), more_room)),
         };

@@ -11,6 +11,7 @@ mod fill;
 mod gaps;
 mod generation;
 mod keyed;
+mod lateness;
 mod lookback;
 mod pane;
 mod panes;
@@ -21,7 +22,7 @@ mod track;
 
 use std::sync::Arc;
 
-use safezone_protocol::{Caveat, LogId, SealedTick, Span, Tick};
+use safezone_protocol::{Caveat, LogId, SealedTick, Span, TICK_MS, Tick, Uncounted};
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
 pub use fill::Fill;
@@ -29,6 +30,7 @@ pub use gaps::Gaps;
 pub(crate) use generation::add;
 use generation::{Generation, Lookup};
 use keyed::Tables;
+use lateness::Lateness;
 use lookback::Lookback;
 pub use pane::Pane;
 pub use saved::SavedWindow;
@@ -46,6 +48,7 @@ pub struct Window {
     /// When a generation or a fill may next have left every window.
     sources_expire: Tick,
     tables: Tables,
+    lateness: Lateness,
     /// The latest tick that has been pushed or sealed.
     tick: Tick,
     position: u64,
@@ -70,6 +73,7 @@ impl Window {
             log,
             tables: Tables::new(&rules),
             generations: vec![Generation::new(rules, Tick(0))],
+            lateness: Lateness::default(),
             fills: Vec::new(),
             sources: Vec::new(),
             sources_expire: Tick(0),
@@ -111,6 +115,7 @@ impl Window {
     pub fn push_pane(&mut self, tick: Tick, span: Span, pane: &Pane) {
         self.push(tick, span, &pane.sums);
         self.tables.push(tick, pane);
+        self.lateness.push(tick, pane.offered);
     }
 
     /// As [`Self::push_pane`], but with only the sums of the rules that are not keyed.
@@ -141,6 +146,13 @@ impl Window {
             caveats.extend(self.caveat(index).map(|caveat| (index, caveat)));
         }
         let groups = self.tables.seal(tick, |rule| wants_groups(&rules.rules()[rule], tick));
+        // A window that is still filling may have keys in its older part.
+        let no_keys = self
+            .tables
+            .no_keys(tick)
+            .filter(|(rule, _)| self.caveat(*rule) != Some(Caveat::Filling))
+            .collect();
+        let is_mostly_late = self.lateness.seal(tick, rules.lease_ms() / TICK_MS);
         SealedTick {
             groups,
             tick,
@@ -148,6 +160,7 @@ impl Window {
             sums,
             spans,
             caveats,
+            uncounted: Uncounted { is_mostly_late, no_keys },
             log: self.log,
             position: self.position,
             input: Default::default(),

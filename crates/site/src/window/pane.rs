@@ -2,6 +2,7 @@
 
 use safezone_rules::{Batch, GroupKey, Rule, RuleSet};
 
+use super::lateness::Offered;
 use super::{add, cells};
 use crate::varint;
 
@@ -12,6 +13,7 @@ pub struct Pane {
     pub(super) sums: Vec<i128>,
     /// One for each keyed rule, in order; or none at all.
     pub(super) keyed: Vec<Rows>,
+    pub(super) offered: Offered,
 }
 
 /// One keyed rule's sums by key. They are packed, so that a flood of keys takes about the room that it came in.
@@ -21,6 +23,8 @@ pub(super) struct Rows {
     bytes: Vec<u8>,
     /// Whether records were left out because their key is longer than the rule allows.
     pub has_long_key: bool,
+    /// Whether records were left out because they have no key.
+    pub has_keyless: bool,
 }
 
 impl Pane {
@@ -34,13 +38,22 @@ impl Pane {
         Some(Self::sum(rules, batch, max_bytes)).filter(|pane| pane.keyed_bytes() <= max_bytes)
     }
 
+    /// Notes that so many more records came with the batch, and were turned away as late.
+    #[must_use]
+    pub fn with_late(mut self, records: u32) -> Self {
+        self.offered.late += u64::from(records);
+        self
+    }
+
     /// Adds another pane that was made for the same rules.
     pub fn add(&mut self, other: &Self) {
         add(&mut self.sums, &other.sums);
+        self.offered += other.offered;
         self.keyed.resize_with(self.keyed.len().max(other.keyed.len()), Rows::default);
         for (rows, more) in self.keyed.iter_mut().zip(&other.keyed) {
             rows.bytes.extend_from_slice(&more.bytes);
             rows.has_long_key |= more.has_long_key;
+            rows.has_keyless |= more.has_keyless;
         }
     }
 
@@ -64,6 +77,7 @@ impl Pane {
     /// Stops keeping rows once they are beyond `max_bytes`.
     fn sum(rules: &RuleSet, batch: &Batch, max_bytes: usize) -> Self {
         let mut pane = Self::from(vec![0; rules.pane_keys().len()]);
+        pane.offered.accepted = batch.records as u64;
         rules.accumulate(batch, &mut pane.sums);
         for rule in rules.rules().iter().filter(|rule| rule.is_keyed()) {
             let rows = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
@@ -76,14 +90,14 @@ impl Pane {
 /// A pane that adds nothing to any keyed rule.
 impl From<Vec<i128>> for Pane {
     fn from(sums: Vec<i128>) -> Self {
-        Self { sums, keyed: Vec::new() }
+        Self { sums, ..Self::default() }
     }
 }
 
 impl Rows {
     fn of(rule: &Rule, batch: &Batch, max_bytes: usize) -> Self {
         let (mut rows, mut packed) = (Self::default(), Vec::new());
-        rule.accumulate_groups(batch, |key, sums| {
+        rows.has_keyless = rule.accumulate_groups(batch, |key, sums| {
             if key.as_bytes().len() > rule.key_limits.max_key_bytes {
                 rows.has_long_key = true;
             } else if rows.bytes.len() <= max_bytes {
@@ -94,6 +108,11 @@ impl Rows {
             }
         });
         rows
+    }
+
+    /// Whether any record had a key, watched or not.
+    pub fn has_keys(&self) -> bool {
+        self.has_long_key || !self.bytes.is_empty()
     }
 
     /// Each row's key and cells.

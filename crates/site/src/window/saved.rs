@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::fill::{Fill, SavedFill};
 use super::generation::{Generation, SavedGeneration};
-use super::keyed::{SavedTables, Tables};
+use super::keyed::{Arrivals, SavedTables, Tables};
+use super::lateness::Lateness;
 use super::{Gaps, Window};
 
 /// A saved tick or position is below this, so that adding to it cannot overflow.
@@ -29,6 +30,8 @@ pub struct SavedWindow {
     /// From here on come the fields that the release before lacks. They end the checkpoint, so the two can share one.
     #[serde(deserialize_with = "or_default")]
     lacking_keys: Vec<Option<Tick>>,
+    #[serde(deserialize_with = "or_default")]
+    uncounted: (Lateness, Vec<Arrivals>),
 }
 
 #[expect(clippy::unnecessary_wraps, reason = "serde asks for this signature")]
@@ -59,12 +62,22 @@ impl Window {
             fills: self.fills.iter().map(Fill::save).collect(),
             tables: self.tables.save(),
             lacking_keys: self.tables.save_lacking_keys(),
+            uncounted: (self.lateness.clone(), self.tables.save_arrivals()),
         }
     }
 
     /// The window that was saved, unless that makes no sense to this release. `known` rules are not compiled again.
     pub fn restore(saved: SavedWindow, known: &Arc<RuleSet>, log: LogId) -> Option<Self> {
-        let SavedWindow { tick, position, gaps, generations, fills, tables, lacking_keys } = saved;
+        let SavedWindow {
+            tick,
+            position,
+            gaps,
+            generations,
+            fills,
+            tables,
+            lacking_keys,
+            uncounted: (lateness, arrivals),
+        } = saved;
         (tick.0.max(position) < MAX_COUNT).then_some(())?;
         let sets = &mut RuleSets(vec![Arc::clone(known)]);
         let generations: Vec<Generation> = generations
@@ -76,7 +89,9 @@ impl Window {
         let rules = Arc::clone(&generations.last()?.rules);
         let mut tables = Tables::restore(tables, &rules, tick)?;
         tables.restore_lacking_keys(lacking_keys);
-        let mut window = Self { generations, fills, tables, position, gaps, ..Self::new(rules, log) };
+        tables.restore_arrivals(arrivals);
+        let mut window =
+            Self { generations, fills, tables, lateness, position, gaps, ..Self::new(rules, log) };
         window.find_sources();
         window.slide_to(tick);
         Some(window)

@@ -177,6 +177,9 @@ impl From<&Reason> for schema::Reason {
             Reason::Undefined(Undefined::OutOfDomain) => plain("out_of_domain"),
             Reason::NoSites => plain("no_sites"),
             Reason::Maintenance => plain("maintenance"),
+            Reason::LateRecords(site) => of_site("late_records", site),
+            Reason::NoKeys(site) => of_site("no_keys", site),
+            Reason::KeyTooLong => plain("key_too_long"),
             Reason::Unrecognized => plain("unrecognized"),
         }
     }
@@ -199,6 +202,9 @@ impl From<schema::Reason> for Reason {
             "out_of_domain" => Self::Undefined(Undefined::OutOfDomain),
             "no_sites" => Self::NoSites,
             "maintenance" => Self::Maintenance,
+            "late_records" => Self::LateRecords(site),
+            "no_keys" => Self::NoKeys(site),
+            "key_too_long" => Self::KeyTooLong,
             _ => Self::Unrecognized,
         }
     }

@@ -97,6 +97,7 @@ impl Generator {
         let next_configs =
             if has_edits { edits::add(&mut dice.fork(), &plan, &mut troubles) } else { Vec::new() };
         troubles.add_lasting_losses();
+        troubles.add_late_input();
         Plan { episodes: troubles.into_episodes(), next_configs, ..plan }
     }
 

@@ -181,6 +181,15 @@ impl<'a> Troubles<'a> {
         }
     }
 
+    /// Now and then a site's shipper falls behind, with all of its batches or with about half.
+    pub fn add_late_input(&mut self) {
+        if self.dice.one_in(8) {
+            let fault = Fault::LateInput(self.site(), self.dice.pick(&[100, 100, 100, 60, 50, 30]));
+            let for_ms = self.dice.within(4000..30_000);
+            self.place(vec![Episode { at_ms: 0, cue: None, for_ms, fault }]);
+        }
+    }
+
     pub fn add_edit(&mut self, at_ms: u64, fault: Fault) {
         self.episodes.push(Episode { at_ms, cue: None, for_ms: 0, fault });
     }

@@ -158,6 +158,7 @@ fn sites_of(fault: &mut Fault) -> &mut [usize] {
         | Hostile(site, _)
         | SlowDisk(site)
         | FullDisk(site)
+        | LateInput(site, _)
         | Duplicate(site)
         | Clone(site)
         | Relabel(site, _)

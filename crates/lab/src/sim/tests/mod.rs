@@ -1,3 +1,4 @@
+mod blind;
 mod edges;
 mod planted;
 mod saved;

@@ -12,14 +12,14 @@ fn distant_fleet(seed: u64) -> (Plan, u64) {
     (Plan { round_trip_ms: 180..=200, ..plan }, crossing_ms)
 }
 
-fn run_unbroken(plan: &Plan, episodes: Vec<Episode>) -> Outcome {
+pub(super) fn run_unbroken(plan: &Plan, episodes: Vec<Episode>) -> Outcome {
     let outcome = run(&Plan { episodes: episodes.clone(), ..plan.clone() });
     assert_eq!(outcome.verdict.broken, [], "{episodes:?}");
     outcome
 }
 
 /// When clients were given this reason, counted from the start of the run.
-fn times_of(outcome: &Outcome, reason: ReasonCode) -> Vec<u64> {
+pub(super) fn times_of(outcome: &Outcome, reason: ReasonCode) -> Vec<u64> {
     let sightings = outcome.record.sightings.iter().filter(|seen| seen.status.reason_code == Some(reason));
     sightings.map(|seen| seen.at_ms - outcome.start_ms).collect()
 }

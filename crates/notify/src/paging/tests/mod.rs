@@ -79,6 +79,7 @@ impl Story {
         let oslo = SiteView {
             duplicate: false,
             fault: None,
+            is_mostly_late: false,
             site: SiteId(0),
             present: true,
             silent_ms: None,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use safezone_rules::{Rule, RuleSet};
 
-use super::Doubts;
 use super::progress::{Presence, SiteProgress};
+use super::{Blindness, Doubts};
 use crate::message::LogRepair;
 use crate::store::{Fleet, HighWaterMark, Stored};
 use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS, Schedule};
@@ -122,6 +122,7 @@ impl SiteTracker {
         let is_new = rules.digest() != self.rules.digest();
         for progress in self.sites.iter_mut().flatten().filter(|_| is_new) {
             (progress.version, progress.caveats) = (0, Vec::new());
+            progress.reported.uncounted.no_keys.clear();
             // A site may have been silent for longer than a lease that is shorter than the one it knew. It gets the
             // time to answer. See `shortening_the_lease_loses_no_healthy_site`.
             let shortened_ms = progress.heard_ms.unwrap_or(0) + rules.lease_ms();
@@ -304,6 +305,11 @@ impl SiteTracker {
         doubts
     }
 
+    /// Brings `blindness` up to date with what the `present` sites have said.
+    pub fn update_blindness(&self, blindness: &mut Blindness, present: &[SiteId]) {
+        blindness.update(present.iter().filter_map(|site| Some((*site, &self.get(*site)?.reported))));
+    }
+
     pub fn marks(&self) -> BTreeMap<SiteId, HighWaterMark> {
         let mark = |site| {
             // A process that is on probation does speak, and the next leader must have the time to believe it.
@@ -324,6 +330,7 @@ impl SiteTracker {
                 present: progress.presence == Presence::Present,
                 duplicate: progress.is_duplicate,
                 fault: caveats.find(|it| matches!(it, Caveat::LostInput | Caveat::InputBlocked)).cloned(),
+                is_mostly_late: progress.reported.uncounted.is_mostly_late,
                 silent_ms: progress.heard_ms.map(|ms| now.steady_ms.saturating_sub(ms)),
                 lag_ms: progress.lag_ms,
                 input: progress.input,

@@ -2,6 +2,7 @@
 
 use super::{Addressee, SiteTracker};
 use crate::message::{Report, ToSite};
+use crate::sites::blindness::Reported;
 use crate::sites::progress::{Floors, Presence};
 use crate::sites::{MAX_LEAD_MS, Screen, is_timely, lag_ms};
 use crate::{CoordinatorId, Now, SiteId};
@@ -63,8 +64,10 @@ impl SiteTracker {
         (progress.lag_ms, progress.was_late) = (Some(lag_ms), !timely);
         let same_rules = report.rules_digest == rules.digest();
         let standing = report.standing.as_ref().filter(|_| same_rules && self.term == Some(report.term));
+        let last_rule =
+            report.caveats.last().map(|it| it.0).max(report.uncounted.no_keys.last().map(|it| it.0));
         let is_impossible = standing.is_some_and(|standing| standing.version > self.newest_version)
-            || (same_rules && report.caveats.last().is_some_and(|(rule, _)| *rule >= rules.rules().len()));
+            || (same_rules && last_rule >= Some(rules.rules().len()));
         if is_impossible || lag_ms < -MAX_LEAD_MS || (!timely && progress.incarnation != Some(incarnation)) {
             return None;
         }
@@ -126,7 +129,11 @@ impl SiteTracker {
         if has_new_caveats {
             progress.caveats.clone_from(&report.caveats);
         }
-        self.has_changed |= has_arrived || has_new_caveats;
+        let has_new_uncounted = same_rules && progress.reported.uncounted != report.uncounted;
+        if same_rules {
+            progress.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
+        }
+        self.has_changed |= has_arrived || has_new_caveats || has_new_uncounted;
     }
 
     fn is_unsettled(&self, now: Now, site: SiteId) -> bool {

@@ -4,6 +4,7 @@
 //! new rule has its [`Shape`], or only wider bounds or another `forget_after`. Otherwise a new one begins, and the
 //! log supplies its older part.
 
+mod arrivals;
 mod memory;
 mod queue;
 mod table;
@@ -11,10 +12,11 @@ mod table;
 use std::sync::Arc;
 
 use safezone_protocol::timing::Schedule;
-use safezone_protocol::{Caveat, GroupSums, Tick};
+use safezone_protocol::{Caveat, GroupSums, NoKeys, Tick};
 use safezone_rules::{GroupKey, KeyLimits, Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::arrivals::Arrivals;
 use self::table::{SavedTable, Table};
 use super::{Gaps, Lookback, Pane};
 
@@ -40,6 +42,7 @@ struct Entry {
     gaps: Gaps,
     /// A key whose last record came at this tick or before may be missing from the table.
     lacks_keys_through: Option<Tick>,
+    arrivals: Arrivals,
 }
 
 /// All that a table's content depends on.
@@ -112,6 +115,7 @@ impl Tables {
                         fill_until: from,
                         gaps,
                         lacks_keys_through: None,
+                        arrivals: Arrivals::default(),
                     }
                 }
             });
@@ -121,7 +125,14 @@ impl Tables {
 
     pub fn push(&mut self, tick: Tick, pane: &Pane) {
         for entry in &mut self.entries {
-            pane.keyed.get(entry.source).into_iter().for_each(|rows| entry.table.add(tick, rows));
+            let Some(rows) = pane.keyed.get(entry.source) else { continue };
+            entry.table.add(tick, rows);
+            if rows.has_keys() {
+                entry.arrivals.note_key(entry.table.expiry(tick));
+            }
+            if rows.has_keyless {
+                entry.arrivals.note_keyless(tick..entry.table.expiry(tick));
+            }
         }
     }
 
@@ -134,8 +145,10 @@ impl Tables {
         sums: &[Sum],
     ) {
         let source = self.place_of(rule).expect("the rule is keyed");
-        let entry = self.entries.iter_mut().find(|entry| entry.source == source);
-        entry.into_iter().for_each(|entry| entry.table.add_dense(tick, keys, sums));
+        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.source == source) {
+            entry.table.add_dense(tick, keys, sums);
+            entry.arrivals.note_key(entry.table.expiry(tick));
+        }
     }
 
     /// The groups of each rule for which `is_due`.
@@ -164,9 +177,16 @@ impl Tables {
         self.entry_of(rule).is_some_and(|entry| entry.table.is_overflowing(tick))
     }
 
+    /// The rules whose window at `tick` holds no record with a key.
+    pub fn no_keys(&self, tick: Tick) -> impl Iterator<Item = (usize, NoKeys)> {
+        self.rules
+            .iter()
+            .filter_map(move |&(rule, entry)| Some((rule, self.entries[entry].arrivals.no_keys(tick)?)))
+    }
+
     /// Puts the tables of a fill, which ends before `until`, in front of those that wait for them.
     pub fn take_older(&mut self, older: Self, until: Tick, gaps: impl Fn(usize) -> Gaps, now: Tick) {
-        for Entry { mut table, .. } in older.entries {
+        for Entry { mut table, mut arrivals, .. } in older.entries {
             let waits =
                 |entry: &&mut Entry| entry.fill_until == Some(until) && entry.table.shape == table.shape;
             if let Some(entry) = self.entries.iter_mut().find(waits) {
@@ -174,7 +194,15 @@ impl Tables {
                 let gaps = gaps(self.rules[entry.source].0);
                 // A fill looks for the keys that a table lacks as far back as the log goes.
                 let lacks_keys_through = entry.lacks_keys_through.min(gaps.last_tick());
-                *entry = Entry { table, source: entry.source, fill_until: None, gaps, lacks_keys_through };
+                arrivals.append(&entry.arrivals);
+                *entry = Entry {
+                    table,
+                    source: entry.source,
+                    fill_until: None,
+                    gaps,
+                    lacks_keys_through,
+                    arrivals,
+                };
             }
         }
     }
@@ -197,6 +225,14 @@ impl Tables {
             (entry.fill_until, entry.gaps) = (fill_until, gaps);
         }
         Some(tables)
+    }
+
+    pub fn save_arrivals(&self) -> Vec<Arrivals> {
+        self.entries.iter().map(|entry| entry.arrivals.clone()).collect()
+    }
+
+    pub fn restore_arrivals(&mut self, saved: Vec<Arrivals>) {
+        self.entries.iter_mut().zip(saved).for_each(|(entry, arrivals)| entry.arrivals = arrivals);
     }
 
     fn place_of(&self, rule: usize) -> Option<usize> {

@@ -242,7 +242,7 @@ impl Table {
     }
 
     /// The first tick whose window holds no record of `tick`.
-    fn expiry(&self, tick: Tick) -> Tick {
+    pub fn expiry(&self, tick: Tick) -> Tick {
         self.queues.iter().map(|queue| queue.expiry(tick)).max().unwrap_or(tick)
     }
 

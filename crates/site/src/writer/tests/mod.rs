@@ -8,6 +8,7 @@ mod damage;
 mod keys;
 mod rules;
 mod silent_keys;
+mod uncounted;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};

@@ -1,0 +1,60 @@
+//! What the sites of one set receive and cannot count. It keeps a rule from being SAFE, but not from firing.
+
+use std::collections::BTreeMap;
+
+use crate::message::RuleIndex;
+use crate::{Reason, SiteId, Tick, Uncounted};
+
+/// What one site last said that it cannot count, and at which tick.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reported {
+    pub uncounted: Uncounted,
+    pub through: Tick,
+}
+
+/// What the rules over one set of sites cannot see.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Blindness {
+    late_site: Option<SiteId>,
+    /// The rules for which some site has records without a key, and no site is known to have one with a key.
+    keyless: BTreeMap<RuleIndex, Keyless>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Keyless {
+    /// The site that has had such records for longest.
+    site: SiteId,
+    since: Tick,
+    /// Whether every site has reported since then. A site with an empty window does not hurry to say that its first
+    /// key has come. See `a_first_key_that_is_not_reported_yet_does_not_make_a_rule_blind`.
+    is_confirmed: bool,
+}
+
+impl Blindness {
+    /// Why a rule cannot be SAFE.
+    pub fn reason(&self, rule: RuleIndex) -> Option<Reason> {
+        let keyless = self.keyless.get(&rule).filter(|keyless| keyless.is_confirmed);
+        keyless.map(|keyless| Reason::NoKeys(keyless.site)).or(self.late_site.map(Reason::LateRecords))
+    }
+
+    /// Looks again at what the sites that are present have said.
+    pub(super) fn update<'a>(&mut self, sites: impl Iterator<Item = (SiteId, &'a Reported)> + Clone) {
+        self.late_site = sites.clone().find(|(_, it)| it.uncounted.is_mostly_late).map(|(site, _)| site);
+        let mut earliest = BTreeMap::<RuleIndex, (Tick, SiteId)>::new();
+        for (site, reported) in sites.clone() {
+            for (rule, since) in reported.uncounted.keyless() {
+                earliest.entry(rule).and_modify(|it| *it = (since, site).min(*it)).or_insert((since, site));
+            }
+        }
+        let judge = |(rule, (mut since, site)): (RuleIndex, (Tick, SiteId))| {
+            for (_, reported) in sites.clone() {
+                since = since.max(reported.uncounted.without_keys(rule)?.since);
+            }
+            // Such records may move from site to site faster than heartbeats come, so the wait does not start again.
+            let since = self.keyless.get(&rule).map_or(since, |known| known.since);
+            let is_confirmed = sites.clone().all(|(_, reported)| reported.through >= since);
+            Some((rule, Keyless { site, since, is_confirmed }))
+        };
+        self.keyless = earliest.into_iter().filter_map(judge).collect();
+    }
+}

@@ -1,0 +1,73 @@
+//! What a site could not count is still known after a restart.
+
+use safezone_protocol::Uncounted;
+
+use super::*;
+use crate::checkpoint::Checkpoint;
+use crate::keys::{FlawCounts, PackedKeys};
+
+const BY_HOST: &str = "[fields]\nx = { type = 'number' }\nhost = { type = 'string' }\n\
+    [[rule]]\nname = 'r'\nvalue = 'mean(x)'\nwhere = 'x > 0'\nby = ['host']\nabove = 1\n";
+
+impl Site {
+    fn uncounted(&mut self) -> Uncounted {
+        std::iter::repeat_with(|| self.try_seal()).flatten().next().unwrap().uncounted
+    }
+
+    /// Whether the rule has records without a key. `None` if it has one with a key.
+    fn has_keyless(&mut self) -> Option<bool> {
+        self.uncounted().no_keys.first().map(|(_, it)| it.keyless_since.is_some())
+    }
+
+    /// Takes one record without a key, beside five that are late.
+    fn take_mostly_late(&mut self) {
+        let (batch, _outcome) = self.submission(None, "{\"x\": 1}");
+        let flaws = FlawCounts { late: 5, ..FlawCounts::default() };
+        self.writer.commit_all(vec![Submission { flaws, pane: batch.pane.with_late(5), ..batch }]);
+    }
+}
+
+#[test]
+fn a_record_lacks_its_key_only_if_it_would_otherwise_count_and_only_while_it_is_in_the_window() {
+    let mut site = Site::new(BY_HOST);
+    site.take("{\"x\": -1}\n{}\n{\"x\": -1, \"host\": \"a\"}");
+    assert_eq!(site.has_keyless(), Some(false));
+    site.take("{\"x\": 1, \"host\": \"a\"}");
+    site.pass(5 * MINUTE_MS);
+    site.take_x(1);
+    assert_eq!(site.has_keyless(), None);
+    for expected in [Some(true), Some(false)] {
+        site.pass(5 * MINUTE_MS + 1000);
+        assert_eq!(site.has_keyless(), expected);
+    }
+}
+
+#[test]
+fn late_records_and_those_without_a_key_are_read_back_from_the_log() {
+    let mut site = Site::new(BY_HOST);
+    site.take_mostly_late();
+    let before = site.uncounted();
+    assert!(before.is_mostly_late && site.has_keyless() == Some(true));
+    site = Site::open(BY_HOST, Arc::clone(&site.dir), Arc::clone(&site.now));
+    assert_eq!(site.uncounted(), before);
+}
+
+#[test]
+fn a_checkpoint_holds_them_and_one_of_the_last_release_can_still_be_read() {
+    let mut site = Site::new(BY_HOST);
+    site.take_mostly_late();
+    let before = site.uncounted();
+    let window = lock(&site.writer.shared.core).sequencer.window().clone();
+    let (rules, mut bytes) = (Arc::clone(window.rules()), Vec::new());
+    Checkpoint { window, keys: PackedKeys::default(), segments: Vec::new() }.encode(&mut bytes).unwrap();
+    let read = |content: &[u8]| {
+        let bytes = [content, &crc32fast::hash(content).to_le_bytes()].concat();
+        let mut window = Checkpoint::decode(&bytes, &rules).ok()?.window;
+        Some(window.seal(window.tick() + 1, |_, _| false).uncounted)
+    };
+    let content = &bytes[..bytes.len() - 4];
+    assert_eq!(read(content), Some(before));
+    // The last release's is the same but for its end, so it is the shortest beginning that can be read.
+    let older = (0..content.len()).find_map(|end| read(&content[..end]));
+    assert_eq!(older.map(|it| it.is_mostly_late), Some(false));
+}
