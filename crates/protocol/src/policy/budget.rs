@@ -2,14 +2,17 @@
 //!
 //! It is two token buckets, and every message is paid from both. Amounts are messages for each site.
 
+use super::token_bucket::TokenBucket;
 use crate::timing::Schedule;
 use crate::{Now, TICK_MS};
 
 /// Bounds a burst. It refills quickly, so that a few costly beats do not keep a rule pushing for minutes.
-const BURST: TokenBucket = TokenBucket::full(10.5, 1.35);
+const BURST: TokenBucket = TokenBucket::full(10.5);
+const BURST_INCOME_PER_BEAT: f64 = 1.35;
 
 /// Bounds the average. Pushing costs 1 a beat, so even a fleet that pushes saves a little.
-const AVERAGE: TokenBucket = TokenBucket::full(17.0, 1.012);
+const AVERAGE: TokenBucket = TokenBucket::full(17.0);
+const AVERAGE_INCOME_PER_BEAT: f64 = 1.012;
 
 /// A grant brings the average's bucket up to this, which is enough to stop pushing…
 const GRANT: f64 = 7.0;
@@ -31,19 +34,6 @@ pub(crate) enum Expense {
 }
 
 #[derive(Clone, Debug)]
-struct TokenBucket {
-    balance: f64,
-    depth: f64,
-    income_per_beat: f64,
-}
-
-impl TokenBucket {
-    const fn full(depth: f64, income_per_beat: f64) -> Self {
-        Self { balance: depth, depth, income_per_beat }
-    }
-}
-
-#[derive(Clone, Debug)]
 pub(super) struct MessageBudget {
     burst: TokenBucket,
     average: TokenBucket,
@@ -60,23 +50,24 @@ impl MessageBudget {
     pub fn refill(&mut self, now: Now, schedule: Schedule) {
         let elapsed_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.filled_ms, now.steady_ms));
         let beats = elapsed_ms as f64 / (schedule.beat_ticks * TICK_MS) as f64;
-        for bucket in [&mut self.burst, &mut self.average] {
-            bucket.balance = (bucket.balance + beats * bucket.income_per_beat).min(bucket.depth);
-        }
+        self.burst.earn(beats * BURST_INCOME_PER_BEAT);
+        self.average.earn(beats * AVERAGE_INCOME_PER_BEAT);
     }
 
     /// Most of the rules that are pushed have long been calm. Pushing saves so little that an empty bucket
     /// would take ten minutes to pay for the order that ends it, so now and then it is given enough.
     pub fn grant(&mut self, now: Now) {
-        if self.average.balance < GRANT && now.steady_ms >= self.grant_due_ms {
-            (self.average.balance, self.grant_due_ms) = (GRANT, now.steady_ms + GRANT_EVERY_MS);
+        if self.average.balance() < GRANT && now.steady_ms >= self.grant_due_ms {
+            self.average.raise_to(GRANT);
+            self.grant_due_ms = now.steady_ms + GRANT_EVERY_MS;
         }
     }
 
     /// Only what a fault or an operator forces can overdraw the budget, and that debt is forgiven.
     pub fn spend(&mut self, amount: f64) {
         for bucket in [&mut self.burst, &mut self.average] {
-            bucket.balance = (bucket.balance - amount).max(0.0);
+            bucket.spend(amount);
+            bucket.forgive_debt();
         }
     }
 
@@ -87,6 +78,6 @@ impl MessageBudget {
             Expense::Poll => (4.5, 7.0),
             Expense::Optional => (4.5, 9.0),
         };
-        self.burst.balance - amount >= burst && self.average.balance - amount >= average
+        self.burst.balance() - amount >= burst && self.average.balance() - amount >= average
     }
 }

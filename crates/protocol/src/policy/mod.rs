@@ -7,6 +7,7 @@ mod estimate;
 mod funds;
 pub(crate) mod keyed;
 mod shares;
+mod token_bucket;
 mod tuner;
 
 use std::collections::BTreeMap;

@@ -12,6 +12,7 @@ use self::lenders::Lenders;
 use self::pushed::PushedKeys;
 use self::storm::{Storm, has_few_keys};
 use self::trends::Trends;
+use super::token_bucket::TokenBucket;
 use crate::advice::KeyedAdvice;
 use crate::message::keyed::{Mode, Stance};
 use crate::monitor::Scope;
@@ -56,13 +57,15 @@ pub(crate) struct KeyedPolicy {
     /// Whether sites have yet to be told to start or stop pushing every key.
     owes_stances: bool,
     /// The spare messages for each site that have been saved up.
-    tokens: f64,
+    spare: TokenBucket,
     /// Until when a query waits for new lenders, on the steady clock.
     waits_until_ms: u64,
 }
 
 impl KeyedPolicy {
     pub fn new() -> Self {
+        let mut spare = TokenBucket::full(SAVED_MESSAGES);
+        spare.spend(QUERY_MESSAGES);
         Self {
             lenders: Lenders::default(),
             pushed: PushedKeys::default(),
@@ -73,7 +76,7 @@ impl KeyedPolicy {
             judgement: 0,
             recruited: None,
             owes_stances: false,
-            tokens: SAVED_MESSAGES - QUERY_MESSAGES,
+            spare,
             waits_until_ms: 0,
         }
     }
@@ -107,7 +110,7 @@ impl KeyedPolicy {
         let is_urgent = is_news && !cadence.is_slow && self.trends.update(monitor);
         if is_new_round {
             self.owes_stances |= self.storm.update(monitor);
-            self.tokens = (self.tokens + SPARE_MESSAGES).min(SAVED_MESSAGES);
+            self.spare.earn(SPARE_MESSAGES);
             self.pushed.update(monitor);
         }
 
@@ -134,9 +137,9 @@ impl KeyedPolicy {
         let is_affordable = idle_rounds >= MIN_SPACING.max(cadence.backlog_ticks() / cadence.interval + 1);
         let is_incident = |slot| seems_across(prover.table().totals(slot), scope.present.len());
         let shows_pending =
-            !is_due && self.tokens >= QUERY_MESSAGES && monitor.keys().open().any(is_incident);
+            !is_due && self.spare.balance() >= QUERY_MESSAGES && monitor.keys().open().any(is_incident);
         let order = if cannot_wait || shows_pending {
-            self.tokens -= if shows_pending { QUERY_MESSAGES } else { 0.0 };
+            self.spare.spend(if shows_pending { QUERY_MESSAGES } else { 0.0 });
             self.prepare_order(monitor, &mut advice);
             self.storm.spend(1.0);
             Some(KeyedAdvice::Ask { with_next_round: false })

@@ -7,6 +7,7 @@
 use crate::Tick;
 use crate::message::keyed::Stance;
 use crate::monitor::keyed::KeyedMonitor;
+use crate::policy::token_bucket::TokenBucket;
 
 /// Pushing this many keys for a round takes about the bytes of an order and an answer.
 const FEW_KEYS: usize = 500;
@@ -31,8 +32,8 @@ pub(super) fn has_few_keys(monitor: &KeyedMonitor) -> bool {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Storm {
-    /// The messages for each site that have been spent beyond the income.
-    debt: f64,
+    /// It saves nothing. A burst overdraws it, since how large one may be changes from round to round.
+    budget: TokenBucket,
     /// When the last spell of pushing ends, and its length in rounds.
     spell: Option<(Tick, u64)>,
     is_pushing: bool,
@@ -49,7 +50,7 @@ impl Storm {
     }
 
     pub fn spend(&mut self, messages: f64) {
-        self.debt += messages;
+        self.budget.spend(messages);
     }
 
     /// Takes in a round. True if sites are to start or stop pushing.
@@ -58,12 +59,15 @@ impl Storm {
             (monitor.prover().tick(), monitor.prover().table().len(), monitor.cadence().is_slow);
         let is_cheap = has_few_keys(monitor) && (is_slow || monitor.prover().directory().pushed() > 0);
         let (income, burst) = if is_cheap { SMALL_BUDGET } else { BUDGET };
+        self.budget.earn(income);
         // With a long `for`, many keys cost few messages by waiting.
-        self.debt = if is_slow && !is_cheap { 0.0 } else { (self.debt - income).max(0.0) };
+        if is_slow && !is_cheap {
+            self.budget.forgive_debt();
+        }
         let interval = monitor.cadence().interval;
         let recent = self.spell.filter(|(end, rounds)| tick.since(*end) < rounds * interval);
         let spelling = if recent.is_some() { 0.0 } else { keys as f64 / KEYS_FOR_A_MESSAGE };
-        let is_overdrawn = self.debt > burst + spelling;
+        let is_overdrawn = self.budget.balance() < -(burst + spelling);
         let is_inherited =
             self.spell.is_none() && monitor.prover().streams().any(|update| update.stance == Stance::Push);
         if !self.is_pushing && monitor.prover().has_zone() && (is_overdrawn || is_inherited) {
@@ -77,7 +81,7 @@ impl Storm {
         }
         let is_pushing = self.spell.is_some_and(|(end, _)| tick < end);
         if is_pushing {
-            self.debt = 0.0;
+            self.budget.forgive_debt();
         }
         std::mem::replace(&mut self.is_pushing, is_pushing) != is_pushing
     }
