@@ -76,7 +76,9 @@ async fn a_region_fires_waits_and_pages_as_a_group_and_keeps_its_wait_through_a_
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_site_in_maintenance_is_named_and_opens_no_ticket_until_that_expires() -> Result<()> {
     let flags = [("--input-stopped-after", "1h"), ("--site-missing-after", "1s")];
-    let mut fleet = SmallFleet::start(Spec::new(BINARY, CONFIG, 2), &flags).await?;
+    // No site has a region here, and a rule that has no site opens a ticket of its own.
+    let config = CONFIG.replace("site.region", "site.name");
+    let mut fleet = SmallFleet::start(Spec::new(BINARY, &config, 2), &flags).await?;
     fleet.until("/v1/rules/fleet", |status| status["status"] == "SAFE").await?;
     fleet.command(&["sites", "maintenance", "site-1", "--for", "15s", "--reason", "new disks"]);
     fleet.cluster[Node::Site(1)].kill();
