@@ -44,4 +44,5 @@ quiet hour of one of them.
 ## A wrong guess
 
 A key that recovers while its rule is blind is UNCERTAIN, and its page should stay open. The first sweep that drew late records resolved
-such a page in 2 of 300 seeds at least: the pager takes a key with no stored state to be SAFE once its rule is FIRING, and the recovered key had none.
+such a page in at least 2 of 300 seeds: once a rule was FIRING, any key that was not stored as firing was taken to be SAFE. The leader now keeps
+a key's state until it has said SAFE, and a page stays open for as long as there is one.

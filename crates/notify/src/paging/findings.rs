@@ -210,11 +210,11 @@ impl Findings {
     /// The rule's last change, if that and the stored states together show that the rule or group is SAFE.
     fn found_safe_by(&self, rule: &Rule, group: Group, stored: &Stored) -> Option<&Change> {
         let last = self.last_changes.get(&rule.name)?;
-        // A state from before an edit counts too: the leader has yet to say what has become of that group.
-        let state = stored.alerts.get(&AlertId { rule: rule.name.clone(), group });
-        let fires = state.is_some_and(|state| state.whole.firing || state.partial.firing);
+        // The leader keeps a group's state until it has said that it is SAFE, even once it has stopped firing.
+        // See `a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires`.
+        let has_state = stored.alerts.contains_key(&AlertId { rule: rule.name.clone(), group });
         let is_safe = match last.status {
-            Status::Safe(_) | Status::Firing(_) if rule.is_grouped() => !fires,
+            Status::Safe(_) | Status::Firing(_) if rule.is_grouped() => !has_state,
             Status::Safe(_) => true,
             Status::Firing(_) | Status::Uncertain { .. } => false,
         };

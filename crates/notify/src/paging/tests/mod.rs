@@ -246,6 +246,23 @@ fn a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain() {
 }
 
 #[test]
+fn a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires() {
+    let mut story = Story::new("by = ['key']");
+    story.store_group(0, "acme", "firing");
+    story.expect(0, "firing", &["+narrow acme"]);
+    let blind =
+        Status::Uncertain { reason: Reason::LateRecords(SiteId(0)), missing: Vec::new(), partial: None };
+    story.store_change(1, key("acme"), blind);
+    let id = AlertId { rule: "narrow".into(), group: key("acme") };
+    story.news.stored.update_alerts([(id, Some(AlertState::default()))]);
+    story.expect(1, "uncertain", &[]);
+    story.store_group(2, "other", "firing");
+    story.expect(2, "firing", &["+narrow other"]);
+    story.store_group(3, "acme", "safe");
+    story.expect(3, "", &["-narrow acme"]);
+}
+
+#[test]
 fn a_missing_site_is_one_alert_however_many_rules_it_makes_uncertain() {
     let mut story = Story::new("[[rule]]\nname = 'second'\nvalue = 'entropy(origin)'\nbelow = 0.1");
     (story.oslo.present, story.reason) = (false, Some(Reason::MissingSites));
