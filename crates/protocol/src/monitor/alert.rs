@@ -132,6 +132,10 @@ impl Alert {
         }
     }
 
+    pub fn is_saved(&self) -> bool {
+        self.saved.is_some()
+    }
+
     /// The state to store, if that has changed. The inner `None` removes it: a calm alert keeps nothing, unless it `is_kept`.
     pub fn take_state(&mut self, is_kept: bool) -> Option<Option<AlertState>> {
         let state = (is_kept || !self.is_calm()).then_some(self.state);

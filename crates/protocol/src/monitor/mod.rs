@@ -290,8 +290,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 );
                 statuses.push((slot, status));
             }
-            // A later leader knows a key only by its state, and must be able to say when this one is SAFE.
-            if let Some(state) = watch.alert.take_state(watch.owes_status && names.rule().is_keyed()) {
+            if let Some(state) = watch.take_state(names.rule()) {
                 changes.states.extend(names.id_of(self.prover.key(slot)).map(|id| (id, state)));
             }
         }

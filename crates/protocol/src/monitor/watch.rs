@@ -139,6 +139,13 @@ impl Watch {
         self.flaw.clone().or_else(blindness).or(undefined.map(Reason::Undefined))
     }
 
+    /// The state to store, if that has changed. A group that is not SAFE keeps one even while it is calm, since a later
+    /// leader and the pager take a group with no state to be SAFE.
+    pub fn take_state(&mut self, rule: &Rule) -> Option<Option<AlertState>> {
+        let is_unresolved = self.shown.map_or(self.alert.is_saved(), |shown| shown != Gist::Safe);
+        self.alert.take_state(is_unresolved && rule.is_grouped())
+    }
+
     /// Its status, if clients are owed one that differs from the last.
     pub fn publish(&mut self, rule: &Rule, blindness: Option<&Reason>, missing: &[SiteId]) -> Option<Status> {
         // With no cut to go by, a status that is already uncertain waits for the one that is on its way. So does a new
