@@ -302,7 +302,10 @@ impl Election {
     }
 
     fn become_candidate(&mut self, now: Now, cause: Option<Cause>) {
-        let term = Term((self.highest_term.0 + 1).max(now.unix_ms / 1_000));
+        // No two coordinators stand for the same term. A store that went backward between their claims would grant both.
+        let (least, count) =
+            ((self.highest_term.0 + 1).max(now.unix_ms / 1_000), u64::from(self.coordinators));
+        let term = Term(least + (u64::from(self.me.0) + count - least % count) % count);
         let distance = self.peers.distance();
         (self.highest_term, self.role) = (term, Role::Candidate { term, distance, has_claimed: false });
         self.start(Timer::Candidacy);
