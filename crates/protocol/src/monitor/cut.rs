@@ -106,7 +106,8 @@ pub(super) fn source_of<'a>(
     let worst = caveats.min_by_key(|(_, caveat)| **caveat != Caveat::Filling);
     let missing = scope.present.iter().any(is_left_out).then_some(Reason::MissingSites);
     let flaw = worst.map(|(site, caveat)| Reason::Incomplete(site, caveat.clone())).or(missing);
-    if scope.has_no_site() || matches!(worst, Some((_, Caveat::Filling))) {
+    // With no inputs there is a finding only if sites are missing: it ends a partial finding that they were part of.
+    if (inputs.is_empty() && scope.missing.is_empty()) || matches!(worst, Some((_, Caveat::Filling))) {
         return (Source::Void, flaw);
     }
     let excluded = scope.excluded.iter().copied().filter(is_left_out).collect();

@@ -325,10 +325,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let reason = flaw.clone().or(self.blind_spot(scope).filter(|_| !fires));
         let is_settled =
             self.cover.is_some() && self.keys.are_settled() && (cut.is_some() || reason.is_some());
-        // While keys are open, the news that is certain goes out at once, and the rest waits for them.
-        let is_urgent = |old: &Summary| {
-            (flaw.is_some() && old.is_whole)
-                || if reason.is_some() { firing || old.reason.is_none() } else { fires }
+        // While keys are open, bad news goes out at once. The findings do not become whole until those keys are settled,
+        // since they may have been proved only over the sites that were at hand.
+        let is_urgent = |old: &Summary| match (old.is_whole, flaw.is_none()) {
+            (true, false) => true,
+            (false, true) => false,
+            _ if reason.is_some() => firing || old.reason.is_none(),
+            _ => fires,
         };
         if is_settled || self.summary.as_ref().is_some_and(is_urgent) {
             self.summary = Some(Summary { reason, firing, cut, is_whole: flaw.is_none() });

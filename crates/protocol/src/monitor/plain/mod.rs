@@ -195,7 +195,10 @@ impl Prover for PlainProver {
             self.whole_cut = None;
         }
         let missed = keys.waits_seen(KEY).min().map(|seen| self.cadence.missed(seen, ended));
-        for tick in missed.into_iter().flatten().chain([ended]) {
+        // A crossing that began while nobody led has then waited since the last beat, and not only since now.
+        let may_start_wait = !self.cadence.is_slow && self.rule.for_ms > 0 && !keys.is_firing(KEY);
+        let last_beat = Some(self.cadence.judged_at(ended)).filter(|_| may_start_wait && missed.is_none());
+        for tick in missed.into_iter().flatten().chain(last_beat).chain([ended]) {
             self.ask_sites(now, tick, &scope.present);
         }
     }
