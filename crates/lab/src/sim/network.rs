@@ -75,11 +75,14 @@ impl Outside<'_> {
 }
 
 impl World<'_> {
-    /// Tells the checker whether packets were lost at random, and when a line was full.
+    /// Tells the checker whether sites' packets were lost at random, and when a line was full.
+    ///
+    /// Seeds lose packets on every path or on none. Older saved plans lose them only between coordinators, and are held
+    /// to every deadline. One run has no rate, so an excuse would hide the very lateness that they were saved for.
     pub(super) fn note_network(&mut self) {
         let Outside { network, record, .. } = &mut self.outside;
         let lossy = FaultSpan { from_ms: 0, until_ms: u64::MAX, kind: FaultKind::Lossy };
-        record.faults.extend(network.paths().has_random_loss().then_some(lossy));
+        record.faults.extend((network.paths().links.site_loss != Loss::NONE).then_some(lossy));
         record.full_lines = network.full_spells();
     }
 }
