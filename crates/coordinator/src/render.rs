@@ -59,7 +59,8 @@ pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> jso
         let missing: Vec<_> =
             live.missing.iter().copied().filter(|&site| is_in_group(site, &last.group, fleet)).collect();
         // The rule's reason may be about another region than this group's.
-        let is_own = why.site().is_some_and(|site| is_in_group(site, &last.group, fleet));
+        let is_own = status.reason_code == Some(code(why))
+            && why.site().is_some_and(|site| is_in_group(site, &last.group, fleet));
         if last.group.is_empty() || is_own || (*why == Reason::MissingSites && !missing.is_empty()) {
             status.reason = Some(explain(why, &missing, fleet));
             status.reason_code = Some(code(why));

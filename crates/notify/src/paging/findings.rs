@@ -7,7 +7,7 @@
 //! same changes therefore makes the same pages, which is what lets a new leader carry on.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::discriminant;
 use std::sync::Arc;
 
@@ -28,6 +28,8 @@ pub(super) struct Findings {
     rules: Option<(Arc<RuleSet>, HashMap<String, usize>)>,
     /// Each rule's own last change that this leader has seen.
     last_changes: HashMap<String, Arc<Change>>,
+    /// The groups of site labels alone whose last change was UNCERTAIN. Every leader says that of each of them anew.
+    uncertain_groups: BTreeSet<AlertId>,
     /// What the partial findings have shown, of subjects that have an open alert.
     pub partials: BTreeMap<Subject, Partial>,
     /// What receivers were told before this epoch is not known for sure.
@@ -90,6 +92,11 @@ impl Findings {
                     };
                     let evidence = Evidence::of(change, rule, &news.stored.fleet, reason);
                     self.take(book, change, rule, evidence);
+                    if matches!(change.status, Status::Uncertain { .. }) && !rule.is_keyed() {
+                        self.uncertain_groups.insert(change.alert());
+                    } else if !rule.is_keyed() {
+                        self.uncertain_groups.remove(&change.alert());
+                    }
                 }
                 if change.group.is_empty() {
                     has_grouped_rule_changed |= rule.is_grouped();
@@ -210,11 +217,12 @@ impl Findings {
     /// The rule's last change, if that and the stored states together show that the rule or group is SAFE.
     fn found_safe_by(&self, rule: &Rule, group: Group, stored: &Stored) -> Option<&Change> {
         let last = self.last_changes.get(&rule.name)?;
-        // The leader keeps a group's state until it has said that it is SAFE, even once it has stopped firing.
+        // The leader keeps a key's state until it has said that it is SAFE, even once it has stopped firing.
         // See `a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires`.
-        let has_state = stored.alerts.contains_key(&AlertId { rule: rule.name.clone(), group });
+        let id = AlertId { rule: rule.name.clone(), group };
+        let awaits_safe = stored.alerts.contains_key(&id) || self.uncertain_groups.contains(&id);
         let is_safe = match last.status {
-            Status::Safe(_) | Status::Firing(_) if rule.is_grouped() => !has_state,
+            Status::Safe(_) | Status::Firing(_) if rule.is_grouped() => !awaits_safe,
             Status::Safe(_) => true,
             Status::Firing(_) | Status::Uncertain { .. } => false,
         };
@@ -225,6 +233,7 @@ impl Findings {
     fn follow_rules(&mut self, book: &mut Book, now_ms: u64, set: &Arc<RuleSet>) {
         let indexes: HashMap<_, _> = set.rules().iter().map(|rule| rule.name.clone()).zip(0..).collect();
         self.last_changes.retain(|name, _| indexes.contains_key(name));
+        self.uncertain_groups.retain(|id| indexes.contains_key(&id.rule));
         self.rules = Some((set.clone(), indexes));
         for alert in book.firing().filter(|alert| alert.kind.is_finding()).cloned().collect::<Vec<_>>() {
             let name = &alert.labels["rule"];

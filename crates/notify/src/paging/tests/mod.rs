@@ -263,6 +263,22 @@ fn a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires()
 }
 
 #[test]
+fn a_region_that_recovers_while_it_is_blind_stays_open_when_another_fires() {
+    let mut story = Story::new("by = ['site.region']");
+    let region = |name: &str| Group(vec![("site.region".into(), name.into())]);
+    let blind =
+        Status::Uncertain { reason: Reason::LateRecords(SiteId(0)), missing: Vec::new(), partial: None };
+    let is_open = |story: &mut Story, at_s, changes: Vec<(Group, Status)>| {
+        changes.into_iter().for_each(|(group, status)| story.store_change(at_s, group, status));
+        story.catch_up(at_s);
+        story.paging.alerts().any(|alert| alert.is_firing())
+    };
+    assert!(is_open(&mut story, 0, vec![(region("eu"), status("firing"))]));
+    assert!(is_open(&mut story, 1, vec![(region("eu"), blind), (Group::default(), status("firing"))]));
+    assert!(!is_open(&mut story, 2, vec![(region("eu"), status("safe"))]));
+}
+
+#[test]
 fn a_missing_site_is_one_alert_however_many_rules_it_makes_uncertain() {
     let mut story = Story::new("[[rule]]\nname = 'second'\nvalue = 'entropy(origin)'\nbelow = 0.1");
     (story.oslo.present, story.reason) = (false, Some(Reason::MissingSites));
