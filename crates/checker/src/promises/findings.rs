@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use safezone_coordinator::json::{RuleStatus, State};
+use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
 use safezone_protocol::Tick;
 
 use super::ranges;
@@ -44,7 +44,11 @@ impl Before {
     fn after(self, status: &RuleStatus) -> Self {
         let across = fires(status);
         let fired_under = if across { status.rules_version } else { self.fired_under };
+        let is_blind = matches!(status.reason_code, Some(ReasonCode::LateRecords | ReasonCode::NoKeys));
         match (status.status, status.partial) {
+            // This stands in for SAFE, so the alert has recovered. If it should have kept firing, FIRING was owed.
+            // See `a_recovery_that_is_claimed_while_a_site_is_late_must_be_true`.
+            (State::Uncertain, None) if is_blind => Self { fired_under, ..Self::RESTING },
             (State::Uncertain, Some(_)) => {
                 Self { was_across: Some(across), has_paged: self.has_paged || across, fired_under, ..self }
             }

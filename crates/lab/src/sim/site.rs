@@ -402,9 +402,9 @@ impl SiteHost {
     }
 }
 
-/// Tells the checker that a site is blind for the tick after `sealed`.
+/// Tells the checker that a site is blind at the tick `sealed`.
 fn note_refusing_late(outside: &mut Outside, site: usize, sealed: Tick) {
-    let (from_ms, until_ms, kind) = (sealed.end_ms(), (sealed + 1).end_ms(), FaultKind::RefusingLate(site));
+    let (from_ms, until_ms, kind) = ((sealed - 1).end_ms(), sealed.end_ms(), FaultKind::RefusingLate(site));
     match outside.record.faults.iter_mut().rfind(|fault| fault.kind == kind && fault.until_ms == from_ms) {
         Some(fault) => fault.until_ms = until_ms,
         None => outside.record.faults.push(FaultSpan { from_ms, until_ms, kind }),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use safezone_coordinator::json::{Partial, RuleStatus, State};
+use safezone_coordinator::json::{Partial, ReasonCode, RuleStatus, State};
 use safezone_protocol::{LogId, Tick};
 use safezone_rules::{Batch, RuleSet};
 
@@ -246,6 +246,22 @@ fn safe_while_a_site_turns_its_records_away_is_wrong() {
     let from_ms = record.from_ms;
     add_fault(&mut record, from_ms..from_ms + 18_000, FaultKind::RefusingLate(1));
     find(&promises::check(&record), Promise::NeverSafeWhileBlind, Wrong);
+}
+
+#[test]
+fn a_recovery_that_is_claimed_while_a_site_is_late_must_be_true() {
+    let mut record = sound(&flood(""));
+    let is_firing = |seen: &&mut Sighting| seen.status.status == State::Firing;
+    let first = record.sightings.iter_mut().find(|seen| is_firing(seen)).unwrap().at_ms;
+    add_fault(&mut record, first + 1000..first + 9000, FaultKind::RefusingLate(1));
+    assert_eq!(promises::check(&record).broken, []);
+    for seen in record.sightings.iter_mut().filter(is_firing).filter(|seen| seen.at_ms > first + 2000) {
+        (seen.status.status, seen.status.value, seen.status.cut_tick) = (State::Uncertain, None, None);
+        seen.status.reason_code = Some(ReasonCode::LateRecords);
+        seen.status.epoch += 1;
+    }
+    let broken = promises::check(&record).broken;
+    assert!(broken.iter().any(|broken| broken.evidence.contains("has owed Firing")), "{broken:?}");
 }
 
 /// A rule with a group for each of the three origins, all of which fire or none of which does.
