@@ -11,7 +11,7 @@ pub struct Bounds {
     pub sums: usize,
     /// The keys that all sites' streams together may have a number for. Each takes 12 bytes.
     pub key_numbers: usize,
-    /// The bytes that the rule may take in one report. A coordinator closes a link that brings a larger report.
+    /// The bytes that the rule may take in one report. Sites keep to it, and a coordinator closes a link that does not.
     pub report_bytes: usize,
 }
 

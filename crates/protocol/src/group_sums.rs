@@ -6,6 +6,8 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 use safezone_rules::GroupKey;
 
+use crate::KeySet;
+
 /// An immutable table of groups and their sums over the window.
 ///
 /// A key keeps its slot for as long as it is in one table after another, so users can keep arrays by slot. Once a
@@ -18,6 +20,7 @@ pub struct GroupSums {
     dims: usize,
     /// A row of `dims` sums for each slot.
     sums: Vec<i128>,
+    turned_away: KeySet,
 }
 
 /// Gives keys small numbers. Successive tables share one of these until a key comes or goes.
@@ -35,7 +38,18 @@ impl GroupSums {
     /// A table of the slots that are `present`. `sums` has a row of `dims` for every slot.
     pub fn new(slots: Arc<GroupSlots>, present: Vec<bool>, dims: usize, sums: Vec<i128>) -> Self {
         assert!(present.len() == slots.end() && sums.len() == slots.end() * dims, "every slot has a row");
-        Self { slots, present, dims, sums }
+        Self { slots, present, dims, sums, turned_away: KeySet::ALL }
+    }
+
+    /// The same table, which knows the keys that it has had no room for.
+    pub fn with_turned_away(self, turned_away: KeySet) -> Self {
+        Self { turned_away, ..self }
+    }
+
+    /// The keys that it may lack, besides those that are too long, while its rule has
+    /// [`TooManyGroups`](crate::Caveat::TooManyGroups).
+    pub fn turned_away(&self) -> &KeySet {
+        &self.turned_away
     }
 
     /// A table of these distinct keys, with slots in their order.

@@ -31,7 +31,7 @@ pub enum Caveat {
     /// The site has been unable to take input for a lease, so its window lacks what shippers are trying to send.
     InputBlocked,
     /// Some of a keyed rule's records were dropped, as their keys were too many or too long. The groups in its table
-    /// are still exact. Any other group is unknown, not empty.
+    /// are still exact. A group that is too long, or that it has [turned away](GroupSums::turned_away), is unknown, not empty.
     TooManyGroups,
 }
 

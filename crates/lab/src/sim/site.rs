@@ -186,6 +186,7 @@ impl SiteHost {
             term: log.term,
             rules,
         });
+        machine.set_bounds(outside.plan.bounds);
         while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
             self.log.sealed = sealed.tick;
             machine.handle_sealed(now, sealed);

@@ -47,7 +47,7 @@ impl Leader {
             };
             let section =
                 report.keyed.extract_if(.., |(rule, _)| *rule == index).next().map(|(_, section)| section);
-            keyed.monitor.take_section(site, (report.process.incarnation, report.log), section);
+            keyed.monitor.take_section(site, report, section);
         }
     }
 

@@ -186,7 +186,9 @@ fn start(rules: &RuleSet, index: RuleIndex, names: Names, scope: &Scope, setting
     let cadence = Cadence::of(&rule, lease_ms, schedule);
     let subject = Subject { names, index, lease_ms, cadence, watched_since };
     if rule.is_keyed() {
-        let prover = KeyedProver::new(&subject, schedule, session, scope.members.len(), bounds);
+        let keyed_rules = rules.rules().iter().filter(|rule| rule.is_keyed()).count();
+        let prover =
+            KeyedProver::new(&subject, schedule, session, (scope.members.len(), keyed_rules), bounds);
         let monitor = Monitor::new(now, subject, prover, scope, saved);
         return Kind::Keyed(Box::new(Keyed { monitor, policy: KeyedPolicy::new() }));
     }

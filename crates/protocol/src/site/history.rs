@@ -131,11 +131,14 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
     let found = find(sealed, index, rule)?;
     let (_, table) = sealed.groups.iter().find(|(index, _)| *index == found)?;
     let caveats = || sealed.caveats.iter().filter(|(index, _)| *index == found).map(|(_, caveat)| caveat);
-    let window = Window {
+    let mut window = Window {
         span: sealed.spans[found],
         caveat: caveats().find(|caveat| **caveat != Caveat::TooManyGroups).cloned(),
-        crowded: caveats().any(|caveat| *caveat == Caveat::TooManyGroups),
+        ..Window::default()
     };
+    if caveats().any(|caveat| *caveat == Caveat::TooManyGroups) {
+        window.leave_unwatched(table.turned_away());
+    }
     let is_filled = caveats().all(|caveat| *caveat != Caveat::Filling);
     is_filled.then(|| Snapshot { tick: sealed.tick, window, table: Arc::clone(table) })
 }

@@ -31,7 +31,7 @@ impl Site {
         let (index, rule) = self.rule(fingerprint)?;
         let snapshot = history::groups(self.history.at(tick)?, index, rule)?;
         let sums = snapshot.table.get(key).map(Vec::from);
-        let may_be_unwatched = snapshot.window.crowded && sums.is_none();
+        let may_be_unwatched = sums.is_none() && snapshot.window.may_lack(key, rule.key_limits);
         Some(SiteSums { sums, is_whole: snapshot.window.caveat.is_none() && !may_be_unwatched })
     }
 

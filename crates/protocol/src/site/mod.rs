@@ -28,7 +28,7 @@ use crate::cadence::Cadence;
 use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
 use crate::timing::Distance;
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
-use crate::{Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick, Uncounted};
+use crate::{Bounds, Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick, Uncounted};
 
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
 const MAX_ASK_AHEAD_TICKS: u64 = 50;
@@ -130,6 +130,11 @@ impl Site {
             reported_uncounted: Uncounted::default(),
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Replaces the default bounds, which must be those of the coordinators. Call it before anything else.
+    pub fn set_bounds(&mut self, bounds: Bounds) {
+        self.keyed.bounds = bounds;
     }
 
     /// Whether a tick that is about to be sealed must hold the groups of a keyed rule. A table of groups is costly, so

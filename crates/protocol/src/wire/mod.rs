@@ -30,7 +30,7 @@ pub enum Version {
     V3 = 3,
     /// A sum's change takes about as many bits as its earlier changes had.
     V4 = 4,
-    /// Adds lookups, what a site cannot count, and the reasons that a rule is blind.
+    /// Adds lookups, what a site cannot count, which keys are not watched, and the reasons that a rule is blind.
     #[default]
     V5 = 5,
 }

@@ -18,8 +18,8 @@ use crate::message::{
 };
 use crate::timing::Distance;
 use crate::{
-    Caveat, CoordinatorId, Epoch, InputHealth, LogId, Mode, NoKeys, Point, Reason, RuleView, SiteId, Span,
-    Term, Tick, Uncounted, View,
+    Caveat, CoordinatorId, Epoch, InputHealth, KeySet, LogId, Mode, NoKeys, Point, Reason, RuleView, SiteId,
+    Span, Term, Tick, Uncounted, View,
 };
 
 numbers!(CoordinatorId, Epoch, LogId, Share, SiteId, Term, Tick);
@@ -158,17 +158,40 @@ impl Field for KeyedOrder {
     }
 }
 
+/// Hashes cannot be predicted, so each takes its four bytes.
+impl Field for KeySet {
+    fn put(&self, writer: &mut Writer<'_>, _: Place) {
+        self.hashes().is_some().put(writer, Place::None);
+        if let Some(hashes) = self.hashes() {
+            writer.section(&Vec::from_iter(hashes.iter().map(|hash| hash.to_le_bytes())));
+        }
+    }
+
+    fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
+        if !bool::get(reader, Place::None)? {
+            return Ok(Self::ALL);
+        }
+        Ok(Self::of(reader.section_list(Reader::section)?.into_iter().map(u32::from_le_bytes)))
+    }
+}
+
+/// From version 5 on, the section is followed by the unwatched keys of each window that is crowded.
 impl Field for KeyedReport {
     fn put(&self, writer: &mut Writer<'_>, _: Place) {
         self.session.put(writer, Place::Session);
         writer.section(&Self { session: 0, ..self.clone() });
+        if writer.version >= Version::V5 {
+            let crowded = self.updates.iter().filter(|update| update.window.crowded);
+            crowded.for_each(|update| update.amends_unwatched.put(writer, Place::None));
+            self.windows().filter(|it| it.crowded).for_each(|it| it.unwatched.put(writer, Place::None));
+        }
     }
 
     fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
         let session = Field::get(reader, Place::Session)?;
         let malformed = || WireError("a keyed rule's lists are malformed or too long");
         reader.section::<u64>()?;
-        let updates = reader.section_list(|reader| {
+        let mut updates = reader.section_list(|reader| {
             let (caveat, bytes) = reader.section()?;
             Update::unpack(caveat, bytes, &mut reader.packed_bytes).ok_or_else(malformed)
         })?;
@@ -176,10 +199,22 @@ impl Field for KeyedReport {
         if reader.section()? {
             let (id, windows, sums) =
                 (reader.section()?, reader.section_list(Reader::section)?, reader.section()?);
-            answer = Some(
-                Answer::unpack(id, windows, sums, &mut reader.packed_bytes).ok_or_else(malformed)?.into(),
-            );
+            answer = Some(Answer::unpack(id, windows, sums, &mut reader.packed_bytes).ok_or_else(malformed)?);
         }
-        Ok(Self { session, updates: updates.into_iter().map(Into::into).collect(), answer })
+        if reader.version >= Version::V5 {
+            for update in updates.iter_mut().filter(|update| update.window.crowded) {
+                update.amends_unwatched = Field::get(reader, Place::None)?;
+            }
+            let answered = answer.iter_mut().flat_map(|answer| &mut answer.windows);
+            for window in updates.iter_mut().map(|it| &mut it.window).chain(answered).filter(|it| it.crowded)
+            {
+                window.unwatched = Field::get(reader, Place::None)?;
+            }
+        }
+        Ok(Self {
+            session,
+            updates: updates.into_iter().map(Into::into).collect(),
+            answer: answer.map(Into::into),
+        })
     }
 }

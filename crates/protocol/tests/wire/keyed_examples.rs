@@ -21,12 +21,13 @@ fn floor(value: f64) -> KeyFloor {
 }
 
 pub fn report() -> FromSite {
-    let window = Window { span: Some(Span { first: 40, last: 6_040 }), caveat: None, crowded: true };
+    let window = Window { span: Some(Span { first: 40, last: 6_040 }), crowded: true, ..Window::default() };
     let update = Update {
         number: 2,
         start: Some(5_368_709),
         ticks: 15,
         window,
+        amends_unwatched: false,
         again: false,
         version: 4,
         stance: Stance::Lend,

@@ -9,12 +9,12 @@ mod update;
 
 use std::sync::Arc;
 
-use safezone_rules::GroupKey;
+use safezone_rules::{GroupKey, KeyLimits};
 use serde::{Deserialize, Serialize};
 
 pub use self::floor::KeyFloor;
 pub(crate) use self::packed::PACKED_BYTES;
-use crate::{Caveat, Span, Tick};
+use crate::{Caveat, KeySet, Span, Tick};
 
 /// A site's number for a key in its stream. It is free again once the key has been dropped.
 pub type KeyNumber = u32;
@@ -153,6 +153,8 @@ pub struct Update {
     pub ticks: u64,
     /// The window. Its span is the difference from the last one that this stream has stated.
     pub window: Window,
+    /// Whether the window's unwatched keys are only those that have come or gone since the update before it.
+    pub amends_unwatched: bool,
     /// Whether the site will send an update at the next judged tick whatever happens, so that the leader waits for it.
     pub again: bool,
     /// The version of the directives that the site holds.
@@ -203,8 +205,25 @@ pub struct Window {
     pub span: Option<Span>,
     /// Why the sums are incomplete. With [`Caveat::Filling`] the site has none, and states zeros.
     pub caveat: Option<Caveat>,
-    /// Whether it leaves some keys unwatched. A key whose sums it gives as zeros is then unknown.
+    /// Whether it leaves some keys unwatched. If it gives the sums of one of those as zeros, they are unknown.
     pub crowded: bool,
+    /// If it is crowded, those keys, apart from any that are too long. An older link leaves this out, which makes it all keys.
+    #[serde(skip)]
+    pub unwatched: KeySet,
+}
+
+impl Window {
+    /// Whether it may lack records of a key, although it has no caveat.
+    pub(crate) fn may_lack(&self, key: &GroupKey, limits: KeyLimits) -> bool {
+        self.crowded
+            && (key.as_bytes().len() > limits.max_key_bytes || self.unwatched.contains(key.as_bytes()))
+    }
+
+    /// Adds to the keys that it leaves unwatched.
+    pub(crate) fn leave_unwatched(&mut self, keys: &KeySet) {
+        let was_crowded = std::mem::replace(&mut self.crowded, true);
+        self.unwatched = if was_crowded { KeySet::union([&self.unwatched, keys]) } else { keys.clone() };
+    }
 }
 
 /// A site's answer to a [`Query`].
@@ -220,8 +239,24 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// What it counts for against [`Bounds::report_bytes`](crate::Bounds::report_bytes).
+    pub(crate) fn bytes(&self) -> usize {
+        bytes_of(self, &self.windows, size_of_val(&self.sums[..]))
+    }
+
     /// Reads its sums, and takes their memory from `allowance`.
     pub(crate) fn unpack(id: u64, windows: Vec<Window>, sums: &[u8], allowance: &mut usize) -> Option<Self> {
         Some(Self { id, windows, sums: packed::Reader::new(sums, allowance).signed()? })
     }
+}
+
+/// The bytes of a part of a report, with these windows in it. A part that takes much `memory` once it is decoded counts
+/// for more, so that a report of the default size stays within [`PACKED_BYTES`].
+fn bytes_of(part: &impl Serialize, windows: &[Window], memory: usize) -> usize {
+    /// Allows for the section that holds it, and for numbers that are filled in later.
+    const FRAMING: usize = 64;
+    const MEMORY_PER_BYTE: usize = 8;
+    let packed = postcard::to_extend(part, Vec::new()).expect("a Vec takes any part").len();
+    let unwatched: usize = windows.iter().filter(|it| it.crowded).map(|it| it.unwatched.bytes()).sum();
+    FRAMING + unwatched + packed.max(memory / MEMORY_PER_BYTE)
 }

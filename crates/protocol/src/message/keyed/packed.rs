@@ -17,7 +17,7 @@ pub(crate) const PACKED_BYTES: usize = 48 << 20;
 const MAX_SHARED: usize = 62;
 
 /// What a key takes beyond its bytes: two counts, and the allocator's rounding.
-const KEY_OVERHEAD: usize = 32;
+pub(super) const KEY_OVERHEAD: usize = 32;
 
 /// Writes codes from the lowest bit up: a zero for each binary digit of `number + 1` but its first, a one, and then
 /// those digits. The last byte is filled with zeros.

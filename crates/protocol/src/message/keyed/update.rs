@@ -2,8 +2,8 @@
 
 use serde::{Serialize, Serializer};
 
-use super::packed::{Reader, Writer};
-use super::{KeyFloor, Stance, Update, Window};
+use super::packed::{KEY_OVERHEAD, Reader, Writer};
+use super::{KeyFloor, Stance, Update, Window, bytes_of};
 use crate::{Caveat, Span};
 
 const STANCES: [Stance; 3] = [Stance::Exceptions, Stance::Lend, Stance::Push];
@@ -41,6 +41,20 @@ impl Update {
         read(caveat, &mut Reader::new(bytes, allowance))
     }
 
+    /// The memory that its lists take.
+    pub(crate) fn memory(&self) -> usize {
+        let numbers = [&self.dropped, &self.named, &self.listed, &self.floored, &self.pushed, &self.moved];
+        let numbers = numbers.map(|list| size_of_val(&list[..]));
+        let names = self.names.iter().map(|key| size_of_val(key) + key.as_bytes().len() + KEY_OVERHEAD);
+        let others = [&self.serials, &self.differences].map(|list| size_of_val(&list[..]));
+        numbers.into_iter().chain(names).chain(others).sum::<usize>() + size_of_val(&self.floors[..])
+    }
+
+    /// What it counts for against [`Bounds::report_bytes`](crate::Bounds::report_bytes).
+    pub(crate) fn bytes(&self) -> usize {
+        bytes_of(self, std::slice::from_ref(&self.window), self.memory())
+    }
+
     /// Whether no list speaks of more than this many keys, each with `dims` sums.
     pub(crate) fn fits(&self, keys: usize, dims: usize) -> bool {
         let numbers = [&self.dropped, &self.named, &self.listed, &self.floored, &self.pushed, &self.moved];
@@ -59,7 +73,8 @@ fn read(caveat: Option<Caveat>, reader: &mut Reader<'_>) -> Option<Update> {
         number,
         start,
         ticks,
-        window: Window { span, caveat, crowded },
+        window: Window { span, caveat, crowded, ..Window::default() },
+        amends_unwatched: false,
         again,
         version,
         stance,

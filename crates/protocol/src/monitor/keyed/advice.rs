@@ -3,19 +3,22 @@
 use super::query::Asked;
 use super::{KeyedMonitor, KeyedProver};
 use crate::advice::KeyedAdvice;
+use crate::message::Report;
 use crate::message::keyed::{KeyedOrder, KeyedReport, Mode, Stance};
 use crate::monitor::prover::{Slot, Wanted};
 use crate::monitor::{Keys, Scope};
-use crate::{LogId, Now, SiteId, Tick};
+use crate::{Now, SiteId, Tick};
 
-/// A site's stream has up to twice `max_groups` keys of its own, and as many again that this leader and the last have
-/// named. No update speaks of this many times that.
-const MAX_NAMED: usize = 8;
+/// A query may name this many keys whose owners have used up their room for names. They are the most urgent, so a
+/// customer that fails at a site is found even while that site is flooded.
+const OVER_QUOTA: usize = 8;
 
 impl KeyedProver {
-    /// Has every site follow a directive about a key. It is ignored if they would push too many.
+    /// Has every site follow a directive about a key. It is ignored if they would push too many, or be sent too many names.
     fn direct(&mut self, slot: Slot, mode: Mode) {
-        if mode != Mode::Push || self.has_room_to_push() {
+        let is_release = mode != Mode::Push && self.directory.mode(slot).is_some();
+        let may = mode != Mode::Push || self.has_room_to_push();
+        if is_release || (may && self.directory.make_room_for(slot, &self.table)) {
             self.directory.direct(slot, mode, self.tick);
         }
     }
@@ -31,14 +34,23 @@ impl KeyedProver {
         keys: &Keys,
     ) -> Vec<Slot> {
         let (mut asked, mut left_out, mut rows) = (Vec::new(), Vec::new(), 0);
+        let mut over_quota = 0;
         for (slot, first) in self.by_urgency(wanted, keys) {
             let past = (tick.since(first) / self.cadence.interval).min(self.cadence.past);
             let depth = u8::try_from(past + 1).expect("sites keep only a few rounds");
-            rows += usize::from(depth);
-            if rows > self.room && !asked.is_empty() {
+            if rows + usize::from(depth) > self.max_rows && !asked.is_empty() {
                 left_out.push(slot);
                 continue;
             }
+            let is_named = keys.has_alert(slot) || self.directory.mode(slot).is_some();
+            if !is_named && !self.directory.make_room_for(slot, &self.table) {
+                over_quota += 1;
+                if over_quota > OVER_QUOTA {
+                    left_out.push(slot);
+                    continue;
+                }
+            }
+            rows += usize::from(depth);
             self.direct(slot, Mode::Push);
             // A key that cannot be pushed still needs a serial to be asked for by.
             let mode = self.directory.mode(slot).unwrap_or(Mode::Default);
@@ -49,36 +61,38 @@ impl KeyedProver {
     }
 
     /// Puts first the keys that are furthest from being proved. Those that have an alert take turns with those that
-    /// have none, so that a flood of either kind leaves half of the room to the other.
+    /// have none, and within each kind their owners take turns, so that a flood leaves room for the others.
     fn by_urgency(&self, wanted: Vec<Wanted>, keys: &Keys) -> impl Iterator<Item = Wanted> + use<> {
-        let describe =
-            |wanted: Wanted| (keys.has_alert(wanted.0), self.bound(wanted.0).unwrap_or(0.0), wanted);
+        let describe = |wanted @ (slot, _): Wanted| {
+            ((keys.has_alert(slot), self.table.totals(slot).owner), self.bound(slot).unwrap_or(0.0), wanted)
+        };
         let mut all: Vec<_> = wanted.into_iter().map(describe).collect();
         all.sort_by(|a, b| b.0.cmp(&a.0).then(a.1.total_cmp(&b.1)));
-        let mut turns: Vec<_> =
-            all.chunk_by(|a, b| a.0 == b.0).flat_map(|kind| kind.iter().map(|it| it.2).enumerate()).collect();
-        turns.sort_by_key(|(turn, _)| *turn);
-        turns.into_iter().map(|(_, wanted)| wanted)
+        let of_kind = |kind: &[((bool, _), f64, Wanted)]| {
+            in_turns(kind.chunk_by(|a, b| a.0 == b.0).map(|owned| owned.iter().map(|it| it.2)))
+        };
+        in_turns(all.chunk_by(|a, b| a.0.0 == b.0.0).map(of_kind)).into_iter()
     }
+}
+
+/// The first item of each list, then the second of each, and so on.
+fn in_turns(lists: impl Iterator<Item = impl IntoIterator<Item = Wanted>>) -> Vec<Wanted> {
+    let mut turns: Vec<_> = lists.flat_map(|list| list.into_iter().enumerate()).collect();
+    turns.sort_by_key(|(turn, _)| *turn);
+    turns.into_iter().map(|(_, wanted)| wanted).collect()
 }
 
 impl KeyedMonitor {
     /// Takes in any report of a site's, with its section if it has one. That may be a repeat, or follow a gap.
-    pub fn take_section(
-        &mut self,
-        site: SiteId,
-        (incarnation, log): (u64, LogId),
-        section: Option<KeyedReport>,
-    ) {
+    pub fn take_section(&mut self, site: SiteId, report: &Report, section: Option<KeyedReport>) {
         let prover = &mut self.prover;
-        prover.streams.follow_process(site, incarnation);
+        prover.streams.follow_process(site, report.process.incarnation);
         let Some(section) = section.filter(|section| section.session == prover.session) else { return };
-        // Updates wait in a queue, so one that no correct site could send is dropped here. That leaves a gap.
-        let (keys, dims) = (MAX_NAMED * prover.rule.key_limits.max_groups, prover.table.dims());
-        let updates = section.updates.into_iter().filter(|update| update.fits(keys, dims));
-        updates.for_each(|update| prover.streams.take(site, log, update));
+        for update in section.updates {
+            prover.streams.take(site, (report.log, report.through), update, prover.table.dims());
+        }
         prover.streams.apply(site, prover.tick, &mut prover.table, &prover.directory);
-        section.answer.into_iter().for_each(|answer| prover.queries.take(site, log, answer));
+        section.answer.into_iter().for_each(|answer| prover.queries.take(site, report.log, answer));
     }
 
     /// Follows a piece of advice as far as that delays no status. None of it can cause a wrong one.

@@ -4,9 +4,10 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::quota::Quota;
 use super::table::{Slot, Table};
-use crate::Tick;
 use crate::message::keyed::{Directives, Mode, Serial};
+use crate::{SiteId, Tick};
 
 #[derive(Clone, Copy, Debug)]
 struct Directive {
@@ -18,20 +19,47 @@ struct Directive {
     version: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Directory {
     version: u64,
     next_serial: Serial,
     directives: BTreeMap<Serial, Directive>,
     serials: BTreeMap<Slot, Serial>,
     pushed: usize,
+    /// The bytes of the names, which every site is sent, and whom each key's are counted against.
+    quota: Quota,
+    charges: BTreeMap<Slot, (SiteId, usize)>,
     /// The changes since each version that has been asked for. Nearly all sites ask for the same.
     changes: RefCell<BTreeMap<u64, Arc<Directives>>>,
 }
 
 impl Directory {
-    pub fn version(&self) -> u64 {
-        self.version
+    /// A directory with room for this many bytes of names.
+    pub(super) fn new(name_bytes: usize) -> Self {
+        let (version, next_serial, directives, serials, pushed, charges, changes) = Default::default();
+        Self {
+            version,
+            next_serial,
+            directives,
+            serials,
+            pushed,
+            quota: Quota::new(name_bytes),
+            charges,
+            changes,
+        }
+    }
+
+    /// Whether a key's name is paid for, out of its owner's quota if need be. It must then be given a directive.
+    pub(super) fn make_room_for(&mut self, slot: Slot, table: &Table) -> bool {
+        /// What a directive takes besides the name.
+        const OVERHEAD: usize = 8;
+        let Some(owner) = table.totals(slot).owner.filter(|_| !self.charges.contains_key(&slot)) else {
+            return true;
+        };
+        let bytes = table.key(slot).as_bytes().len() + OVERHEAD;
+        let fits = self.quota.take(owner, bytes);
+        self.charges.extend(fits.then_some((slot, (owner, bytes))));
+        fits
     }
 
     /// How many keys sites are to push.
@@ -78,6 +106,10 @@ impl Directory {
             self.directives.extract_if(.., is_old).map(|(_, directive)| directive.slot).collect();
         for slot in &slots {
             self.serials.remove(slot);
+            self.charges
+                .remove(slot)
+                .into_iter()
+                .for_each(|(owner, bytes)| self.quota.give_back(owner, bytes));
             self.changes.get_mut().clear();
         }
         slots

@@ -9,6 +9,8 @@ mod advice;
 mod directory;
 mod explain;
 mod query;
+mod quota;
+mod refused;
 mod statements;
 mod streams;
 mod table;
@@ -22,7 +24,8 @@ use safezone_zones::DefaultZone;
 use self::directory::Directory;
 use self::explain::Explainer;
 use self::query::{Answers, PendingQuery, Queries};
-use self::streams::Streams;
+use self::statements::Statements;
+use self::streams::{Limits, Streams};
 pub(crate) use self::table::Totals;
 use self::table::{Table, WHOLE_SHARE};
 use super::cut::source_of;
@@ -30,14 +33,29 @@ use super::prover::{Finding, Need, Prover, Round, Slot, Source, Wanted};
 use super::{Keys, Monitor, Scope, Subject};
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
+use crate::message::keyed::Window;
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
-use crate::{Bounds, Caveat, Decision, Inputs, Now, SiteId, Tick};
+use crate::{Bounds, Caveat, Decision, Inputs, KeySet, Now, SiteId, Tick};
 
 /// By this long after a tick's end, a site that had news has been heard.
 const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
 
 /// A leader that has fallen further behind than this goes on from the latest judged tick.
 const MAX_ROUNDS_BEHIND: u64 = 2;
+
+/// A site's stream has up to twice `max_groups` keys of its own, and others that this leader and the last have named.
+/// It may have this many times `max_groups`, and this many more.
+const NUMBERS_PER_GROUP: usize = 8;
+const SPARE_NUMBERS: usize = 1 << 16;
+
+/// The bytes of the names in all rules' directives. A site that returns is sent them in one message, of at most 16 MiB…
+const NAME_BYTES: usize = 8 << 20;
+
+/// …and the leader may have to send them to all sites at once.
+const FLEET_NAME_BYTES: usize = 1 << 30;
+
+/// A sum seldom takes more bytes than this in an answer.
+const SUM_BYTES: usize = 8;
 
 pub(crate) type KeyedMonitor = Monitor<KeyedProver>;
 
@@ -51,8 +69,10 @@ pub(crate) struct KeyedProver {
     cadence: Cadence,
     /// Each site's share. Half of the whole stays with the leader, where it covers the sites that exceed theirs.
     share: u32,
-    /// The most keys whose sums one site may state, and the most rows of sums in one query.
+    /// The most keys whose sums one site may state.
     room: usize,
+    /// The most rows of sums in one query.
+    max_rows: usize,
     table: Table,
     directory: Directory,
     streams: Streams,
@@ -82,7 +102,14 @@ struct Judged {
 }
 
 impl KeyedProver {
-    pub fn new(subject: &Subject, schedule: Schedule, session: u64, sites: usize, bounds: Bounds) -> Self {
+    /// A prover over this many sites, for one of this many keyed rules.
+    pub fn new(
+        subject: &Subject,
+        schedule: Schedule,
+        session: u64,
+        (sites, rules): (usize, usize),
+        bounds: Bounds,
+    ) -> Self {
         let (rule, index, cadence) = (subject.names.rule().clone(), subject.index, subject.cadence);
         let (dims, sites) = (rule.condition.dims(), sites.max(1));
         let room = (bounds.sums / (sites * (dims + 1))).min(2 * rule.key_limits.max_groups);
@@ -94,10 +121,15 @@ impl KeyedProver {
             cadence,
             share: u32::try_from(WHOLE_SHARE / 2 / sites as u64).expect("half of the whole fits 32 bits"),
             room,
-            table: Table::new(dims, rule.key_limits.max_groups),
-            directory: Directory::default(),
-            // Sites may still push the keys of the last leader's directives.
-            streams: Streams::new(2 * room, bounds.key_numbers),
+            max_rows: room.min(bounds.report_bytes / (dims * SUM_BYTES)),
+            table: Table::new(&rule),
+            directory: Directory::new((NAME_BYTES / rules).min(FLEET_NAME_BYTES / sites)),
+            streams: Streams::new(Limits {
+                // Sites may still push the keys of the last leader's directives.
+                pushed: 2 * room,
+                numbers_each: NUMBERS_PER_GROUP * rule.key_limits.max_groups + SPARE_NUMBERS,
+                numbers: bounds.key_numbers,
+            }),
             tick: Tick(0),
             waiting_since_ms: None,
             judged: None,
@@ -144,7 +176,7 @@ impl KeyedProver {
         }
         self.waiting_since_ms = None;
         self.streams.close(self.tick, &mut self.table);
-        self.streams.retry_overflowed(self.tick);
+        self.streams.retry_refused(self.tick, &self.table);
         true
     }
 
@@ -176,13 +208,17 @@ impl KeyedProver {
         self.judged = Some(Judged { count, shared: members().map(|(_, it)| it.share).sum(), selective });
         self.explainer.note_round(&source);
 
-        let crowded = || members().filter(|(_, statements)| statements.window.crowded);
-        let with_records: BTreeSet<(Slot, SiteId)> = crowded()
-            .flat_map(|(site, it)| {
-                it.rows(self.table.dims()).filter(|row| has_records(row.1)).map(move |row| (row.0, site))
-            })
+        let crowded: Vec<_> = members().filter(|(_, statements)| statements.window.crowded).collect();
+        let mut all = Window::default();
+        if !crowded.is_empty() {
+            all.leave_unwatched(&KeySet::union(crowded.iter().map(|(_, it)| &it.window.unwatched)));
+        }
+        let in_doubt: BTreeSet<Slot> = self.table.slots().filter(|slot| self.may_lack(&all, *slot)).collect();
+        let with_records: BTreeSet<(Slot, SiteId)> = (crowded.iter())
+            .flat_map(|(site, it)| it.rows(self.table.dims()).map(|(slot, sums)| (slot, *site, sums)))
+            .filter(|(slot, _, sums)| in_doubt.contains(slot) && has_records(sums))
+            .map(|(slot, site, _)| (slot, site))
             .collect();
-        let crowded: Vec<SiteId> = crowded().map(|(site, _)| site).collect();
         let finding = |slot: Slot| {
             if !self.is_exact(slot) {
                 return self
@@ -190,11 +226,14 @@ impl KeyedProver {
                     .is_none_or(|bound| bound < 0.0 || bound.is_nan())
                     .then_some(Finding::Open);
             }
-            let without_room = crowded.iter().copied().find(|site| !with_records.contains(&(slot, *site)));
+            let lacks = |(site, it): &&(SiteId, &Statements)| {
+                !with_records.contains(&(slot, *site)) && self.may_lack(&it.window, slot)
+            };
+            let without_room = in_doubt.get(&slot).and_then(|_| Some(crowded.iter().find(lacks)?.0));
             Some(exact(self.table.sums(slot).to_vec(), self.table.totals(slot).names > 0, without_room))
         };
         let findings = self.table.slots().filter_map(|slot| Some((slot, finding(slot)?))).collect();
-        let unwatched = crowded.first().copied();
+        let unwatched = crowded.first().map(|(site, _)| *site);
         Some(Round {
             tick: self.tick,
             source,
@@ -207,9 +246,14 @@ impl KeyedProver {
         })
     }
 
+    fn may_lack(&self, window: &Window, slot: Slot) -> bool {
+        window.may_lack(self.table.key(slot), self.rule.key_limits)
+    }
+
     fn finish_query(&mut self, answers: Answers, scope: &Scope, keys: &Keys) {
         let is_known = |slot: Slot| self.table.totals(slot).names > 0;
-        self.findings = answers.rounds(self.cadence.interval, scope, is_known, keys);
+        let may_lack = |window: &Window, slot: Slot| self.may_lack(window, slot);
+        self.findings = answers.rounds(self.cadence.interval, scope, is_known, may_lack, keys);
         self.explainer.note_answers(answers, self.findings.back().map(|round| &round.source));
     }
 }
@@ -307,9 +351,9 @@ impl Prover for KeyedProver {
         Some(self.table.key(slot))
     }
 
-    fn origin(&self, _: Slot) -> SiteId {
-        let busiest = self.streams.statements().max_by_key(|(_, statements)| statements.numbers());
-        busiest.map(|(site, _)| site).unwrap_or_default()
+    fn origin(&self, slot: Slot) -> SiteId {
+        let busiest = || self.streams.statements().max_by_key(|(_, statements)| statements.numbers());
+        self.table.totals(slot).owner.or_else(|| Some(busiest()?.0)).unwrap_or_default()
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use super::{exact, has_records};
-use crate::message::keyed::{Answer, Query, Serial};
+use crate::message::keyed::{Answer, Query, Serial, Window};
 use crate::monitor::cut::source_of;
 use crate::monitor::prover::{Round, Slot, Source};
 use crate::monitor::{Keys, PendingCut, Scope, add_up};
@@ -148,12 +148,13 @@ impl Layout {
 
 impl Answers {
     /// What they say of each tick that was asked for, the oldest first. `is_named` says whether some site has a key in
-    /// its stream.
+    /// its stream, and `may_lack` whether a window leaves it unwatched.
     pub fn rounds(
         &self,
         interval: u64,
         scope: &Scope,
         is_named: impl Fn(Slot) -> bool,
+        may_lack: impl Fn(&Window, Slot) -> bool,
         keys: &Keys,
     ) -> VecDeque<Round> {
         let layout = &self.layout;
@@ -161,24 +162,19 @@ impl Answers {
         let round = |back: usize| {
             let windows =
                 || self.by_site.iter().map(|(site, (log, answer))| (*site, *log, &answer.windows[back]));
-            let crowded: Vec<SiteId> =
-                windows().filter(|(.., window)| window.crowded).map(|(site, ..)| site).collect();
+            let crowded: Vec<_> = windows().filter(|(.., window)| window.crowded).collect();
             let finding = |(&slot, rows): (&Slot, &std::ops::Range<usize>)| {
                 // Sites answer with zeros both for a key that has fallen silent and for one that they had yet to see.
                 // See `a_new_leader_does_not_count_the_ticks_before_a_key_existed`.
                 let had_records =
                     || (back..rows.len()).any(|back| has_records(&layout.read(&totals, slot, back)));
                 let is_remembered = keys.has_alert(slot) || (back == 0 && is_named(slot)) || had_records();
-                let lacks =
-                    |site: &&SiteId| !has_records(&layout.read(&self.by_site[*site].1.sums, slot, back));
-                (
-                    slot,
-                    exact(
-                        layout.read(&totals, slot, back),
-                        is_remembered,
-                        crowded.iter().find(lacks).copied(),
-                    ),
-                )
+                let lacks = |(site, _, window): &&(SiteId, LogId, &Window)| {
+                    may_lack(window, slot)
+                        && !has_records(&layout.read(&self.by_site[site].1.sums, slot, back))
+                };
+                let without_room = crowded.iter().find(lacks).map(|(site, ..)| *site);
+                (slot, exact(layout.read(&totals, slot, back), is_remembered, without_room))
             };
             let findings = layout.rows.iter().filter(|(_, rows)| back < rows.len()).map(finding).collect();
             let tick = layout.query.tick - back as u64 * interval;

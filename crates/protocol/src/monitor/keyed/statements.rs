@@ -1,9 +1,12 @@
 //! One site's statements, as the leader holds them. The table's totals always include exactly these.
 
+use safezone_rules::GroupKey;
+
 use super::directory::Directory;
-use super::table::{Slot, Table};
+use super::refused::Refused;
+use super::table::{Refusal, Slot, Table};
 use crate::message::keyed::{KeyFloor, KeyNumber, Stance, Update, Window};
-use crate::{LogId, Span, Tick};
+use crate::{KeySet, LogId, SiteId, Span, Tick};
 
 /// An update that no correct site could have sent, or that names a serial which the leader has forgotten.
 #[derive(Debug)]
@@ -12,8 +15,10 @@ pub(super) struct Malformed;
 /// How much the leader may hold.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Room {
-    /// Whether the stream may number more keys. It is false when all streams together have too many.
-    pub for_names: bool,
+    /// How many key numbers the stream may have, now that the other streams have theirs.
+    pub for_names: usize,
+    /// How many it may have for the keys that the leader has it push.
+    pub for_directed: usize,
     /// The most keys whose sums the stream may state.
     pub for_sums: usize,
 }
@@ -36,8 +41,11 @@ pub(super) struct Statements {
     pub again: bool,
     pub share: u64,
     pub pushes_all: bool,
-    /// Whether some of its keys found no room. It then counts as crowded until it starts a new stream.
-    pub overflowed: bool,
+    /// Its keys that found no room. They count among those that its window leaves unwatched.
+    pub refused: Refused,
+    /// The keys that the site itself last said were unwatched.
+    said_unwatched: KeySet,
+    site: SiteId,
     last_span: Span,
     by_number: Vec<Named>,
     /// The numbers whose sums are stated, in order, and a row of those for each.
@@ -46,7 +54,7 @@ pub(super) struct Statements {
 }
 
 impl Statements {
-    pub fn new(share: u32, stance: Stance) -> Self {
+    pub fn new(site: SiteId, share: u32, stance: Stance) -> Self {
         Self {
             tick: Tick(0),
             log: LogId(0),
@@ -54,7 +62,9 @@ impl Statements {
             again: false,
             share: share.into(),
             pushes_all: stance == Stance::Push,
-            overflowed: false,
+            refused: Refused::default(),
+            said_unwatched: KeySet::ALL,
+            site,
             last_span: Span { first: 0, last: 0 },
             by_number: Vec::new(),
             pushed: Vec::new(),
@@ -96,19 +106,14 @@ impl Statements {
         self.stop_pushing(&update.dropped, table);
         update.dropped.iter().for_each(|&number| self.drop_number(number, table));
 
-        // A site takes the lowest free numbers, and also has one for each directive that it has yet to mention.
-        let limit =
-            self.numbers() + update.named.len() + directory.version().min(1 << 20) as usize + room.for_sums;
         let mut serial = 0_i128;
         for (&number, difference) in update.listed.iter().zip(&update.serials) {
             serial = serial.wrapping_add(*difference);
             let slot = serial.try_into().ok().and_then(|serial| directory.slot(serial)).ok_or(Malformed)?;
-            self.name(number, Some(slot), limit, table)?;
+            self.name(number, &table.key(slot).clone(), room.for_directed, table)?;
         }
         for (&number, key) in update.named.iter().zip(&update.names) {
-            let slot =
-                (room.for_names || (number as usize) < self.numbers()).then(|| table.admit(key)).flatten();
-            self.name(number, slot, limit, table)?;
+            self.name(number, key, room.for_names, table)?;
         }
         self.stop_pushing(&update.floored, table);
         update
@@ -128,7 +133,11 @@ impl Statements {
         }
         (self.window, self.again) =
             (update.window.clone(), update.again || self.pushes_all || !self.pushed.is_empty());
-        self.window.crowded |= self.overflowed;
+        if update.amends_unwatched {
+            self.window.unwatched = self.said_unwatched.toggled(&update.window.unwatched);
+        }
+        self.said_unwatched = self.window.unwatched.clone();
+        self.refused.unwatched().iter().for_each(|keys| self.window.leave_unwatched(keys));
         if let Some(span) = &mut self.window.span {
             let Span { first, last } = self.last_span;
             *span = Span { first: first.wrapping_add(span.first), last: last.wrapping_add(span.last) };
@@ -143,24 +152,27 @@ impl Statements {
         (0..).take(self.numbers()).for_each(|number| self.drop_number(number, table));
     }
 
+    /// Gives a number to a key, if there is room for both. The stream may have `limit` numbers.
     fn name(
         &mut self,
         number: KeyNumber,
-        slot: Option<Slot>,
+        key: &GroupKey,
         limit: usize,
         table: &mut Table,
     ) -> Result<(), Malformed> {
-        let Some(slot) = slot else {
-            self.overflowed = true;
-            return Ok(());
-        };
-        // Even a key that is refused is marked as changed, so that its slot is freed.
-        let (totals, _) = table.change(slot);
-        let is_taken = self.slot(number).is_some() || self.pushed.binary_search(&number).is_ok();
-        if is_taken || (number as usize > limit && !self.overflowed) || number >= 1 << 23 {
+        if self.slot(number).is_some() || self.pushed.binary_search(&number).is_ok() {
             return Err(Malformed);
         }
-        totals.names += 1;
+        let has_number = (number as usize) < limit.max(self.numbers());
+        let slot = match if has_number { table.admit(key, self.site) } else { Err(Refusal::NoRoom) } {
+            Ok(slot) => slot,
+            Err(Refusal::NoRoom) => {
+                self.refused.add(number, key);
+                return Ok(());
+            }
+            Err(Refusal::Impossible) => return Ok(()),
+        };
+        table.change(slot).0.names += 1;
         self.by_number.resize(self.numbers().max(number as usize + 1), Named::default());
         self.by_number[number as usize].slot = Some(slot.try_into().expect("`max_groups` fits 32 bits"));
         Ok(())
@@ -168,6 +180,7 @@ impl Statements {
 
     fn drop_number(&mut self, number: KeyNumber, table: &mut Table) {
         self.set_floor(number, KeyFloor::ZERO, table);
+        self.refused.remove(number);
         if let Some(slot) = self.slot(number) {
             table.change(slot).0.names -= 1;
             self.by_number[number as usize].slot = None;
@@ -175,7 +188,9 @@ impl Statements {
     }
 
     fn set_floor(&mut self, number: KeyNumber, floor: KeyFloor, table: &mut Table) {
-        let Some(slot) = self.slot(number) else { return };
+        let Some(slot) = self.slot(number) else {
+            return self.refused.set_missed(number, floor.value() < 0.0);
+        };
         let (old, new) =
             (std::mem::replace(&mut self.by_number[number as usize].floor, floor).units(), floor.units());
         let (totals, _) = table.change(slot);
@@ -242,6 +257,7 @@ impl Statements {
         for &number in numbers {
             self.set_floor(number, KeyFloor::ZERO, table);
             self.count_pusher(number, true, table);
+            self.refused.set_missed(number, true);
         }
         Ok(())
     }

@@ -6,14 +6,20 @@ use std::sync::Arc;
 use super::directory::Directory;
 use super::statements::{Room, Statements};
 use super::table::Table;
-use crate::message::keyed::{Stance, Update};
+use crate::message::keyed::{Stance, Update, Window};
 use crate::{LogId, SiteId, Tick};
 
-/// A stream whose keys found no room starts anew this often.
+/// A stream whose keys found no room starts anew this often…
 const RETRY_TICKS: u64 = 1_200;
+
+/// …or this soon, once there is room for them all.
+const QUICK_RETRY_TICKS: u64 = 30;
 
 /// A site is never this many updates ahead of the round, unless it is faulty.
 const MAX_QUEUED: usize = 16;
+
+/// The memory that a stream's queue may take, unless it is just one update. A site sends again what finds no room.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Stream {
@@ -26,6 +32,8 @@ pub(crate) struct Stream {
     /// Whether the site is present. The updates of one that is joining wait in the queue.
     is_member: bool,
     statements: Option<Statements>,
+    /// The last tick at which it started, or at which the leader had room for all of its keys.
+    tried: Tick,
 }
 
 impl Stream {
@@ -51,6 +59,16 @@ impl Stream {
         self.is_member && self.must_speak() && self.last.as_ref().is_none_or(|(last, _)| *last < tick)
     }
 
+    fn has_room_for(&self, update: &Update) -> bool {
+        let queued = self.queue.iter().map(|(.., queued)| queued.memory());
+        self.queue.is_empty()
+            || (self.queue.len() < MAX_QUEUED && queued.sum::<usize>() + update.memory() <= MAX_QUEUED_BYTES)
+    }
+
+    fn numbers(&self) -> usize {
+        self.statements.as_ref().map_or(0, Statements::numbers)
+    }
+
     fn withdraw(&mut self, table: &mut Table) -> bool {
         self.statements.take().map(|statements| statements.withdraw(table)).is_some()
     }
@@ -61,13 +79,30 @@ impl Stream {
     }
 }
 
+/// How much the streams may hold.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Limits {
+    /// The keys whose sums one stream states.
+    pub pushed: usize,
+    /// The key numbers in one stream, and in all.
+    pub numbers_each: usize,
+    pub numbers: usize,
+}
+
+impl Limits {
+    /// How many numbers a stream may have while the others have this many. As with a
+    /// [`Quota`](super::quota::Quota), it leaves as many free.
+    fn numbers_beside(self, of_others: usize) -> usize {
+        self.numbers.saturating_sub(of_others).div_ceil(2).min(self.numbers_each)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Streams {
     by_site: BTreeMap<SiteId, Stream>,
-    max_pushed: usize,
-    max_numbers: usize,
+    limits: Limits,
+    /// The key numbers in all streams.
     numbers: usize,
-    retried: Tick,
     /// Whether a site's statements have come or gone as a whole.
     have_changed: bool,
     /// The sites that must be told what to send.
@@ -75,16 +110,8 @@ pub(crate) struct Streams {
 }
 
 impl Streams {
-    pub(super) fn new(max_pushed: usize, max_numbers: usize) -> Self {
-        Self {
-            by_site: BTreeMap::new(),
-            max_pushed,
-            max_numbers,
-            numbers: 0,
-            retried: Tick(0),
-            have_changed: false,
-            to_order: Vec::new(),
-        }
+    pub(super) fn new(limits: Limits) -> Self {
+        Self { by_site: BTreeMap::new(), limits, numbers: 0, have_changed: false, to_order: Vec::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -105,23 +132,34 @@ impl Streams {
         self.by_site.iter().filter_map(|(site, stream)| Some((*site, stream.statements.as_ref()?)))
     }
 
-    /// Queues an update if it is the next of its stream, or starts a new one.
-    pub(super) fn take(&mut self, site: SiteId, log: LogId, update: Arc<Update>) {
+    /// Queues an update if it is the next of its stream, or starts a new one. Its report has sealed the tick `through`.
+    ///
+    /// One that no correct site could send is dropped. The site then owes it, and goes missing if it has no better.
+    pub(super) fn take(
+        &mut self,
+        site: SiteId,
+        (log, through): (LogId, Tick),
+        update: Arc<Update>,
+        dims: usize,
+    ) {
         let stream = self.by_site.entry(site).or_default();
         let tick = match &stream.last {
             Some((_, last)) if update.number <= last.number => return,
-            _ if update.start.is_some() => {
-                stream.restart();
-                Tick(update.ticks)
+            _ if update.start.is_some() => Some(Tick(update.ticks)),
+            Some((tick, last)) if update.number - 1 == last.number && stream.has_room_for(&update) => {
+                Some(*tick + update.ticks)
             }
-            Some((tick, last)) if update.number - 1 == last.number && stream.queue.len() < MAX_QUEUED => {
-                *tick + update.ticks
-            }
-            _ => {
-                self.to_order.extend((!std::mem::replace(&mut stream.has_gap, true)).then_some(site));
-                return;
-            }
+            _ => None,
         };
+        let Some(tick) = tick.filter(|tick| *tick <= through && update.fits(self.limits.numbers_each, dims))
+        else {
+            self.to_order.extend((!std::mem::replace(&mut stream.has_gap, true)).then_some(site));
+            return;
+        };
+        if update.start.is_some() {
+            stream.restart();
+            stream.tried = tick;
+        }
         (stream.last, stream.has_gap) = (Some((tick, update.clone())), false);
         stream.queue.push_back((tick, log, update));
     }
@@ -145,14 +183,22 @@ impl Streams {
         self.to_order.push(site);
     }
 
-    /// Now and then, asks for a new stream from the sites whose keys found no room. Those keys may have gone.
-    pub(super) fn retry_overflowed(&mut self, tick: Tick) {
-        if tick.since(self.retried) >= RETRY_TICKS {
-            self.retried = tick;
-            let overflowed: Vec<_> =
-                self.statements().filter(|(_, it)| it.overflowed).map(|(site, _)| site).collect();
-            overflowed.into_iter().for_each(|site| self.restart(site));
+    /// Asks for a new stream from the sites whose keys found no room, when there may be room for them now.
+    pub(super) fn retry_refused(&mut self, tick: Tick, table: &Table) {
+        let mut due = Vec::new();
+        for (site, stream) in &mut self.by_site {
+            let refused = stream.statements.as_ref().map(|statements| &statements.refused);
+            let Some(refused) = refused.filter(|refused| refused.unwatched().is_some()) else {
+                stream.tried = tick;
+                continue;
+            };
+            let numbers = self.limits.numbers_beside(self.numbers.saturating_sub(stream.numbers()));
+            let room = table.room_for(*site).min(numbers.saturating_sub(stream.numbers()));
+            let fit_now = refused.count().is_some_and(|count| count <= room);
+            let wait = if fit_now { QUICK_RETRY_TICKS } else { RETRY_TICKS };
+            due.extend((tick.since(stream.tried) >= wait).then_some(*site));
         }
+        due.into_iter().for_each(|site| self.restart(site));
     }
 
     /// Makes members of the sites that are present. True if one of them was not.
@@ -187,20 +233,24 @@ impl Streams {
     /// Applies one site's updates up to `tick`, if it is a member.
     pub(super) fn apply(&mut self, site: SiteId, tick: Tick, table: &mut Table, directory: &Directory) {
         let Some(stream) = self.by_site.get_mut(&site).filter(|stream| stream.is_member) else { return };
+        let (limits, of_others) = (self.limits, self.numbers.saturating_sub(stream.numbers()));
+        let room = Room {
+            for_names: limits.numbers_beside(of_others),
+            for_directed: limits.numbers_each,
+            for_sums: limits.pushed,
+        };
         while let Some((tick, log, update)) = stream.queue.pop_front_if(|next| next.0 <= tick) {
             if let Some(share) = update.start {
                 stream.withdraw(table);
-                (stream.statements, self.have_changed) = (Some(Statements::new(share, update.stance)), true);
+                (stream.statements, self.have_changed) =
+                    (Some(Statements::new(site, share, update.stance)), true);
             }
-            let room = Room { for_names: self.numbers < self.max_numbers, for_sums: self.max_pushed };
             let applied = stream.statements.as_mut().is_some_and(|statements| {
-                let (before, window) = (statements.numbers(), statements.window.clone());
+                let before = statements.window.clone();
                 (statements.tick, statements.log) = (tick, log);
                 let is_sound = statements.pushes_all == (update.stance == Stance::Push)
                     && statements.apply(&update, table, directory, room).is_ok();
-                self.numbers += statements.numbers() - before;
-                self.have_changed |= (&window.caveat, window.crowded)
-                    != (&statements.window.caveat, statements.window.crowded);
+                self.have_changed |= Window { span: statements.window.span, ..before } != statements.window;
                 is_sound
             });
             if !applied {
@@ -209,6 +259,7 @@ impl Streams {
                 self.to_order.push(site);
             }
         }
+        self.numbers = of_others + stream.numbers();
     }
 
     /// The members that owe an update for `tick`.

@@ -1,10 +1,11 @@
 //! The keys that some site has mentioned, and for each the total of what sites have stated.
 
-use safezone_rules::GroupKey;
+use safezone_rules::{GroupKey, Rule};
 use safezone_zones::DefaultZone;
 
-use crate::GroupSlots;
+use super::quota::Quota;
 use crate::message::keyed::KeyFloor;
+use crate::{GroupSlots, SiteId};
 
 pub(super) use crate::monitor::Slot;
 
@@ -25,6 +26,8 @@ pub(crate) struct Totals {
     pub pushers_share: u64,
     /// How many times a site's sums have moved. It wraps.
     pub moves: u32,
+    /// The site that named it first, against whose quota it counts. A key that came with an alert has none.
+    pub(super) owner: Option<SiteId>,
     is_changed: bool,
 }
 
@@ -40,6 +43,14 @@ impl Totals {
     }
 }
 
+/// Why a key gets no slot.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Refusal {
+    NoRoom,
+    /// No correct site has records under it: it is too long, or has other fields than the rule's.
+    Impossible,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Table {
     keys: GroupSlots,
@@ -47,25 +58,47 @@ pub(crate) struct Table {
     /// A row of `dims` for each slot: the total of the sums that are stated.
     sums: Vec<i128>,
     dims: usize,
-    max_keys: usize,
+    max_key_bytes: usize,
+    /// How many values a key has.
+    fields: usize,
+    quota: Quota,
     changed: Vec<Slot>,
 }
 
 impl Table {
-    pub(super) fn new(dims: usize, max_keys: usize) -> Self {
+    pub(super) fn new(rule: &Rule) -> Self {
         Self {
             keys: GroupSlots::default(),
             totals: Vec::new(),
             sums: Vec::new(),
-            dims,
-            max_keys,
+            dims: rule.condition.dims(),
+            max_key_bytes: rule.key_limits.max_key_bytes,
+            fields: rule.by.iter().filter(|entry| entry.field().is_some()).count(),
+            // One site may own half.
+            quota: Quota::new(2 * rule.key_limits.max_groups),
             changed: Vec::new(),
         }
     }
 
-    /// A key's slot. `None` if it has none, and the table is full.
-    pub(super) fn admit(&mut self, key: &GroupKey) -> Option<Slot> {
-        self.keys.find(key.as_bytes()).or_else(|| (self.len() < self.max_keys).then(|| self.insert(key)))
+    /// The slot of a key that a site has named.
+    pub(super) fn admit(&mut self, key: &GroupKey, site: SiteId) -> Result<Slot, Refusal> {
+        if let Some(slot) = self.keys.find(key.as_bytes()) {
+            return Ok(slot);
+        }
+        if key.as_bytes().len() > self.max_key_bytes || key.values().count() != self.fields {
+            return Err(Refusal::Impossible);
+        }
+        if !self.quota.take(site, 1) {
+            return Err(Refusal::NoRoom);
+        }
+        let slot = self.insert(key);
+        self.totals[slot].owner = Some(site);
+        Ok(slot)
+    }
+
+    /// How many more keys a site may bring in.
+    pub(super) fn room_for(&self, site: SiteId) -> usize {
+        self.quota.left_for(site)
     }
 
     /// A key's slot, even if the table is full.
@@ -123,6 +156,8 @@ impl Table {
     /// Frees slots that no stream names, and that have not changed since they were last judged.
     pub(super) fn free(&mut self, slots: &[Slot]) {
         assert!(slots.iter().all(|&slot| self.totals[slot].names == 0 && !self.totals[slot].is_changed));
+        let owners = slots.iter().filter_map(|&slot| self.totals[slot].owner.take());
+        owners.for_each(|owner| self.quota.give_back(owner, 1));
         self.keys.remove(slots);
     }
 

@@ -4,7 +4,7 @@
 
 use safezone_rules::GroupKey;
 
-use crate::message::keyed::{KeyFloor, KeyNumber, Mode, Serial, Stance, Update};
+use crate::message::keyed::{KeyFloor, Mode, Serial, Stance};
 use crate::{GroupSums, Tick};
 
 /// An earlier leader's directive to push is followed for this long, in which the new one takes it over.
@@ -164,25 +164,26 @@ impl Entry {
         now.since(self.needed) <= EMPTY_TICKS
     }
 
-    pub fn say_floor(&mut self, number: KeyNumber, floor: KeyFloor, update: &mut Update) {
-        if !matches!(self.said, Said::Floor(said) if said == floor) {
-            self.said = Said::Floor(floor);
-            update.floored.push(number);
-            update.floors.push(floor);
+    /// Whether the leader already holds this floor, or with `None` these sums.
+    pub fn has_said(&self, floor: Option<KeyFloor>, sums: &[i128]) -> bool {
+        match &self.said {
+            Said::Nothing => floor == Some(KeyFloor::ZERO),
+            Said::Floor(said) => floor == Some(*said),
+            Said::Sums(said) => floor.is_none() && **said == *sums,
         }
     }
 
-    pub fn say_sums(&mut self, number: KeyNumber, rank: u32, sums: &[i128], update: &mut Update) {
-        if !matches!(self.said, Said::Sums(_)) {
-            self.said = Said::Sums(vec![0; sums.len()].into());
-            update.pushed.push(number);
+    /// Notes that the leader is being sent this floor, or with `None` these sums.
+    pub fn say(&mut self, floor: Option<KeyFloor>, sums: &[i128]) {
+        match (floor, &mut self.said) {
+            (Some(floor), said) => *said = Said::Floor(floor),
+            (None, Said::Sums(said)) => said.copy_from_slice(sums),
+            (None, said) => *said = Said::Sums(sums.into()),
         }
-        if let Said::Sums(said) = &mut self.said
-            && **said != *sums
-        {
-            update.moved.push(rank);
-            update.differences.extend(sums.iter().zip(&**said).map(|(sum, said)| sum.wrapping_sub(*said)));
-            said.copy_from_slice(sums);
-        }
+    }
+
+    /// There was no room to state the floor that was chosen, so the next check chooses afresh.
+    pub fn put_off(&mut self) {
+        self.gap = None;
     }
 }

@@ -1,5 +1,6 @@
 //! A site's side of keyed rules: the streams that it owes.
 
+mod draft;
 mod entry;
 mod statements;
 mod stream;
@@ -12,7 +13,7 @@ use self::stream::Stream;
 use super::history::History;
 use crate::message::keyed::KeyedReport;
 use crate::message::{Order, RuleIndex};
-use crate::{CoordinatorId, Tick};
+use crate::{Bounds, CoordinatorId, Tick};
 
 /// Who a stream is for: a candidate, or with `None` the leader.
 type Asker = Option<CoordinatorId>;
@@ -32,6 +33,7 @@ pub(super) enum Urgency {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct KeyedRules {
+    pub bounds: Bounds,
     /// The last tick that was sealed.
     sealed: Tick,
     /// The highest number of any update. A new stream goes on from it, so that it cannot be taken for an old one.
@@ -77,7 +79,7 @@ impl KeyedRules {
         for (index, rule, order) in orders.filter(|(_, rule, order)| rule.is_keyed() && order.interval > 0) {
             let mut stream = (self.streams.remove(&(asker, rule.fingerprint)))
                 .or_else(|| self.streams.get(&(None, rule.fingerprint)).map(|old| old.successor(self.number)))
-                .unwrap_or_else(|| Stream::new(rule, self.number));
+                .unwrap_or_else(|| Stream::new(rule, self.bounds, self.number));
             stream.handle_order(index, order, probe, (self.sealed, self.number));
             ordered.insert((asker, rule.fingerprint), stream);
         }
@@ -114,6 +116,8 @@ impl KeyedRules {
     }
 
     /// The sections for a report to the leader, or to the candidates on a link. With `repeat`, the last report may have been lost.
+    ///
+    /// What does not fit waits for the next tick's report. The smallest go first, so that one rule's flood delays no other.
     pub fn take_reports(
         &mut self,
         link: Option<CoordinatorId>,
@@ -121,7 +125,18 @@ impl KeyedRules {
     ) -> Vec<(RuleIndex, KeyedReport)> {
         let link_of = |asker: Asker| self.links.get(&asker?).copied();
         let streams = self.streams.iter_mut().filter(|((asker, _), _)| link_of(*asker) == link);
-        streams.filter_map(|(_, stream)| stream.take_report(repeat)).collect()
+        let mut streams: Vec<_> = streams.map(|(_, stream)| stream).collect();
+        streams.sort_by_key(|stream| stream.unsent_bytes(repeat));
+        let mut used = 0;
+        let mut fits = |bytes: usize| {
+            let fits = used == 0 || used + bytes <= self.bounds.report_bytes;
+            used += if fits { bytes } else { 0 };
+            fits
+        };
+        let mut sections: Vec<_> =
+            streams.into_iter().filter_map(|it| it.take_report(repeat, &mut fits)).collect();
+        sections.sort_by_key(|(index, _)| *index);
+        sections
     }
 }
 

@@ -1,17 +1,18 @@
 //! What a site has stated of each key, and what it must state next.
 //!
 //! After [`Statements::check`], every statement is true of the snapshot: a key with an entry has the sums or at
-//! least the margin that was last sent, and every other key has a margin of at least 0.
+//! least the margin that was last sent, and every other key has a margin of at least 0 or is said to be unwatched.
 
 use std::collections::BTreeMap;
 
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::{Condition, DefaultZone};
 
+use super::draft::{Draft, Occasion, Statement};
 use super::entry::{Entry, Reading, Said};
-use crate::message::keyed::{Answer, KeyFloor, KeyNumber, KeyedOrder, Query, Serial, Stance, Update};
+use crate::message::keyed::{Answer, KeyNumber, KeyedOrder, Query, Serial, Stance, Update, Window};
 use crate::site::history::Snapshot;
-use crate::{GroupSlots, GroupSums, Tick};
+use crate::{Bounds, GroupSlots, GroupSums, KeySet, Tick};
 
 /// An entry that has not been needed for a window is dropped. With a short window, it is kept this long.
 const MIN_REVIEW_TICKS: u64 = 1_200;
@@ -22,7 +23,8 @@ pub(super) struct Statements {
     zone: Option<DefaultZone>,
     fires_when_silent: bool,
     review_ticks: u64,
-    max_entries: usize,
+    max_groups: usize,
+    max_bytes: usize,
     share: u32,
     room: usize,
     stance: Stance,
@@ -33,17 +35,19 @@ pub(super) struct Statements {
     keys: GroupSlots,
     entries: Vec<Entry>,
     serials: BTreeMap<Serial, usize>,
+    /// The keys that are said to be unwatched, if any are.
+    unwatched: Option<KeySet>,
 }
 
 impl Statements {
-    pub fn new(rule: &Rule) -> Self {
+    pub fn new(rule: &Rule, bounds: Bounds) -> Self {
         Self {
             condition: rule.condition.clone(),
             zone: rule.condition.default_zone(),
             fires_when_silent: rule.key_limits.forget_after_ticks > 0,
             review_ticks: rule.window_ticks.max(MIN_REVIEW_TICKS),
-            // Entries outlive their keys for a while.
-            max_entries: 2 * rule.key_limits.max_groups,
+            max_groups: rule.key_limits.max_groups,
+            max_bytes: bounds.report_bytes,
             share: 0,
             room: 0,
             stance: Stance::default(),
@@ -52,7 +56,12 @@ impl Statements {
             keys: GroupSlots::default(),
             entries: Vec::new(),
             serials: BTreeMap::new(),
+            unwatched: None,
         }
+    }
+
+    pub fn unwatched(&self) -> Option<&KeySet> {
+        self.unwatched.as_ref()
     }
 
     pub fn stance(&self) -> Stance {
@@ -109,8 +118,8 @@ impl Statements {
         self.zone.as_ref().map_or(f64::NEG_INFINITY, |zone| zone.margin(share, sums))
     }
 
-    /// Makes every statement true of `snapshot`, and says how. With `starts`, the other side holds none of them.
-    pub fn check(&mut self, snapshot: &Snapshot, before: Option<&Snapshot>, starts: bool) -> Update {
+    /// Makes every statement true of `snapshot`, and says how, in how many bytes. With `starts`, the other side holds none of them.
+    pub fn check(&mut self, snapshot: &Snapshot, before: Option<&Snapshot>, starts: bool) -> (Update, usize) {
         // With more keys than the leader has room for, floors are better than leaving some unwatched.
         let fits =
             snapshot.table.slots() <= if self.pushes_all { self.room } else { self.room - self.room / 8 };
@@ -119,6 +128,7 @@ impl Statements {
         let (stance, tick, table) = (self.stance(), snapshot.tick, &*snapshot.table);
         let mut update =
             Update { window: snapshot.window.clone(), version: self.version, stance, ..Update::default() };
+        update.again = stance == Stance::Push;
         if starts {
             update.start = Some(if stance == Stance::Push { 0 } else { self.share });
             self.entries.iter_mut().for_each(Entry::unsay);
@@ -126,11 +136,13 @@ impl Statements {
         let slots = self.admit(table, tick, &mut update);
         // A rare key that comes back need not be spelled out again. But where a silent key fires, the window says when to forget it.
         let keeps_absent = !self.fires_when_silent && self.keys.occupied() < self.room / 2;
+        // Entries outlive their keys for a while, but not in a flood. That is what bounds their number.
+        let is_flooded = self.keys.occupied() > self.max_groups;
         let zeros = vec![0; self.condition.dims()];
-        let (mut rank, mut last_serial, mut idle) = (0, 0, Vec::new());
+        let (mut statements, mut idle) = (Vec::new(), Vec::new());
         for (index, slot) in slots.into_iter().enumerate() {
             let Some(key) = self.keys.key(index) else { continue };
-            #[expect(clippy::cast_possible_truncation, reason = "`max_entries` and `room` keep it small")]
+            #[expect(clippy::cast_possible_truncation, reason = "`max_groups` keeps it small")]
             let number = index as KeyNumber;
             let sums = slot.and_then(|slot| table.at(slot)).map_or(&zeros[..], |(_, sums)| sums);
             let margin = self.margin(sums);
@@ -144,11 +156,13 @@ impl Statements {
                 self.serials.remove(&serial);
             }
             let was_named = entry.said != Said::Nothing;
+            let still_holds = !matches!(entry.said, Said::Sums(_)) && !entry.is_broken_by(margin);
             let floor = entry.next_floor(stance, reading, self.review_ticks);
             let is_default = match stance {
                 Stance::Push => {
                     slot.is_none() && !(keeps_absent && was_named && entry.was_needed_lately(tick))
                 }
+                _ if is_flooded && slot.is_none() && margin >= 0.0 && !entry.is_directed() => true,
                 _ => entry.is_idle(floor, reading),
             };
             if is_default {
@@ -157,34 +171,46 @@ impl Statements {
                 idle.extend((!entry.is_directed()).then_some(index));
                 continue;
             }
-            if !was_named && floor == Some(KeyFloor::ZERO) {
-                continue;
-            }
-            // The leader may forget a serial that has a floor's directive, so only a pushed key goes by it.
-            match entry.serial.filter(|_| entry.is_pushed()) {
-                _ if was_named => {}
-                Some(serial) => {
-                    update.listed.push(number);
-                    update
-                        .serials
-                        .push(i128::from(serial) - std::mem::replace(&mut last_serial, serial.into()));
-                }
-                None => {
-                    update.named.push(number);
-                    update.names.push(key.clone());
-                }
-            }
-            match floor {
-                Some(floor) => entry.say_floor(number, floor, &mut update),
-                None => {
-                    entry.say_sums(number, rank, sums, &mut update);
-                    rank += 1;
-                }
+            let occasion = match (entry.has_said(floor, sums), floor) {
+                (true, Some(_)) => continue,
+                (true, None) => Occasion::Unmoved,
+                (false, Some(_)) if still_holds => Occasion::Lent,
+                (false, _) if was_named => Occasion::Changed,
+                (false, _) => Occasion::New,
+            };
+            let (is_default_true, seniority) =
+                (stance != Stance::Push && margin >= 0.0, slot.unwrap_or(usize::MAX));
+            statements.push(Statement {
+                number,
+                floor,
+                sums,
+                is_default_true,
+                occasion,
+                seniority,
+                is_put_off: false,
+            });
+        }
+        let unwatched_before = self.unwatched.take().filter(|_| !starts);
+        let stated =
+            self.state(Draft { base: update, statements, unwatched_before, max_bytes: self.max_bytes });
+        self.keys.remove(&idle);
+        stated
+    }
+
+    /// Makes an update of as much of a draft as fits, and notes what it says.
+    fn state(&mut self, mut draft: Draft<'_>) -> (Update, usize) {
+        let key = |number: KeyNumber| self.keys.key(number as usize).expect("a statement is of an entry");
+        let (update, bytes, unwatched) = draft.finish(|number| (key(number), &self.entries[number as usize]));
+        for statement in draft.statements {
+            let entry = &mut self.entries[statement.number as usize];
+            match statement.is_put_off {
+                false => entry.say(statement.floor, statement.sums),
+                true if statement.is_withdrawn() => entry.unsay(),
+                true => entry.put_off(),
             }
         }
-        self.keys.remove(&idle);
-        update.again = rank > 0 || stance == Stance::Push;
-        update
+        self.unwatched = unwatched;
+        (update, bytes)
     }
 
     /// Gives an entry to each key that the default is not true of. Returns each entry's slot in the table.
@@ -209,10 +235,11 @@ impl Statements {
         let size = (4.0 * libm::log2(records)) as u8;
         update.size = size;
 
-        let limit = if self.zone.is_none() { self.room.min(self.max_entries) } else { self.max_entries };
-        let room = limit.saturating_sub(self.keys.occupied());
-        update.window.crowded |= new.len() > room;
-        new.truncate(room);
+        let room = self.room.saturating_sub(self.keys.occupied());
+        if self.zone.is_none() && new.len() > room {
+            let left_out = new.drain(room..).map(|(key, _)| KeySet::hash(key.as_bytes()));
+            update.window.leave_unwatched(&KeySet::of(left_out));
+        }
         // Neighbours in this order share most of their bytes.
         new.sort_unstable();
         for (key, slot) in new {
@@ -223,18 +250,42 @@ impl Statements {
         slots
     }
 
-    /// The sums that a query asks for. `None` if it names a key whose directive has not come.
-    pub fn answer(&self, query: &Query, snapshots: &[Snapshot]) -> Option<Answer> {
-        let (zeros, mut all) = (vec![0; self.condition.dims()], Vec::new());
-        for (serial, depth) in query.serials.iter().zip(&query.depths) {
-            let (key, mut later) = (self.keys.key(*self.serials.get(serial)?)?, &zeros[..]);
-            for snapshot in &snapshots[..usize::from(*depth)] {
-                let sums = snapshot.table.get(key).unwrap_or(&zeros);
-                all.extend(sums.iter().zip(later).map(|(sum, later)| sum.wrapping_sub(*later)));
-                later = sums;
+    /// The sums that a query asks for, and their bytes. `None` if it names a key whose directive has not come.
+    ///
+    /// The leader asks for no more than usually fits. If the sums are too long after all, the last keys are unwatched.
+    pub fn answer(&self, query: &Query, snapshots: &[Snapshot]) -> Option<(Answer, usize)> {
+        let keys = query.serials.iter().map(|serial| self.keys.key(*self.serials.get(serial)?));
+        let keys: Vec<&GroupKey> = keys.collect::<Option<_>>()?;
+        let mut given = keys.len();
+        loop {
+            let (zeros, mut all) = (vec![0; self.condition.dims()], Vec::new());
+            for (nth, (key, depth)) in keys.iter().zip(&query.depths).enumerate() {
+                let mut later = &zeros[..];
+                for snapshot in &snapshots[..usize::from(*depth)] {
+                    let sums = snapshot.table.get(key).filter(|_| nth < given).unwrap_or(&zeros);
+                    all.extend(sums.iter().zip(later).map(|(sum, later)| sum.wrapping_sub(*later)));
+                    later = sums;
+                }
             }
+            let max_bytes = self.max_bytes / 2 / snapshots.len();
+            let windows = snapshots.iter().map(|it| window_for(&it.window, keys.split_at(given), max_bytes));
+            let answer = Answer { id: query.id, windows: windows.collect(), sums: all };
+            let bytes = answer.bytes();
+            if bytes <= self.max_bytes || given == 0 {
+                return Some((answer, bytes));
+            }
+            given /= 2;
         }
-        let windows = snapshots.iter().map(|snapshot| snapshot.window.clone()).collect();
-        Some(Answer { id: query.id, windows, sums: all })
     }
+}
+
+/// A window as an answer gives it: of the keys that are not watched, it lists only those that were asked for.
+fn window_for(window: &Window, (given, withheld): (&[&GroupKey], &[&GroupKey]), max_bytes: usize) -> Window {
+    if !window.crowded && withheld.is_empty() {
+        return window.clone();
+    }
+    let turned_away = given.iter().filter(|key| window.crowded && window.unwatched.contains(key.as_bytes()));
+    let unwatched = KeySet::of(turned_away.chain(withheld).map(|key| KeySet::hash(key.as_bytes())));
+    let unwatched = if unwatched.bytes() <= max_bytes { unwatched } else { KeySet::ALL };
+    Window { crowded: true, unwatched, ..window.clone() }
 }

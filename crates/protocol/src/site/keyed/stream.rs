@@ -10,7 +10,7 @@ use super::statements::Statements;
 use crate::message::RuleIndex;
 use crate::message::keyed::{Answer, KeyedOrder, KeyedReport, Query, Stance, Update};
 use crate::site::history::{History, Snapshot};
-use crate::{Span, Tick};
+use crate::{Bounds, Span, Tick};
 
 /// How many updates are kept to be sent again. A leader that lacks older ones gets a new stream.
 const KEPT_UPDATES: usize = 4;
@@ -52,17 +52,17 @@ pub(super) struct Stream {
     recheck: bool,
     news_rate: f32,
     number: u64,
-    /// The latest updates, and the number of the last one that need not be sent.
-    updates: VecDeque<Arc<Update>>,
+    /// The latest updates with their bytes, and the number of the last one that need not be sent.
+    updates: VecDeque<(Arc<Update>, usize)>,
     sent: u64,
     query: Option<Arc<Query>>,
-    answer: Option<Arc<Answer>>,
+    answer: Option<(Arc<Answer>, usize)>,
     urgency: Urgency,
 }
 
 impl Stream {
-    pub fn new(rule: &Rule, number: u64) -> Self {
-        Self::with(Statements::new(rule), number)
+    pub fn new(rule: &Rule, bounds: Bounds, number: u64) -> Self {
+        Self::with(Statements::new(rule, bounds), number)
     }
 
     /// A stream that starts with this one's directives, so that a new leader's first round proves as much.
@@ -152,7 +152,7 @@ impl Stream {
         let follows = |update: &&Arc<Update>| {
             if update.start.is_some() { update.number > have } else { have > 0 && update.number == have + 1 }
         };
-        let Some(first) = self.updates.iter().find(follows) else { return false };
+        let Some(first) = self.updates.iter().map(|(update, _)| update).find(follows) else { return false };
         (self.sent, self.urgency) = (first.number - 1, Urgency::Due);
         true
     }
@@ -176,7 +176,7 @@ impl Stream {
         while self.next <= sealed {
             let urgency = match self.updates.back() {
                 None => Urgency::Due,
-                Some(last) if last.again => Urgency::Routine,
+                Some((last, _)) if last.again => Urgency::Routine,
                 Some(_) => Urgency::News,
             };
             self.check(history.groups_at(self.next, index, rule), urgency);
@@ -185,21 +185,22 @@ impl Stream {
         if let Some(query) = self.query.take_if(|query| query.tick + query.delay <= sealed) {
             let ticks = (0..query.depth() as u64).map(|back| query.tick - back * self.interval);
             let snapshots: Vec<_> = ticks.map(|tick| history.groups_at(tick, index, rule)).collect();
-            self.answer = self.statements.answer(&query, &snapshots).map(Arc::new);
+            self.answer = self.statements.answer(&query, &snapshots).map(|(it, bytes)| (Arc::new(it), bytes));
             self.urgency = Urgency::Due;
         }
     }
 
     fn check(&mut self, snapshot: Snapshot, urgency: Urgency) {
-        let mut update =
+        let unwatched = self.statements.unwatched().cloned();
+        let (mut update, bytes) =
             self.statements.check(&snapshot, self.checked.as_ref(), std::mem::take(&mut self.starts));
         let tick = self.checked.insert(snapshot).tick;
         self.news_rate += NEWS_WEIGHT * (f32::from(update.has_news()) - self.news_rate);
-        let last = self.updates.back().map(|last| (&last.window.caveat, last.window.crowded, last.version));
-        let is_same = last == Some((&update.window.caveat, update.window.crowded, update.version))
-            && self.updates.back().is_some_and(|last| {
-                last.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) < SIZE_STEP
-            });
+        let is_same = self.updates.back().is_some_and(|(last, _)| {
+            (&last.window.caveat, last.version) == (&update.window.caveat, update.version)
+                && last.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) < SIZE_STEP
+                && unwatched.as_ref() == self.statements.unwatched()
+        });
         if urgency == Urgency::News && !update.has_news() && is_same && update.dropped.is_empty() {
             return;
         }
@@ -220,7 +221,7 @@ impl Stream {
         if self.updates.len() > KEPT_UPDATES {
             self.updates.pop_front();
         }
-        self.updates.push_back(Arc::new(update));
+        self.updates.push_back((Arc::new(update), bytes));
         self.urgency = self.urgency.max(urgency);
     }
 
@@ -228,14 +229,31 @@ impl Stream {
         if self.session.is_some() { self.urgency } else { Urgency::Silent }
     }
 
-    /// What has not been sent. With `repeat` it has the last update too, which shows the leader any that it lacks.
-    pub fn take_report(&mut self, repeat: bool) -> Option<(RuleIndex, KeyedReport)> {
-        let session = self.session?;
-        let sent =
-            std::mem::replace(&mut self.sent, self.number).min(self.number.saturating_sub(repeat.into()));
-        let updates: Vec<_> = self.updates.iter().filter(|update| update.number > sent).cloned().collect();
-        let answer = self.answer.take();
-        self.urgency = Urgency::Silent;
+    /// The number of the last update that a report need not have. With `repeat` it has the last one in any case, which
+    /// shows the leader any that it lacks.
+    fn sent(&self, repeat: bool) -> u64 {
+        self.sent.min(self.number.saturating_sub(repeat.into()))
+    }
+
+    pub fn unsent_bytes(&self, repeat: bool) -> usize {
+        let updates = self.updates.iter().filter(|(update, _)| update.number > self.sent(repeat));
+        updates.map(|(_, bytes)| bytes).chain(self.answer.iter().map(|(_, bytes)| bytes)).sum()
+    }
+
+    /// What has not been sent, as far as its bytes `fit` the report. The rest stays as urgent as it was.
+    pub fn take_report(
+        &mut self,
+        repeat: bool,
+        mut fit: impl FnMut(usize) -> bool,
+    ) -> Option<(RuleIndex, KeyedReport)> {
+        let (session, sent) = (self.session?, self.sent(repeat));
+        let mut unsent = self.updates.iter().filter(|(update, _)| update.number > sent).peekable();
+        let fitting = std::iter::from_fn(|| unsent.next_if(|(_, bytes)| fit(*bytes)));
+        let updates: Vec<_> = fitting.map(|(update, _)| update.clone()).collect();
+        self.sent = unsent.peek().map_or(self.number, |(next, _)| next.number - 1);
+        let answer = self.answer.take_if(|(_, bytes)| fit(*bytes)).map(|(answer, _)| answer);
+        let has_more = self.sent < self.number || self.answer.is_some();
+        self.urgency = if has_more { self.urgency.max(Urgency::News) } else { Urgency::Silent };
         (answer.is_some() || !updates.is_empty())
             .then_some((self.index, KeyedReport { session, updates, answer }))
     }

@@ -8,6 +8,7 @@ mod arrivals;
 mod memory;
 mod queue;
 mod table;
+mod turned_away;
 
 use std::sync::Arc;
 

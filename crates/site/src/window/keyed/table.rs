@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shape;
 use super::queue::Queue;
+use super::turned_away::TurnedAway;
 use crate::window::cells;
 use crate::window::pane::Rows;
 
@@ -27,6 +28,7 @@ pub(super) struct Table {
     /// For each of the rule's sums, its queue and its place there.
     places: Vec<(usize, usize)>,
     dropped: Dropped,
+    turned_away: TurnedAway,
     swept: Tick,
     /// For [`Self::add_dense`], the slot that each of the caller's keys had last time.
     hints: Vec<usize>,
@@ -64,8 +66,8 @@ impl Table {
             columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
             queues.push(Queue::new(lookback, shape.pane_ticks, columns));
         }
-        let (slots, stays, dropped, swept, hints) = Default::default();
-        Self { shape, slots, stays, queues, places, dropped, swept, hints }
+        let (slots, stays, dropped, turned_away, swept, hints) = Default::default();
+        Self { shape, slots, stays, queues, places, dropped, turned_away, swept, hints }
     }
 
     /// Adds rows of sums, all of `tick`.
@@ -177,16 +179,18 @@ impl Table {
         self.queues.iter().for_each(|queue| queue.copy_to(&mut sums, dims));
         let present = self.stays.iter().map(|stay| (stay.from..stay.until).contains(&tick)).collect();
         GroupSums::new(Arc::clone(&self.slots), present, dims, sums)
+            .with_turned_away(self.turned_away.at(tick))
     }
 
     /// Takes over a table of the same shape that began where this one ends, and has come as far as `now`.
     pub fn append(&mut self, newer: &Self, now: Tick) {
         let live = |slot: usize| newer.slots.key(slot).filter(|_| now < newer.stays[slot].until);
         for (slot, stay) in self.stays.iter_mut().enumerate() {
-            // The newer table may have dropped records of any group that it does not hold.
-            if self.slots.key(slot).and_then(|key| newer.slots.find(key.as_bytes())).and_then(live).is_none()
+            // The newer table may have dropped records of a group that it does not hold.
+            if let Some(key) = self.slots.key(slot).map(GroupKey::as_bytes)
+                && newer.slots.find(key).and_then(live).is_none()
             {
-                stay.from = stay.from.max(newer.dropped.no_slot);
+                stay.from = stay.from.max(newer.turned_away.whole_from(key));
             }
         }
         let mut slots = vec![None; newer.stays.len()];
@@ -200,6 +204,7 @@ impl Table {
         for (queue, newer) in self.queues.iter_mut().zip(&newer.queues) {
             queue.append(newer, &slots);
         }
+        self.turned_away.merge(&newer.turned_away);
         self.dropped.no_slot = self.dropped.no_slot.max(newer.dropped.no_slot);
         self.dropped.key_too_long = self.dropped.key_too_long.max(newer.dropped.key_too_long);
     }
@@ -222,6 +227,7 @@ impl Table {
             .map(|(key, stay)| (key, stay.unwrap_or_default()))
             .unzip();
         (self.stays, self.dropped) = (stays, saved.dropped);
+        self.turned_away = TurnedAway::any_until(saved.dropped.no_slot);
         self.set_keys(keys);
         (saved.queues.len() == self.queues.len()).then_some(())?;
         let mut queues = self.queues.iter_mut().zip(saved.queues);
@@ -253,26 +259,26 @@ impl Table {
         tick: Tick,
         owned: impl FnOnce() -> Option<GroupKey>,
     ) -> Option<usize> {
-        self.slots.find(key).or_else(|| self.admit(owned, tick))
+        self.slots.find(key).or_else(|| self.admit(key, owned, tick))
     }
 
     /// Gives a new key a slot, if there is one.
     ///
-    /// We do not remember which keys were turned away, as that would take the memory that the bound saves. So after
-    /// an overflow any new key may have lost records, and it stays out of sight until those have left the window.
+    /// A key that was turned away earlier stays out of sight until the records that it lost have left the window.
     /// See `a_group_admitted_after_an_overflow_is_hidden_until_it_is_exact`.
-    fn admit(&mut self, key: impl FnOnce() -> Option<GroupKey>, tick: Tick) -> Option<usize> {
+    fn admit(&mut self, key: &[u8], owned: impl FnOnce() -> Option<GroupKey>, tick: Tick) -> Option<usize> {
         if self.slots.occupied() >= self.shape.limits.max_groups && tick >= self.swept + SWEEP_TICKS {
             self.slide_to(tick - 1);
             self.sweep(tick - 1);
         }
         if self.slots.occupied() >= self.shape.limits.max_groups {
             self.dropped.no_slot = self.expiry(tick);
+            self.turned_away.add(key, self.dropped.no_slot);
             return None;
         }
-        let slot = Arc::make_mut(&mut self.slots).insert(key()?);
+        let slot = Arc::make_mut(&mut self.slots).insert(owned()?);
         self.fit_slots();
-        self.stays[slot] = Stay { from: self.dropped.no_slot, until: tick + 1 };
+        self.stays[slot] = Stay { from: self.turned_away.whole_from(key), until: tick + 1 };
         Some(slot)
     }
 

@@ -1,0 +1,104 @@
+//! The keys that are not watched, in a bounded form that sites, the leader and the replicas all test in the same way.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// A set that may seem to hold keys which were never put in, and never seems to lack one that was.
+///
+/// It holds a hash of each key. Past [`Self::MAX_KEYS`] it gives up, and stands for every key.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeySet(
+    /// In order. `None` stands for every key.
+    Option<Arc<[u32]>>,
+);
+
+impl KeySet {
+    /// Every key. It is the default, since it is always safe to assume.
+    pub const ALL: Self = Self(None);
+
+    /// The most keys that it tells apart. They take 128 KiB, and one other key in 130,000 is then taken for one of them.
+    pub const MAX_KEYS: usize = 1 << 15;
+
+    /// A union gives up on sets that have more keys than this between them, since it is made at every round.
+    const MAX_MERGED: usize = 32 * Self::MAX_KEYS;
+
+    /// What stands for a key with these bytes. It is the same in every process and release.
+    #[expect(clippy::cast_possible_truncation, reason = "only the low bits are wanted")]
+    pub fn hash(key: &[u8]) -> u32 {
+        xxhash_rust::xxh3::xxh3_64(key) as u32
+    }
+
+    /// The keys with these hashes.
+    pub fn of(hashes: impl IntoIterator<Item = u32>) -> Self {
+        let mut hashes = Vec::from_iter(hashes);
+        hashes.sort();
+        hashes.dedup();
+        Self((hashes.len() <= Self::MAX_KEYS).then(|| hashes.into()))
+    }
+
+    /// No key.
+    pub fn empty() -> Self {
+        Self::of([])
+    }
+
+    /// Whether the key with these bytes may be in it.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.hashes().is_none_or(|hashes| hashes.binary_search(&Self::hash(key)).is_ok())
+    }
+
+    /// Its hashes in order, unless it stands for every key.
+    pub(crate) fn hashes(&self) -> Option<&[u32]> {
+        self.0.as_deref()
+    }
+
+    /// The bytes that it takes in a message.
+    pub(crate) fn bytes(&self) -> usize {
+        4 + self.hashes().map_or(0, size_of_val)
+    }
+
+    /// The keys that are in any of these.
+    pub(crate) fn union<'a>(sets: impl IntoIterator<Item = &'a Self>) -> Self {
+        let lists: Option<Vec<&[u32]>> = sets.into_iter().map(Self::hashes).collect();
+        let is_small =
+            |lists: &Vec<&[u32]>| lists.iter().map(|it| it.len()).sum::<usize>() <= Self::MAX_MERGED;
+        lists.filter(is_small).map_or(Self::ALL, |lists| Self::of(lists.concat()))
+    }
+
+    /// The keys that are in just one of the two, so that `a.toggled(&a.toggled(b))` is `b`. It stands for every key if
+    /// either of them does, or if they differ by too many.
+    pub(crate) fn toggled(&self, other: &Self) -> Self {
+        match (self.hashes(), other.hashes()) {
+            (Some(_), Some([])) => self.clone(),
+            (Some(ours), Some(theirs)) if ours == theirs => Self::empty(),
+            (Some(ours), Some(theirs)) => {
+                let [ours, theirs] = [ours, theirs].map(BTreeSet::from_iter);
+                Self::of(ours.symmetric_difference(&theirs).map(|hash| **hash))
+            }
+            _ => Self::ALL,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set(keys: std::ops::Range<usize>) -> KeySet {
+        KeySet::of(keys.map(|key| KeySet::hash(key.to_string().as_bytes())))
+    }
+
+    #[test]
+    fn a_set_never_lacks_a_key_that_was_put_in() {
+        let both = KeySet::union([&set(0..20_000), &set(10_000..30_000)]);
+        assert!(both.contains(b"0") && both.contains(b"29999") && !both.contains(b"30000"));
+        assert_eq!(KeySet::union([&both, &set(30_000..40_000)]), KeySet::ALL);
+        assert_eq!(KeySet::union([&both, &KeySet::ALL]), KeySet::ALL);
+    }
+
+    #[test]
+    fn a_difference_turns_one_set_into_the_other() {
+        let (old, new) = (set(0..10), set(5..20));
+        assert_eq!(old.toggled(&old.toggled(&new)), new);
+        assert_eq!(KeySet::ALL.toggled(&new), KeySet::ALL);
+    }
+}
