@@ -11,7 +11,8 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    Caveat, Change, CoordinatorId, Epoch, GroupSums, LogId, Now, SealedTick, SiteId, Term, Tick,
+    Bounds, Caveat, Change, CoordinatorId, Epoch, GroupSums, KeySet, LogId, Now, SealedTick, SiteId, Term,
+    Tick,
 };
 use safezone_rules::{GroupKey, RuleSet};
 
@@ -95,6 +96,11 @@ pub struct Stage {
     pub customers: [BTreeMap<String, [i128; 2]>; 3],
     /// A site that has more customers than it watches.
     pub crowded: Option<usize>,
+    /// The customers that it has turned away.
+    pub turned_away: KeySet,
+    /// The bytes of the longest message so far, each way.
+    pub longest_report: usize,
+    pub longest_order: usize,
     /// The last change that was stored.
     pub last_change: Option<Change>,
     /// How many of each site's next reports are lost, with no sign to either end.
@@ -160,6 +166,9 @@ impl Stage {
             filling: false,
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             crowded: None,
+            turned_away: KeySet::ALL,
+            longest_report: 0,
+            longest_order: 0,
             last_change: None,
             lost_reports: [0; 3],
             stalled: None,
@@ -221,6 +230,12 @@ impl Stage {
         let adviser: Adviser = Arc::new(Once(advice));
         self.coordinators.iter_mut().for_each(|coordinator| coordinator.set_adviser(adviser.clone()));
         self
+    }
+
+    /// Replaces the default bounds. Call it before the first step.
+    pub fn set_bounds(&mut self, bounds: Bounds) {
+        self.coordinators.iter_mut().for_each(|coordinator| coordinator.set_bounds(bounds));
+        self.sites.iter_mut().for_each(|site| site.set_bounds(bounds));
     }
 
     pub fn advise(&mut self, advice: Advice) {
@@ -299,7 +314,9 @@ impl Stage {
             let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
             let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));
             let has_groups = rules.rules()[0].is_keyed() && site.wants_groups(&rules.rules()[0], tick);
-            let groups = Vec::from_iter(has_groups.then(|| (0, Arc::new(GroupSums::from_rows(2, rows)))));
+            let groups = Vec::from_iter(has_groups.then(|| {
+                (0, Arc::new(GroupSums::from_rows(2, rows).with_turned_away(self.turned_away.clone())))
+            }));
             site.handle_sealed(
                 now,
                 SealedTick {
@@ -326,6 +343,7 @@ impl Stage {
                 self.note(&format!("the report of site-{site} is lost"));
             }
             Packet::Up(site, to, mut report) => {
+                self.longest_report = self.longest_report.max(encode(&report).len());
                 self.forgery.filter(|_| site == 2).into_iter().for_each(|forge| forge(&mut report));
                 self.coordinators[usize::from(to)].handle_message(
                     now,
@@ -345,6 +363,7 @@ impl Stage {
                 self.in_flight.push_back((self.now_ms + ONE_WAY_MS, Packet::Found(site, from, found)));
             }
             Packet::Down(from, site, message) => {
+                self.longest_order = self.longest_order.max(encode(&message).len());
                 if matches!(&message, ToSite::Order(order) if order.probe) {
                     self.last_probe = Some((from, site, message.clone()));
                 }
@@ -430,8 +449,12 @@ fn instant(seconds: f64) -> u64 {
     START_MS + (seconds * 1e3).round() as u64
 }
 
-fn over_the_wire<M: Message>(message: &M) -> M {
+fn encode<M: Message>(message: &M) -> Vec<u8> {
     let mut bytes = Vec::new();
     Codec::default().encode(message, &mut bytes);
-    Codec::default().decode(&bytes).unwrap()
+    bytes
+}
+
+fn over_the_wire<M: Message>(message: &M) -> M {
+    Codec::default().decode(&encode(message)).unwrap()
 }

@@ -283,3 +283,20 @@ impl Streams {
         std::mem::take(&mut self.have_changed)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_is_bounded_in_bytes() {
+        let mut streams = Streams::new(Limits { pushed: 1 << 20, numbers_each: 1 << 20, numbers: 1 << 20 });
+        for number in 1..=MAX_QUEUED as u64 {
+            let (start, differences) = ((number == 1).then_some(0), vec![0; 200_000]);
+            let update = Update { number, start, ticks: 1, differences, ..Update::default() };
+            streams.take(SiteId(0), (LogId(0), Tick(100)), Arc::new(update), 2);
+        }
+        let stream = streams.get(SiteId(0)).unwrap();
+        assert!(stream.queue.len() == 2 && stream.lacks_updates());
+    }
+}

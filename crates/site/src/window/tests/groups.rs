@@ -42,6 +42,20 @@ fn a_group_admitted_after_an_overflow_is_hidden_until_it_is_exact() {
 }
 
 #[test]
+fn a_full_table_says_which_keys_it_turned_away_until_their_records_have_left_the_window() {
+    let mut site = Site::new(rules(&[("mean(x)", 30, "by = ['key']\nmax_groups = 1")]));
+    let mut turned_away_after = |keys: &[&str]| {
+        keys.iter().for_each(|key| site.take(key, 1));
+        site.tick = lookback::round_up(site.tick, 15);
+        let table = site.seal().groups.remove(0).1;
+        ["old", "first", "second"].map(|key| table.turned_away().contains(key.as_bytes()))
+    };
+    assert_eq!(turned_away_after(&["old", "first"]), [false, true, false]);
+    assert_eq!(turned_away_after(&["old", "second"]), [false, true, true]);
+    assert_eq!(turned_away_after(&["old"]), [false, false, true]);
+}
+
+#[test]
 fn a_key_that_is_too_long_is_not_watched_and_hides_no_new_group() {
     let mut site = Site::new(rules(&[("mean(x)", 30, "by = ['key']\nmax_key_bytes = 3")]));
     site.take("long", 1);

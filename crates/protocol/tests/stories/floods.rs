@@ -1,0 +1,183 @@
+//! Keys from the internet: floods of many or long keys, and a site that lies about them. The rule is that of `groups`.
+
+use std::sync::Arc;
+
+use safezone_protocol::message::Report;
+use safezone_protocol::message::keyed::{KeyFloor, Update};
+use safezone_protocol::{Bounds, KeySet, SiteId};
+use safezone_rules::GroupKey;
+
+use crate::stage::Stage;
+use crate::tell::changes;
+
+const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.1\nmin_records = 100\n";
+const ACME_FIRES: &str = "{customer=\"acme\"} FIRING";
+const SITE_2_IS_CROWDED: &str = "UNCERTAIN (Incomplete(SiteId(2), TooManyGroups))";
+
+fn settled(options: &str, bounds: Bounds) -> Stage {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}{options}"));
+    stage.set_bounds(bounds);
+    stage.run(15_000);
+    stage
+}
+
+/// A made-up name that shares next to nothing with its neighbours, and comes after those of the real customers.
+fn junk(nth: usize, bytes: usize) -> String {
+    format!("z{nth}-{}", "0".repeat(bytes))
+}
+
+/// Whether acme fires, whole, within 3 s of failing at a site.
+fn acme_fires_in_time(stage: &mut Stage, site: usize) -> bool {
+    stage.set(site, "acme", [2_000, 1_000]);
+    changes(&stage.run(3_000)).iter().any(|change| change == ACME_FIRES)
+}
+
+/// Has each update of a report name these keys too, each with a floor far under 0.
+fn name_too(report: &mut Report, keys: impl Fn(u32) -> Vec<GroupKey>) {
+    for update in updates(report) {
+        let keys = keys(update.number as u32);
+        for (number, key) in (1_000 + update.number as u32 * keys.len() as u32..).zip(keys) {
+            update.named.push(number);
+            update.names.push(key);
+            update.floored.push(number);
+            update.floors.push(KeyFloor::under(-1e6).unwrap());
+        }
+    }
+}
+
+fn updates(report: &mut Report) -> impl Iterator<Item = &mut Update> {
+    report.keyed.iter_mut().flat_map(|(_, keyed)| &mut keyed.updates).map(Arc::make_mut)
+}
+
+/// Gives site-2 something to say, so that there is an update to forge.
+fn make_site_2_speak(stage: &mut Stage) -> String {
+    stage.set(2, "cove", [1, 1]);
+    stage.run(3_000)
+}
+
+#[test]
+fn a_site_spreads_long_names_over_rounds_and_its_older_keys_go_first() {
+    let mut stage = settled("", Bounds { report_bytes: 8_000, ..Bounds::default() });
+    (0..200).for_each(|nth| stage.set(2, &junk(nth, 240), [1, 1]));
+    stage.set(2, "acme", [2_000, 1_000]);
+    let found = changes(&stage.run(3_000));
+    assert!(found.iter().any(|change| change == ACME_FIRES), "{found:?}");
+    stage.set(2, "acme", [2_000, 0]);
+    let found = changes(&stage.run(60_000));
+    assert_eq!(found[found.len() - 2..], [SITE_2_IS_CROWDED, "SAFE"]);
+    assert!(stage.longest_report <= 8_000, "{} bytes", stage.longest_report);
+}
+
+#[test]
+fn floors_that_a_site_has_no_room_to_lend_yet_leave_nothing_unwatched() {
+    let mut stage = settled("", Bounds { report_bytes: 8_000, ..Bounds::default() });
+    (0..200).for_each(|nth| stage.set(0, &junk(nth, 240), [100_000, 0]));
+    // Exceptions that keep turning up have the leader ask the largest site to lend.
+    for nth in 0..10 {
+        stage.set(2, &junk(nth, 240), [5, 1]);
+        assert_eq!(changes(&stage.run(3_000)), [""; 0]);
+    }
+    assert!((4_000..=8_000).contains(&stage.longest_report), "{} bytes", stage.longest_report);
+}
+
+#[test]
+fn sums_that_are_too_long_for_one_report_leave_only_some_keys_unwatched() {
+    let mut stage = settled("", Bounds { report_bytes: 4_000, ..Bounds::default() });
+    (0..200).for_each(|nth| stage.set(2, &junk(nth, 0), [1 << 90, 1 << 89]));
+    assert!(acme_fires_in_time(&mut stage, 1));
+    let later = stage.run(20_000);
+    assert!(!later.contains("MissingSites") && !later.contains("SAFE"));
+    assert!(stage.longest_report <= 4_000, "{} bytes", stage.longest_report);
+}
+
+#[test]
+fn orders_stay_short_however_many_long_keys_fail() {
+    let mut stage = settled("max_key_bytes = 1024", Bounds::default());
+    (0..6_000).for_each(|nth| stage.set(2, &junk(nth, 1_000), [1, 1]));
+    stage.run(4_500);
+    assert!(acme_fires_in_time(&mut stage, 2));
+    stage.cut_off.insert((1, 0));
+    stage.run(3_000);
+    stage.cut_off.clear();
+    stage.redial(1);
+    stage.run(1_500);
+    assert!((4_000_000..5_000_000).contains(&stage.longest_order), "{} bytes", stage.longest_order);
+}
+
+#[test]
+fn one_sites_flood_leaves_room_in_each_query_for_the_keys_of_another() {
+    // There is room for four keys, and the flood's are further from being proved than acme is.
+    let mut stage = settled("", Bounds { sums: 4 * 3 * 3, ..Bounds::default() });
+    (0..400).for_each(|nth| stage.set(2, &junk(nth, 0), [100_000, 90_000]));
+    stage.customers[2].remove("acme");
+    stage.run(6_000);
+    stage.set(1, "dune", [200, 100]);
+    assert!(stage.run(3_000).contains("{customer=\"dune\"} FIRING"));
+}
+
+#[test]
+fn a_key_that_is_too_long_casts_no_doubt_on_any_other() {
+    let mut stage = settled("", Bounds::default());
+    stage.customers[2].remove("acme");
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::empty());
+    assert_eq!(changes(&stage.run(3_000)), [SITE_2_IS_CROWDED]);
+    assert!(acme_fires_in_time(&mut stage, 1));
+    stage.set(1, "acme", [2_000, 0]);
+    assert_eq!(changes(&stage.run(3_000)), ["{customer=\"acme\"} SAFE", SITE_2_IS_CROWDED]);
+}
+
+#[test]
+fn a_full_site_casts_doubt_only_on_the_keys_that_it_turned_away() {
+    let mut stage = settled("", Bounds::default());
+    stage.customers[2].remove("acme");
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"cove")]));
+    stage.set(1, "cove", [2_000, 1_000]);
+    let found = changes(&stage.run(3_000));
+    assert!(found.contains(&format!("{{customer=\"cove\"}} {SITE_2_IS_CROWDED}")), "{found:?}");
+    assert!(acme_fires_in_time(&mut stage, 1));
+
+    stage.turned_away = KeySet::of([KeySet::hash(b"acme")]);
+    let mut found = changes(&stage.run(3_000));
+    found.sort();
+    assert_eq!(found, [&format!("{{customer=\"acme\"}} {SITE_2_IS_CROWDED}"), "{customer=\"cove\"} FIRING"]);
+}
+
+#[test]
+fn a_site_that_names_too_many_keys_is_named_and_takes_no_room_from_the_others() {
+    let mut stage = settled("max_groups = 50", Bounds::default());
+    stage.forgery = Some(|report| {
+        name_too(report, |update| (0..200).map(|nth| GroupKey::new([format!("{update}-{nth}")])).collect());
+    });
+    assert_eq!(changes(&make_site_2_speak(&mut stage)), [SITE_2_IS_CROWDED]);
+    stage.set(1, "dune", [2_000, 1_000]);
+    assert!(stage.run(3_000).contains("{customer=\"dune\"} FIRING"));
+}
+
+#[test]
+fn a_name_that_no_correct_site_could_have_is_not_passed_on() {
+    let mut stage = settled("", Bounds::default());
+    stage.forgery = Some(|report| {
+        name_too(report, |_| {
+            vec![GroupKey::new([junk(0, 100_000)]), GroupKey::new([junk(0, 200), junk(1, 0)])]
+        });
+    });
+    stage.longest_order = 0;
+    make_site_2_speak(&mut stage);
+    assert!(acme_fires_in_time(&mut stage, 1));
+    assert!(stage.longest_order < 200, "{} bytes", stage.longest_order);
+}
+
+#[test]
+fn a_site_that_dates_its_updates_in_the_future_goes_missing() {
+    let mut stage = settled("", Bounds::default());
+    assert!(acme_fires_in_time(&mut stage, 1));
+    stage.forgery = Some(|report| updates(report).for_each(|update| update.ticks += 100_000));
+    stage.run(3_000);
+    let mut is_named = |_: &u64| {
+        stage.run(100);
+        let (leader, now) = stage.first();
+        leader.view(now).is_some_and(|view| view.rules[0].missing == [SiteId(2)])
+    };
+    let named = (0..200).filter(&mut is_named).count();
+    assert!(named >= 200, "it was named for {named} ticks of 200");
+}
