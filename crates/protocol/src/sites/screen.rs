@@ -87,7 +87,10 @@ impl Screen {
         let samples = samples.chain(windows.filter_map(|window| window.caveat.as_ref()));
         // A loss of input is dated by the start of the process that shows it, so that may not lie in the future.
         let latest_start = Tick::at(now.unix_ms + 2 * MAX_LEAD_MS.unsigned_abs()).max(report.through + 1);
+        // An update's ticks count from the update before it, or from 0, so they never reach past the last sealed tick.
+        let mut updates = report.keyed.iter().flat_map(|(_, keyed)| &keyed.updates);
         report.process.boot_tick <= latest_start
+            && updates.all(|update| update.ticks <= report.through.0)
             && report.caveats.is_sorted_by(|a, b| a.0 < b.0)
             && report.uncounted.no_keys.is_sorted_by(|a, b| a.0 < b.0)
             && report.caveats.iter().map(|(_, caveat)| caveat).chain(samples).all(is_short)
