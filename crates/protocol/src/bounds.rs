@@ -9,7 +9,8 @@ pub struct Bounds {
     /// The sums that all sites together may push, or give in answer to one query. A key's number counts as one
     /// more sum, and each takes 16 bytes.
     pub sums: usize,
-    /// The keys that all sites' streams together may have a number for. Each takes 12 bytes.
+    /// The keys that all sites' streams together may have a number for. Each takes 12 bytes. A site can always have
+    /// its equal part, so a flood can take them to nearly twice this.
     pub key_numbers: usize,
     /// The bytes that the rule may take in one report. Sites keep to it, and a coordinator closes a link that does not.
     pub report_bytes: usize,

@@ -33,7 +33,7 @@ use super::prover::{Finding, Need, Prover, Round, Slot, Source, Wanted};
 use super::{Keys, Monitor, Scope, Subject};
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
-use crate::message::keyed::Window;
+use crate::message::keyed::{Mode, Window};
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
 use crate::{Bounds, Caveat, Decision, Inputs, KeySet, Now, SiteId, Tick};
 
@@ -129,6 +129,7 @@ impl KeyedProver {
                 pushed: 2 * room,
                 numbers_each: NUMBERS_PER_GROUP * rule.key_limits.max_groups + SPARE_NUMBERS,
                 numbers: bounds.key_numbers,
+                equal_part: bounds.key_numbers / sites,
             }),
             tick: Tick(0),
             waiting_since_ms: None,
@@ -230,6 +231,11 @@ impl KeyedProver {
                 !with_records.contains(&(slot, *site)) && self.may_lack(&it.window, slot)
             };
             let without_room = in_doubt.get(&slot).and_then(|_| Some(crowded.iter().find(lacks)?.0));
+            // The site may have the key, and only have had no room to state it. An answer needs no such room.
+            let is_worth_asking = keys.has_alert(slot) || all.unwatched != KeySet::ALL;
+            if without_room.is_some() && is_worth_asking && self.directory.mode(slot) != Some(Mode::Push) {
+                return Some(Finding::Open);
+            }
             Some(exact(self.table.sums(slot).to_vec(), self.table.totals(slot).names > 0, without_room))
         };
         let findings = self.table.slots().filter_map(|slot| Some((slot, finding(slot)?))).collect();

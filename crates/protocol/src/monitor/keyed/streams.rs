@@ -87,13 +87,15 @@ pub(super) struct Limits {
     /// The key numbers in one stream, and in all.
     pub numbers_each: usize,
     pub numbers: usize,
+    /// One site's equal part of those.
+    pub equal_part: usize,
 }
 
 impl Limits {
-    /// How many numbers a stream may have while the others have this many. As with a
-    /// [`Quota`](super::quota::Quota), it leaves as many free.
+    /// How many numbers a stream may have while the others have this many: its equal part, or more if it leaves as many
+    /// free, as with a [`Quota`](super::quota::Quota).
     fn numbers_beside(self, of_others: usize) -> usize {
-        self.numbers.saturating_sub(of_others).div_ceil(2).min(self.numbers_each)
+        self.numbers.saturating_sub(of_others).div_ceil(2).max(self.equal_part).min(self.numbers_each)
     }
 }
 
@@ -290,7 +292,8 @@ mod tests {
 
     #[test]
     fn a_queue_is_bounded_in_bytes() {
-        let mut streams = Streams::new(Limits { pushed: 1 << 20, numbers_each: 1 << 20, numbers: 1 << 20 });
+        let mut streams =
+            Streams::new(Limits { pushed: 9, numbers_each: 1 << 20, numbers: 9, equal_part: 9 });
         for number in 1..=MAX_QUEUED as u64 {
             let (start, differences) = ((number == 1).then_some(0), vec![0; 200_000]);
             let update = Update { number, start, ticks: 1, differences, ..Update::default() };

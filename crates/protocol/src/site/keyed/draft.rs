@@ -13,6 +13,8 @@ pub(super) enum Occasion {
     Unmoved,
     /// What the leader holds of it is no longer true.
     Changed,
+    /// The leader holds nothing of it, and has asked for its sums.
+    Directed,
     /// The leader holds nothing of it, and the default is not enough.
     New,
     /// What the leader holds is still true, but a higher floor would be of more use.
@@ -34,9 +36,13 @@ pub(super) struct Statement<'a> {
 }
 
 impl Statement<'_> {
+    fn priority(&self) -> (Occasion, usize) {
+        (self.occasion, self.seniority)
+    }
+
     /// Whether the leader is to forget what it holds of the key, as there is no room to correct it.
     pub fn is_withdrawn(&self) -> bool {
-        self.is_put_off && self.occasion < Occasion::New
+        self.is_put_off && self.occasion < Occasion::Directed
     }
 
     /// Whether the key is not watched until there is room for this.
@@ -87,6 +93,20 @@ pub(super) struct Draft<'a> {
 }
 
 impl Draft<'_> {
+    /// Puts off the sums of new keys once `room` keys have theirs stated. Those that the leader has asked for may take
+    /// that to twice as many, which is all that it accepts.
+    pub fn limit_sums(&mut self, room: usize) {
+        let has_sums = |place: &usize| self.statements[*place].floor.is_none();
+        let mut places: Vec<usize> = (0..self.statements.len()).filter(has_sums).collect();
+        if places.len() > room {
+            places.sort_by_key(|place| self.statements[*place].priority());
+            for (nth, place) in places.into_iter().enumerate().skip(room) {
+                let statement = &mut self.statements[place];
+                statement.is_put_off = statement.occasion == Occasion::New || nth >= 2 * room;
+            }
+        }
+    }
+
     /// Puts off as many statements as it must. Returns the update, its bytes, and any keys that it leaves unwatched.
     pub fn finish<'e>(
         &mut self,
@@ -109,9 +129,10 @@ impl Draft<'_> {
 
     /// The places of the statements that take any room, those that matter most first.
     fn by_priority(&self) -> Vec<usize> {
-        let takes_room = |place: &usize| self.statements[*place].occasion != Occasion::Unmoved;
-        let mut places: Vec<usize> = (0..self.statements.len()).filter(takes_room).collect();
-        places.sort_by_key(|place| (self.statements[*place].occasion, self.statements[*place].seniority));
+        let takes_room = |it: &Statement<'_>| it.occasion != Occasion::Unmoved && !it.is_put_off;
+        let mut places =
+            Vec::from_iter((0..self.statements.len()).filter(|place| takes_room(&self.statements[*place])));
+        places.sort_by_key(|place| self.statements[*place].priority());
         places
     }
 

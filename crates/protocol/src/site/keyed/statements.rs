@@ -176,6 +176,7 @@ impl Statements {
                 (true, None) => Occasion::Unmoved,
                 (false, Some(_)) if still_holds => Occasion::Lent,
                 (false, _) if was_named => Occasion::Changed,
+                (false, _) if entry.is_pushed() => Occasion::Directed,
                 (false, _) => Occasion::New,
             };
             let (is_default_true, seniority) =
@@ -199,6 +200,7 @@ impl Statements {
 
     /// Makes an update of as much of a draft as fits, and notes what it says.
     fn state(&mut self, mut draft: Draft<'_>) -> (Update, usize) {
+        draft.limit_sums(self.room);
         let key = |number: KeyNumber| self.keys.key(number as usize).expect("a statement is of an entry");
         let (update, bytes, unwatched) = draft.finish(|number| (key(number), &self.entries[number as usize]));
         for statement in draft.statements {
@@ -235,11 +237,6 @@ impl Statements {
         let size = (4.0 * libm::log2(records)) as u8;
         update.size = size;
 
-        let room = self.room.saturating_sub(self.keys.occupied());
-        if self.zone.is_none() && new.len() > room {
-            let left_out = new.drain(room..).map(|(key, _)| KeySet::hash(key.as_bytes()));
-            update.window.leave_unwatched(&KeySet::of(left_out));
-        }
         // Neighbours in this order share most of their bytes.
         new.sort_unstable();
         for (key, slot) in new {

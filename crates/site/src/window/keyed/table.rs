@@ -156,9 +156,9 @@ impl Table {
         }
     }
 
-    /// Whether the window at `tick` holds records that were dropped.
+    /// Whether records that were dropped matter at `tick`: they would be in the window, or their key would be remembered.
     pub fn is_overflowing(&self, tick: Tick) -> bool {
-        tick < self.dropped.no_slot.max(self.dropped.key_too_long)
+        tick - self.shape.limits.forget_after_ticks < self.dropped.no_slot.max(self.dropped.key_too_long)
     }
 
     /// Slides the window so that it ends at `tick`.
@@ -178,8 +178,8 @@ impl Table {
         let mut sums = vec![0; self.stays.len() * dims];
         self.queues.iter().for_each(|queue| queue.copy_to(&mut sums, dims));
         let present = self.stays.iter().map(|stay| (stay.from..stay.until).contains(&tick)).collect();
-        GroupSums::new(Arc::clone(&self.slots), present, dims, sums)
-            .with_turned_away(self.turned_away.at(tick))
+        let turned_away = self.turned_away.at(tick - self.shape.limits.forget_after_ticks);
+        GroupSums::new(Arc::clone(&self.slots), present, dims, sums).with_turned_away(turned_away)
     }
 
     /// Takes over a table of the same shape that began where this one ends, and has come as far as `now`.

@@ -56,6 +56,17 @@ fn a_full_table_says_which_keys_it_turned_away_until_their_records_have_left_the
 }
 
 #[test]
+fn a_key_that_was_turned_away_is_in_doubt_for_as_long_as_its_silence_would_fire() {
+    for (key, bound) in [("b", "max_groups = 1"), ("long", "max_key_bytes = 3")] {
+        let options = format!("by = ['key']\nbelow = 1\nforget_after = '6s'\n{bound}");
+        let mut site = Site::new(rules(&[("count()", 30, &options)]));
+        ["a", key].iter().for_each(|key| site.take(key, 1));
+        let in_doubt = (0..).take_while(|_| !at_next_beat(&mut site).1.is_empty()).count();
+        assert_eq!(in_doubt * 15, 30 + 60, "{bound}");
+    }
+}
+
+#[test]
 fn a_key_that_is_too_long_is_not_watched_and_hides_no_new_group() {
     let mut site = Site::new(rules(&[("mean(x)", 30, "by = ['key']\nmax_key_bytes = 3")]));
     site.take("long", 1);
