@@ -5,9 +5,13 @@ use insta::assert_snapshot;
 use crate::stage::Stage;
 use crate::tell::changes;
 
-const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.1\n";
+pub const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.1\n";
 
-fn settled(coordinators: u8, rule: &str) -> Stage {
+/// A customer's window at one site, and one that takes its errors over the fleet to 25%.
+pub const HEALTHY: [i128; 2] = [1_000, 0];
+pub const FAILING: [i128; 2] = [2_000, 1_000];
+
+pub fn settled(coordinators: u8, rule: &str) -> Stage {
     let mut stage = Stage::keyed(coordinators, rule);
     stage.run(15_000);
     stage

@@ -6,8 +6,11 @@
 mod floods;
 mod floors;
 mod groups;
+mod keyed_waits;
 mod lookups;
+mod pages;
 mod regions;
+mod room;
 mod stage;
 mod tell;
 mod waits;
@@ -124,5 +127,21 @@ fn movers_are_measured_from_before_a_change_of_the_fleet() {
         let Status::Firing(decision) = stage.last_change.unwrap().status else { panic!("it does not fire") };
         assert_eq!(decision.moved_since, Some(calm_tick));
         assert_eq!(Vec::from_iter(decision.movers.iter().map(|mover| mover.site)), [SiteId(1)]);
+    }
+}
+
+/// A new leader cuts whichever tick has just ended. That cut is complete only once it stops waiting for a silent site,
+/// and by then two beats may have begun.
+#[test]
+fn a_cut_that_completes_over_a_beat_late_is_judged() {
+    for tenths in 0..15 {
+        let mut stage = Stage::settled(2);
+        stage.run(100 * tenths);
+        stage.dead = Some(0);
+        stage.cut_off.insert((2, 1));
+        let transcript = stage.run(5_000);
+        let asked = transcript.split_once("c1 → site-2  send sums at ").unwrap().1.split_whitespace().next();
+        let first = transcript.lines().find(|line| line.contains("***")).unwrap();
+        assert!(first.ends_with(&format!("over 2 sites at {}", asked.unwrap())), "{transcript}");
     }
 }

@@ -100,3 +100,18 @@ fn maintenance_for_a_site_that_is_already_missing_ends_the_uncertainty() {
     grant_maintenance(&mut stage, 2, 1_000);
     assert_eq!(changes(&stage.run_to(16.0)), ["SAFE"]);
 }
+
+#[test]
+fn a_region_whose_sites_are_all_away_for_maintenance_pages_nobody() {
+    let mut stage = with_regions("by = ['site.region']");
+    let rule = config("10s", "by = ['site.region']").replace("entropy(origin)", "count()");
+    stage.apply_rules(&rule);
+    grant_maintenance(&mut stage, 2, 1_000);
+    stage.run_to(10.0);
+    stage.cut_off.insert((2, 0));
+    let away = changes(&stage.run_to(40.0));
+    assert!(!stage.has_paged() && away.contains(&format!("{US} UNCERTAIN (Maintenance)")), "{away:?}");
+    stage.cut_off.clear();
+    stage.redial(2);
+    assert_eq!(changes(&stage.run_to(43.0)), [&format!("{US} SAFE"), "SAFE"]);
+}

@@ -11,8 +11,8 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    Bounds, Caveat, Change, CoordinatorId, Epoch, GroupSums, KeySet, LogId, Now, SealedTick, SiteId, Term,
-    Tick,
+    Bounds, Caveat, Change, CoordinatorId, Epoch, GroupSums, KeySet, LogId, Now, SealedTick, SiteId, Status,
+    Term, Tick,
 };
 use safezone_rules::{GroupKey, RuleSet};
 
@@ -29,7 +29,7 @@ below = 0.8
 "#;
 
 /// A rule's statistic, limit and options follow.
-const KEYED_CONFIG: &str = r#"
+pub const KEYED_CONFIG: &str = r#"
 fields = { customer.type = "string", status.type = "number" }
 
 [[rule]]
@@ -103,6 +103,8 @@ pub struct Stage {
     pub longest_order: usize,
     /// The last change that was stored.
     pub last_change: Option<Change>,
+    /// All changes that were stored, the oldest first.
+    pub changes: Vec<Change>,
     /// How many of each site's next reports are lost, with no sign to either end.
     pub lost_reports: [usize; 3],
     /// A site that seals no ticks. Those that it has missed are skipped.
@@ -170,6 +172,7 @@ impl Stage {
             longest_report: 0,
             longest_order: 0,
             last_change: None,
+            changes: Vec::new(),
             lost_reports: [0; 3],
             stalled: None,
             forgery: None,
@@ -238,6 +241,13 @@ impl Stage {
         self.sites.iter_mut().for_each(|site| site.set_bounds(bounds));
     }
 
+    /// Leaves room for so many keys to be pushed, and so many rows in a query. Call it before the first step.
+    pub fn with_room_for(mut self, rows: usize) -> Self {
+        // A row is a key's number and its two sums, at each of the three sites.
+        self.set_bounds(Bounds { sums: rows * 3 * 3, ..Bounds::default() });
+        self
+    }
+
     pub fn advise(&mut self, advice: Advice) {
         *self.advice.lock().unwrap() = Some(advice);
     }
@@ -257,6 +267,19 @@ impl Stage {
         }
     }
 
+    /// A site's process is replaced by one that has all of its records, but remembers no past tick.
+    pub fn restart(&mut self, site: usize) {
+        self.sites[site] = Site::new(Boot {
+            incarnation: self.now_ms,
+            tick: self.now().tick(),
+            position: 0,
+            lost_through: None,
+            term: self.store.term,
+            rules: self.store.rules.set.clone(),
+        });
+        self.redial(site);
+    }
+
     /// A copy of the last probe arrives, as it would from a standby that was paused while it relayed it.
     pub fn repeat_last_probe(&mut self) {
         let (from, site, probe) = self.last_probe.clone().unwrap();
@@ -270,6 +293,26 @@ impl Stage {
     /// Whether the first coordinator would serve a status now.
     pub fn is_serving(&self) -> bool {
         self.coordinators[0].view(Now { unix_ms: self.now_ms, steady_ms: self.now_ms }).is_some()
+    }
+
+    /// The status that the first coordinator would serve for a customer, if it would serve any.
+    pub fn answer_for(&self, customer: &str) -> Option<&'static str> {
+        let view = self.coordinators[0].view(self.now())?;
+        let last = |name: Option<&str>| {
+            let is_its = |change: &&Change| change.group.0.first().map(|(_, value)| &value[..]) == name;
+            self.changes.iter().rfind(is_its).map(|change| &change.status)
+        };
+        Some(match (last(Some(customer)), last(None)?) {
+            (Some(Status::Firing(_)), _) => "FIRING",
+            (Some(Status::Uncertain { .. }), _) | (_, Status::Uncertain { .. }) => "UNCERTAIN",
+            _ if view.rules.first()?.reason.is_some() => "UNCERTAIN",
+            _ => "SAFE",
+        })
+    }
+
+    /// Whether any alert has fired so far, or its partial finding has.
+    pub fn has_paged(&self) -> bool {
+        self.changes.iter().filter_map(|change| change.status.decision()).any(|decision| decision.across)
     }
 
     /// Whether the store holds a wait for a customer.
@@ -431,6 +474,7 @@ impl Stage {
                 for change in commit.changes {
                     self.note(&format!("*** {}", tell::change(&change)));
                     self.store.epoch = change.epoch;
+                    self.changes.push(change.clone());
                     self.last_change = Some(change);
                 }
                 Reply::Committed

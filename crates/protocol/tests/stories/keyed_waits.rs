@@ -1,0 +1,92 @@
+//! The waits of a keyed rule, which must neither lose a crossing nor end too soon.
+//!
+//! Beats end at 0.1 s and every 1.5 s after that. A rule with a long `for` is judged at 3.1 s and every 9 s after that.
+
+use crate::groups::{ERRORS, FAILING, HEALTHY, settled};
+use crate::stage::Stage;
+use crate::tell::assert_first;
+
+const ACME_FIRES: &str = "acme\"} FIRING";
+
+/// The cut between two beats that was to end acme's wait finds it back. At the next beat its sums are what they were
+/// at the last, and they never change again.
+#[test]
+fn a_key_that_dips_just_as_its_wait_ends_fires_although_its_sums_are_the_same_at_every_beat() {
+    for wait in [1.0, 2.0] {
+        let mut stage = settled(1, &format!("{ERRORS}for = '{wait}s'"));
+        let again = 16.8 + wait;
+        for (seconds, sums) in [(16.3, FAILING), (again - 0.4, HEALTHY), (again, FAILING)] {
+            assert!(!stage.run_to(seconds).contains("FIRING"));
+            stage.set(1, "acme", sums);
+        }
+        assert_first(&stage.run_to(30.0), ACME_FIRES, again + wait..=again + wait + 3.0);
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_date_a_wait_back_to_when_a_site_that_it_lacks_was_there() {
+    let mut stage = settled(2, &format!("{ERRORS}for = '30s'"));
+    // Only the good requests at site-2 keep acme under its limit.
+    stage.set(2, "acme", [100_000, 0]);
+    stage.set(1, "acme", FAILING);
+    stage.run_to(68.6);
+    stage.cut_off.extend([(2, 0), (2, 1)]);
+    stage.dead = Some(0);
+    stage.run_to(72.0);
+    stage.set(0, "acme", [100_000, 100_000]);
+    stage.run_to(75.4);
+    stage.cut_off.clear();
+    stage.run_to(102.0);
+    assert!(!stage.has_paged(), "it has been across for only 30 s");
+    assert_first(&stage.run_to(122.0), ACME_FIRES, 102.0..=122.0);
+}
+
+#[test]
+fn a_new_leader_does_not_count_the_ticks_before_a_key_existed() {
+    for death in [82.0, 83.5, 84.0, 84.2] {
+        let mut stage = Stage::keyed(2, "value = 'sum(status)'\nbelow = 100\nfor = '1m'");
+        stage.customers.iter_mut().for_each(|customers| customers.values_mut().for_each(|it| it[1] = 500));
+        stage.run_to(death);
+        stage.set(0, "new", [1, 1]);
+        stage.dead = Some(0);
+        assert_first(&stage.run_to(death + 80.0), "new\"} FIRING", death + 60.0..=death + 80.0);
+    }
+}
+
+/// A rule with a long `for`, whose site 2 has been paused for over a lease, and the status that acme should have.
+fn with_a_site_away(until: f64) -> [(Stage, &'static str); 2] {
+    [(HEALTHY, "SAFE"), (FAILING, "FIRING")].map(|(sums, status)| {
+        let mut stage = settled(1, &format!("{ERRORS}for = '20s'"));
+        stage.set(1, "acme", sums);
+        stage.run_to(60.0);
+        stage.cut_off.insert((2, 0));
+        stage.stalled = Some(2);
+        stage.run_to(until);
+        assert_eq!(stage.answer_for("acme"), Some("UNCERTAIN"));
+        stage.cut_off.clear();
+        stage.stalled = None;
+        (stage, status)
+    })
+}
+
+#[test]
+fn a_long_for_is_decided_within_3_s_of_a_sites_return() {
+    for second in 76..85 {
+        for (mut stage, status) in with_a_site_away(second.into()) {
+            stage.redial(2);
+            stage.run(3_000);
+            assert_eq!(stage.answer_for("acme"), Some(status), "back at {second} s");
+        }
+    }
+}
+
+#[test]
+fn a_long_for_is_decided_within_3_s_of_a_sites_restart() {
+    for second in 76..85 {
+        for (mut stage, status) in with_a_site_away(second.into()) {
+            stage.restart(2);
+            stage.run(3_000);
+            assert_eq!(stage.answer_for("acme"), Some(status), "restarted at {second} s");
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! What may page, and what may resolve a page. Each story is told of a plain rule and of a keyed one.
+
+use safezone_protocol::{Change, Status};
+
+use crate::groups::{ERRORS, FAILING, HEALTHY};
+use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config, wide_config};
+use crate::tell::{assert_first, changes};
+
+/// A rule with `options`: with its sums pushed, with floors, and by customer.
+fn configs(options: &str) -> [String; 3] {
+    [config("10s", options), wide_config("10s", options), format!("{KEYED_CONFIG}{ERRORS}{options}")]
+}
+
+/// Takes the value of any of those across its limit, or well back.
+fn set_across(stage: &mut Stage, is_across: bool) {
+    stage.windows[1] = if is_across { SKEWED } else { CALM };
+    stage.set(1, "acme", if is_across { FAILING } else { HEALTHY });
+}
+
+/// The rule is judged at 12.1 s, 21.1 s and 30.1 s. Only the sites at hand can say that it was back at the second.
+#[test]
+fn two_short_spells_do_not_add_up_to_a_wait_while_an_idle_site_is_away() {
+    for config in configs("for = '15s'") {
+        let mut stage = Stage::with_config(1, &config);
+        stage.run_to(10.0);
+        set_across(&mut stage, true);
+        stage.run_to(14.0);
+        set_across(&mut stage, false);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(28.0);
+        set_across(&mut stage, true);
+        stage.run_to(31.0);
+        stage.cut_off.clear();
+        stage.redial(2);
+        stage.run_to(42.0);
+        assert!(!stage.has_paged(), "{config}");
+    }
+}
+
+#[test]
+fn an_edit_does_not_resolve_a_page_and_the_new_rule_says_when_it_recovers() {
+    let edits: [fn(&str) -> String; 3] = [
+        |config| config.replace("below = 0.8", "below = 0.81").replace("above = 0.1", "above = 0.09"),
+        |config| config.replace("for = '6s'", "for = '1m'"),
+        |config| format!("{config}\nmin_records = 7"),
+    ];
+    for (config, edit) in configs("for = '6s'").iter().flat_map(|it| edits.map(|edit| (it, edit))) {
+        let mut stage = Stage::with_config(1, config);
+        set_across(&mut stage, true);
+        assert!(stage.run_to(15.0).contains("FIRING"));
+        stage.apply_rules(&format!("{}\nkeep_firing_for = '25s'", edit(config)));
+        let edited = changes(&stage.run_to(30.0));
+        assert!(edited.iter().all(|change| !change.contains("SAFE")), "{edited:?}");
+        assert_eq!(edited.last().unwrap(), "FIRING");
+        set_across(&mut stage, false);
+        assert_first(&stage.run_to(75.0), "SAFE", 55.0..=75.0);
+    }
+}
+
+/// The leader sleeps through the judged tick at which the value has been back for long enough, and the value crosses
+/// again before it wakes. The alert may resolve on that tick or go on firing, but not resolve on a cut that is across.
+#[test]
+fn a_status_that_keep_firing_for_ends_names_a_cut_that_shows_why() {
+    for config in configs("for = '10s'\nkeep_firing_for = '15s'") {
+        for (coordinators, wake) in
+            [(1, 58.0), (1, 62.0), (1, 67.0), (1, 76.0), (1, 85.0), (2, 57.1), (2, 57.3)]
+        {
+            let mut stage = Stage::with_config(coordinators, &config);
+            set_across(&mut stage, true);
+            assert!(stage.run_to(35.0).contains("FIRING"));
+            set_across(&mut stage, false);
+            stage.run_to(57.0);
+            (stage.dead, stage.changes) = (Some(0), Vec::new());
+            stage.run_to(57.1);
+            set_across(&mut stage, true);
+            stage.run_to(wake);
+            stage.dead = stage.dead.filter(|_| coordinators > 1);
+            stage.run_to(90.0);
+            let condition = &stage.rules().rules()[0].condition;
+            let is_unexplained = |change: &&Change| match &change.status {
+                Status::Safe(decision) if decision.value.is_some() => {
+                    condition.judge(&decision.sums).side() == Some(safezone_zones::Side::Across)
+                }
+                _ => false,
+            };
+            // Only the first SAFE of an alert ends its firing. A later one may be pending again.
+            let first = stage.changes.iter().find(|change| matches!(change.status, Status::Safe(_)));
+            assert_eq!(first.filter(is_unexplained), None, "woken at {wake} s");
+        }
+    }
+}
+
+#[test]
+fn a_rule_that_has_no_value_for_a_while_goes_on_firing_afterward() {
+    for options in ["for = '2s'", "for = '20s'", "for = '2s'\nkeep_firing_for = '5s'"] {
+        for config in [config, wide_config] {
+            let mut stage = Stage::with_config(1, &config("10s", options));
+            stage.windows[1] = SKEWED;
+            assert!(stage.run_to(40.0).contains("FIRING"));
+            stage.windows = [[0; 2]; 3];
+            let empty = changes(&stage.run_to(70.0));
+            assert!(matches!(&empty[..], [only] if only.contains("Undefined")), "{empty:?}");
+            stage.windows = [CALM, SKEWED, CALM];
+            assert_eq!(changes(&stage.run_to(110.0)), ["FIRING"], "{options}");
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! More keys than there is room for. A key may go unwatched, but it is not SAFE then.
+
+use crate::groups::{ERRORS, FAILING, settled};
+use crate::stage::Stage;
+
+/// Lets time pass, and asserts that a customer who is failing is not served as SAFE at any moment.
+#[track_caller]
+fn assert_never_safe(stage: &mut Stage, customer: &str, duration_ms: u64) {
+    for elapsed_ms in (0..duration_ms).step_by(10) {
+        assert_ne!(stage.answer_for(customer), Some("SAFE"), "after {elapsed_ms} ms");
+        stage.run(10);
+    }
+}
+
+/// A rule whose queries have room for 20 rows, after one failed request for each of so many made-up hosts.
+fn with_junk(hosts: usize, options: &str) -> Stage {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}min_records = 100\n{options}")).with_room_for(20);
+    stage.run(15_000);
+    (0..hosts).for_each(|host| stage.set(0, &format!("junk-{host}"), [1, 1]));
+    stage
+}
+
+#[test]
+fn a_customer_fires_in_time_although_made_up_hosts_have_taken_the_room() {
+    for (wait, deadline_ms) in [("0s", 3_000), ("1m", 80_000)] {
+        let mut stage = with_junk(22, &format!("for = '{wait}'"));
+        stage.run(deadline_ms * 2);
+        stage.set(1, "acme", FAILING);
+        stage.run(deadline_ms);
+        assert_eq!(stage.answer_for("acme"), Some("FIRING"), "with for = {wait}");
+        assert_never_safe(&mut stage, "acme", 20_000);
+    }
+}
+
+/// A query takes 100 ms here, so these keys cannot all be cut within the deadline.
+#[test]
+fn a_key_that_is_given_up_is_not_safe_and_holds_up_no_other() {
+    let mut stage = with_junk(0, "");
+    let customers = Vec::from_iter((0..1_000).map(|nth| format!("failing-{nth}")));
+    customers.iter().for_each(|customer| stage.set(0, customer, FAILING));
+    stage.run(3_000);
+    let mut has_given_up = false;
+    for _ in 0..100 {
+        let answers = Vec::from_iter(customers.iter().map(|customer| stage.answer_for(customer)));
+        assert!(!answers.contains(&Some("SAFE")));
+        has_given_up |= answers.contains(&Some("UNCERTAIN")) && answers.contains(&Some("FIRING"));
+        stage.run(100);
+    }
+    assert!(has_given_up);
+}
+
+#[test]
+fn a_key_that_a_site_has_no_room_for_is_not_safe_when_another_fires() {
+    let mut stage = settled(1, ERRORS);
+    stage.crowded = Some(2);
+    stage.run(3_000);
+    stage.set(1, "acme", FAILING);
+    assert_never_safe(&mut stage, "turned-away", 10_000);
+    assert_eq!(
+        [stage.answer_for("acme"), stage.answer_for("turned-away")],
+        [Some("FIRING"), Some("UNCERTAIN")]
+    );
+}
+
+/// By the time that these keys are due, each is wanted at several ticks, and they no longer fit into one query.
+#[test]
+fn a_storm_after_many_small_incidents_pages_every_customer_in_time() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'")).with_room_for(700);
+    let customers = Vec::from_iter((0..600).map(|nth| format!("customer-{nth}")));
+    for (site, customer) in (0..3).flat_map(|site| customers.iter().map(move |it| (site, it))) {
+        stage.set(site, customer, [1_000, 0]);
+    }
+    stage.run(15_000);
+    for incident in ["first", "second", "third", "fourth"] {
+        stage.set(0, incident, [1, 1]);
+        stage.run(9_000);
+        stage.set(0, incident, [100, 1]);
+    }
+    customers.iter().for_each(|customer| stage.set(1, customer, FAILING));
+    stage.run(60_000);
+    assert!(!stage.has_paged());
+    stage.run(20_000);
+    assert_eq!(customers.iter().filter(|it| stage.answer_for(it) != Some("FIRING")).count(), 0);
+}
