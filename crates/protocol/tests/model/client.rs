@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use safezone_protocol::timing::Schedule;
-use safezone_protocol::{Change, Epoch, Group, Status, TICK_MS, Term, Tick};
+use safezone_protocol::{Caveat, Change, Epoch, Group, Reason, RuleView, Status, TICK_MS, Tick, View};
 
 use crate::fault::{Fault, Node};
 use crate::rule::Rule;
@@ -14,7 +13,7 @@ const CUT_MS: u64 = 400;
 
 #[derive(Clone, Debug)]
 pub struct Client {
-    rule: Rule,
+    pub rule: Rule,
     /// The first tick at which the value is across. It stays so.
     pub crossing: Tick,
     /// When the site that sees the crossing could last be heard by some coordinator, and last could not.
@@ -26,7 +25,7 @@ pub struct Client {
     wait_lost_ms: Option<u64>,
     /// When it came back after a whole lease away, before the wait was over and with the rest found to be back.
     wait_ended_ms: Option<u64>,
-    /// Whether a partial finding has been served that is across, and one that is back.
+    /// Whether FIRING or a partial finding that is across has been served, and whether one that is back has.
     was_paged: bool,
     was_back: bool,
     store_forgot: bool,
@@ -36,6 +35,8 @@ pub struct Client {
     pub saw_wrong_status: bool,
     pub saw_needless_doubt: bool,
     pub saw_epoch_fall: bool,
+    /// Whether the key that crosses has been unwatched when it could no longer be SAFE.
+    pub saw_unwatched_key: bool,
 }
 
 impl Client {
@@ -56,6 +57,7 @@ impl Client {
             saw_wrong_status: false,
             saw_needless_doubt: false,
             saw_epoch_fall: false,
+            saw_unwatched_key: false,
         }
     }
 
@@ -70,10 +72,7 @@ impl Client {
 
     /// The other site alone is never across, so only the findings that have this one keep a wait going.
     fn note_absence(&mut self, left_ms: u64, now_ms: u64) {
-        let Schedule { beat_ticks, heartbeat_ticks, .. } = Schedule::for_lease(LEASE_MS);
-        let interval = if self.rule.for_ms() >= LEASE_MS { heartbeat_ticks } else { beat_ticks };
-        let ended = Tick::at(left_ms) - 1;
-        let last_across = ended - ended.0 % interval;
+        let last_across = self.rule.last_judged(left_ms);
         if now_ms + CUT_MS >= last_across.end_ms() + LEASE_MS {
             self.wait_lost_ms = Some(now_ms);
         }
@@ -105,9 +104,9 @@ impl Client {
         self.has_cause = (self.has_cause.0 || crossing, self.has_cause.1 || calm);
     }
 
-    /// Judges what a replica serves in `term`, given each alert's last change. True if the crossing is FIRING.
-    pub fn note_answer(&mut self, now_ms: u64, term: Term, changes: &BTreeMap<Group, Change>) -> bool {
-        let change_of = |group: &Group| changes.get(group).filter(|change| change.epoch.term() == term);
+    /// Judges what a replica serves under a read lease, given each alert's last change. True if the crossing is FIRING.
+    pub fn note_answer(&mut self, now_ms: u64, view: &View, changes: &BTreeMap<Group, Change>) -> bool {
+        let change_of = |group: &Group| changes.get(group).filter(|change| change.epoch.term() == view.term);
         let Some(own) = change_of(&Group::default()) else { return false };
         self.saw_epoch_fall |= own.epoch < self.epoch;
         self.epoch = self.epoch.max(own.epoch);
@@ -115,17 +114,26 @@ impl Client {
         let (crossing, calm) = self.rule.alerts();
         let status = change_of(&crossing).map(|change| &change.status);
         let is_uncertain = |status: &Status| matches!(status, Status::Uncertain { .. });
+        let is_across = |status: &Status| status.decision().is_some_and(|decision| decision.across);
+        let is_firing = |status: &Status| matches!(status, Status::Firing(_));
         self.saw_wrong_status |= match status {
-            Some(status) => !self.is_right(now_ms, status),
-            // A key that has not been mentioned is SAFE, unless the rule is UNCERTAIN.
-            None => !is_uncertain(&own.status) && !self.may_be_safe(now_ms),
+            Some(status) if !self.rule.is_keyed() || is_across(status) => !self.is_right(now_ms, status),
+            // A key that is not across is SAFE, unless the rule is UNCERTAIN or the read lease says that keys are unwatched.
+            _ if self.may_be_safe(now_ms) => false,
+            _ if view.rules.iter().any(has_unwatched_keys) => {
+                self.saw_unwatched_key = true;
+                false
+            }
+            _ => !is_uncertain(&own.status),
         };
-        if let Some(Status::Uncertain { partial: Some(partial), .. }) = status {
-            *(if partial.across { &mut self.was_paged } else { &mut self.was_back }) = true;
-        }
-        let fires = matches!(status, Some(Status::Firing(_)));
-        self.saw_wrong_status |=
-            !is_uncertain(&own.status) && fires != matches!(own.status, Status::Firing(_));
+        self.was_paged |= status.is_some_and(is_across);
+        self.was_back |= matches!(status, Some(Status::Uncertain { partial: Some(it), .. }) if !it.across);
+        let fires = status.is_some_and(is_firing);
+        let mut flood = changes
+            .keys()
+            .filter(|group| ![&own.group, &crossing].contains(group) && Some(*group) != calm.as_ref());
+        let any_fires = fires || flood.any(|group| change_of(group).is_some_and(|it| is_firing(&it.status)));
+        self.saw_wrong_status |= !is_uncertain(&own.status) && any_fires != is_firing(&own.status);
         self.saw_needless_doubt |= !self.has_cause.0 && is_uncertain(status.unwrap_or(&own.status));
         if let Some(calm) = calm.as_ref().and_then(change_of) {
             self.saw_wrong_status |= calm.status.decision().is_some_and(|decision| decision.across);
@@ -136,7 +144,10 @@ impl Client {
 
     /// The first tick at which the rule may fire.
     fn wait_end(&self) -> Tick {
-        self.wait_ended_ms.map_or(self.crossing, |ms| Tick::at(ms) - 1) + self.rule.for_ms() / TICK_MS
+        // A site that returns is asked for the tick that has just ended, or for a keyed rule's last round.
+        let first_whole =
+            |ms| if self.rule.is_keyed() { self.rule.last_judged(ms) } else { Tick::at(ms) - 1 };
+        self.wait_ended_ms.map_or(self.crossing, first_whole) + self.rule.for_ms() / TICK_MS
     }
 
     fn is_right(&self, now_ms: u64, status: &Status) -> bool {
@@ -154,7 +165,7 @@ impl Client {
     }
 
     /// A site that cannot be heard may hide a crossing, but only until its lease ends. No failover excuses anything,
-    /// and nor does the absence of the other site. Once a partial finding has paged, there is no wait left.
+    /// and nor does the absence of the other site. Once it has paged, if only on a partial finding, there is no wait left.
     fn may_be_safe(&self, now_ms: u64) -> bool {
         let wait_end_ms = self.wait_lost_ms.unwrap_or(self.crossing.end_ms()) + self.rule.for_ms();
         now_ms <= wait_end_ms.max(self.site_down_ms) + self.rule.deadline_ms()
@@ -165,4 +176,8 @@ impl Client {
     fn is_past_lease(&self, now_ms: u64) -> bool {
         now_ms > self.site_up_ms + LEASE_MS
     }
+}
+
+fn has_unwatched_keys(rule: &RuleView) -> bool {
+    matches!(rule.reason, Some(Reason::Incomplete(_, Caveat::TooManyGroups)))
 }

@@ -28,6 +28,12 @@ pub enum Fault {
     StoreRollback,
     /// The store comes back empty, and every coordinator restarts, so that only the sites and the clock remember.
     StoreWiped,
+    /// The site that sees the crossing has more keys across the limit than the leader can cut in time.
+    Flood,
+    /// That site has no room for the key that crosses, and says only that it has too many.
+    KeyTurnedAway,
+    /// An operator gives the rule a `recover_at`, which must neither end its wait nor resolve it.
+    Edit,
 }
 
 impl Fault {
@@ -42,6 +48,6 @@ impl Fault {
     }
 
     pub fn can_end(self) -> bool {
-        !matches!(self, Self::StoreRollback | Self::StoreWiped)
+        !matches!(self, Self::StoreRollback | Self::StoreWiped | Self::Edit)
     }
 }

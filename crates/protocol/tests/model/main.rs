@@ -228,6 +228,41 @@ fn a_keyed_rule_survives_any_two_faults() {
 }
 
 #[test]
+fn a_key_that_waits_survives_any_two_faults() {
+    for rule in [LEASE_MS - 500, 3 * LEASE_MS].map(Rule::KeyedWaiting) {
+        check(Scope { rule, coordinators: 3, faults: faults_of_a_rule(), most_faults: 2, slots: 4 });
+    }
+}
+
+#[test]
+#[ignore = "a whole cut is asked for the same keys again and again"]
+fn a_key_that_is_given_up_or_turned_away_is_never_safe() {
+    let faults = vec![Fault::Flood, Fault::KeyTurnedAway, Fault::Crash(0), Fault::Pause(Node::Site(1))];
+    check(Scope { rule: Rule::Cramped, coordinators: 3, faults, most_faults: 2, slots: 4 });
+}
+
+/// Without this, the check above could pass because there was always room after all.
+#[test]
+fn a_flood_or_a_crowded_site_does_leave_the_key_that_crosses_unwatched() {
+    for fault in [Fault::Flood, Fault::KeyTurnedAway] {
+        let mut world = World::settled(3, Rule::Cramped, SLOT_MS);
+        world.begin(fault);
+        world.run(LEASE_MS);
+        assert!(world.client.saw_unwatched_key, "{fault:?}");
+    }
+}
+
+#[test]
+#[ignore = "a partial finding over other sites undoes the page"]
+fn an_edit_loses_no_wait_and_resolves_no_page() {
+    let paused = [Node::Coordinator(0), Node::Site(0), Node::Site(1)].map(Fault::Pause);
+    let faults = Vec::from_iter(paused.into_iter().chain([Fault::Edit, Fault::Crash(0)]));
+    for rule in [Rule::Waiting(LEASE_MS - 500), Rule::KeyedWaiting(LEASE_MS - 500)] {
+        check(Scope { rule, coordinators: 3, faults: faults.clone(), most_faults: 2, slots: 5 });
+    }
+}
+
+#[test]
 fn a_regional_rule_survives_any_two_faults() {
     let faults = [faults_of_a_rule(), vec![Fault::DuplicateSite]].concat();
     check(Scope { rule: Rule::Regional, coordinators: 3, faults, most_faults: 2, slots: 5 });

@@ -2,12 +2,18 @@
 
 use std::sync::Arc;
 
+use safezone_protocol::advice::{Advice, Advise, Situation};
+use safezone_protocol::coordinator::Coordinator;
 use safezone_protocol::store::Fleet;
-use safezone_protocol::timing::PROMISE_MS;
-use safezone_protocol::{Group, GroupSums};
+use safezone_protocol::timing::{PROMISE_MS, Schedule};
+use safezone_protocol::{Bounds, Group, GroupSums, Tick};
 use safezone_rules::{GroupKey, RuleSet};
 
+use crate::fault::Fault;
 use crate::world::{LEASE_MS, SITES};
+
+/// At one key to a query, these take longer to cut than the rule's deadline.
+const FLOOD_KEYS: usize = 80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -16,16 +22,22 @@ pub enum Rule {
     Waiting(u64),
     /// By customer. Only `acme` crosses.
     Keyed,
+    /// The same with room for only one key in a query, and no policy to spare the kernel any.
+    Cramped,
+    /// By customer, with a `for`.
+    KeyedWaiting(u64),
     /// By region, with one site in each.
     Regional,
 }
 
 impl Rule {
-    pub fn parse(self) -> Arc<RuleSet> {
+    /// The rule, with `edit` as one more line.
+    pub fn parse(self, edit: &str) -> Arc<RuleSet> {
         let options = match self {
             Self::Plain => String::new(),
             Self::Waiting(for_ms) => format!("for = '{for_ms}ms'"),
-            Self::Keyed => "by = ['customer']".to_owned(),
+            Self::Keyed | Self::Cramped => "by = ['customer']".to_owned(),
+            Self::KeyedWaiting(for_ms) => format!("by = ['customer']\nfor = '{for_ms}ms'"),
             Self::Regional => "by = ['site.region']".to_owned(),
         };
         let source = format!(
@@ -36,7 +48,8 @@ impl Rule {
             name = 'concentration'
             value = 'entropy(origin)'
             below = 0.8
-            {options}"
+            {options}
+            {edit}"
         );
         Arc::new(RuleSet::parse(&source).unwrap())
     }
@@ -55,8 +68,15 @@ impl Rule {
     }
 
     /// A site's sums for each customer.
-    pub fn groups(is_across: bool) -> Arc<GroupSums> {
-        let rows = [("acme", Self::sums(is_across)), ("bolt", Self::sums(false))];
+    pub fn groups(is_across: bool, has_fault: impl Fn(Fault) -> bool) -> Arc<GroupSums> {
+        let mut rows = vec![("acme".to_owned(), Self::sums(is_across)), ("bolt".into(), Self::sums(false))];
+        if has_fault(Fault::KeyTurnedAway) {
+            rows.remove(0);
+        }
+        if has_fault(Fault::Flood) {
+            // These are further across than acme, so the leader asks for them first.
+            rows.extend((0..FLOOD_KEYS).map(|nth| (format!("flood-{nth:02}"), vec![9_000_000, 1, 0])));
+        }
         Arc::new(GroupSums::from_rows(3, rows.iter().map(|(name, sums)| (GroupKey::new([name]), sums))))
     }
 
@@ -65,17 +85,47 @@ impl Rule {
         let group = |label: &str, value: &str| Group(vec![(label.into(), value.into())]);
         match self {
             Self::Plain | Self::Waiting(_) => (Group::default(), None),
-            Self::Keyed => (group("customer", "acme"), Some(group("customer", "bolt"))),
+            Self::Keyed | Self::Cramped | Self::KeyedWaiting(_) => {
+                (group("customer", "acme"), Some(group("customer", "bolt")))
+            }
             Self::Regional => (group("site.region", "eu"), Some(group("site.region", "us"))),
         }
     }
 
+    pub fn is_keyed(self) -> bool {
+        matches!(self, Self::Keyed | Self::Cramped | Self::KeyedWaiting(_))
+    }
+
+    pub fn set_up(self, coordinator: &mut Coordinator) {
+        if self == Self::Cramped {
+            // A key takes its number and three sums at each site.
+            coordinator.set_bounds(Bounds { sums: 4 * SITES, ..Bounds::default() });
+            coordinator.set_adviser(Arc::new(NoAdvice));
+        }
+    }
+
     pub fn for_ms(self) -> u64 {
-        if let Self::Waiting(for_ms) = self { for_ms } else { 0 }
+        if let Self::Waiting(for_ms) | Self::KeyedWaiting(for_ms) = self { for_ms } else { 0 }
+    }
+
+    /// The last judged tick that has ended by an instant.
+    pub fn last_judged(self, unix_ms: u64) -> Tick {
+        let Schedule { beat_ticks, heartbeat_ticks, .. } = Schedule::for_lease(LEASE_MS);
+        let ended = Tick::at(unix_ms) - 1;
+        ended - ended.0 % if self.for_ms() >= LEASE_MS { heartbeat_ticks } else { beat_ticks }
     }
 
     /// How long it may take to fire, beyond its `for`.
     pub fn deadline_ms(self) -> u64 {
         if self.for_ms() >= LEASE_MS { 2 * LEASE_MS } else { PROMISE_MS }
+    }
+}
+
+#[derive(Debug)]
+struct NoAdvice;
+
+impl Advise for NoAdvice {
+    fn advise(&self, _: Situation<'_>) -> Option<Advice> {
+        None
     }
 }

@@ -47,6 +47,7 @@ impl Content {
         let Some(commit) = commit else { return Some(Reply::Refused(copy.stored.clone())) };
         (copy.stamp, copy.stored.term, copy.stored.leader) = ((commit.term, now_ms), commit.term, Some(id));
         copy.stored.marks = commit.marks.unwrap_or_else(|| copy.stored.marks.clone());
+        copy.stored.rules = commit.rules.unwrap_or_else(|| copy.stored.rules.clone());
         copy.stored.update_alerts(commit.alerts);
         for change in commit.changes {
             copy.stored.epoch = change.epoch;

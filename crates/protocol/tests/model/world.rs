@@ -8,7 +8,9 @@ use safezone_protocol::coordinator::{self, Coordinator};
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Request, Rules, Stored};
-use safezone_protocol::{CoordinatorId, Group, LogId, Now, SealedTick, SiteId, Status, Term, Tick, View};
+use safezone_protocol::{
+    Caveat, CoordinatorId, Group, LogId, Now, SealedTick, SiteId, Status, Term, Tick, View,
+};
 
 use crate::client::Client;
 use crate::fault::{Fault, Node};
@@ -74,7 +76,7 @@ impl World {
     pub fn settled(coordinators: u8, rule: Rule, due_in_ms: u64) -> Self {
         const CALM_MS: u64 = 9_500;
         let client = Client::new(rule, Tick::at(START_MS + CALM_MS + due_in_ms));
-        let stored = Stored::new(Rules { version: 1, set: rule.parse() }, Rule::fleet());
+        let stored = Stored::new(Rules { version: 1, set: rule.parse("") }, Rule::fleet());
         let store = Content { stamp: Default::default(), stored, changes: BTreeMap::new() };
         let (replicas, hosts, links, redial_ms, inboxes, faults) = Default::default();
         let mut world = Self {
@@ -93,7 +95,10 @@ impl World {
             has_recovered: false,
         };
         (0..SITES).for_each(|host| world.start_site(host));
-        world.run(CALM_MS + rule.for_ms());
+        world.run(1_000);
+        // Sites that have just started may have no groups for the last heartbeat.
+        world.client.saw_needless_doubt &= !matches!(rule, Rule::KeyedWaiting(LEASE_MS..));
+        world.run(CALM_MS + rule.for_ms() - 1_000);
         let last = world.store.changes.get(&Group::default()).map(|change| &change.status);
         assert!(matches!(last, Some(Status::Safe(_))) && world.store.stored.leader == Some(CoordinatorId(0)));
         Self { backup: world.store.clone(), ..world }
@@ -108,6 +113,18 @@ impl World {
             Fault::Crash(id) => self.stop_coordinator(id),
             Fault::DuplicateSite => self.start_site(SITES),
             Fault::StoreRollback => self.store = self.backup.clone(),
+            Fault::Edit => {
+                let edited = self.client.rule.parse("recover_at = 0.9");
+                for id in 0..self.coordinators {
+                    let (machine, runs) =
+                        (self.clocks(Node::Coordinator(id)), self.runs(Node::Coordinator(id)));
+                    let replica = self.replicas.get_mut(&id).filter(|_| runs);
+                    // All but the leader refuse.
+                    replica
+                        .into_iter()
+                        .for_each(|replica| _ = replica.machine.apply_rules(machine, edited.clone()));
+                }
+            }
             Fault::StoreWiped => {
                 let stored = Stored::new(self.store.stored.rules.clone(), self.store.stored.fleet.clone());
                 self.store = Content { stamp: Default::default(), stored, changes: BTreeMap::new() };
@@ -172,13 +189,14 @@ impl World {
         let copy = if replica.copy.stamp < self.store.stamp { &self.store } else { &replica.copy };
         let is_covered = |view: &Arc<View>| view.term == copy.stored.term && view.epoch <= copy.stored.epoch;
         let view = replica.machine.view(machine).filter(is_covered);
-        view.is_some_and(|view| self.client.note_answer(self.now_ms, view.term, &copy.changes))
+        view.is_some_and(|view| self.client.note_answer(self.now_ms, &view, &copy.changes))
     }
 
     fn step_site(&mut self, host: usize, sent: &mut Vec<(Node, Message)>) {
         let (node, machine) = (Node::Site(host), self.clocks(Node::Site(host)));
         let runs = self.runs(node);
         let Some(site) = self.hosts.get_mut(&host).filter(|_| runs) else { return };
+        let has_fault = |fault| host == 0 && self.faults.contains(&fault);
         let mut outgoing = Vec::new();
         let now = site.clock.clock().read(machine);
         while site.sealed < now.tick() - 1 {
@@ -190,10 +208,12 @@ impl World {
             let sealed = SealedTick {
                 tick: site.sealed,
                 sums: if rule.is_keyed() { Vec::new() } else { Rule::sums(is_across) },
-                groups: Vec::from_iter(has_groups.then(|| (0, Rule::groups(is_across)))),
+                groups: Vec::from_iter(has_groups.then(|| (0, Rule::groups(is_across, has_fault)))),
                 rules,
                 spans: vec![None],
-                caveats: Vec::new(),
+                caveats: Vec::from_iter(
+                    has_fault(Fault::KeyTurnedAway).then_some((0, Caveat::TooManyGroups)),
+                ),
                 log: LogId(7),
                 position: 0,
                 input: Default::default(),
@@ -235,8 +255,9 @@ impl World {
     fn step_coordinator(&mut self, id: u8, sent: &mut Vec<(Node, Message)>) {
         let (machine, reaches_store) = (self.clocks(Node::Coordinator(id)), self.reaches_store(id));
         if !self.replicas.contains_key(&id) && reaches_store && !self.has(Fault::Crash(id)) {
-            let machine =
+            let mut machine =
                 Coordinator::new(machine, CoordinatorId(id), self.coordinators, self.store.stored.clone());
+            self.client.rule.set_up(&mut machine);
             self.replicas.insert(id, Replica { machine, copy: self.store.clone(), request: None });
         }
         self.read_inbox(id);

@@ -37,6 +37,28 @@ fn two_short_spells_do_not_add_up_to_a_wait_while_an_idle_site_is_away() {
     }
 }
 
+/// Without the site that fails, the rest are back. That is no recovery, so the page is still open when both return.
+#[test]
+#[ignore = "a partial finding over other sites undoes the page"]
+fn a_partial_finding_that_has_paged_still_counts_after_the_site_that_fails_has_been_away_too() {
+    for config in configs("for = '5s'") {
+        let mut stage = Stage::with_config(1, &config);
+        stage.run_to(5.0);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(20.0);
+        set_across(&mut stage, true);
+        stage.run_to(30.0);
+        assert!(stage.has_paged());
+        stage.cut_off.insert((1, 0));
+        stage.run_to(45.0);
+        stage.cut_off.clear();
+        (1..3).for_each(|site| stage.redial(site));
+        let returned = changes(&stage.run_to(48.0));
+        assert!(returned.iter().all(|change| !change.contains("SAFE")), "{returned:?} under {config}");
+        assert_eq!(returned.last().unwrap(), "FIRING");
+    }
+}
+
 #[test]
 fn an_edit_does_not_resolve_a_page_and_the_new_rule_says_when_it_recovers() {
     let edits: [fn(&str) -> String; 3] = [

@@ -82,3 +82,19 @@ fn a_storm_after_many_small_incidents_pages_every_customer_in_time() {
     stage.run(20_000);
     assert_eq!(customers.iter().filter(|it| stage.answer_for(it) != Some("FIRING")).count(), 0);
 }
+
+/// Each of their findings was partial, and the whole cuts that replace those do not fit into one query.
+#[test]
+#[ignore = "a whole cut is asked for the same keys again and again"]
+fn more_alerts_than_fit_into_a_query_are_all_decided_when_a_site_returns() {
+    let mut stage = with_junk(0, "");
+    let customers = Vec::from_iter((0..50).map(|nth| format!("failing-{nth}")));
+    customers.iter().for_each(|customer| stage.set(0, customer, FAILING));
+    stage.run(3_000);
+    stage.cut_off.insert((2, 0));
+    stage.run(5_000);
+    stage.cut_off.clear();
+    stage.redial(2);
+    stage.run(3_000);
+    assert_eq!(customers.iter().filter(|it| stage.answer_for(it) != Some("FIRING")).count(), 0);
+}

@@ -304,7 +304,9 @@ impl Stage {
         };
         Some(match (last(Some(customer)), last(None)?) {
             (Some(Status::Firing(_)), _) => "FIRING",
-            (Some(Status::Uncertain { .. }), _) | (_, Status::Uncertain { .. }) => "UNCERTAIN",
+            (Some(Status::Uncertain { partial: Some(found), .. }), _) if found.across => "UNCERTAIN",
+            // A replica keeps the change of a key only while that is across. Any other key goes by its rule.
+            (_, Status::Uncertain { .. }) => "UNCERTAIN",
             _ if view.rules.first()?.reason.is_some() => "UNCERTAIN",
             _ => "SAFE",
         })
