@@ -1,4 +1,4 @@
-//! More keys than there is room for. A key may go unwatched, but it is not SAFE then.
+//! Keys that cannot be cut in time, mostly for lack of room. Such a key may go unwatched, but it is not SAFE then.
 
 use crate::groups::{ERRORS, FAILING, settled};
 use crate::stage::Stage;
@@ -32,10 +32,12 @@ fn a_customer_fires_in_time_although_made_up_hosts_have_taken_the_room() {
     }
 }
 
-/// A query takes 100 ms here, so these keys cannot all be cut within the deadline.
+/// A query takes 100 ms here, so these keys cannot all be cut within the deadline. The policy would have the sites push
+/// every key, and they would then say for themselves that they lack room.
 #[test]
 fn a_key_that_is_given_up_is_not_safe_and_holds_up_no_other() {
-    let mut stage = with_junk(0, "");
+    let mut stage = Stage::keyed(1, ERRORS).with_room_for(20).without_policy();
+    stage.run(15_000);
     let customers = Vec::from_iter((0..1_000).map(|nth| format!("failing-{nth}")));
     customers.iter().for_each(|customer| stage.set(0, customer, FAILING));
     stage.run(3_000);
@@ -47,6 +49,17 @@ fn a_key_that_is_given_up_is_not_safe_and_holds_up_no_other() {
         stage.run(100);
     }
     assert!(has_given_up);
+}
+
+/// It crosses just after the beat at 16.6 s. The next leaves it open, and its query waits in vain for site 2.
+#[test]
+fn an_open_key_is_not_safe_past_its_deadline() {
+    let mut stage = Stage::keyed(1, ERRORS).without_policy();
+    stage.run_to(16.6);
+    stage.set(1, "acme", FAILING);
+    stage.cut_off.insert((2, 0));
+    stage.run_to(19.7);
+    assert_never_safe(&mut stage, "acme", 3_000);
 }
 
 #[test]
