@@ -30,7 +30,9 @@ pub enum Fault {
     StoreWiped,
     /// The site that sees the crossing has more keys across the limit than the leader can cut in time.
     Flood,
-    /// That site has no room for the key that crosses, and says only that it has too many.
+    /// As many keys are across at each site alone, but not over both. They never fire, and floors never prove that.
+    Junk,
+    /// The site that sees the crossing has no room for its key, and says only that it has too many.
     KeyTurnedAway,
     /// An operator gives the rule a `recover_at`, which must neither end its wait nor resolve it.
     Edit,

@@ -236,15 +236,21 @@ fn a_key_that_waits_survives_any_two_faults() {
 
 #[test]
 #[ignore = "a whole cut is asked for the same keys again and again"]
-fn a_key_that_is_given_up_or_turned_away_is_never_safe() {
+fn a_flood_of_keys_that_fire_hides_no_crossing() {
     let faults = vec![Fault::Flood, Fault::KeyTurnedAway, Fault::Crash(0), Fault::Pause(Node::Site(1))];
     check(Scope { rule: Rule::Cramped, coordinators: 3, faults, most_faults: 2, slots: 4 });
 }
 
-/// Without this, the check above could pass because there was always room after all.
+#[test]
+fn a_key_that_is_given_up_or_turned_away_is_never_safe() {
+    let faults = vec![Fault::Junk, Fault::KeyTurnedAway, Fault::Crash(0), Fault::Edit];
+    check(Scope { rule: Rule::Cramped, coordinators: 3, faults, most_faults: 2, slots: 5 });
+}
+
+/// Without this, the checks above could pass because there was always room after all.
 #[test]
 fn a_flood_or_a_crowded_site_does_leave_the_key_that_crosses_unwatched() {
-    for fault in [Fault::Flood, Fault::KeyTurnedAway] {
+    for fault in [Fault::Flood, Fault::Junk, Fault::KeyTurnedAway] {
         let mut world = World::settled(3, Rule::Cramped, SLOT_MS);
         world.begin(fault);
         world.run(LEASE_MS);

@@ -1,5 +1,6 @@
 //! The one rule of a check. Its value crosses once, at the first site, and stays across.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use safezone_protocol::advice::{Advice, Advise, Situation};
@@ -68,14 +69,15 @@ impl Rule {
     }
 
     /// A site's sums for each customer.
-    pub fn groups(is_across: bool, has_fault: impl Fn(Fault) -> bool) -> Arc<GroupSums> {
+    pub fn groups(is_across: bool, host: usize, faults: &BTreeSet<Fault>) -> Arc<GroupSums> {
         let mut rows = vec![("acme".to_owned(), Self::sums(is_across)), ("bolt".into(), Self::sums(false))];
-        if has_fault(Fault::KeyTurnedAway) {
+        if host == 0 && faults.contains(&Fault::KeyTurnedAway) {
             rows.remove(0);
         }
-        if has_fault(Fault::Flood) {
+        if faults.contains(&Fault::Junk) || (host == 0 && faults.contains(&Fault::Flood)) {
             // These are further across than acme, so the leader asks for them first.
-            rows.extend((0..FLOOD_KEYS).map(|nth| (format!("flood-{nth:02}"), vec![9_000_000, 1, 0])));
+            let sums = if host == 0 { vec![9_000_000, 1, 0] } else { vec![1, 9_000_000, 0] };
+            rows.extend((0..FLOOD_KEYS).map(|nth| (format!("flood-{nth:02}"), sums.clone())));
         }
         Arc::new(GroupSums::from_rows(3, rows.iter().map(|(name, sums)| (GroupKey::new([name]), sums))))
     }

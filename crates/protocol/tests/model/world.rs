@@ -196,7 +196,7 @@ impl World {
         let (node, machine) = (Node::Site(host), self.clocks(Node::Site(host)));
         let runs = self.runs(node);
         let Some(site) = self.hosts.get_mut(&host).filter(|_| runs) else { return };
-        let has_fault = |fault| host == 0 && self.faults.contains(&fault);
+        let is_crowded = host == 0 && self.faults.contains(&Fault::KeyTurnedAway);
         let mut outgoing = Vec::new();
         let now = site.clock.clock().read(machine);
         while site.sealed < now.tick() - 1 {
@@ -208,12 +208,10 @@ impl World {
             let sealed = SealedTick {
                 tick: site.sealed,
                 sums: if rule.is_keyed() { Vec::new() } else { Rule::sums(is_across) },
-                groups: Vec::from_iter(has_groups.then(|| (0, Rule::groups(is_across, has_fault)))),
+                groups: Vec::from_iter(has_groups.then(|| (0, Rule::groups(is_across, host, &self.faults)))),
                 rules,
                 spans: vec![None],
-                caveats: Vec::from_iter(
-                    has_fault(Fault::KeyTurnedAway).then_some((0, Caveat::TooManyGroups)),
-                ),
+                caveats: Vec::from_iter(is_crowded.then_some((0, Caveat::TooManyGroups))),
                 log: LogId(7),
                 position: 0,
                 input: Default::default(),
