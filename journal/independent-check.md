@@ -229,7 +229,7 @@ The command runs all trials at once; here they were started in two halves, to ke
 |---|---|
 | N, a key's late pending | None in 1,183 checks, with under 500 keys |
 | P, elections for a change of distance | None was logged, and some replica always answered. But the load was far below 432, so this does not test the fix (3e9cc75) |
-| Q, SAFE on a cut beyond `recover_at` | None. b2d8ae4 and fe7a22a publish the cut that ends a wait. It came only twice in about 650 outages, so its absence is weak evidence |
+| Q, SAFE on a cut beyond `recover_at` | None. b2d8ae4 and fe7a22a publish the cut that ends a wait. It came only twice in about 650 outages, so its absence is weak evidence. The story `a_status_that_keep_firing_for_ends_names_a_cut_that_shows_why` now sets it up on purpose, and fails if that fix is taken out |
 
 **The webhook's rate** was taken over each backlog of more than 20 pages. It was 62 to 388 pages a second in the last run, where the trials' medians were mostly
 120 to 240, and 25 to 203 in the first, where they were 40 to 135. [pages.md](../docs/reference/pages.md) said 150, and now gives the range.

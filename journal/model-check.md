@@ -37,3 +37,19 @@ term, and the first bounds could not produce that. So a check that passes says l
 It also finds that keyed fault, a new leader that forgets a wait, a wait that ends 0.6 s early, and a missing site that makes another region UNCERTAIN.
 
 **What it assumes.** A store that goes backward is down for 1.8 s. Sites keep their logs.
+
+## Keys that wait or find no room, and edits
+
+With one kernel, the check gained a keyed rule with `for`, an edit, two floods and a key that its site turns away. The client now answers for a key
+as a replica does: by the key's own change while that is across, and otherwise by the rule's status and the read lease. It found two faults at once.
+
+| Fault | The story that tells it |
+|---|---|
+| With more alerts than fit into a query, the same ones were cut again and again after a site's return, and the rest stayed UNCERTAIN for good | `more_alerts_than_fit_into_a_query_are_all_decided_when_a_site_returns` |
+| A partial finding paged, and then the site that failed was away too. When both returned the rule was SAFE, though across, and waited again | `a_partial_finding_that_has_paged_still_counts_after_the_site_that_fails_has_been_away_too` |
+
+The first two tries at a key that is given up could not fail, and only a planted bug showed that. With the shipped policy, sites push every key and
+say for themselves that they lack room. And keys that fire are given up too, which marks the rule as having unwatched keys whatever becomes of the calm one.
+So that check runs with no policy, among keys that are across at each site and never over both.
+
+Each fault of the old keyed kernel is a story in `keyed_waits.rs`, `room.rs`, `pages.rs`, `regions.rs` or `main.rs`, and was seen to fail at 1206719.
