@@ -14,6 +14,7 @@ mod findings;
 mod groups;
 mod leases;
 mod lookups;
+mod loss;
 mod pages;
 mod ranges;
 mod record;
@@ -37,6 +38,7 @@ use self::cuts::Evidence;
 use self::definition::Definition;
 pub use self::leases::SLACK_MS;
 pub use self::lookups::Ask;
+pub use self::loss::LossRate;
 pub use self::record::{
     Applied, Channel, FaultKind, FaultSpan, Maintenance, Page, Question, Record, Relabel, Sighting,
 };

@@ -6,9 +6,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// The part of the changes that may be late under random loss. `docs/guarantees.md` gives it too.
-const LATE_UNDER_LOSS: f64 = 0.01;
-
 /// What the product promises. Each 3 s is longer for a rule with `for` or `keep_firing_for`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -170,7 +167,7 @@ impl fmt::Display for Counts {
 pub struct Verdict {
     /// The broken promises, the earliest first.
     pub broken: Vec<Broken>,
-    /// The deadlines that were missed under random loss. Only their rate can break a promise.
+    /// The deadlines that were missed under random loss. Only their [rate](super::LossRate) can break a promise.
     pub late_under_loss: Vec<Broken>,
     /// From the end of a crossing's first tick until a client held FIRING, with all sites reachable.
     pub alert_delays_ms: Vec<u64>,
@@ -194,13 +191,6 @@ impl Verdict {
     /// The first wrong answer, or else the first late one.
     pub fn worst(&self) -> Option<&Broken> {
         self.broken.iter().min_by_key(|broken| broken.severity)
-    }
-
-    /// Whether no more changes were late under loss than the guarantees allow. It takes many runs to tell, so
-    /// [`Self::add`] them up first. Two standard deviations are left to chance.
-    pub fn keeps_rate_under_loss(&self) -> bool {
-        let expected = LATE_UNDER_LOSS * self.counts.owed_under_loss as f64;
-        self.late_under_loss.len() as f64 <= (expected + 2.0 * expected.sqrt()).ceil()
     }
 
     /// Adds what was found elsewhere.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, mem};
 
-use safezone_lab::promises::{Broken, Promise, Severity, Verdict};
+use safezone_lab::promises::{Broken, LossRate, Promise, Severity, Verdict};
 use safezone_lab::sim::Coverage;
 
 use super::workers::{Crash, Run};
@@ -21,6 +21,7 @@ pub struct Summary {
     broken: BTreeMap<(Severity, Promise), Seeds>,
     crashes: BTreeMap<String, Seeds>,
     late_under_loss: Seeds,
+    loss_rate: LossRate,
     delays: [Delays; DELAYS.len()],
     /// The verdicts' counts, without the lists that the fields above stand for.
     total: Verdict,
@@ -49,7 +50,8 @@ impl Summary {
         if let Some(lasted_ms) = verdict.late_under_loss.iter().map(|late| late.lasted_ms).max() {
             self.late_under_loss.add(seed, lasted_ms);
         }
-        verdict.late_under_loss.iter_mut().for_each(|late| late.evidence = String::new());
+        self.loss_rate.add(&verdict);
+        verdict.late_under_loss.clear();
         let lists = [
             &mut verdict.alert_delays_ms,
             &mut verdict.waited_delays_ms,
@@ -71,7 +73,7 @@ impl Summary {
             self.runs
         );
         anyhow::ensure!(
-            !counts_lateness || self.total.keeps_rate_under_loss(),
+            !counts_lateness || self.loss_rate.is_allowed(),
             "more changes were late under loss than docs/guarantees.md allows"
         );
         Ok(())
@@ -90,11 +92,9 @@ impl fmt::Display for Summary {
             writeln!(f, "  {severity:<5} {:<22} {seeds}", format!("{promise:?}"))?;
         }
         self.crashes.iter().try_for_each(|(place, seeds)| writeln!(f, "  {place} {seeds}"))?;
-        let Verdict { late_under_loss, cuts_checked, ticks_checked, counts, .. } = &self.total;
-        if counts.owed_under_loss > 0 || !late_under_loss.is_empty() {
-            let (late, owed) = (late_under_loss.len(), counts.owed_under_loss);
-            let percent = 100.0 * late as f64 / owed.max(1) as f64;
-            writeln!(f, "under loss, {late} of {owed} changes were late ({percent:.2}%)")?;
+        let Verdict { cuts_checked, ticks_checked, counts, .. } = &self.total;
+        if !self.loss_rate.is_empty() {
+            writeln!(f, "{}", self.loss_rate)?;
         }
         if self.late_under_loss.count > 0 {
             writeln!(f, "  {}", self.late_under_loss)?;

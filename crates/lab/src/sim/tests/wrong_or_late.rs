@@ -138,11 +138,12 @@ fn lateness_that_outlasts_its_fault_by_a_lease_is_wrong_under_the_shipped_policy
 fn lateness_under_loss_is_counted_apart_and_only_its_rate_fails() {
     let (mut record, _) = delay_alert(true);
     add_fault(&mut record, 0..u64::MAX, FaultKind::Lossy);
-    let (one, mut all) = (promises::check(&record), Verdict::default());
+    let (one, mut all) = (promises::check(&record), promises::LossRate::default());
     assert_eq!((one.broken.len(), one.late_under_loss.len(), one.counts.owed_under_loss), (0, 1, 2));
-    assert!(one.keeps_rate_under_loss());
-    (0..10).for_each(|_| all.add(one.clone()));
-    assert!(!all.keeps_rate_under_loss());
+    all.add(&one);
+    assert!(all.is_allowed());
+    (1..10).for_each(|_| all.add(&one));
+    assert!(!all.is_allowed());
     let short_lease = with_other_rules(&record, "\"10s\"\nwindow", "\"2s\"\nwindow");
     find(&promises::check(&short_lease), Promise::AlertInTime, Wrong);
 }
