@@ -1,6 +1,7 @@
 //! Asks for single groups, most of which no list or event ever mentions.
 //!
-//! There may be thousands, so each is asked for now and then, and closely wherever one answer would be wrong.
+//! There may be thousands, so each is asked for now and then, just before it fires, and closely wherever one
+//! answer would be wrong.
 
 use std::collections::BTreeSet;
 
@@ -24,7 +25,14 @@ const POLLS_APART: usize = 16;
 pub type Ask<'a> = &'a (dyn Fn(Question) -> Option<RuleStatus> + Sync);
 
 /// What one of so many groups would have been told, together with some of the polls of its rule.
-pub fn ask_for(ask: Ask, alert: &Alert, groups: usize, polls: &[&Sighting], bans: &[Ban]) -> Vec<Sighting> {
+pub fn ask_for(
+    case: &Case,
+    ask: Ask,
+    alert: &Alert,
+    groups: usize,
+    polls: &[&Sighting],
+    bans: &[Ban],
+) -> Vec<Sighting> {
     let answer = |poll: &&Sighting| {
         let status = ask(Question { rule: &poll.status.rule, group: &alert.group, at_ms: poll.at_ms })?;
         Some(Sighting { client: poll.client, channel: poll.channel, at_ms: poll.at_ms, status })
@@ -32,7 +40,16 @@ pub fn ask_for(ask: Ask, alert: &Alert, groups: usize, polls: &[&Sighting], bans
     let apart = groups.max(POLLS_APART);
     let mut answers: Vec<Sighting> =
         polls.iter().skip(alert.key % apart).step_by(apart).filter_map(answer).collect();
-    let has_fired = alert.sightings.iter().any(|seen| fires(&seen.status));
+    let changes = alert.changes();
+    let has_fired = changes.iter().any(|seen| fires(&seen.status));
+    // Only an answer says when a group's wait began, and among many groups most waits pass without one.
+    for (index, change) in changes.iter().enumerate().filter(|_| case.oracle.rule.for_ms > 0) {
+        if fires(&change.status) && !changes[..index].last().is_some_and(|last| fires(&last.status)) {
+            answers.extend(
+                polls[..polls.partition_point(|poll| poll.at_ms < change.at_ms)].last().and_then(answer),
+            );
+        }
+    }
     for ban in bans.iter().filter(|ban| has_fired || ban.statuses.contains(&State::Safe)) {
         let polls = ban.covered(polls);
         for times in [CLOSELY, ONCE_WRONG] {

@@ -122,7 +122,8 @@ impl Judge<'_> {
 
             let bans = self.bans(case, &timeline, &blindness, alert);
             let ask = self.ask.filter(|_| !alert.group.is_empty());
-            let asked = ask.map_or(Vec::new(), |ask| lookups::ask_for(ask, alert, count, &self.polls, &bans));
+            let asked =
+                ask.map_or(Vec::new(), |ask| lookups::ask_for(case, ask, alert, count, &self.polls, &bans));
             let mut answers: Vec<&Sighting> =
                 alert.sightings.iter().copied().filter(|seen| seen.is_current()).chain(&asked).collect();
             answers.sort_by_key(|seen| seen.at_ms);
