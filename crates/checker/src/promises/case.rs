@@ -7,7 +7,7 @@ use safezone_coordinator::json::RuleStatus;
 use safezone_protocol::{Epoch, TICK_MS, Tick};
 
 use super::definition::Definition;
-use super::faults::Health;
+use super::faults::{self, Health};
 use super::ranges::{self, Ranges};
 use super::scope::Scope;
 use super::{DEADLINE_MS, DEADLINE_TICKS, Excuse, FaultKind, FaultSpan, Record, Sighting, Verdict};
@@ -89,7 +89,9 @@ impl<'a> Case<'a> {
         let (wait_ms, judged) = (definition.wait_ms(), definition.judged_ticks());
         let lead_ticks = if wait_ms == 0 { 0 } else { (wait_ms + 4 * oracle.lease_ms) / TICK_MS };
         let ticks = (judged.start + DEADLINE_TICKS).saturating_sub(lead_ticks)..judged.end;
-        let health = Health::over(&faults, |fault| definition.lease_ms_since(fault.from_ms), ticks);
+        let excuses = |fault: &&FaultSpan| wait_ms > 0 || !faults::is_like_a_failover(fault, &faults);
+        let excusing: Vec<FaultSpan> = faults.iter().filter(excuses).cloned().collect();
+        let health = Health::over(&excusing, |fault| definition.lease_ms_since(fault.from_ms), ticks);
         Self { record, definition, oracle, scope, faults, health, sightings }
     }
 

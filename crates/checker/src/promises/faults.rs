@@ -9,6 +9,9 @@ use super::leases::SLACK_MS;
 use super::{DEADLINE_MS, Excuse, FaultKind, FaultSpan, Record};
 use crate::oracle::Gap;
 
+/// A disk that hangs for no longer than this only makes an answer later by as much.
+const BRIEF_STALL_MS: u64 = 1000;
+
 /// The record's faults, and the spans in which its lost coordinators take the run outside the timing model.
 pub fn with_consequences(record: &Record) -> Vec<FaultSpan> {
     let coordinator = |fault: &FaultSpan| match fault.kind {
@@ -36,13 +39,29 @@ pub fn with_consequences(record: &Record) -> Vec<FaultSpan> {
     faults
 }
 
+/// Whether the store went backward in an instant, with no other trouble of it or of the coordinators within 3 s.
+///
+/// The leader then begins a new term, which takes no longer than a failover. So it excuses only an alert that has to
+/// wait again, because the store has forgotten its wait.
+pub fn is_like_a_failover(fault: &FaultSpan, all: &[FaultSpan]) -> bool {
+    let is_near = |other: &&FaultSpan| {
+        matches!(other.kind, FaultKind::CoordinatorLost(_) | FaultKind::StoreRolledBack)
+            && other.from_ms.abs_diff(fault.from_ms) < DEADLINE_MS
+    };
+    fault.kind == FaultKind::StoreRolledBack
+        && fault.until_ms <= fault.from_ms + 1
+        && all.iter().filter(is_near).count() == 1
+}
+
 /// The state of a scope's sites over the 3 s up to an instant.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     /// The sites that are not in the fleet.
     pub outsiders: BTreeSet<usize>,
-    /// The members whose lease ran out before those 3 s, and that are still unreachable.
+    /// The members whose lease ran out before those 3 s, and that are still unreachable or still wait for their disk.
     pub missing: BTreeSet<usize>,
+    /// Whether some member could not be reached at some time in those 3 s, or may not have been.
+    has_unreachable_site: bool,
     /// Whether some other member could not be reached, or may not have been.
     pub has_silent_site: bool,
     /// Whether some member is moving, is slow to reach, has lost input or runs twice. The status may then be UNCERTAIN,
@@ -50,6 +69,8 @@ pub struct Health {
     pub has_doubt: bool,
     /// How much longer the slowest site's packets take.
     pub delay_ms: u64,
+    /// For how long disks hung in all, if each did only briefly.
+    pub stall_ms: u64,
     /// The input that a finding may or may not cover for that reason.
     pub doubted: Vec<Gap>,
     /// What else allows a late status.
@@ -87,7 +108,7 @@ impl Health {
         for fault in recent() {
             match fault.kind {
                 FaultKind::NotInFleet(site) if fault.covers(from_ms, at_ms) => health.outsiders.insert(site),
-                FaultKind::Unreachable(site)
+                FaultKind::Unreachable(site) | FaultKind::SlowDisk(site)
                     if fault.covers(from_ms.saturating_sub(lease_ms(fault) + SLACK_MS), at_ms) =>
                 {
                     health.missing.insert(site)
@@ -105,6 +126,7 @@ impl Health {
         if !is_moving && fault.kind.site().is_some_and(|site| self.outsiders.contains(&site)) {
             return;
         }
+        self.has_unreachable_site |= matches!(fault.kind, FaultKind::Unreachable(_) | FaultKind::Impaired(_));
         let excuse = match &fault.kind {
             FaultKind::CoordinatorLost(_) | FaultKind::Lossy | FaultKind::RefusingLate(_) => return,
             FaultKind::Moving(site) | FaultKind::NotInFleet(site) => {
@@ -118,9 +140,12 @@ impl Health {
                 let since = Gap { site: *site, ticks: Tick::at(fault.from_ms)..=Tick(u64::MAX) };
                 return self.doubt([Gap::whole(*site), since]);
             }
-            FaultKind::NewLog(_) => return self.doubt([]),
+            FaultKind::NewLog(_) | FaultKind::Suspected(_) => return self.doubt([]),
             kind if kind.site().is_some_and(|site| self.missing.contains(&site)) => return,
             FaultKind::Unreachable(_) | FaultKind::Impaired(_) => return self.has_silent_site = true,
+            FaultKind::SlowDisk(_) if fault.until_ms - fault.from_ms <= BRIEF_STALL_MS => {
+                return self.stall_ms += fault.until_ms - fault.from_ms;
+            }
             FaultKind::SlowDisk(_) => Excuse::SlowDisk,
             FaultKind::Delayed { site: Some(site), by_ms } => {
                 self.delay_ms = self.delay_ms.max(*by_ms);
@@ -148,6 +173,6 @@ impl Health {
 
     /// Whether every member could be reached.
     pub fn is_reachable(&self) -> bool {
-        self.missing.is_empty() && !self.has_silent_site
+        !self.has_unreachable_site
     }
 }

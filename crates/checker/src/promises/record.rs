@@ -209,7 +209,7 @@ pub enum FaultKind {
     Unreachable(usize),
     /// This site may or may not be heard: it is cut off one way, its links have died unnoticed, or it is starting.
     Impaired(usize),
-    /// This site's fsyncs hang, so that it can seal no tick.
+    /// One fsync of this site's hangs throughout, so that it can seal no tick.
     SlowDisk(usize),
     /// The packets of a site, or else of a coordinator, take longer than the timing model allows.
     Delayed {
@@ -221,6 +221,9 @@ pub enum FaultKind {
     /// A second process, with no input, uses this site's name. Its disk is empty, or a copy. A partial finding may rest
     /// on either process.
     Duplicate(usize),
+    /// The second process of a [`Self::Duplicate`] has stopped, and the site can be heard. A leader may not trust that yet,
+    /// but its findings rest on the site itself again.
+    Suspected(usize),
     /// This site came back on an empty disk. It lost nothing, but only the old disk could have shown that.
     NewLog(usize),
     /// This site is filling new rules' windows from its log. That excuses nothing for the other rules.
@@ -261,6 +264,7 @@ impl FaultKind {
             | Self::Impaired(site)
             | Self::SlowDisk(site)
             | Self::Duplicate(site)
+            | Self::Suspected(site)
             | Self::NewLog(site)
             | Self::Filling(site)
             | Self::InputLost { site, .. }

@@ -45,7 +45,8 @@ impl Stretch {
     /// alert's own wait. A slow site is late with its report, and then with its answer.
     pub fn deadline_ticks(&self, case: &Case, wait_ticks: u64) -> u64 {
         let waits = if self.health.has_doubt && wait_ticks > 0 { 2 } else { 1 };
-        waits * (wait_ticks + case.grace_ticks()) + (2 * self.health.delay_ms).div_ceil(TICK_MS)
+        waits * (wait_ticks + case.grace_ticks())
+            + (2 * self.health.delay_ms + self.health.stall_ms).div_ceil(TICK_MS)
     }
 }
 

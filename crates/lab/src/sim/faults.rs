@@ -168,6 +168,9 @@ impl World<'_> {
             Fault::Jam(_, by_ms) => {
                 self.outside.network.jams_ms.insert(node, *by_ms);
                 let site = if let Node::Site(site) = node { Some(site) } else { None };
+                if let Node::Coordinator(coordinator) = node {
+                    self.slow_coordinators.push((self.outside.record.faults.len(), coordinator));
+                }
                 self.note_fault(when.start..when.end + by_ms, FaultKind::Delayed { site, by_ms: *by_ms });
             }
             Fault::ClockStep(_, by_ms) => {
@@ -188,10 +191,7 @@ impl World<'_> {
                     *way,
                 );
             }
-            Fault::SlowDisk(site) => {
-                self.sites[*site].disk_busy_until_ms = when.end;
-                self.note_fault(when, FaultKind::SlowDisk(*site));
-            }
+            Fault::SlowDisk(site) => self.sites[*site].disk_busy_until_ms = when.end,
             Fault::FullDisk(site) => self.sites[*site].is_disk_full = true,
             Fault::Hostile(site, lie) => self.sites[*site].lie = Some(*lie),
             Fault::Duplicate(site) => {

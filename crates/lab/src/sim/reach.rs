@@ -153,6 +153,22 @@ impl World<'_> {
                 if other.from_ms <= heard_ms + RELINK_MS { heard_ms.max(other.until_ms) } else { heard_ms }
             });
             *until_ms += heard_ms - ended_ms;
+            // Once the site itself has been heard again, only the doubt is left of a duplicate.
+            if let FaultKind::Duplicate(site) = *kind {
+                let until_ms = std::mem::replace(until_ms, heard_ms);
+                let kind = FaultKind::Suspected(site);
+                self.outside.record.faults.push(FaultSpan { from_ms: heard_ms, until_ms, kind });
+            }
+        }
+    }
+
+    /// A slow coordinator that never led meanwhile is no worse than a lost one, as which it has been noted too.
+    pub fn drop_slow_standbys(&mut self) {
+        let (faults, store) = (&mut self.outside.record.faults, &self.outside.store);
+        for (index, coordinator) in self.slow_coordinators.drain(..).rev() {
+            if !store.was_led_by(coordinator, faults[index].from_ms..faults[index].until_ms) {
+                faults.remove(index);
+            }
         }
     }
 

@@ -44,6 +44,8 @@ pub struct SiteHost {
     pub clock: Clock,
     /// Its fsyncs hang until then.
     pub disk_busy_until_ms: u64,
+    /// The index among the run's faults of the last fsync, if that hung.
+    hang: Option<usize>,
     pub is_disk_full: bool,
     /// How many in a hundred of its batches are too old.
     pub late_percent: u64,
@@ -97,6 +99,7 @@ impl SiteHost {
             site,
             clock,
             disk_busy_until_ms: 0,
+            hang: None,
             is_disk_full: false,
             late_percent: 0,
             lie: None,
@@ -205,6 +208,9 @@ impl SiteHost {
         (self.links, self.asking_since_ms) = Default::default();
         let Some(mut process) = self.process.take() else { return };
         self.kept = Some(self.time.clock());
+        if let Some(hang) = self.hang.take().map(|index| &mut outside.record.faults[index]) {
+            hang.until_ms = hang.until_ms.min(outside.agenda.now_ms);
+        }
         let survivors = outside.agenda.rng.random_range(0..=process.unsynced.len());
         self.log.entries.extend(process.unsynced.drain(..survivors).map(|(_, entry)| entry));
         let last = self.log.entries.last().map_or(0, |entry| entry.position);
@@ -259,6 +265,13 @@ impl SiteHost {
         if process.unsynced.len() == 1 {
             let busy_ms = self.disk_busy_until_ms.saturating_sub(outside.agenda.now_ms);
             outside.wake(self.node, busy_ms + 1..=busy_ms + 10, Input::Site(SiteTimer::Sync));
+            // A disk that hangs is no fault until something waits for it.
+            self.hang = (busy_ms > 0).then_some(outside.record.faults.len());
+            outside.record.faults.extend(self.hang.map(|_| FaultSpan {
+                from_ms: outside.agenda.now_ms,
+                until_ms: self.disk_busy_until_ms,
+                kind: FaultKind::SlowDisk(self.site),
+            }));
         }
         self.carry_out(outside, now);
     }

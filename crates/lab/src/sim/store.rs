@@ -1,6 +1,6 @@
 //! The store: a chain of states, extended by compare-and-swap, that can stall and can go backward.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use safezone_coordinator::HeldChanges;
@@ -70,6 +70,8 @@ pub struct Append {
 
 pub struct Store {
     chain: Vec<Arc<State>>,
+    /// When each transaction took effect, and whose it was.
+    writers: Vec<(u64, usize)>,
     /// How many episodes are stalling it.
     pub stalls: usize,
     /// When it answers again after the last of them.
@@ -80,11 +82,18 @@ pub struct Store {
 
 impl Store {
     pub fn new(empty: State) -> Self {
-        Self { chain: vec![Arc::new(empty)], stalls: 0, resumes_ms: 0, elections: 0 }
+        Self { chain: vec![Arc::new(empty)], writers: Vec::new(), stalls: 0, resumes_ms: 0, elections: 0 }
     }
 
     pub fn head(&self) -> &Arc<State> {
         &self.chain[self.chain.len() - 1]
+    }
+
+    /// Whether a coordinator was the last to have written at some instant of a span.
+    pub fn was_led_by(&self, coordinator: usize, when_ms: Range<u64>) -> bool {
+        let first = self.writers.partition_point(|(ms, _)| *ms < when_ms.start).saturating_sub(1);
+        let mut since = self.writers[first..].iter().take_while(|(ms, _)| *ms <= when_ms.end);
+        since.any(|(_, writer)| *writer == coordinator)
     }
 
     /// Forgets some transactions. Changes of rules and fleet stay, as the oracle must know what is in force.
@@ -118,6 +127,7 @@ impl Outside<'_> {
         }
         if self.store.head().stamp == append.expected {
             self.tell_of(node, &append.next);
+            self.store.writers.push((self.agenda.now_ms, append.coordinator));
             self.store.chain.push(append.next);
             for coordinator in 0..self.plan.coordinators {
                 let news_ms = self.store_news_ms();

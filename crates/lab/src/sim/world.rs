@@ -112,6 +112,8 @@ pub struct World<'a> {
     pub healed_ms: u64,
     /// Each loss of input and each duplicate, as its index among the faults and the end of its episode.
     pub doubts: Vec<(usize, u64)>,
+    /// Each time that a coordinator's packets were slow, as its index among the faults and that coordinator.
+    pub slow_coordinators: Vec<(usize, usize)>,
     pub has_rolled_back: bool,
     feeds: Vec<SiteTraffic>,
     requests: Requests,
@@ -169,6 +171,7 @@ impl<'a> World<'a> {
             healed_ms: outside.agenda.start_ms + traffic.ticks() * TICK_MS - outside.settle_ms(),
             last_end_ms: 0,
             doubts: Vec::new(),
+            slow_coordinators: Vec::new(),
             has_rolled_back: false,
             feeds: (0..sites).map(|site| traffic.site(site)).collect(),
             requests: Requests::of(&plan.flows),
@@ -207,6 +210,7 @@ impl<'a> World<'a> {
         self.prolong_doubts();
         self.settle_losses();
         self.excuse_total_isolation();
+        self.drop_slow_standbys();
         self.note_network();
     }
 

@@ -156,6 +156,61 @@ fn a_site_in_doubt_excuses_no_finding() {
 }
 
 #[test]
+fn a_duplicate_of_every_site_excuses_a_finding_only_until_it_has_stopped() {
+    let (record, from_ms) = delay_alert(false);
+    let judge = |kind: fn(usize) -> FaultKind| {
+        let mut record = record.clone();
+        (0..3).for_each(|site| add_fault(&mut record, from_ms - 9000..from_ms + 9000, kind(site)));
+        promises::check(&record)
+    };
+    assert_eq!(judge(FaultKind::Duplicate).broken, []);
+    find(&judge(FaultKind::Suspected), Promise::PartialInTime, Late);
+}
+
+#[test]
+fn a_rollback_excuses_no_more_than_a_failover_does() {
+    let (mut record, from_ms) = delay_alert(false);
+    let whole_ms = find(&promises::check(&record), Promise::AlertInTime, Late).lasted_ms;
+    add_fault(&mut record, from_ms + 500..from_ms + 501, FaultKind::StoreRolledBack);
+    assert_eq!(find(&promises::check(&record), Promise::AlertInTime, Late).lasted_ms, whole_ms);
+    add_fault(&mut record, from_ms - 500..from_ms + 9000, FaultKind::CoordinatorLost(0));
+    assert!(find(&promises::check(&record), Promise::AlertInTime, Late).lasted_ms < whole_ms);
+}
+
+#[test]
+fn a_disk_that_hangs_briefly_excuses_only_that_long() {
+    let (record, from_ms) = delay_alert(false);
+    let late_ms = |hang_ms: u64| {
+        let mut record = record.clone();
+        add_fault(&mut record, from_ms + 1000..from_ms + 1000 + hang_ms, FaultKind::SlowDisk(0));
+        let broken = promises::check(&record).broken;
+        broken.iter().map(|broken| broken.at_ms).min().unwrap() - from_ms
+    };
+    assert!(late_ms(300) < 3400);
+    assert!(late_ms(1100) > 5000);
+}
+
+#[test]
+fn a_site_whose_disk_hangs_past_its_lease_is_owed_uncertain() {
+    let mut record = sound(&flood(""));
+    let from_ms = record.from_ms;
+    add_fault(&mut record, from_ms..from_ms + 13_000, FaultKind::SlowDisk(0));
+    assert_eq!(promises::check(&record).broken, []);
+    record.faults.last_mut().unwrap().until_ms += 3000;
+    find(&promises::check(&record), Promise::UncertainPastLease, Late);
+}
+
+#[test]
+fn a_slow_coordinator_is_an_excuse_only_if_it_leads() {
+    let is_excused = |target| {
+        let mut plan = flood("");
+        plan.episodes.push(episode(40_000, 2000, Fault::Jam(target, 100)));
+        run(&plan).verdict.counts.excused_ticks.contains_key(&Excuse::SlowCoordinator)
+    };
+    assert_eq!([Target::Leader, Target::Standby(1)].map(is_excused), [true, false]);
+}
+
+#[test]
 fn excused_time_and_alerts_during_a_failover_are_counted() {
     let (mut plan, crossing_ms) = plan(1, 3, FLOOD);
     assert_eq!(run(&plan).verdict.counts.excused_part(), 0.0);
@@ -287,6 +342,20 @@ fn a_group_that_fires_in_the_events_but_is_answered_as_safe_is_wrong() {
     assert_eq!(asking(&record, |_, _| State::Firing).broken, []);
     let verdict = asking(&record, |key, _| if key == "west" { State::Safe } else { State::Firing });
     assert!(find(&verdict, Promise::AlertInTime, Wrong).lasted_ms > 40_000);
+}
+
+#[test]
+fn a_group_is_asked_when_its_wait_began_just_before_it_fires() {
+    let record = sound(&keyed("3500", "for = '1s'"));
+    let fired = record.sightings.iter().find(|seen| !seen.status.group.is_empty()).unwrap();
+    let polls = record.sightings.iter().filter(|seen| matches!(seen.channel, Channel::Poll { .. }));
+    let last_ms = polls.map(|seen| seen.at_ms).filter(|ms| *ms < fired.at_ms).max().unwrap();
+    let verdict = promises::check_asking(&record, &|Question { group, at_ms, .. }| {
+        let pending_since_tick = Some(Tick::at(record.from_ms).0);
+        let is_last = at_ms == last_ms && fired.status.group == group.iter().cloned().collect();
+        is_last.then(|| RuleStatus { status: State::Safe, pending_since_tick, ..fired.status.clone() })
+    });
+    find(&verdict, Promise::NeverSooner, Wrong);
 }
 
 #[test]
