@@ -22,7 +22,7 @@ const LINE_KBIT_S: u64 = 500_000;
 const READING_KBIT_S: u64 = 8_000_000 / 54;
 /// Linux's timers were measured to fire 24 ms later than their 200 ms.
 const RTO_MIN_MS: u64 = 224;
-/// The leader is stopped within this long of a crossing, and for this long.
+/// The leader is stopped up to this long before or after a crossing, as by `bench`, and for this long.
 const FAILOVER_WITHIN_MS: u64 = 1500;
 const FAILOVER_MS: u64 = 4700;
 
@@ -82,12 +82,13 @@ impl Calibration {
         Ok(played)
     }
 
-    /// The test bed's network, with a failover just after each of these ticks.
+    /// The test bed's network, with a failover around each of these ticks.
     fn test_bed(&self, apart_ms: u64, struck: &[u64], rng: &mut SmallRng) -> Options {
         // As in `bench --faults failovers`, every other one takes the store's leader too.
         let kinds = [(Stop::Kill, false), (Stop::Pause, true), (Stop::Pause, false), (Stop::Kill, true)];
         let failover = |(tick, (stop, takes_store)): (&u64, (Stop, bool))| {
-            let at_ms = Tick(*tick).end_ms() + rng.random_range(0..FAILOVER_WITHIN_MS);
+            let at_ms =
+                Tick(*tick).end_ms() + rng.random_range(0..=2 * FAILOVER_WITHIN_MS) - FAILOVER_WITHIN_MS;
             let timeout_ms = rng.random_range(MAX_ELECTION_TIMEOUT_MS..2 * MAX_ELECTION_TIMEOUT_MS);
             Failover {
                 at_ms,
