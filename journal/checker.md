@@ -49,7 +49,7 @@ that could not catch up. In 200 seeds without tiny bounds, edits and clones, non
 
 ## Excused time
 
-With all sites reachable, lateness is excused for **6.6%** of the time in those seeds. The aim was 5%, and it is missed.
+With all sites reachable, lateness was excused for **6.6%** of the time in those seeds. The aim was 5%.
 
 | | Of the time |
 |---|--:|
@@ -60,9 +60,44 @@ With all sites reachable, lateness is excused for **6.6%** of the time in those 
 | The rule is new or redefined | 0.7% |
 | A coordinator's packets are slow | 0.6% |
 
-On the earlier generator, judging through doubt and through slow sites took the figure from 10.8% to 7.7%. What is left is the length of those faults, and 3 s after each.
-To go lower we would have to draw fewer of them, or hold the product to deadlines that it does not promise. While the store or the coordinators are at fault,
+On the earlier generator, judging through doubt and through slow sites took the figure from 10.8% to 7.7%. While the store or the coordinators are at fault,
 an old answer is still wrong at or near the usual deadline. Time in doubt counts as judged, though a wait may start again there.
+
+We then believed that nothing more could be owed. Four excuses were still wider than any design needs. These are seeds 1000..2000 on the protocol of 5fd12bc:
+
+| Now judged | Excused before | After |
+|---|--:|--:|
+| Once a duplicate has stopped, findings are due over the site itself, though the status stays in doubt for a lease | 1.41% | 0.35% |
+| A disk that hangs for a second or less costs only that. Past its lease, UNCERTAIN and a partial finding are due. A hang counts only while an fsync waits | 1.09% | 0.78% |
+| A store that goes backward in an instant is a failover, for a rule with no wait to forget | 2.03% | 1.83% |
+| A slow standby is only a lost one | 0.61% | 0.44% |
+| All excuses | 6.54% | 4.81% |
+
+Seeds 2000..4000 gave 5.38%, so over all 3,000 it is **5.2%, and the aim is still missed**. Eleven of them broke some promise anew, and two of those had passed before.
+We read eight. Four were a finding that came 0.1 to 0.6 s late after a site had restarted or its duplicate had stopped. The other four were a flood of keys, a flooded leader, or a site
+that was missing without cause, in seeds that failed anyway.
+
+We also tried ending each excuse 1.6 s after its fault, and not 3 s, since what is overdue by then needs no wait for a beat. For rules with no wait that gained about 0.3 points, and no more seeds of 600 failed.
+It was not kept: with coordinators far apart the time budget does not allow it, and we have not timed a real etcd's return.
+
+## Lateness under loss
+
+Sweeps gave anything from 5% to 63%, because each key counted as a change. In 600 seeds the median run under loss owed 3 changes and the largest 193, and one run had 77 of the 106 misses.
+Keys that cross together wait for the same packet, so they are one sample and not many.
+
+| Option | Why not, or why |
+|---|---|
+| Count keys that fall due at one tick once | Keys that are stuck fall due at many ticks |
+| The mean of each run's own rate | A run that owed nothing, but was UNCERTAIN once, has no rate |
+| **Scale each run down to at most ten changes** | Chosen. Four runs in five count just as before. A large run can neither fail a sweep nor hide the misses of others |
+
+A sweep prints two standard errors beside the rate, with the runs as the samples, and the count key by key. An UNCERTAIN without cause counts as a miss, though no change was due.
+
+## An early `for` that it did not see
+
+[One saved plan](../crates/lab/plans/5025246.toml) broke `for` under the old checker and passed under this one, on the same protocol. The alert was still early: its wait began on a partial finding.
+A wait that may have begun before the clients were watching gets the benefit of the doubt, and the answer that says when it really began was asked of each of many groups only every few seconds.
+Now each group is also asked for just before it fires. That caught the plan's three groups again, and an early wait in one more seed of 600 that had passed.
 
 ## Wrong guesses
 

@@ -65,4 +65,19 @@ Each row ran the same seeds at the same time as the one before it, on a busy mac
 We had expected the oracle to be most of it. The profile is flat: no function takes 4%, and the product's own state machines, windows and codec
 take about two fifths. On the busy machine the old seeds went from 5 to 7 a core-second, and the heavier seeds of 51c2d54 ran at 6.8, or 7.9 with `--profile dist`.
 With the stricter checker of f593d7a they ran at 5.2. A fleet of 800 sites takes about 15 s of a core, and up to 2 GB.
-**The aim of 10 is missed there.** What is left to gain is mostly in the product, or in drawing less.
+
+A second try looked for work to leave out, and took seeds 1000..1600 from 5.4 to 6.5 a core-second (ac5d444), with the same verdicts to the byte:
+
+- The oracle keeps a keyed rule's sums once through edits that leave them alone, evaluates each record once and not twice, and skips the empty ticks of a long window.
+- A correlation is rounded from one division and one root of integers. Exact values had taken 8% of a sweep, and the leader gains too.
+
+| Suspected | Its part of a sweep, before | Verdict |
+|---|--:|---|
+| Drawing the plan, with scouting and steering | 6% | Too little |
+| Clients that poll when nothing has changed | about 3% | Each poll throws the dice, so fewer would change every seed |
+| A standby's idle steps | about 2% | The leader's own steps are 18% |
+| The heaviest seeds | 23% in one seed of 20 | The median seed alone takes 0.107 s, so a sweep without them would still miss |
+| Version 2 of mimalloc | | 2% faster, which is within the noise |
+
+On the single kernel of 5fd12bc, seeds 1000..2000 ran at 6.3.
+**The aim of 10 is missed.** What is left to gain is mostly in the product, or in drawing less.
