@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use safezone_protocol::store::{AlertState, Commit, Stored};
-use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, Status, View};
+use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, View};
 use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
@@ -215,15 +215,16 @@ impl<'a> ServedRule<'a> {
 
     /// Whether the rule is UNCERTAIN only for other regions than this group's.
     fn is_doubt_elsewhere(&self, group: &Group) -> bool {
-        let is_own = |&site| render::is_in_group(site, group, &self.copy.stored.fleet);
+        let fleet = &self.copy.stored.fleet;
+        let is_own = |&site| render::is_in_group(site, group, fleet);
         // The view may be a moment older than the change, so the sites that the change names count too.
         let of_change = match &self.last.status {
             Status::Uncertain { reason, missing, .. } if self.view.epoch < self.last.epoch => {
-                let named: Vec<_> = missing.iter().copied().chain(reason.site()).collect();
-                if named.is_empty() {
-                    return false;
-                }
-                named
+                let has_leave =
+                    |site: &SiteId| fleet.sites[site.index()].maintenance_at(self.last.at_unix_ms).is_some();
+                let members = fleet.members().map(|(site, _)| site);
+                let away = members.filter(|site| *reason == Reason::Maintenance && has_leave(site));
+                missing.iter().copied().chain(reason.site()).chain(away).collect()
             }
             _ => Vec::new(),
         };
