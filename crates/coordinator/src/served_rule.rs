@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use safezone_protocol::store::{AlertState, Commit, Stored};
-use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, View};
+use safezone_protocol::{
+    AlertId, Caveat, Change, Decision, Group, Reason, RuleView, SiteId, Status, Unwatched, View,
+};
 use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
@@ -196,6 +198,11 @@ impl<'a> ServedRule<'a> {
         let mut change = Change { group: group.clone(), ..self.last.clone() };
         let calm = |found: Decision| Decision { cut: found.cut, ..Decision::default() };
         change.status = match change.status {
+            Status::Safe(found) | Status::Firing(found) | Status::Uncertain { partial: Some(found), .. }
+                if self.is_spared_by_flood(group) =>
+            {
+                Status::Safe(calm(found))
+            }
             // A rule fires whatever it cannot see, so only the view says that some of its keys are not watched.
             Status::Safe(found) | Status::Firing(found) => match &self.live.reason {
                 Some(reason) if !self.is_doubt_elsewhere(group) => {
@@ -211,6 +218,24 @@ impl<'a> ServedRule<'a> {
             }
         };
         change
+    }
+
+    /// Whether the only doubt in this group's region is about keys that are not watched, and its key is none of them.
+    fn is_spared_by_flood(&self, group: &Group) -> bool {
+        let is_own = |&site| render::is_in_group(site, group, &self.copy.stored.fleet);
+        let Some(key) = group.split(self.rule).0 else { return false };
+        if let Status::Uncertain { reason, .. } = &self.last.status
+            && self.view.epoch < self.last.epoch
+        {
+            // The view that says which keys a new flood has left unwatched is on its way. Until then the last one holds.
+            let is_flood = matches!(reason, Reason::Incomplete(_, Caveat::TooManyGroups));
+            if !is_flood || !self.live.doubted.iter().any(is_own) {
+                return is_flood;
+            }
+        }
+        self.live.unwatched.as_ref().is_some_and(|Unwatched { rule, regions, keys }| {
+            *rule == self.rule.fingerprint && regions.iter().any(is_own) && !keys.contains(key.as_bytes())
+        })
     }
 
     /// Whether the rule is UNCERTAIN only for other regions than this group's.

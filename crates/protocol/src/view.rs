@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::timing::{MAX_SKEW_MS, READ_LEASE_MS};
-use crate::{AlertId, Caveat, CoordinatorId, Epoch, InputHealth, LogId, Reason, SiteId, Term, Tick};
+use crate::{AlertId, Caveat, CoordinatorId, Epoch, InputHealth, KeySet, LogId, Reason, SiteId, Term, Tick};
 
 /// The read lease: the leader's promise that the stored statuses are still right.
 #[derive(Clone, Debug, PartialEq)]
@@ -68,12 +68,25 @@ pub struct RuleView {
     /// For a keyed rule, one site of each region whose groups are uncertain. A region is the sites that agree on the labels
     /// in the rule's `by`.
     pub doubted: Vec<SiteId>,
+    /// The regions among those in which only some keys are uncertain.
+    pub unwatched: Option<Unwatched>,
     /// The value at the latest cut.
     pub exact: Option<Point>,
     /// The value over each site's newest known sums, which may be a lease old.
     pub estimate: Option<f64>,
     /// How it is being watched.
     pub mode: Mode,
+}
+
+/// The keys of a rule that a flood has left unwatched.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Unwatched {
+    /// The rule's fingerprint.
+    pub rule: u64,
+    /// One site of each region in which all other keys are watched, unless they are too long, and nothing else is in doubt.
+    pub regions: Vec<SiteId>,
+    /// The keys, of all those regions together.
+    pub keys: KeySet,
 }
 
 /// The latest sums of one group, which the leader holds without having to ask.

@@ -11,7 +11,7 @@ use crate::policy::Tuner;
 use crate::publish::Snapshot;
 use crate::sites::SiteTracker;
 use crate::timing::Schedule;
-use crate::{GroupView, Mode, Now, Point, RuleView, SiteId, SiteView, Term, Tick, View};
+use crate::{GroupView, KeySet, Mode, Now, Point, RuleView, SiteId, SiteView, Term, Tick, Unwatched, View};
 
 impl Leader {
     pub(crate) fn view(&self, now: Now) -> Option<Arc<View>> {
@@ -115,6 +115,10 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
     };
     let reason = |it: &Monitored| it.monitor().reason(&scopes[it.scope]);
     let doubted = all().filter(|it| running.rule.is_keyed() && reason(it).is_some());
+    let unwatched =
+        |it: &Monitored| Some((*scopes[it.scope].members.first()?, it.keyed()?.monitor.unwatched_keys()?));
+    let (regions, keys): (Vec<SiteId>, Vec<KeySet>) = doubted.clone().filter_map(unwatched).unzip();
+    let unwatched = Unwatched { rule: running.rule.fingerprint, regions, keys: KeySet::union(&keys) };
     let only = all().next().filter(|_| running.own.is_none()).and_then(Monitored::plain);
     let cut = only.and_then(|only| only.monitor.cut()).filter(|cut| !cut.is_void());
     Some(RuleView {
@@ -122,6 +126,7 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
         missing: list(|scope| &scope.missing),
         excluded: list(|scope| &scope.excluded),
         doubted: doubted.filter_map(|it| scopes[it.scope].members.first().copied()).collect(),
+        unwatched: Some(unwatched).filter(|it| !it.regions.is_empty()),
         checked_through: all().filter_map(checked_through).min().unwrap_or_default(),
         reason: all().find_map(reason),
         exact: cut.and_then(|cut| Some(Point { tick: cut.tick, value: cut.value? })),

@@ -28,7 +28,7 @@ pub trait Field: Sized {
 /// Writes one message.
 pub struct Writer<'a> {
     pub version: Version,
-    memory: &'a mut Memory,
+    pub memory: &'a mut Memory,
     bits: BitWriter<'a>,
 }
 
@@ -64,7 +64,7 @@ impl<'a> Writer<'a> {
 /// Reads one message.
 pub struct Reader<'a> {
     pub version: Version,
-    memory: &'a mut Memory,
+    pub memory: &'a mut Memory,
     bits: BitReader<'a>,
     /// How much more memory its lists may take.
     list_bytes: usize,

@@ -1,13 +1,19 @@
 //! What both ends of a link remember of its messages, and predict from that. It is all integer arithmetic, so the two
 //! always agree.
 
+use std::collections::BTreeMap;
+
 use super::bits::{digits, zigzag};
+use crate::KeySet;
 
 /// The most numbers that one link remembers, which take 3 MiB. Any others are sent with no prediction.
 const MAX_REMEMBERED: usize = 1 << 16;
 
 /// Nothing is remembered of rules beyond this many.
 const MAX_RULES: usize = 1 << 12;
+
+/// The most sets of unwatched keys that one link remembers, which take 8 MiB.
+const MAX_KEY_SETS: usize = 64;
 
 /// Names a series of numbers that one another predict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,9 +130,19 @@ pub struct Memory {
     /// The rule that is being sent, and how many of its sums have been.
     rule: usize,
     sums_sent: usize,
+    /// By a rule's fingerprint.
+    unwatched: BTreeMap<u64, KeySet>,
 }
 
 impl Memory {
+    /// The keys that were last said to be unwatched for the rule with this fingerprint.
+    pub fn unwatched(&mut self, rule: u64) -> &mut KeySet {
+        if self.unwatched.len() >= MAX_KEY_SETS && !self.unwatched.contains_key(&rule) {
+            self.unwatched.clear();
+        }
+        self.unwatched.entry(rule).or_default()
+    }
+
     /// The prediction of the next number in a place.
     pub fn guess(&mut self, place: Place) -> Guess {
         let Some(&mut Series { last, gap, sixteenths, .. }) = self.series(place) else {

@@ -19,7 +19,7 @@ use crate::message::{
 use crate::timing::Distance;
 use crate::{
     Caveat, CoordinatorId, Epoch, InputHealth, KeySet, LogId, Mode, NoKeys, Point, Reason, RuleView, SiteId,
-    Span, Term, Tick, Uncounted, View,
+    Span, Term, Tick, Uncounted, Unwatched, View,
 };
 
 numbers!(CoordinatorId, Epoch, LogId, Share, SiteId, Term, Tick);
@@ -100,7 +100,8 @@ structs! {
     Echo { sent_ms, held_ms }
     View { leader, term: Term, epoch: Epoch, until_unix_ms: Unix, missing: Site, rules }
     RuleView {
-        name, checked_through: Tick, reason, missing: Site, excluded: Site, doubted: Site, exact, estimate, mode
+        name, checked_through: Tick, reason, missing: Site, excluded: Site, doubted: Site, exact, estimate, mode,
+        unwatched [since V5],
     }
     Point { tick: Tick, value }
 }
@@ -172,6 +173,27 @@ impl Field for KeySet {
             return Ok(Self::ALL);
         }
         Ok(Self::of(reader.section_list(Reader::section)?.into_iter().map(u32::from_le_bytes)))
+    }
+}
+
+/// A view goes ten times a second, so only the keys that have come or gone since the link's last view are sent.
+impl Field for Unwatched {
+    fn put(&self, writer: &mut Writer<'_>, _: Place) {
+        self.rule.put(writer, Place::Digest);
+        self.regions.put(writer, Place::Site);
+        let change =
+            std::mem::replace(writer.memory.unwatched(self.rule), self.keys.clone()).toggled(&self.keys);
+        let amends = change != KeySet::ALL;
+        amends.put(writer, Place::None);
+        if amends { &change } else { &self.keys }.put(writer, Place::None);
+    }
+
+    fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
+        let (rule, regions) = (Field::get(reader, Place::Digest)?, Field::get(reader, Place::Site)?);
+        let (amends, sent) = (bool::get(reader, Place::None)?, KeySet::get(reader, Place::None)?);
+        let keys = reader.memory.unwatched(rule);
+        *keys = if amends { keys.toggled(&sent) } else { sent };
+        Ok(Self { rule, regions, keys: keys.clone() })
     }
 }
 

@@ -142,6 +142,35 @@ fn a_full_site_casts_doubt_only_on_the_keys_that_it_turned_away() {
     assert_eq!(found, [&format!("{{customer=\"acme\"}} {SITE_2_IS_CROWDED}"), "{customer=\"cove\"} FIRING"]);
 }
 
+/// Whether the leader's view vouches for each of these customers, although the rule is in doubt.
+fn are_vouched_for<const N: usize>(stage: &mut Stage, customers: [&str; N]) -> [bool; N] {
+    let (leader, now) = stage.first();
+    let unwatched = leader.view(now).unwrap().rules[0].unwatched.clone();
+    customers.map(|key| unwatched.as_ref().is_some_and(|it| !it.keys.contains(key.as_bytes())))
+}
+
+#[test]
+fn the_view_vouches_for_the_keys_that_a_flood_has_spared_while_nothing_else_is_in_doubt() {
+    let mut stage = settled("max_groups = 4", Bounds::default());
+    (stage.crowded, stage.turned_away) = (Some(0), KeySet::of([KeySet::hash(b"turned-away")]));
+    (0..9).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
+    stage.run(3_000);
+    let refused = junk(8, 0);
+    assert_eq!(are_vouched_for(&mut stage, ["acme", "turned-away", &refused]), [true, false, false]);
+
+    stage.turned_away = KeySet::ALL;
+    stage.run(3_000);
+    assert_eq!(are_vouched_for(&mut stage, ["acme"]), [false]);
+
+    stage.turned_away = KeySet::empty();
+    stage.run(3_000);
+    assert_eq!(are_vouched_for(&mut stage, ["acme", "turned-away"]), [true, true]);
+
+    stage.cut_off.insert((1, 0));
+    stage.run(12_000);
+    assert_eq!(are_vouched_for(&mut stage, ["acme"]), [false]);
+}
+
 #[test]
 fn a_site_that_names_too_many_keys_is_named_and_takes_no_room_from_the_others() {
     let mut stage = settled("max_groups = 50", Bounds::default());

@@ -169,6 +169,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
         reason: None,
         missing: vec![SiteId(3)],
         excluded: vec![SiteId(5), SiteId(799)],
+        unwatched: None,
         doubted: vec![SiteId(2)],
         exact: Some(Point { tick: START - 15, value: 0.125 }),
         estimate: Some(-2.5),

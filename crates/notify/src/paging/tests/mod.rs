@@ -142,6 +142,7 @@ impl Story {
             reason: self.reason.clone(),
             missing: Vec::new(),
             excluded: Vec::new(),
+            unwatched: None,
             doubted: Vec::new(),
             exact: None,
             estimate: None,

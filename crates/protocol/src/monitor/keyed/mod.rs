@@ -14,6 +14,7 @@ mod refused;
 mod statements;
 mod streams;
 mod table;
+mod unwatched;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::statements::Statements;
 use self::streams::{Limits, Streams};
 pub(crate) use self::table::Totals;
 use self::table::{Table, WHOLE_SHARE};
+use self::unwatched::LeftOut;
 use super::cut::source_of;
 use super::prover::{Finding, Need, Prover, Round, Slot, Source, Wanted};
 use super::{Keys, Monitor, Scope, Subject};
@@ -84,6 +86,7 @@ pub(crate) struct KeyedProver {
     judged: Option<Judged>,
     /// How many rounds were skipped before any was judged.
     skipped: u64,
+    left_out: LeftOut,
     queries: Queries,
     /// The findings of the last query that the kernel has yet to take, the oldest tick first.
     findings: VecDeque<Round>,
@@ -135,6 +138,7 @@ impl KeyedProver {
             waiting_since_ms: None,
             judged: None,
             skipped: 0,
+            left_out: LeftOut::default(),
             queries: Queries::default(),
             findings: VecDeque::new(),
             explainer: Explainer::default(),
@@ -210,10 +214,8 @@ impl KeyedProver {
         self.explainer.note_round(&source);
 
         let crowded: Vec<_> = members().filter(|(_, statements)| statements.window.crowded).collect();
-        let mut all = Window::default();
-        if !crowded.is_empty() {
-            all.leave_unwatched(&KeySet::union(crowded.iter().map(|(_, it)| &it.window.unwatched)));
-        }
+        let unwatched = KeySet::union(crowded.iter().map(|(_, it)| &it.window.unwatched));
+        let all = Window { crowded: !crowded.is_empty(), unwatched, ..Window::default() };
         let in_doubt: BTreeSet<Slot> = self.table.slots().filter(|slot| self.may_lack(&all, *slot)).collect();
         let with_records: BTreeSet<(Slot, SiteId)> = (crowded.iter())
             .flat_map(|(site, it)| it.rows(self.table.dims()).map(|(slot, sums)| (slot, *site, sums)))
@@ -238,8 +240,9 @@ impl KeyedProver {
             }
             Some(exact(self.table.sums(slot).to_vec(), self.table.totals(slot).names > 0, without_room))
         };
-        let findings = self.table.slots().filter_map(|slot| Some((slot, finding(slot)?))).collect();
+        let findings: Vec<_> = self.table.slots().filter_map(|slot| Some((slot, finding(slot)?))).collect();
         let unwatched = crowded.first().map(|(site, _)| *site);
+        self.left_out.advance(self.tick, all.unwatched, &findings, &self.table, keys);
         Some(Round {
             tick: self.tick,
             source,
