@@ -153,9 +153,9 @@ fn are_vouched_for<const N: usize>(stage: &mut Stage, customers: [&str; N]) -> [
 fn the_view_vouches_for_the_keys_that_a_flood_has_spared_while_nothing_else_is_in_doubt() {
     let mut stage = settled("max_groups = 4", Bounds::default());
     (stage.crowded, stage.turned_away) = (Some(0), KeySet::of([KeySet::hash(b"turned-away")]));
-    (0..9).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
+    (0..99).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
     stage.run(3_000);
-    let refused = junk(8, 0);
+    let refused = junk(98, 0);
     assert_eq!(are_vouched_for(&mut stage, ["acme", "turned-away", &refused]), [true, false, false]);
 
     stage.turned_away = KeySet::ALL;
@@ -173,13 +173,21 @@ fn the_view_vouches_for_the_keys_that_a_flood_has_spared_while_nothing_else_is_i
 
 #[test]
 fn a_site_that_names_too_many_keys_is_named_and_takes_no_room_from_the_others() {
-    let mut stage = settled("max_groups = 50", Bounds::default());
+    let mut stage = settled("max_groups = 10", Bounds::default());
     stage.forgery = Some(|report| {
         name_too(report, |update| (0..200).map(|nth| GroupKey::new([format!("{update}-{nth}")])).collect());
     });
     assert_eq!(changes(&make_site_2_speak(&mut stage)), [SITE_2_IS_CROWDED]);
     stage.set(1, "dune", [2_000, 1_000]);
     assert!(stage.run(3_000).contains("{customer=\"dune\"} FIRING"));
+}
+
+#[test]
+fn a_customer_that_fails_at_a_site_whose_flood_has_used_up_its_quota_still_fires() {
+    let mut stage = settled("max_groups = 10", Bounds::default());
+    (0..200).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
+    assert_eq!(changes(&stage.run(3_000)), [SITE_2_IS_CROWDED]);
+    assert!(acme_fires_in_time(&mut stage, 2));
 }
 
 #[test]

@@ -158,7 +158,7 @@ fn a_leader_that_has_no_room_for_more_keys_is_not_safe_until_they_have_gone() {
     stage.set(0, "acme", [2_000, 1_000]);
     stage.run(3_000);
     let flood =
-        |stage: &mut Stage, sums| (0..15).for_each(|key| stage.set(key % 3, &format!("flood-{key}"), sums));
+        |stage: &mut Stage, sums| (0..150).for_each(|key| stage.set(key % 3, &format!("flood-{key}"), sums));
     flood(&mut stage, [1, 1]);
     stage.run(3_000);
     stage.set(0, "acme", [2_000, 0]);

@@ -241,3 +241,16 @@ pub fn blind_report() -> Report {
     ];
     Report { uncounted: Uncounted { is_mostly_late: true, no_keys }, ..pushed(0, Vec::new()) }
 }
+
+/// A heartbeat whose view says that the keys with these hashes are not watched.
+pub fn flooded_view(hashes: std::ops::Range<u32>) -> PeerMessage {
+    let has_view =
+        |message: &PeerMessage| matches!(message, PeerMessage::LeaderHeartbeat { view: Some(_), .. });
+    let mut message = between_peers().into_iter().find(has_view).unwrap();
+    if let PeerMessage::LeaderHeartbeat { view: Some(view), .. } = &mut message {
+        let rules = &mut Arc::make_mut(view).rules;
+        rules.truncate(1);
+        rules[0].unwatched = Some(Unwatched { rule: 77, regions: vec![SiteId(3)], keys: KeySet::of(hashes) });
+    }
+    message
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use safezone_protocol::message::keyed::*;
 use safezone_protocol::message::{FromSite, Order, Report, ToSite};
 use safezone_protocol::timing::Distance;
-use safezone_protocol::{Span, Tick};
+use safezone_protocol::{KeySet, Span, Tick};
 use safezone_rules::GroupKey;
 
 use crate::examples::{ask, caveats, pushed};
@@ -45,6 +45,15 @@ pub fn report() -> FromSite {
     };
     let windows = caveats().map(|caveat| Window { caveat: Some(caveat), ..Window::default() }).into();
     let answer = Some(Arc::new(Answer { id: 9, windows, sums: vec![1 << 40, 0, -3] }));
+    let keyed = vec![(2, KeyedReport { session: SESSION, updates: vec![Arc::new(update)], answer })];
+    FromSite::Report(Report { keyed, ..pushed(0, vec![1]) })
+}
+
+pub fn flooded_report() -> FromSite {
+    let unwatched = KeySet::of([KeySet::hash(b"junk-1"), KeySet::hash(b"junk-2")]);
+    let window = Window { crowded: true, unwatched, ..Window::default() };
+    let update = Update { number: 3, window: window.clone(), amends_unwatched: true, ..Update::default() };
+    let answer = Some(Arc::new(Answer { id: 9, windows: vec![Window::default(), window], sums: vec![0; 2] }));
     let keyed = vec![(2, KeyedReport { session: SESSION, updates: vec![Arc::new(update)], answer })];
     FromSite::Report(Report { keyed, ..pushed(0, vec![1]) })
 }

@@ -39,6 +39,8 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
     ];
     if version >= Version::V5 {
         conversations.extend([
+            ("unwatched keys, from a site", send(version, [keyed_examples::flooded_report()])),
+            ("unwatched keys, between coordinators", send(version, [1..4, 2..5].map(examples::flooded_view))),
             ("lookups, to a site", send(version, lookup_examples::to_site())),
             ("lookups, from a site", send(version, lookup_examples::from_site())),
             ("lookups, between coordinators", send(version, lookup_examples::between_peers())),
@@ -112,6 +114,18 @@ fn an_ask_takes_four_bytes_and_an_acknowledgement_one() {
     let asks = send(Version::V4, (0..20).map(|nth| ToSite::Order(examples::ask(nth, Distance::Local))));
     let acks = send(Version::V4, (0..20).map(|number| ToSite::Ack { incarnation: u64::MAX, number }));
     assert_eq!((asks[19].len(), acks[19].len()), (4, 1));
+}
+
+#[test]
+fn a_view_repeats_no_unwatched_key_and_an_older_link_leaves_them_all_out() {
+    let views = [0..1_000, 0..1_000, 1..1_001].map(examples::flooded_view);
+    let bytes = Vec::from_iter(send(Version::V5, views.clone()).iter().map(Vec::len));
+    assert!(bytes[0] > 4_000 && bytes[1].max(bytes[2]) < 60, "{bytes:?}");
+
+    let mut older = Vec::new();
+    Codec::new(Version::V4).encode(&views[0], &mut older);
+    let received = format!("{:?}", Codec::<PeerMessage>::new(Version::V4).decode(&older).unwrap());
+    assert!(received.contains("unwatched: None"), "{received}");
 }
 
 #[test]

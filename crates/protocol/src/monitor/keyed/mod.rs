@@ -50,6 +50,11 @@ const MAX_ROUNDS_BEHIND: u64 = 2;
 const NUMBERS_PER_GROUP: usize = 8;
 const SPARE_NUMBERS: usize = 1 << 16;
 
+/// However low `max_groups` is, the leader can afford a table for this many keys, if their sums take no more than
+/// this part of [`Bounds::sums`].
+const AFFORDABLE_KEYS: usize = 120_000;
+const AFFORDABLE_PART: usize = 8;
+
 /// The bytes of the names in all rules' directives. A site that returns is sent them in one message, of at most 16 MiB…
 const NAME_BYTES: usize = 8 << 20;
 
@@ -116,6 +121,9 @@ impl KeyedProver {
         let (rule, index, cadence) = (subject.names.rule().clone(), subject.index, subject.cadence);
         let (dims, sites) = (rule.condition.dims(), sites.max(1));
         let room = (bounds.sums / (sites * (dims + 1))).min(2 * rule.key_limits.max_groups);
+        // Sites can be flooded with different keys, and each keeps those that have left for a while.
+        let of_all_sites = 2 * rule.key_limits.max_groups * sites;
+        let keys = of_all_sites.min(AFFORDABLE_KEYS).min(bounds.sums / AFFORDABLE_PART / dims);
         Self {
             index,
             session,
@@ -125,7 +133,7 @@ impl KeyedProver {
             share: u32::try_from(WHOLE_SHARE / 2 / sites as u64).expect("half of the whole fits 32 bits"),
             room,
             max_rows: room.min(bounds.report_bytes / (dims * SUM_BYTES)),
-            table: Table::new(&rule),
+            table: Table::new(&rule, keys.max(rule.key_limits.max_groups)),
             directory: Directory::new((NAME_BYTES / rules).min(FLEET_NAME_BYTES / sites)),
             streams: Streams::new(Limits {
                 // Sites may still push the keys of the last leader's directives.

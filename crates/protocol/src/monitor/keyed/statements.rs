@@ -8,6 +8,9 @@ use super::table::{Refusal, Slot, Table};
 use crate::message::keyed::{KeyFloor, KeyNumber, Stance, Update, Window};
 use crate::{KeySet, LogId, SiteId, Span, Tick};
 
+/// An update that names no more keys than this is not part of a flood.
+const FEW_NAMES: usize = 8;
+
 /// An update that no correct site could have sent, or that names a serial which the leader has forgotten.
 #[derive(Debug)]
 pub(super) struct Malformed;
@@ -110,10 +113,10 @@ impl Statements {
         for (&number, difference) in update.listed.iter().zip(&update.serials) {
             serial = serial.wrapping_add(*difference);
             let slot = serial.try_into().ok().and_then(|serial| directory.slot(serial)).ok_or(Malformed)?;
-            self.name(number, &table.key(slot).clone(), room.for_directed, table)?;
+            self.name(number, &table.key(slot).clone(), (room.for_directed, true), table)?;
         }
         for (&number, key) in update.named.iter().zip(&update.names) {
-            self.name(number, key, room.for_names, table)?;
+            self.name(number, key, (room.for_names, update.names.len() <= FEW_NAMES), table)?;
         }
         self.stop_pushing(&update.floored, table);
         update
@@ -157,21 +160,22 @@ impl Statements {
         &mut self,
         number: KeyNumber,
         key: &GroupKey,
-        limit: usize,
+        (limit, among_few): (usize, bool),
         table: &mut Table,
     ) -> Result<(), Malformed> {
         if self.slot(number).is_some() || self.pushed.binary_search(&number).is_ok() {
             return Err(Malformed);
         }
         let has_number = (number as usize) < limit.max(self.numbers());
-        let slot = match if has_number { table.admit(key, self.site) } else { Err(Refusal::NoRoom) } {
-            Ok(slot) => slot,
-            Err(Refusal::NoRoom) => {
-                self.refused.add(number, key);
-                return Ok(());
-            }
-            Err(Refusal::Impossible) => return Ok(()),
-        };
+        let slot =
+            match if has_number { table.admit(key, self.site, among_few) } else { Err(Refusal::NoRoom) } {
+                Ok(slot) => slot,
+                Err(Refusal::NoRoom) => {
+                    self.refused.add(number, key);
+                    return Ok(());
+                }
+                Err(Refusal::Impossible) => return Ok(()),
+            };
         table.change(slot).0.names += 1;
         self.by_number.resize(self.numbers().max(number as usize + 1), Named::default());
         self.by_number[number as usize].slot = Some(slot.try_into().expect("`max_groups` fits 32 bits"));

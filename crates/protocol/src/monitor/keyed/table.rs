@@ -12,6 +12,9 @@ pub(super) use crate::monitor::Slot;
 /// The shares that add up to a whole limit.
 pub(super) const WHOLE_SHARE: u64 = 1 << 32;
 
+/// This part of the table's size is held in reserve, for sites that have used up their quota and name only a few keys.
+const RESERVE_PART: usize = 4;
+
 /// The statements about one key, added up.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Totals {
@@ -28,6 +31,7 @@ pub(crate) struct Totals {
     pub moves: u32,
     /// The site that named it first, against whose quota it counts. A key that came with an alert has none.
     pub(super) owner: Option<SiteId>,
+    is_from_reserve: bool,
     is_changed: bool,
 }
 
@@ -62,11 +66,13 @@ pub(crate) struct Table {
     /// How many values a key has.
     fields: usize,
     quota: Quota,
+    reserve: Quota,
     changed: Vec<Slot>,
 }
 
 impl Table {
-    pub(super) fn new(rule: &Rule) -> Self {
+    /// A table to which one site can bring this many keys, and all together twice as many.
+    pub(super) fn new(rule: &Rule, keys: usize) -> Self {
         Self {
             keys: GroupSlots::default(),
             totals: Vec::new(),
@@ -74,25 +80,29 @@ impl Table {
             dims: rule.condition.dims(),
             max_key_bytes: rule.key_limits.max_key_bytes,
             fields: rule.by.iter().filter(|entry| entry.field().is_some()).count(),
-            // One site may own half.
-            quota: Quota::new(2 * rule.key_limits.max_groups),
+            quota: Quota::new(2 * keys),
+            reserve: Quota::new(keys / RESERVE_PART),
             changed: Vec::new(),
         }
     }
 
     /// The slot of a key that a site has named.
-    pub(super) fn admit(&mut self, key: &GroupKey, site: SiteId) -> Result<Slot, Refusal> {
+    ///
+    /// Once a flood has filled a site's table, it brings no more keys. A key that the site then names `among_few` is
+    /// most likely an old customer that has begun to fail, so the reserve is open to it.
+    pub(super) fn admit(&mut self, key: &GroupKey, site: SiteId, among_few: bool) -> Result<Slot, Refusal> {
         if let Some(slot) = self.keys.find(key.as_bytes()) {
             return Ok(slot);
         }
         if key.as_bytes().len() > self.max_key_bytes || key.values().count() != self.fields {
             return Err(Refusal::Impossible);
         }
-        if !self.quota.take(site, 1) {
+        let is_from_reserve = !self.quota.take(site, 1);
+        if is_from_reserve && !(among_few && self.reserve.take(site, 1)) {
             return Err(Refusal::NoRoom);
         }
         let slot = self.insert(key);
-        self.totals[slot].owner = Some(site);
+        (self.totals[slot].owner, self.totals[slot].is_from_reserve) = (Some(site), is_from_reserve);
         Ok(slot)
     }
 
@@ -156,8 +166,11 @@ impl Table {
     /// Frees slots that no stream names, and that have not changed since they were last judged.
     pub(super) fn free(&mut self, slots: &[Slot]) {
         assert!(slots.iter().all(|&slot| self.totals[slot].names == 0 && !self.totals[slot].is_changed));
-        let owners = slots.iter().filter_map(|&slot| self.totals[slot].owner.take());
-        owners.for_each(|owner| self.quota.give_back(owner, 1));
+        for &slot in slots {
+            let Totals { owner, is_from_reserve, .. } = &mut self.totals[slot];
+            let quota = if *is_from_reserve { &mut self.reserve } else { &mut self.quota };
+            owner.take().into_iter().for_each(|owner| quota.give_back(owner, 1));
+        }
         self.keys.remove(slots);
     }
 
