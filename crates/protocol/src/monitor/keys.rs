@@ -240,9 +240,8 @@ impl Keys {
 
     /// The keys that are not open and are waiting to start or stop firing, with the first tick at which they can.
     pub(super) fn wait_ends(&self) -> impl Iterator<Item = (Slot, Tick)> {
-        let can_end = |(slot, watch): &(Slot, &Watch)| {
-            watch.last_cut().is_some() && (self.cadence.past == 0 || !self.open.contains_key(slot))
-        };
+        let can_end =
+            |(slot, watch): &(Slot, &Watch)| watch.last_cut().is_some() && !self.open.contains_key(slot);
         let end = |(slot, watch): (Slot, &Watch)| Some((slot, watch.alert.wait_ends(watch.flaw.is_none())?));
         self.alerts().filter(can_end).filter_map(end)
     }

@@ -41,7 +41,7 @@ use crate::message::RuleIndex;
 use crate::status::Gist;
 use crate::store::AlertState;
 use crate::timing::{PATIENCE_MS, READ_LEASE_MS};
-use crate::{AlertId, Caveat, Cut, Now, Reason, Status, Tick};
+use crate::{AlertId, Caveat, Cut, Now, Reason, SiteId, Status, Tick};
 
 /// What a monitor is of.
 #[derive(Clone, Debug)]
@@ -82,7 +82,8 @@ struct Cover {
     came_ms: u64,
     /// Why it was not whole, or has been in doubt since.
     flaw: Option<Reason>,
-    unwatched: Option<Reason>,
+    /// A site that had no room for some keys in it.
+    crowded_site: Option<SiteId>,
     /// Whether every key has been settled at some moment since the monitor last started.
     is_trusted: bool,
 }
@@ -102,6 +103,9 @@ pub(crate) struct Monitor<P: ?Sized> {
     summary: Option<Summary>,
     /// The instant of the fleet's time until which the statuses may be served.
     valid_until_unix_ms: Option<u64>,
+    /// Why some keys are not watched. It lasts until all keys are settled, and through an edit, since a key that has only
+    /// just found room may have been across all along.
+    unwatched: Option<Reason>,
     /// The cuts that the statuses are waiting for, the most urgent first.
     needs: Vec<Need>,
     prover: P,
@@ -117,7 +121,8 @@ impl<P: Prover> Monitor<P> {
         saved: &BTreeMap<AlertId, AlertState>,
     ) -> Self {
         let keys = Keys::new(subject.names.rule().clone(), subject.lease_ms, subject.cadence);
-        let (cover, latest, doubt, blindness, summary, valid_until_unix_ms, needs) = Default::default();
+        let (cover, latest, doubt, blindness, summary, valid_until_unix_ms, unwatched, needs) =
+            Default::default();
         let mut monitor = Self {
             subject,
             keys,
@@ -127,6 +132,7 @@ impl<P: Prover> Monitor<P> {
             blindness,
             summary,
             valid_until_unix_ms,
+            unwatched,
             needs,
             prover,
         };
@@ -164,6 +170,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         if is_same {
             (self.summary, self.valid_until_unix_ms) = (old.summary.clone(), old.valid_until_unix_ms);
+            self.unwatched.clone_from(&old.unwatched);
         }
     }
 
@@ -239,7 +246,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
             },
             flaw: scope.doubt(subject.index, self.rule(), tick).or(round.flaw.clone()).or(earlier_flaw),
             is_void,
-            may_start_wait: !is_void && tick >= subject.watched_since.max(scope.away_since),
+            // A site that has only just returned may be left out of past ticks at which it was there.
+            may_start_wait: !is_void
+                && round.flaw != Some(Reason::MissingSites)
+                && tick >= subject.watched_since.max(scope.away_since),
         };
         if round.is_of_all_keys {
             self.extend_cover(now, &round, basis.flaw.clone());
@@ -274,7 +284,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             tick: round.tick.max(last.unwrap_or_default()),
             came_ms: old.as_ref().filter(|_| !is_news).map_or(now.steady_ms, |cover| cover.came_ms),
             flaw,
-            unwatched: round.unwatched.map(|site| Reason::Incomplete(site, Caveat::TooManyGroups)),
+            crowded_site: round.unwatched,
             is_trusted: old.is_some_and(|cover| cover.is_trusted),
         });
     }
@@ -322,9 +332,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let shown = || self.keys.alerts().filter_map(|(_, watch)| watch.shown);
         let (fires, firing) = (shown().any(|gist| gist == Gist::Firing), shown().any(Gist::is_across));
         let (flaw, cut) = (self.flaw(), self.latest.as_ref().and_then(|latest| latest.cut.clone()));
+        let are_settled = self.cover.is_some() && self.keys.are_settled();
+        let crowded = self.cover.as_ref().and_then(|cover| cover.crowded_site).or(self.keys.unwatched());
+        let unwatched = crowded.map(|site| Reason::Incomplete(site, Caveat::TooManyGroups));
+        self.unwatched = unwatched.or(self.unwatched.take().filter(|_| !are_settled));
         let reason = flaw.clone().or(self.blind_spot(scope).filter(|_| !fires));
-        let is_settled =
-            self.cover.is_some() && self.keys.are_settled() && (cut.is_some() || reason.is_some());
+        let is_settled = are_settled && (cut.is_some() || reason.is_some());
         // While keys are open, bad news goes out at once. The findings do not become whole until those keys are settled,
         // since they may have been proved only over the sites that were at hand.
         let is_urgent = |old: &Summary| match (old.is_whole, flaw.is_none()) {
@@ -438,12 +451,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// Why a key that has no status of its own is not SAFE, if the findings are whole.
     pub fn blind_spot(&self, scope: &Scope) -> Option<Reason> {
-        let site = self.keys.unwatched().or(scope.crowded_site(self.subject.index));
-        let unwatched = self.cover.as_ref().and_then(|cover| cover.unwatched.clone());
-        self.blindness
-            .clone()
-            .or(unwatched)
-            .or(site.map(|site| Reason::Incomplete(site, Caveat::TooManyGroups)))
+        let crowded = scope
+            .crowded_site(self.subject.index)
+            .map(|site| Reason::Incomplete(site, Caveat::TooManyGroups));
+        self.blindness.clone().or(self.unwatched.clone()).or(crowded)
     }
 
     /// Why it is uncertain now, or why some of its keys are.
