@@ -124,8 +124,10 @@ impl Alert {
         // On-call has heard of this side from the partial finding, which did the waiting.
         let was_paged = seen.across == partial.firing && (seen.across || self.resolves_on_partial);
         if !was_paged || partial.firing == whole.firing {
+            // A past tick may be older than the cut at which the partial finding paged, so it cannot take that back.
+            let is_in_step = seen.is_cut || partial.firing == whole.firing;
             self.waits.advance(whole, seen);
-            *partial = *whole;
+            *partial = if is_in_step { *whole } else { *partial };
         } else if seen.is_cut {
             partial.wait = None;
             *whole = *partial;

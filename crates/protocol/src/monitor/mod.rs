@@ -198,6 +198,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             self.take(now, round, scope);
             if !is_past {
                 self.publish(scope, changes);
+                self.summarize(scope);
             }
             has_news = true;
         }

@@ -159,7 +159,9 @@ impl Watch {
         }
         let (reason, across) = (self.reason(rule, blindness), self.is_firing());
         let has_finding = |it: &&Evidence| {
-            (reason.is_none() || self.flaw.is_some()) && (it.value.is_ok() || rule.is_grouped())
+            (reason.is_none() || self.flaw.is_some())
+                && (it.value.is_ok() || rule.is_grouped())
+                && !(it.cut.inputs.is_empty() && missing.is_empty())
         };
         let evidence = self.evidence.as_ref().filter(has_finding);
         let gist = Gist::of(reason.as_ref(), evidence.map(|it| (across, &*it.cut)))?;
