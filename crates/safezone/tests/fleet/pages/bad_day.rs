@@ -210,6 +210,9 @@ async fn a_thousand_groups_fire_together_and_every_one_is_paged_listed_and_strea
     assert_eq!((&found["total"], found["groups"].as_array().unwrap().len()), (&11.into(), 2));
     assert_eq!(fleet.until("/v1/rules/errors/group?customer=unheard-of", |_| true).await?["status"], "SAFE");
     assert!(fleet.command(&["status"]).contains("and 990 more"));
+    let one = fleet.command(&["status", "errors", "customer=customer-999"]);
+    assert!(one.contains("FIRING") && one.contains("20.0000"), "{one}");
+    assert!(fleet.command(&["status", "errors", "customer=a&b"]).contains("no site has a record of it"));
 
     fleet.send(0, one_for_each_customer(-100)).await?;
     let client = client(&fleet.cluster.urls(Role::Coordinator));

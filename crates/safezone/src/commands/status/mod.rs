@@ -12,6 +12,8 @@ use safezone_protocol::{Group, Tick};
 
 use crate::print;
 
+mod one_group;
+
 /// How many groups are shown under each rule, unless one rule is asked for.
 const GROUPS_SHOWN: usize = 10;
 
@@ -23,6 +25,9 @@ const SITES_NAMED: usize = 5;
 pub struct Args {
     /// Only this rule, with all such groups
     rule: Option<String>,
+    /// Only this group, calm or not, with its value now: customer=acme
+    #[arg(value_name = "LABEL=VALUE", value_parser = one_group::parse_label, conflicts_with = "check")]
+    group: Vec<(String, String)>,
     /// Fail unless every rule that is shown is SAFE, and none of their sites has stopped or late input
     #[arg(long)]
     check: bool,
@@ -42,7 +47,11 @@ async fn show(args: Args) -> anyhow::Result<()> {
     let mut running: Rules = client.get("/v1/rules").await?;
     if let Some(name) = &args.rule {
         running.rules.retain(|rule| rule.name == *name);
-        running.rules.first().with_context(|| format!("no rule is named {name:?}"))?;
+        let hint = if name.contains('=') { ". For one group, write: status RULE LABEL=VALUE" } else { "" };
+        let rule = running.rules.first().with_context(|| format!("no rule is named {name:?}{hint}"))?;
+        if !args.group.is_empty() {
+            return one_group::show(&client, rule, &args.group, args.json).await;
+        }
     }
     // Scripts ask often, so only the table has the sites count their keys.
     let path = "/v1/coverage";
@@ -118,13 +127,11 @@ fn watched(&RuleCoverage { sites, sites_with_input, keys, .. }: &RuleCoverage) -
 fn row(rule: &Rule, covered: Option<&RuleCoverage>, now_unix_ms: u64) -> [String; 8] {
     let of_current = |show: &dyn Fn(&RuleStatus) -> String| print::or_dash(rule.current.as_ref().map(show));
     let age_ms = |status: &RuleStatus| now_unix_ms.saturating_sub(Tick(status.checked_through_tick).end_ms());
-    let limit =
-        rule.above.map(|limit| format!("above {limit}")).or(rule.below.map(|limit| format!("below {limit}")));
     [
         rule.name.clone(),
         of_current(&|status| status.status.to_string()),
         print::or_dash(rule.exact.map(|exact| format!("{:.4}", exact.value))),
-        print::or_dash(limit),
+        print::or_dash(limit(rule)),
         print::or_dash(covered.map(watched)),
         of_current(&|status| format!("{:.1} s old", age_ms(status) as f64 / 1000.0)),
         of_current(&|status| status.epoch.to_string()),
@@ -133,6 +140,10 @@ fn row(rule: &Rule, covered: Option<&RuleCoverage>, now_unix_ms: u64) -> [String
             None => "waiting for its first cut".into(),
         },
     ]
+}
+
+fn limit(rule: &Rule) -> Option<String> {
+    rule.above.map(|limit| format!("above {limit}")).or(rule.below.map(|limit| format!("below {limit}")))
 }
 
 fn count_groups(GroupCounts { firing, partial, pending }: GroupCounts) -> Option<String> {

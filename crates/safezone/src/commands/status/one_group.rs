@@ -1,0 +1,63 @@
+//! `safezone status RULE LABEL=VALUE`.
+
+use anyhow::ensure;
+use safezone_coordinator::client::Client;
+use safezone_coordinator::json::{GroupReading, GroupValue, Rule, RuleStatus};
+use safezone_net::now;
+use safezone_protocol::Tick;
+use serde_json::json;
+
+use super::{group, join, limit, remarks};
+use crate::print;
+
+pub fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+    let (label, value) = text.split_once('=').ok_or("write it as LABEL=VALUE, such as customer=acme")?;
+    Ok((label.into(), value.into()))
+}
+
+/// Prints a group's status, and its value now, which the leader may have to ask the sites for.
+pub async fn show(
+    client: &Client,
+    rule: &Rule,
+    labels: &[(String, String)],
+    as_json: bool,
+) -> anyhow::Result<()> {
+    ensure!(!rule.by.is_empty(), "{} has no `by`, and so no groups", rule.name);
+    let is_given = |name: &String| labels.iter().any(|(label, _)| label == name);
+    ensure!(
+        labels.len() == rule.by.len() && rule.by.iter().all(is_given),
+        "name a group of {} as {}=VALUE",
+        rule.name,
+        rule.by.join("=VALUE ")
+    );
+    let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(labels).finish();
+    let value: GroupValue = client.ask(&format!("/v1/rules/{}/group/value?{query}", rule.name)).await?;
+    let status: RuleStatus = client.get(&format!("/v1/rules/{}/group?{query}", rule.name)).await?;
+    if as_json {
+        return print::json(&json!({"status": status, "value": value}));
+    }
+    let (latest, now_ms) = (value.latest.as_ref(), now().unix_ms);
+    let age_ms = latest.map(|latest| now_ms.saturating_sub(Tick(latest.tick).end_ms()));
+    let stale = (!value.fresh).then(|| "the sites could not be asked just now".to_owned());
+    let row = [
+        format!("{}{}", rule.name, group(&status)),
+        status.status.to_string(),
+        print::or_dash(latest.and_then(|latest| latest.value).map(|value| format!("{value:.4}"))),
+        print::or_dash(limit(rule)),
+        print::or_dash(latest.map(|latest| latest.records.to_string())),
+        print::or_dash(age_ms.map(|ms| format!("{:.1} s", ms as f64 / 1000.0))),
+        join([remarks(&status, now_ms), latest.and_then(caveat), stale]),
+    ];
+    print::table(["GROUP", "STATUS", "VALUE", "LIMIT", "RECORDS", "AGE", ""], [row].into_iter())
+}
+
+/// Why a value is absent, or is not the whole story.
+fn caveat(reading: &GroupReading) -> Option<String> {
+    let absent = match (reading.seen, reading.partial) {
+        (true, _) => reading.reason.clone(),
+        (false, false) => Some("no site has a record of it in the window".into()),
+        (false, true) => Some("no site that answered has a record of it in the window".into()),
+    };
+    let partial = reading.partial.then(|| "the value leaves some input out".to_owned());
+    Some(join([absent, partial])).filter(|caveat| !caveat.is_empty())
+}
