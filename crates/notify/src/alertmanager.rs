@@ -184,7 +184,8 @@ fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String
     let evidence = &alert.evidence;
     let counts = evidence.counts.as_ref();
     let facts = [
-        ("storm", storms.of(alert).map(|storm| storm.to_string())),
+        // Alertmanager keeps a resolved alert until it next notifies, by when the rest of its storm may be over too.
+        ("storm", storms.of(alert).filter(|_| alert.is_firing()).map(|storm| storm.to_string())),
         ("waiting", evidence.waiting.clone()),
         ("epoch", Some(evidence.epoch.to_string())),
         ("status", evidence.status.clone()),

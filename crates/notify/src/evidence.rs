@@ -67,15 +67,19 @@ impl Evidence {
             Status::Firing(_) => ("FIRING", &[][..]),
             Status::Uncertain { missing, .. } => ("UNCERTAIN", &missing[..]),
         };
-        let detail = match (reason.clone(), decision.and_then(|decision| finding(rule, decision))) {
-            (Some(reason), Some(finding)) => format!(": {reason}; over the data at hand, {finding}"),
-            (Some(detail), None) | (None, Some(detail)) => format!(": {detail}"),
-            (None, None) => String::new(),
+        // A phone shows only the start of a page. So a partial finding comes first, and why it is partial comes last.
+        let (state, caveat) = match (reason.clone(), decision.and_then(|decision| finding(rule, decision))) {
+            (Some(reason), Some(finding)) => {
+                let side = if decision.is_some_and(|it| it.across) { "FIRING" } else { "not firing" };
+                (format!("{side} on incomplete data: {finding}"), format!(". Incomplete because {reason}"))
+            }
+            (Some(detail), None) | (None, Some(detail)) => (format!("{status}: {detail}"), String::new()),
+            (None, None) => (status.to_owned(), String::new()),
         };
         let evidence = Self {
             epoch: change.epoch,
             status: Some(status.into()),
-            summary: format!("{} is {status}{detail}", change.alert()),
+            summary: format!("{} is {state}", change.alert()),
             filter: rule.filter.clone(),
             missing_sites: names(fleet, missing),
             ..Self::default()
@@ -98,6 +102,7 @@ impl Evidence {
             evidence.summary += &format!(". {counts}{blame}");
             evidence.counts = Some(counts);
         }
+        evidence.summary += &caveat;
         evidence
     }
 
@@ -149,7 +154,15 @@ fn finding(rule: &Rule, decision: &Decision) -> Option<String> {
         (false, false) => format!("not {side} {limit}"),
     };
     let filter = rule.filter.as_ref().map_or(String::new(), |filter| format!(" (where {filter})"));
-    Some(format!("{} = {}, {verdict}{filter}", rule.value, short(value)))
+    Some(format!("{} = {}, {verdict}{filter}", rule.value, beside(value, limit)))
+}
+
+/// A value to four digits, or as many more as it takes to show on which side of the limit it is. Its whole part is kept.
+fn beside(value: f64, limit: f64) -> f64 {
+    let rounded = |decimals: usize| format!("{value:.decimals$e}").parse::<f64>().ok();
+    let is_fair =
+        |shown: &f64| shown.partial_cmp(&limit) == value.partial_cmp(&limit) && (shown - value).abs() <= 0.5;
+    (3..16).filter_map(rounded).find(is_fair).unwrap_or(value)
 }
 
 /// A value with the seven digits or so that a person would read.
@@ -164,4 +177,17 @@ fn name(fleet: &Fleet, site: SiteId) -> Option<String> {
 
 fn names(fleet: &Fleet, sites: &[SiteId]) -> Vec<String> {
     sites.iter().filter_map(|&site| name(fleet, site)).take(NAMED_SITES_MAX).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::beside;
+
+    #[test]
+    fn a_value_is_short_but_never_rounded_onto_its_limit() {
+        assert_eq!(beside(11.0 / 90.0, 0.05).to_string(), "0.1222");
+        assert_eq!(beside(0.050_000_123, 0.05).to_string(), "0.0500001");
+        assert_eq!(beside(0.05, 0.05).to_string(), "0.05");
+        assert_eq!(beside(1_234_567.0, 1000.0).to_string(), "1234567");
+    }
 }

@@ -38,9 +38,13 @@ fn share_at(sites: &[(u32, u32)]) -> Decision {
 }
 
 fn evidence_of(story: &Story, decision: Decision) -> Evidence {
+    evidence_with_reason(story, decision, None)
+}
+
+fn evidence_with_reason(story: &Story, decision: Decision, reason: Option<String>) -> Evidence {
     let (rule, group, status) = ("narrow".into(), key("acme"), Status::Firing(decision));
     let change = Change { epoch: Epoch(1), rule, group, rules_version: 1, at_unix_ms: 0, status };
-    Evidence::of(&change, &story.news.stored.rules.set.rules()[0], &story.news.stored.fleet, None)
+    Evidence::of(&change, &story.news.stored.rules.set.rules()[0], &story.news.stored.fleet, reason)
 }
 
 #[test]
@@ -77,6 +81,19 @@ fn a_page_says_what_broke() {
     let shares: Vec<_> =
         evidence.categories.iter().map(|it| (&*it.name, it.earlier_share, it.share)).collect();
     assert_eq!(shares, [("east", Some(0.4), 0.9), ("west", Some(0.5), 0.1), ("other", Some(0.1), 0.0)]);
+}
+
+#[test]
+fn a_partial_finding_says_first_what_failed_and_last_why_it_is_partial() {
+    let story = story_of(ERRORS, 3);
+    let told = |decision| evidence_with_reason(&story, decision, Some("s2 is missing".into())).summary;
+    assert_eq!(
+        told(share_at(&[(5, 45), (6, 45)])),
+        "narrow{key=\"acme\"} is FIRING on incomplete data: mean(status >= 500) = 0.1222, above 0.05. \
+         11 of 90 records have status >= 500, everywhere. Incomplete because s2 is missing"
+    );
+    let back = told(Decision { across: false, ..share_at(&[(1, 45), (1, 45)]) });
+    assert!(back.contains(" is not firing on incomplete data: "), "{back}");
 }
 
 #[test]
