@@ -96,9 +96,9 @@ function Facts({ site: { present, silent_ms, lag_ms, records, input }, leaseMs }
   return html`
     <dl class="card facts">
       <${Fact} name="Silent for" note="the lease is ${duration(leaseMs)}${lag_ms === null ? "" : `; it lags ${plain(lag_ms)} ms`}">
-        ${silent_ms === null ? "never heard" : duration(silent_ms)}
+        ${silent_ms === null ? "not heard by this leader" : duration(silent_ms)}
       <//>
-      <${Fact} name="Records in its window" note="when it last sent its sums">${present ? plain(records) : "—"}<//>
+      <${Fact} name="Records in its window" note="roughly, when it last sent its sums">${present ? plain(records) : "—"}<//>
       <${Fact} name="Records rejected" note=${input && `${plain(input.rejected)} malformed and ${plain(input.late)} late, since it started`}>
         ${input ? plain(input.rejected + input.late) : "—"}
       <//>

@@ -104,7 +104,7 @@ function SiteTable({ sites, query, onQuery }) {
   return html`
     <${Card} title="Sites" tools=${html`<${Search} label="Name, label or state" text=${query} onText=${onQuery} />`}>
       <table class="sites">
-        <thead><tr><th>Site</th><th>State</th><th>Silent for</th><th>Lag</th><th>Records</th></tr></thead>
+        <thead><tr><th>Site</th><th>State</th><th>Silent for</th><th>Lag</th><th>Records, roughly</th></tr></thead>
         <tbody>${shown.map((site) => html`<${SiteRow} key=${site.name} site=${site} />`)}</tbody>
       </table>
       ${shown.length < found.length && html`<p class="note">And ${plain(found.length - shown.length)} more. Search to find one.</p>`}
@@ -117,7 +117,7 @@ const SiteRow = ({ site }) => html`
   <tr class="${site.state.name} ${site.state.look}">
     <th scope="row"><a href=${siteLink(site.name)}>${site.name}</a> <small>${site.labels.region}</small></th>
     <td>${site.state.words}<small>${remarks(site).join(" · ")}</small></td>
-    <td>${site.silent_ms === null ? "never heard" : duration(site.silent_ms)}</td>
+    <td>${site.silent_ms === null ? "not heard by this leader" : duration(site.silent_ms)}</td>
     <td>${site.lag_ms === null ? "—" : `${plain(site.lag_ms)} ms`}</td>
     <td>${site.present ? plain(site.records) : "—"}</td>
   </tr>

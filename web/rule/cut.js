@@ -6,6 +6,9 @@ import { count, endOfTickMs, moment, number, percent, signed } from "../format.j
 import { Absent, Card, SiteNames } from "../parts.js";
 import { ruleLink, siteLink } from "../routes.js";
 
+const ONLY_OUTLIERS =
+  "Only sites that differ from the rest in this direction are listed, even if by chance. The others may be across the limit too.";
+
 /** The cut of `status`, or of an earlier `epoch` if one was chosen. */
 export function CutCard({ rule, status, epoch }) {
   const isLatest = epoch === null || epoch === status.epoch;
@@ -40,6 +43,7 @@ function Causes({ cut: { categories, regions, movers, moved_since_tick: since, t
       ${regions.length > 0 && html`<${Movers} noun="Region" movers=${regions} name=${(it) => it.region} rule=${rule} />`}
       ${movers.length > 0 && html`<${Movers} noun="Site" movers=${movers} name=${site} rule=${rule} />`}
     </div>
+    ${since === null && movers.length > 0 && html`<p class="note">${ONLY_OUTLIERS}</p>`}
   `;
 }
 

@@ -114,7 +114,7 @@ async fn list(common: &Common) -> anyhow::Result<()> {
     }
     fleet.sites.sort_by_key(|site| site.present);
     print::table(
-        ["SITE", "STATE", "SILENT", "RECORDS", "LOG", "POSITION", "URL", "LABELS", ""],
+        ["SITE", "STATE", "SILENT", "ROUGH RECORDS", "LOG", "POSITION", "URL", "LABELS", ""],
         fleet.sites.iter().map(row),
     )?;
     for site in &fleet.refused {
