@@ -61,6 +61,54 @@ Left as they are:
 - The four rules with a field in `by` were still `filling` 8 s after they were applied, over an empty log. The others had filled.
 - `europe-is-quiet` paged in a fleet where no site has the label that it selects, since an empty window's rate is 0.
 
+## A day on call
+
+A third newcomer had only the documents, and had to decide whether to page from it. The fleet was `safezone local` at `5fd12bc` on two cores: three coordinators, 12 sites, 3,000
+customers with three requests a second each, and Alertmanager 0.25 with the example routes. Two rules watched each customer's share of errors over 30 s, with
+`for` of 5 s and of 15 s. Then 600 customers failed 30% of their requests at random and recovered, one failed later, the limit was edited, every site restarted, one stayed down, another
+customer failed, the leader was killed, and all recovered.
+
+No notification was false, and none came from the edit, the restarts or the failover. The lost site was one ticket, and its shipper's backlog another. A silence held.
+But the storm was loud. [The test of this day](one-incident-one-page.md#what-an-incident-is) counts 5 notifications, with or without `for`, because its 600 customers
+cross in one batch. Real ones cross one after another, and the routes notified at each second in which any did.
+
+| Notifications to on-call, one run each | `for = "5s"` | `for = "15s"` |
+|---|--:|--:|
+| The storm | 18 | 5 |
+| The whole day | 22 | 9 |
+| The whole day, with `updates = "every-minute"` on the rule | 6 | 6 |
+
+A longer window spreads the crossings further, so it should be worse. That was not run.
+
+| Option | |
+|---|---|
+| A `group_interval` of a minute for every rule | A rule without groups has no storms, and its resolution would wait for nothing |
+| The leader holds back a storm's news | Alertmanager would no longer know what fires within 3 s, and it can do the waiting itself |
+| The leader labels the alerts that begin in a storm, for a slower route | Needs no setting, and leaves a lone customer's page prompt. But a storm's first few alerts would be notified apart from the rest, and labels are an alert's identity. Not tried |
+| **A label on the rule chooses a slower route** | Chosen, and the examples have it. A rule that lacks it is as loud as before |
+
+The label has a price. The first notification said that 7 groups fired, and the next, with 542, came a minute later. The customer that failed just after the storm waited about 24 s
+for that route's next turn.
+
+| What else happened | What was changed |
+|---|---|
+| The command line could not show one customer, and the values in its list were those from when each had fired | `safezone status RULE customer=acme` |
+| While a site was down, a failing customer's page began "is UNCERTAIN: site-2 is missing", and so did its resolution. Both read as news of the site | They begin "is FIRING on incomplete data" and "is not firing on incomplete data", and end with the site |
+| A page gave 11 of 90 as 0.12222222 | Four digits, or as many as show the side of the limit |
+| The notification that resolved the last of a storm said "292 groups fire" | A resolved alert has no `storm` in Alertmanager |
+| The page said "everywhere", and the dashboard's "What broke" named one site of three that were all failing | It says that the others may be across too |
+| Every site was said to have 19,483 records, and had 22,500 | The figure is called rough, which with only keyed rules it is |
+| After the failover, the lost site had been "never heard" | "Not heard by this leader" |
+| The link to a silence led nowhere, as Debian's Alertmanager has no web pages | The documents say so |
+| The runbook said that a quick restart causes no UNCERTAIN. During an incident, restarts of 1.5 s did | It says when |
+
+Left as they are:
+
+- The count in `storm` can disagree with its notification, as 600 did with 274 firing alerts. Alertmanager can notify while it is taking in a storm's changes.
+- The dashboard and `status` list a storm by name, so its worst customers are only in the page. There they are ranked as of when each fired.
+- A failover empties a group's chart, but for the values at its changes of status.
+- The dashboard does not show that a group is silenced.
+
 ## The tests on two cores
 
 `taskset -c 30,31 ./test.sh`, in a fresh clone, on a machine of 32 cores whose load was at first 2 to 19.

@@ -17,6 +17,10 @@ route:
     - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain)"]
       receiver: tickets
       group_by: [alertname, site, rule]
+    # Give this label to a rule with many groups. They seldom cross together, and each second in which some fire or
+    # resolve would be a notification. The first one still leaves at once, and later news waits for up to a minute.
+    - matchers: [updates = every-minute]
+      group_interval: 1m
 
 # SafezonePartialFinding goes to on-call with its rule's labels, as the rule would. It fires only for a new incident,
 # so do not let the rule's own alert inhibit it: that one may be open from an earlier incident, waiting for a site.
