@@ -58,7 +58,9 @@ fn a_wait_ends_once_no_finding_has_been_across_for_a_lease() {
     for mut stage in pending(1) {
         stage.run_to(25.0);
         stage.cut_off.insert((1, 0));
-        assert!(changes(&stage.run_to(50.0)).iter().all(|change| *change == "UNCERTAIN (MissingSites)"));
+        let spell = stage.run_to(50.0);
+        assert!(changes(&spell).iter().all(|change| *change == "UNCERTAIN (MissingSites)"), "{spell}");
+        assert!(spell.contains("UNCERTAIN (MissingSites): 1.000 over 2 sites"), "{spell}");
         stage.cut_off.clear();
         assert_first(&stage.run_to(130.0), "FIRING", 110.0..=130.0);
     }
