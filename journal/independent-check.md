@@ -271,3 +271,33 @@ it said, and those are now [named there](../checks/README.md#what-is-promised-an
 findings and near a site's outage, and any chain of ticks under a lease apart satisfies it, so a wait that ignored a short dip would pass.
 
 A clean run here does not outweigh the simulator, in which [some seeds](simulator.md#what-still-fails) still break promises.
+
+## The review of the lab, the pages and the one kernel
+
+A reviewer who had written none of it read every test, rule of the checker and excuse that changed from fc11f08 to 641f424. Most changes are stricter, or follow a
+promise that was changed on purpose. Six were looser without good cause, and five of those are tightened. **The widest gap is open: `cargo test` does not see lateness under loss.**
+
+| Change | As strict? | Then |
+|---|---|---|
+| A run that loses packets is held only to a rate of lateness | **No.** A sweep judges the rate, but no test does. At 5fd12bc, seeds 0..400 had 5.6% late, where 1% is promised. Five saved plans that lose packets only between coordinators are still late, and four of them count as passing | **Open** |
+| The checker takes a rule apart by its definitions | **No.** SAFE past a lease was not judged from when an edit was asked for until it was stored | Tightened in 8514355. No seed of 0..400 had used the gap |
+| A failover may repeat 1,000 pages to a webhook, where it repeated one. Its test allows 250 | **Weaker.** One repeat needs a write to the store between any two pages, and 1,000 writes take 140 s at 70 ms apart. So the old bound and 1,000 pages in 3 s exclude each other. No page is lost, and no repeat undoes a later one | Kept. A receiver must now remember more than the last `id`, and [pages.md](../docs/reference/pages.md#webhooks) says so |
+| `checks/`: the excuse for those repeats | **Wider than needed.** Any alert's last page could come again after any outage, however old it was | Tightened in 280df8c to pages from the 3 s before. A new mutation is caught, which the looser judge missed |
+| `checks/`: `side_paged_at` and `open_partial_alerts` | Yes. They follow "one incident is one page", and also catch a page too many. Cases that could not be judged were counted as kept | They are no longer counted |
+| The tests of paging, for incidents, edits and resolved alerts | Yes, by the new promises. One lost its check that the watchdog is renewed | Put back in c048b3f |
+| The small fleet's traffic test, after push got a better code | Yes. Each of 24 runs may send 1.05 times what push sent on it at fc11f08. The suite's target stays, and is missed at 1.10. The reviewer wrote this one (5710299) | |
+| Saved plans and first seeds as known failures | **Weaker.** A mark excuses a promise for a whole run, and stays when the plan passes. At 1206719, 37 of the first 200 seeds had one, and so did nine plans that had guarded a fix. They come from a harsher checker, generator and network | Kept. Each mark is an open defect |
+| The first 200 seeds no longer run without options too | Yes. One seed in six draws no options, customers or edits. None of the old 200 had 800 sites, and every seed that found a bug is a saved plan | |
+| The end of a simulated run | Stricter: a lease and 4 s after healing, where it was 6 s. The limit of 60 s touches only the new long windows | |
+| A clone's short cut is accepted until both processes are heard | A new case of the exception for duplicates. The cut must end where the disk was copied, and its value is checked | |
+| A cut that splits a tick at a clone, and the partial value of a key that may be unwatched, are not judged | New cases that the ledger cannot work out. The first is not even counted as unjudged | Kept |
+| Two leases to notice lost input under loss | Looser, and right: under loss a report may be up to a lease late | |
+| Lost input is doubted for `forget_after` longer, for a rule that fires on silence (f174118) | Looser, and right: the lost records may have held a key that must now fire. By default that is an hour of UNCERTAIN | guarantees.md now says so |
+| A group whose last site has retired resolves with no value | Looser for that one change. A poll that then answers SAFE is still wrong | |
+| Waiting for a site without need is late, and not wrong | It still fails a seed. Under bad advice it no longer does, since only wrong answers count there | |
+| Under loss, SAFE that is served for under a lease past its deadline is not wrong | It follows the guarantees. But it is counted only if no other fault excuses lateness then, and SAFE while blind is not counted at all | Kept |
+| Under loss, the backtest counts UNCERTAIN with no outage as late, and does not judge that cut's value | A new case. Nothing fails on its rate. Runs without loss are judged as before | Kept |
+| A page may have a later epoch of its own batch (d0a00e8) | Yes. It must still leave within a tick of the change | |
+| Stories and the model check, for waits while sites are missing and through edits (e28c2e6, 4666133) | Yes, by the new promises, and the model now demands a second wait where it allows one. One story would have passed with no change of status at all | It now asks for the partial finding |
+| The planted bugs' edits | Yes. A test must now also pass without its bug, and the clock's bug must again show a wrong SAFE | |
+| The upgrade, the wire, the dashboard at full size, the package, security, and the test of maintenance | Yes. They add assertions or follow new wording. The upgrade goes from wire version 3 to 5, so 4 to 5 is tested only in the codec | |
