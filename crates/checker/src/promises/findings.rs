@@ -41,14 +41,16 @@ impl Before {
     const RESTING: Self =
         Self { was_firing: Some(false), was_across: Some(false), has_paged: false, fired_under: 0 };
 
-    fn after(self, status: &RuleStatus) -> Self {
+    fn after(self, status: &RuleStatus, may_have_recovered: impl Fn() -> bool) -> Self {
         let across = fires(status);
         let fired_under = if across { status.rules_version } else { self.fired_under };
         let is_blind = matches!(status.reason_code, Some(ReasonCode::LateRecords | ReasonCode::NoKeys));
         match (status.status, status.partial) {
-            // This stands in for SAFE, so the alert has recovered. If it should have kept firing, FIRING was owed.
-            // See `a_recovery_that_is_claimed_while_a_site_is_late_must_be_true`.
-            (State::Uncertain, None) if is_blind => Self { fired_under, ..Self::RESTING },
+            // This stands in for SAFE, but names no cut, so it is a recovery only if the ledger shows one.
+            // See `a_blind_spell_does_not_hide_a_false_recovery`.
+            (State::Uncertain, None) if is_blind && may_have_recovered() => {
+                Self { fired_under, ..Self::RESTING }
+            }
             (State::Uncertain, Some(_)) => {
                 Self { was_across: Some(across), has_paged: self.has_paged || across, fired_under, ..self }
             }
@@ -66,7 +68,7 @@ pub fn check(case: &Case, alerts: &[Alert], past: &Past, evidence: &Evidence, ve
     // The windows are slid once for all the cuts that leave out the same input.
     let mut by_gaps = HashMap::<Vec<Gap>, BTreeMap<Tick, Vec<Finding>>>::new();
     for alert in alerts {
-        for (seen, before) in changes(case, alert) {
+        for (seen, before) in changes(case, alert, past) {
             match evidence.cut_behind(case, seen) {
                 Ok(None) => {}
                 // Some site may have had no room for the key, and the cut does not say which.
@@ -116,7 +118,7 @@ fn check_has_sites(case: &Case, seen: &Sighting, gaps: &[Gap]) -> Result<(), Fai
 }
 
 /// An alert's changes under this definition of its rule, in order, each with what came before it.
-fn changes<'a>(case: &Case, alert: &Alert<'a>) -> Vec<(&'a Sighting, Before)> {
+fn changes<'a>(case: &Case, alert: &Alert<'a>, past: &Past) -> Vec<(&'a Sighting, Before)> {
     let (mut before, mut last, mut changes) = (Before::RESTING, None::<&Sighting>, Vec::new());
     for seen in alert.changes() {
         // What an alert did before the clients began to watch is not on record.
@@ -133,7 +135,9 @@ fn changes<'a>(case: &Case, alert: &Alert<'a>) -> Vec<(&'a Sighting, Before)> {
             before.was_across = None;
         }
         changes.extend(case.definition.made(&seen.status).then_some((seen, before)));
-        (before, last) = (before.after(&seen.status), Some(seen));
+        let may_have_recovered =
+            || past.may_have_recovered(alert, Tick::at(seen.status.changed_at_unix_ms).0);
+        (before, last) = (before.after(&seen.status, may_have_recovered), Some(seen));
     }
     changes
 }

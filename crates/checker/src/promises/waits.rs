@@ -101,6 +101,13 @@ impl<'a> Past<'a> {
         }
     }
 
+    /// Whether a change that was made at a tick can have ended the alert's firing, on a cut from within its deadline.
+    pub fn may_have_recovered(&self, alert: &Alert, now: u64) -> bool {
+        (now.saturating_sub(self.case.grace_ticks())..=now).any(|cut| {
+            self.whole(alert, cut).keeps_firing != Some(true) && self.may_be_over(alert, Wait::Recovery, cut)
+        })
+    }
+
     /// Whether `keep_firing_for` can explain that an alert still fires at a cut.
     pub fn may_be_kept(&self, alert: &Alert, cut: u64) -> bool {
         let (case, keep_ticks) = (self.case, self.case.oracle.rule.keep_firing_for_ms.div_ceil(TICK_MS));

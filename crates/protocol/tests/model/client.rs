@@ -118,6 +118,9 @@ impl Client {
         let is_firing = |status: &Status| matches!(status, Status::Firing(_));
         self.saw_wrong_status |= match status {
             Some(status) if !self.rule.is_keyed() || is_across(status) => !self.is_right(now_ms, status),
+            Some(Status::Safe(decision)) if self.rule.for_ms() == 0 && decision.cut.tick >= self.crossing => {
+                true
+            }
             // A key that is not across is SAFE, unless the rule is UNCERTAIN or the read lease says that keys are unwatched.
             _ if self.may_be_safe(now_ms) => false,
             _ if view.rules.iter().any(has_unwatched_keys) => {

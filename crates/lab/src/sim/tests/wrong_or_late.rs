@@ -320,6 +320,26 @@ fn a_recovery_that_is_claimed_while_a_site_is_late_must_be_true() {
     assert!(broken.iter().any(|broken| broken.evidence.contains("has owed Firing")), "{broken:?}");
 }
 
+#[test]
+fn a_blind_spell_does_not_hide_a_false_recovery() {
+    // The recovery comes after 1 s, and is judged as if the rule had asked for 9.
+    let mut record = sound(&flood("keep_firing_for = '1s'"));
+    record = with_other_rules(&record, "keep_firing_for = '1s'", "keep_firing_for = '9s'");
+    let (safe_ms, safe_epoch) = (seen_ms(&record, 2), record.cuts[2].epoch);
+    record.cuts[2].epoch += 1;
+    record.pages = None;
+    for seen in record.sightings.iter_mut().filter(|seen| seen.status.epoch == safe_epoch) {
+        if seen.at_ms < safe_ms + 1000 {
+            (seen.status.status, seen.status.value, seen.status.cut_tick) = (State::Uncertain, None, None);
+            seen.status.reason_code = Some(ReasonCode::LateRecords);
+        } else {
+            seen.status.epoch += 1;
+        }
+    }
+    add_fault(&mut record, safe_ms - 1000..safe_ms + 1000, FaultKind::RefusingLate(1));
+    find(&promises::check(&record), Promise::NeverSooner, Wrong);
+}
+
 /// A rule with a group for each of the three origins, all of which fire or none of which does.
 fn keyed(limit: &str, options: &str) -> Plan {
     flood(&format!(
