@@ -274,12 +274,12 @@ A clean run here does not outweigh the simulator, in which [some seeds](simulato
 
 ## The review of the lab, the pages and the one kernel
 
-A reviewer who had written none of it read every test, rule of the checker and excuse that changed from fc11f08 to 641f424. Most changes are stricter, or follow a
-promise that was changed on purpose. Six were looser without good cause, and five of those are tightened. **The widest gap is open: `cargo test` does not see lateness under loss.**
+A reviewer who had written none of it read every test, rule of the checker and excuse that changed from fc11f08 to ef92461. Most changes are stricter, or follow a
+promise that was changed on purpose. Those that were looser without good cause are tightened, but for one: **no test judges the rate of lateness under loss.**
 
 | Change | As strict? | Then |
 |---|---|---|
-| A run that loses packets is held only to a rate of lateness | **No.** A sweep judges the rate, but no test does. At 5fd12bc, seeds 0..400 had 5.6% late, where 1% is promised. Five saved plans that lose packets only between coordinators are still late, and four of them count as passing | **Open** |
+| A run that loses packets is held only to a rate of lateness | **No.** A sweep judges the rate, but no test does. At 5fd12bc, seeds 0..400 had 5.6% late, where 1% is promised. Five saved plans that lose packets only between coordinators were still late, and four of them counted as passing | Those plans are held to every deadline again (d586c88). **The rate is open** |
 | The checker takes a rule apart by its definitions | **No.** SAFE past a lease was not judged from when an edit was asked for until it was stored | Tightened in 8514355. No seed of 0..400 had used the gap |
 | A failover may repeat 1,000 pages to a webhook, where it repeated one. Its test allows 250 | **Weaker.** One repeat needs a write to the store between any two pages, and 1,000 writes take 140 s at 70 ms apart. So the old bound and 1,000 pages in 3 s exclude each other. No page is lost, and no repeat undoes a later one | Kept. A receiver must now remember more than the last `id`, and [pages.md](../docs/reference/pages.md#webhooks) says so |
 | `checks/`: the excuse for those repeats | **Wider than needed.** Any alert's last page could come again after any outage, however old it was | Tightened in 280df8c to pages from the 3 s before. A new mutation is caught, which the looser judge missed |
@@ -299,5 +299,7 @@ promise that was changed on purpose. Six were looser without good cause, and fiv
 | Under loss, the backtest counts UNCERTAIN with no outage as late, and does not judge that cut's value | A new case. Nothing fails on its rate. Runs without loss are judged as before | Kept |
 | A page may have a later epoch of its own batch (d0a00e8) | Yes. It must still leave within a tick of the change | |
 | Stories and the model check, for waits while sites are missing and through edits (e28c2e6, 4666133) | Yes, by the new promises, and the model now demands a second wait where it allows one. One story would have passed with no change of status at all | It now asks for the partial finding |
-| The planted bugs' edits | Yes. A test must now also pass without its bug, and the clock's bug must again show a wrong SAFE | |
+| UNCERTAIN for blindness counts as a recovery (8776fc3) | **No.** It hid a false recovery short of `recover_at`, or within `keep_firing_for` | It now counts only if the ledger shows one |
+| The model check's client, for keys that may be unwatched (ef92461) | Nearly. It no longer refused a key's SAFE on a cut that is across | Put back |
+| The planted bugs' edits | Yes. A test must now also pass without its bug, and the clock's bug must again show a wrong SAFE | All 18 are caught at 641f424 |
 | The upgrade, the wire, the dashboard at full size, the package, security, and the test of maintenance | Yes. They add assertions or follow new wording. The upgrade goes from wire version 3 to 5, so 4 to 5 is tested only in the codec | |
