@@ -46,8 +46,9 @@ fn episode(at_ms: u64, for_ms: u64, fault: Fault) -> Episode {
 }
 
 /// A drawn plan may break a promise only if that very plan is saved as a known failure, under the name of its seed.
-fn assert_keeps_the_promises_or_is_known(plan: &Plan, name: &str, arguments: &str) {
-    let mut broken = run(plan).verdict.broken;
+fn assert_keeps_the_promises_or_is_known(plan: &Plan, name: &str, arguments: &str) -> Verdict {
+    let verdict = run(plan).verdict;
+    let mut broken = verdict.broken.clone();
     let path = saved::folder().join(format!("first/{name}.toml"));
     if path.exists() {
         let known = Saved::load(&path).unwrap();
@@ -59,17 +60,19 @@ fn assert_keeps_the_promises_or_is_known(plan: &Plan, name: &str, arguments: &st
         broken.retain(|broken| !known.expects(broken));
     }
     assert_eq!(broken, [], "replay it with `safezone-lab sim {arguments}`");
+    verdict
 }
 
 #[test]
 fn the_first_200_seeds_break_no_promise() {
-    (0..200).into_par_iter().for_each(|seed| {
-        assert_keeps_the_promises_or_is_known(
-            &Plan::draw(seed),
-            &seed.to_string(),
-            &format!("--seed {seed}"),
-        );
-    });
+    let judge = |seed: u64| {
+        assert_keeps_the_promises_or_is_known(&Plan::draw(seed), &seed.to_string(), &format!("--seed {seed}"))
+    };
+    let verdicts: Vec<Verdict> = (0..200).into_par_iter().map(judge).collect();
+    // Known failures are left out, since their lateness has another cause than loss.
+    let mut rate = promises::LossRate::default();
+    verdicts.iter().filter(|verdict| verdict.broken.is_empty()).for_each(|verdict| rate.add(verdict));
+    assert!(!rate.is_empty() && rate.is_allowed(), "{rate}");
 }
 
 #[test]
