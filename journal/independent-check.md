@@ -274,12 +274,14 @@ A clean run here does not outweigh the simulator, in which [some seeds](simulato
 
 ## The review of the lab, the pages and the one kernel
 
-A reviewer who had written none of it read every test, rule of the checker and excuse that changed from fc11f08 to ef92461. Most changes are stricter, or follow a
-promise that was changed on purpose. Those that were looser without good cause are tightened, but for one: **no test judges the rate of lateness under loss.**
+A reviewer who had written none of it read every test, rule of the checker and excuse that changed from fc11f08 to de8ccc1. Most changes are stricter, or follow a
+promise that was changed on purpose. Those that were looser without good cause are tightened. **Three weaker promises or measures remain:** the webhook's repeats, the weighted rate under loss, and the known failures.
 
 | Change | As strict? | Then |
 |---|---|---|
-| A run that loses packets is held only to a rate of lateness | **No.** A sweep judges the rate, but no test does. At 5fd12bc, seeds 0..400 had 5.6% late, where 1% is promised. Five saved plans that lose packets only between coordinators were still late, and four of them counted as passing | Those plans are held to every deadline again (d586c88). **The rate is open** |
+| A run that loses packets is held only to a rate of lateness | **No.** A sweep judged the rate, but no test did. At 5fd12bc, seeds 0..400 had 5.6% late, where 1% is promised. Five saved plans that lose packets only between coordinators were still late, and four of them counted as passing | Those plans are held to every deadline again (d586c88), and the first 200 seeds to the rate, known failures apart |
+| That rate counts a run for at most ten changes | **Weaker** for keys, each of which has every promise, and changed while sweeps were over the limit. In seeds 8020000..8020600 without bounds, one run had 1,003 of all 2,146 changes late. It now counts as ten. But such a run would outweigh the rest if it were in time, too | Kept. A sweep prints both figures, and both should be quoted |
+| Narrower excuses for duplicates, rollbacks, slow standbys and brief hangs of a disk | Stricter | |
 | The checker takes a rule apart by its definitions | **No.** SAFE past a lease was not judged from when an edit was asked for until it was stored | Tightened in 8514355. No seed of 0..400 had used the gap |
 | A failover may repeat 1,000 pages to a webhook, where it repeated one. Its test allows 250 | **Weaker.** One repeat needs a write to the store between any two pages, and 1,000 writes take 140 s at 70 ms apart. So the old bound and 1,000 pages in 3 s exclude each other. No page is lost, and no repeat undoes a later one | Kept. A receiver must now remember more than the last `id`, and [pages.md](../docs/reference/pages.md#webhooks) says so |
 | `checks/`: the excuse for those repeats | **Wider than needed.** Any alert's last page could come again after any outage, however old it was | Tightened in 280df8c to pages from the 3 s before. A new mutation is caught, which the looser judge missed |
