@@ -5,7 +5,7 @@ message of any size in half a round trip. On [the test bed](full-scale.md) with 
 new leader was sent 20 to 40 MB at once. Neither could happen in the lab.
 
 **The short answer.** The lab now has loss and floods. Against real machines it is within 25% on calm traffic and on most other figures with the
-coordinators side by side. **It is still kinder than the world with the coordinators 70 ms apart, and in failovers.**
+coordinators side by side. **It is still kinder than the world with the coordinators 70 ms apart, and shows only some of the late failovers.**
 
 ## The choices
 
@@ -49,6 +49,17 @@ So real timers fire about 24 ms late. The calibration adds that to `rto_min_ms`.
 
 The real runs' seeds, their packet size and the instants of their failovers were not kept. We took packets of 1,400 bytes, and failovers as the
 test bed's other runs had them: within 1.5 s of a crossing, every other one with etcd's leader. In 10 of those 16 the alert had already fired, so it could not be late.
+
+**That was our mistake.** We had struck only *after* each crossing, but `bench` strikes up to 1.5 s before or after it, and then the flood of a takeover can meet the crossing.
+The calibration now does the same. With nothing else changed, on the protocol of 1206719, seeds 1 and 2 give:
+
+| | 70 ms apart: real | simulated | Side by side: real | simulated |
+|---|--:|--:|--:|--:|
+| Failovers of 8 that missed the 3 s | 6 | 1 and 4 | 2 | **0 and 0** |
+| The worst of them | 8.1 s | 3.1 and 4.5 s | 14.3 s | 1.7 and 1.6 s |
+
+So the model does show late failovers at 70 ms apart, though fewer and milder, and still none side by side. Seed 2 repeats the other misses: −41% for a crossing every 14 s at 70 ms apart, and +42% for
+the median alert side by side. The table of reading rates below is from before this change.
 
 **The flood is there, but whether it makes an alert late hangs on one number that we do not know.** A takeover at 70 ms apart sends 30,000 to 60,000 packets
 in two seconds. We timed the leader at 54 ns for each byte of those streams, and 75 in a second try, so one core reads 150 Mbit/s at best. That is less than the line carries.
