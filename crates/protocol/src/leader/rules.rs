@@ -113,7 +113,8 @@ impl RunningRule {
     /// Goes on from the rule of the same name from before a change of rules or fleet. Returns the alerts that it can no
     /// longer have, and that clients were last told are not SAFE.
     pub fn succeed(&mut self, old: &Self, scopes: &[Scope], old_scopes: &[Scope]) -> Vec<AlertId> {
-        if old.rule.fingerprint == self.rule.fingerprint {
+        let is_same = old.rule.fingerprint == self.rule.fingerprint;
+        if is_same {
             self.own.clone_from(&old.own);
         }
         let mut ended = Vec::new();
@@ -127,6 +128,9 @@ impl RunningRule {
             heir.monitor_mut().succeed(old.monitor(), has_same_sites);
             if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
                 heir.monitor.keep_baseline(&old.monitor);
+            }
+            if let (Kind::Keyed(heir), Some(old), true) = (&mut heir.kind, old.keyed(), is_same) {
+                heir.monitor.keep_unwatched_keys(&old.monitor);
             }
         }
         ended

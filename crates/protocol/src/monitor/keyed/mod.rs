@@ -20,7 +20,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule};
-use safezone_zones::DefaultZone;
+use safezone_zones::{DefaultZone, Side};
 
 use self::directory::Directory;
 use self::explain::Explainer;
@@ -120,7 +120,8 @@ impl KeyedProver {
     ) -> Self {
         let (rule, index, cadence) = (subject.names.rule().clone(), subject.index, subject.cadence);
         let (dims, sites) = (rule.condition.dims(), sites.max(1));
-        let room = (bounds.sums / (sites * (dims + 1))).min(2 * rule.key_limits.max_groups);
+        let rows = bounds.sums / (sites * (dims + 1));
+        let room = rows.min(2 * rule.key_limits.max_groups);
         // Sites can be flooded with different keys, and each keeps those that have left for a while.
         let of_all_sites = 2 * rule.key_limits.max_groups * sites;
         let keys = of_all_sites.min(AFFORDABLE_KEYS).min(bounds.sums / AFFORDABLE_PART / dims);
@@ -132,7 +133,7 @@ impl KeyedProver {
             cadence,
             share: u32::try_from(WHOLE_SHARE / 2 / sites as u64).expect("half of the whole fits 32 bits"),
             room,
-            max_rows: room.min(bounds.report_bytes / (dims * SUM_BYTES)),
+            max_rows: rows.min(bounds.report_bytes / (dims * SUM_BYTES)),
             table: Table::new(&rule, keys.max(rule.key_limits.max_groups)),
             directory: Directory::new((NAME_BYTES / rules).min(FLEET_NAME_BYTES / sites)),
             streams: Streams::new(Limits {
@@ -241,9 +242,14 @@ impl KeyedProver {
                 !with_records.contains(&(slot, *site)) && self.may_lack(&it.window, slot)
             };
             let without_room = in_doubt.get(&slot).and_then(|_| Some(crowded.iter().find(lacks)?.0));
-            // The site may have the key, and only have had no room to state it. An answer needs no such room.
-            let is_worth_asking = keys.has_alert(slot) || all.unwatched != KeySet::ALL;
-            if without_room.is_some() && is_worth_asking && self.directory.mode(slot) != Some(Mode::Push) {
+            // The site may have the key, and only have had no room to state it. An answer needs no such room, so no alert
+            // goes by sums that may lack it. A calm key is asked for once, which has sites state it ahead of new keys.
+            let is_worth_asking = || {
+                keys.has_alert(slot)
+                    || self.rule.condition.judge(self.table.sums(slot)).side() == Some(Side::Across)
+                    || (all.unwatched != KeySet::ALL && self.directory.mode(slot) != Some(Mode::Push))
+            };
+            if without_room.is_some() && is_worth_asking() {
                 return Some(Finding::Open);
             }
             Some(exact(self.table.sums(slot).to_vec(), self.table.totals(slot).names > 0, without_room))

@@ -20,8 +20,8 @@ pub(super) struct Malformed;
 pub(super) struct Room {
     /// How many key numbers the stream may have, now that the other streams have theirs.
     pub for_names: usize,
-    /// How many it may have for the keys that the leader has it push.
-    pub for_directed: usize,
+    /// How many it may have for the keys that the leader has it push, and for those that it names a few at a time.
+    pub for_few_names: usize,
     /// The most keys whose sums the stream may state.
     pub for_sums: usize,
 }
@@ -113,10 +113,10 @@ impl Statements {
         for (&number, difference) in update.listed.iter().zip(&update.serials) {
             serial = serial.wrapping_add(*difference);
             let slot = serial.try_into().ok().and_then(|serial| directory.slot(serial)).ok_or(Malformed)?;
-            self.name(number, &table.key(slot).clone(), (room.for_directed, true), table)?;
+            self.name(number, &table.key(slot).clone(), room, true, table)?;
         }
         for (&number, key) in update.named.iter().zip(&update.names) {
-            self.name(number, key, (room.for_names, update.names.len() <= FEW_NAMES), table)?;
+            self.name(number, key, room, update.names.len() <= FEW_NAMES, table)?;
         }
         self.stop_pushing(&update.floored, table);
         update
@@ -155,17 +155,19 @@ impl Statements {
         (0..).take(self.numbers()).for_each(|number| self.drop_number(number, table));
     }
 
-    /// Gives a number to a key, if there is room for both. The stream may have `limit` numbers.
+    /// Gives a number to a key, if there is room for both. There is more for one that comes `among_few`.
     fn name(
         &mut self,
         number: KeyNumber,
         key: &GroupKey,
-        (limit, among_few): (usize, bool),
+        room: Room,
+        among_few: bool,
         table: &mut Table,
     ) -> Result<(), Malformed> {
         if self.slot(number).is_some() || self.pushed.binary_search(&number).is_ok() {
             return Err(Malformed);
         }
+        let limit = if among_few { room.for_few_names } else { room.for_names };
         let has_number = (number as usize) < limit.max(self.numbers());
         let slot =
             match if has_number { table.admit(key, self.site, among_few) } else { Err(Refusal::NoRoom) } {

@@ -238,7 +238,7 @@ impl Streams {
         let (limits, of_others) = (self.limits, self.numbers.saturating_sub(stream.numbers()));
         let room = Room {
             for_names: limits.numbers_beside(of_others),
-            for_directed: limits.numbers_each,
+            for_few_names: limits.numbers_each,
             for_sums: limits.pushed,
         };
         while let Some((tick, log, update)) = stream.queue.pop_front_if(|next| next.0 <= tick) {
