@@ -137,6 +137,11 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
         ..Window::default()
     };
     if caveats().any(|caveat| *caveat == Caveat::TooManyGroups) {
+        // A table that overflowed narrower bounds lacks keys that the rule now watches, and does not list the long ones.
+        let bounds = |rule: &Rule| (rule.key_limits.max_groups, rule.key_limits.max_key_bytes);
+        if bounds(&sealed.rules.rules()[found]) != bounds(rule) {
+            return None;
+        }
         window.leave_unwatched(table.turned_away());
     }
     let is_filled = caveats().all(|caveat| *caveat != Caveat::Filling);

@@ -54,6 +54,7 @@ struct Rig {
     rules: Arc<RuleSet>,
     sealed: Tick,
     tables_sealed: Vec<Tick>,
+    caveat: Option<Caveat>,
 }
 
 impl Rig {
@@ -61,7 +62,8 @@ impl Rig {
         let rules = rules(rule);
         let (tick, term) = (START, Term(0));
         let boot = Boot { incarnation: 1, tick, position: 0, lost_through: None, term, rules: rules.clone() };
-        let mut rig = Self { site: Site::new(boot), rules, sealed: START - 1, tables_sealed: Vec::new() };
+        let mut rig =
+            Self { site: Site::new(boot), rules, sealed: START - 1, tables_sealed: Vec::new(), caveat: None };
         rig.site.handle_link(rig.now(), CoordinatorId(1), true);
         rig
     }
@@ -87,7 +89,7 @@ impl Rig {
                 sums: sums[..rule.range.len()].to_vec(),
                 groups,
                 spans: vec![None],
-                caveats: Vec::new(),
+                caveats: Vec::from_iter(self.caveat.clone().map(|caveat| (0, caveat))),
                 log: LogId(7),
                 position: 0,
                 input: Default::default(),
@@ -166,6 +168,18 @@ fn past_ticks_are_no_use_to_a_rule_whose_sums_have_changed() {
     assert_eq!(answer_after_edit(KEYED, "above", "max_groups = 5\nabove"), no_use);
     // A table that was kept for `above` lacks the silent keys, which are the ones that fire `below`.
     assert_eq!(answer_after_edit(&KEYED.replace("mean", "sum"), "above", "below"), no_use);
+}
+
+#[test]
+fn a_table_that_overflowed_is_no_use_once_its_bounds_are_wider() {
+    for (option, answer) in
+        [("min_records = 9", Ok(START.0.into())), ("max_key_bytes = 999", Err(Caveat::Filling))]
+    {
+        let mut rig = Rig { caveat: Some(Caveat::TooManyGroups), ..Rig::new(KEYED) };
+        rig.seal_through(START + 200);
+        rig.ask(&format!("{KEYED}{option}"), START);
+        assert_eq!(rig.answer(START), Some(answer), "{option}");
+    }
 }
 
 #[test]
