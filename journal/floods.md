@@ -48,3 +48,29 @@ A site that has no records for a key cannot tell "none came" from "I turned them
 
 Neither outlasts a serious attack, which can bring millions of keys in a window. The filter would hold out about five times as long, for more code. Past the bound, a customer
 that the site does not serve has a partial finding, which still pages.
+
+The replicas need the hashes too, to answer SAFE for a calm key. The read lease goes ten times a second, so each link remembers the last set and sends only the difference.
+
+## What the simulator said
+
+`safezone-lab sim --seeds 19000000..19001500`, with every feature on. Other fixes landed between the runs, so only the failures that name `too_many_groups` or a flood's key are this work's.
+
+| With | Seeds with a wrong AlertInTime | with a wrong UncertainOnlyWithCause |
+|---|--:|--:|
+| one kernel, and the old bounds | 38 | 65 |
+| fair shares, reports that fit, and hashes as far as the leader | 15 | 32 |
+| silent keys, and asking for keys that a stream leaves out | 4 | 23 |
+| hashes in the read lease | 7 | 6 |
+
+The last row's rise is of causes outside this work, but for two: an edit made the kernel forget for a moment that keys were unwatched.
+
+Guesses that were wrong:
+
+- *Twice `max_groups` is enough for the leader.* Sites are flooded with different keys, and an old customer that then failed at one of them was refused. A low `max_groups` now
+  does not shrink the leader's table, and a reserve is open to a site that names just a few keys.
+- *A key that a stream leaves out has a partial finding.* Its value then left out a site that has its records, and matched no cut. Such a key is now asked for.
+- *A key that was turned away matters for a window.* If silence fires the rule, it matters for `forget_after` more.
+- *A threshold alone shares key numbers fairly.* It gave the second of two honest sites less than half.
+- *Dropping an update that is dated in the future makes the liar go missing.* It came back with its next report, and was named in 14 ticks of 200. The whole report is now dropped.
+
+What is left: a new leader does not know which keys are old. With the simulator's tiny bounds it sometimes refuses an old one, or gets its name a few rounds late, and says UNCERTAIN.

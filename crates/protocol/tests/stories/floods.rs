@@ -178,8 +178,8 @@ fn a_site_that_names_too_many_keys_is_named_and_takes_no_room_from_the_others() 
         name_too(report, |update| (0..200).map(|nth| GroupKey::new([format!("{update}-{nth}")])).collect());
     });
     assert_eq!(changes(&make_site_2_speak(&mut stage)), [SITE_2_IS_CROWDED]);
-    stage.set(1, "dune", [2_000, 1_000]);
-    assert!(stage.run(3_000).contains("{customer=\"dune\"} FIRING"));
+    (0..10).for_each(|nth| stage.set(1, &format!("dune-{nth}"), [2_000, 1_000]));
+    assert_eq!(stage.run(3_000).matches("\"} FIRING").count(), 10);
 }
 
 #[test]
@@ -187,7 +187,8 @@ fn a_customer_that_fails_at_a_site_whose_flood_has_used_up_its_quota_still_fires
     let mut stage = settled("max_groups = 10", Bounds::default());
     (0..200).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
     assert_eq!(changes(&stage.run(3_000)), [SITE_2_IS_CROWDED]);
-    assert!(acme_fires_in_time(&mut stage, 2));
+    stage.set(2, "dune", [2_000, 1_000]);
+    assert!(stage.run(3_000).contains("{customer=\"dune\"} FIRING"));
 }
 
 #[test]
