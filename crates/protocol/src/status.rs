@@ -196,6 +196,14 @@ pub enum Status {
     },
 }
 
+impl Cut {
+    /// A digest of its sites and their logs, which is never 0.
+    pub(crate) fn digest(&self) -> u64 {
+        let add = |sum: u64, number: u64| sum.wrapping_mul(1_000_003).wrapping_add(number);
+        self.inputs.iter().fold(1, |sum, it| add(add(sum, it.site.0.into()), it.log.0)).max(1)
+    }
+}
+
 /// A status, less the details that may move without a new epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Gist {
@@ -217,13 +225,8 @@ impl Gist {
     /// That of a status with this reason and finding. There is none with neither.
     pub fn of(reason: Option<&Reason>, finding: Option<(bool, &Cut)>) -> Option<Self> {
         let Some(reason) = reason else { return Some(if finding?.0 { Self::Firing } else { Self::Safe }) };
-        let digest = |cut: &Cut| {
-            cut.inputs
-                .iter()
-                .fold(0_u64, |sum, it| sum.wrapping_mul(1_000_003).wrapping_add(u64::from(it.site.0) + 1))
-        };
         let partial =
-            finding.map(|(across, cut)| if across { Partial::Across(digest(cut)) } else { Partial::Back });
+            finding.map(|(across, cut)| if across { Partial::Across(cut.digest()) } else { Partial::Back });
         Some(Self::Uncertain(discriminant(reason), partial))
     }
 

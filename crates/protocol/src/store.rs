@@ -135,6 +135,9 @@ pub struct AlertState {
     pub whole: Track,
     /// The partial finding, over the sites at hand.
     pub partial: Track,
+    /// Set while only the partial finding has paged. It is a digest of the sites over which that must turn back for the
+    /// page to resolve, or 0 once it has been back over any others.
+    pub paged_over: Option<u64>,
 }
 
 impl AlertState {
@@ -156,13 +159,14 @@ impl AlertState {
             fingerprint: to_fire << 32 | to_recover,
             whole: carry(self.whole),
             partial: carry(self.partial),
+            paged_over: self.paged_over,
         }
     }
 
     /// Since when the value has been seen across the limit, if the alert is waiting out its `for`. Once its partial
     /// finding has paged, on-call is waiting for nothing.
     pub fn pending_since(&self) -> Option<Tick> {
-        self.whole.pending_since().filter(|_| !self.partial.firing)
+        self.whole.pending_since().filter(|_| !self.partial.firing && self.paged_over.is_none())
     }
 }
 

@@ -86,7 +86,7 @@ impl Alert {
 
     /// Whether it neither fires nor waits.
     pub fn is_calm(&self) -> bool {
-        self.state.whole == Track::default() && self.state.partial == Track::default()
+        self.state == AlertState { fingerprint: self.state.fingerprint, ..AlertState::default() }
     }
 
     /// Whether its next change takes a wait, so that it matters on which side it was at earlier ticks.
@@ -105,14 +105,24 @@ impl Alert {
         [self.state.whole.wait, self.state.partial.wait].into_iter().flatten().map(|wait| wait.seen)
     }
 
-    /// Takes in a finding.
-    pub fn observe(&mut self, seen: Observation) {
-        let AlertState { whole, partial, .. } = &mut self.state;
+    /// Takes in a finding. `sites` gives a digest of those in its cut.
+    pub fn observe(&mut self, seen: Observation, sites: impl FnOnce() -> u64) {
+        let AlertState { whole, partial, paged_over, .. } = &mut self.state;
         for track in [&mut *whole, &mut *partial] {
             track.wait = track.wait.filter(|wait| seen.tick.since(wait.seen) < self.waits.gap);
         }
         if !seen.whole {
             self.waits.advance(partial, seen);
+            if seen.is_cut && !whole.firing && (partial.firing || paged_over.is_some()) {
+                // Its page stays open unless it turns back over the same sites, as the one that fails may have gone missing.
+                // See `a_partial_finding_that_has_paged_still_counts_after_the_site_that_fails_has_been_away_too`.
+                let sites = Some(sites());
+                *paged_over = match (seen.across, partial.firing) {
+                    (true, true) => sites,
+                    _ if *paged_over != sites => Some(0),
+                    (_, is_firing) => sites.filter(|_| is_firing),
+                };
+            }
             // A partial finding keeps the alert's own wait going, or else a fleet in which some site is always away
             // would never finish one. If it is back, the missing site may be the one that fails, so that does not count.
             // See `a_wait_ends_once_no_finding_has_been_across_for_a_lease`.
@@ -120,6 +130,9 @@ impl Alert {
                 self.waits.advance(whole, Observation { is_cut: false, may_start_wait: false, ..seen });
             }
             return;
+        }
+        if paged_over.take_if(|_| seen.is_cut).is_some() && seen.across {
+            partial.firing = true;
         }
         // On-call has heard of this side from the partial finding, which did the waiting.
         let was_paged = seen.across == partial.firing && (seen.across || self.resolves_on_partial);

@@ -35,7 +35,7 @@ pub(crate) use self::names::Names;
 use self::prover::{Need, Round, Source};
 pub(crate) use self::prover::{Prover, Slot};
 pub(crate) use self::scope::Scope;
-use self::watch::Basis;
+use self::watch::{Basis, Watch};
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::status::Gist;
@@ -390,10 +390,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
             }
             Need::Open(_) => self.keys.wanted(),
             Need::Whole(_) => {
+                // Those that are whole already are left out, or else a storm would never get past its first query.
+                let lacks_cut = |watch: &Watch| {
+                    (watch.flaw.is_some() || watch.last_cut().is_none()) && watch.crowded_site().is_none()
+                };
                 let alerts = self
                     .keys
                     .alerts()
-                    .filter(|(_, watch)| watch.judged <= tick)
+                    .filter(|(_, watch)| watch.judged <= tick && lacks_cut(watch))
                     .map(|(slot, _)| (slot, tick));
                 let open = self.keys.wanted().into_iter().filter(|_| tick == covered);
                 BTreeMap::from_iter(alerts.chain(open)).into_iter().collect()

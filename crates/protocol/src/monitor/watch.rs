@@ -98,7 +98,8 @@ impl Watch {
         let Basis { tick, cut, flaw, may_start_wait, .. } = basis;
         // A rule that has no groups is UNCERTAIN while it has no value. That resolves no page, so it must not stop the firing.
         let is_cut = cut.is_some() && (value.is_ok() || rule.is_grouped());
-        self.alert.observe(Observation { tick, across, whole, is_cut, may_start_wait });
+        let sites = || cut.as_deref().map_or(0, Cut::digest);
+        self.alert.observe(Observation { tick, across, whole, is_cut, may_start_wait }, sites);
         self.evidence = cut.map(|cut| Evidence { cut, sums, value, across });
         (self.judged, self.is_judged, self.flaw) = (tick, true, flaw);
         self.owes_status |= self.alert.is_firing(whole);
@@ -110,7 +111,7 @@ impl Watch {
         let Some(evidence) = &self.evidence else { return self.flaw.is_some() };
         if evidence.across == across {
             let whole = self.flaw.is_none();
-            self.alert.observe(Observation { tick, across, whole, is_cut: false, may_start_wait });
+            self.alert.observe(Observation { tick, across, whole, is_cut: false, may_start_wait }, || 0);
         }
         evidence.across == across
     }

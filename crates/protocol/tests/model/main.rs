@@ -235,7 +235,6 @@ fn a_key_that_waits_survives_any_two_faults() {
 }
 
 #[test]
-#[ignore = "a whole cut is asked for the same keys again and again"]
 fn a_flood_of_keys_that_fire_hides_no_crossing() {
     let faults = vec![Fault::Flood, Fault::KeyTurnedAway, Fault::Crash(0), Fault::Pause(Node::Site(1))];
     check(Scope { rule: Rule::Cramped, coordinators: 3, faults, most_faults: 2, slots: 4 });
@@ -259,7 +258,6 @@ fn a_flood_or_a_crowded_site_does_leave_the_key_that_crosses_unwatched() {
 }
 
 #[test]
-#[ignore = "a partial finding over other sites undoes the page"]
 fn an_edit_loses_no_wait_and_resolves_no_page() {
     let paused = [Node::Coordinator(0), Node::Site(0), Node::Site(1)].map(Fault::Pause);
     let faults = Vec::from_iter(paused.into_iter().chain([Fault::Edit, Fault::Crash(0)]));

@@ -39,7 +39,6 @@ fn two_short_spells_do_not_add_up_to_a_wait_while_an_idle_site_is_away() {
 
 /// Without the site that fails, the rest are back. That is no recovery, so the page is still open when both return.
 #[test]
-#[ignore = "a partial finding over other sites undoes the page"]
 fn a_partial_finding_that_has_paged_still_counts_after_the_site_that_fails_has_been_away_too() {
     for config in configs("for = '5s'") {
         let mut stage = Stage::with_config(1, &config);

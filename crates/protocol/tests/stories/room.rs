@@ -98,7 +98,6 @@ fn a_storm_after_many_small_incidents_pages_every_customer_in_time() {
 
 /// Each of their findings was partial, and the whole cuts that replace those do not fit into one query.
 #[test]
-#[ignore = "a whole cut is asked for the same keys again and again"]
 fn more_alerts_than_fit_into_a_query_are_all_decided_when_a_site_returns() {
     let mut stage = with_junk(0, "");
     let customers = Vec::from_iter((0..50).map(|nth| format!("failing-{nth}")));

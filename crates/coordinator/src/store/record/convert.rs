@@ -121,10 +121,11 @@ pub fn alert(id: &AlertId, state: Option<AlertState>) -> schema::Alert {
         wait_since: track.wait.map(|wait| wait.since.0),
         wait_seen: track.wait.map_or(0, |wait| wait.seen.0),
     };
-    let state = state.map(|AlertState { fingerprint, whole, partial }| schema::AlertState {
+    let state = state.map(|AlertState { fingerprint, whole, partial, paged_over }| schema::AlertState {
         fingerprint,
         whole: track(whole),
         partial: track(partial),
+        paged_over,
     });
     schema::Alert { rule: id.rule.clone(), group: group(&id.group), state }
 }
@@ -134,10 +135,8 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
         firing: track.firing,
         wait: track.wait_since.map(|since| Wait { since: Tick(since), seen: Tick(track.wait_seen) }),
     };
-    let state = stored.state.map(|schema::AlertState { fingerprint, whole, partial }| AlertState {
-        fingerprint,
-        whole: track(whole),
-        partial: track(partial),
+    let state = stored.state.map(|schema::AlertState { fingerprint, whole, partial, paged_over }| {
+        AlertState { fingerprint, whole: track(whole), partial: track(partial), paged_over }
     });
     (AlertId { rule: stored.rule, group: read_group(stored.group) }, state)
 }

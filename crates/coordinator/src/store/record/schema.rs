@@ -210,6 +210,8 @@ pub struct AlertState {
     pub whole: Track,
     #[prost(message, required, tag = "3")]
     pub partial: Track,
+    #[prost(fixed64, optional, tag = "4")]
+    pub paged_over: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

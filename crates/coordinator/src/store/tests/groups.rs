@@ -159,7 +159,12 @@ fn specimen() -> Commit {
     let reason = Reason::Incomplete(SiteId(3), Caveat::LacksField("x".into()));
     commit.changes[0].status = Status::Uncertain { reason, missing: vec![SiteId(0)], partial: Some(partial) };
     let waiting = Track { firing: false, wait: Some(Wait { since: Tick(5), seen: Tick(8) }) };
-    let state = AlertState { fingerprint: 77, whole: Track { firing: true, wait: None }, partial: waiting };
+    let state = AlertState {
+        fingerprint: 77,
+        whole: Track { firing: true, wait: None },
+        partial: waiting,
+        paged_over: None,
+    };
     commit.alerts[0].1 = Some(state);
     let mut fleet = Fleet::of(["oslo".to_owned()]);
     fleet.sites[0].labels.insert("region".into(), "eu".into());

@@ -128,8 +128,12 @@ impl Story {
         self.store_change(at_s, key(value), status(status_name));
         let fingerprint = self.news.stored.rules.set.rules()[0].fingerprint;
         let firing = Track { firing: true, wait: None };
-        let state =
-            (status_name == "firing").then_some(AlertState { fingerprint, whole: firing, partial: firing });
+        let state = (status_name == "firing").then_some(AlertState {
+            fingerprint,
+            whole: firing,
+            partial: firing,
+            paged_over: None,
+        });
         self.news.stored.update_alerts([(AlertId { rule: "narrow".into(), group: key(value) }, state)]);
     }
 

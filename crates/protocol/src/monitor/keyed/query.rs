@@ -168,7 +168,8 @@ impl Answers {
                 // See `a_new_leader_does_not_count_the_ticks_before_a_key_existed`.
                 let had_records =
                     || (back..rows.len()).any(|back| has_records(&layout.read(&totals, slot, back)));
-                let is_remembered = keys.has_alert(slot) || (back == 0 && is_named(slot)) || had_records();
+                let is_remembered =
+                    if back == 0 { is_named(slot) } else { keys.has_alert(slot) } || had_records();
                 let lacks = |(site, _, window): &&(SiteId, LogId, &Window)| {
                     may_lack(window, slot)
                         && !has_records(&layout.read(&self.by_site[site].1.sums, slot, back))
