@@ -166,11 +166,16 @@ impl Sighting {
         self.asked_ms().is_some()
     }
 
+    /// Whether it came through the API.
+    pub(super) fn reached_a_client(&self) -> bool {
+        self.channel != Channel::Store
+    }
+
     /// When it was asked for, if it is the answer to a request.
     pub(super) fn asked_ms(&self) -> Option<u64> {
         match self.channel {
             Channel::Poll { asked_ms } => Some(asked_ms),
-            Channel::Stream { .. } => None,
+            Channel::Stream { .. } | Channel::Store => None,
         }
     }
 }
@@ -189,6 +194,8 @@ pub enum Channel {
         /// the statuses that a stream opens with if it was given no `Last-Event-ID`.
         resumed: bool,
     },
+    /// The pager read it from the store, and no client ever got it. It must be true, but it meets no deadline.
+    Store,
 }
 
 /// A span of time in which something was wrong.

@@ -45,6 +45,8 @@ pub fn judge(
     sightings.sort_by_key(|seen| seen.at_ms);
     let (own, of_groups): (Vec<_>, Vec<_>) =
         sightings.into_iter().partition(|seen| seen.status.group.is_empty());
+    let alert = Alert { name: rule.name.clone(), sightings: own.clone(), ..Alert::default() };
+    let own: Vec<&Sighting> = own.into_iter().filter(|seen| seen.reached_a_client()).collect();
     let case = Case::new(definition, faults, Scope::of_rule(record, rule), &own);
     let mut judge = Judge {
         evidence,
@@ -59,7 +61,6 @@ pub fn judge(
         judge.pages.entry(groups::split(rule, &page.group)).or_default().push(page);
     }
     let served: Vec<&Sighting> = judge.polls.iter().copied().filter(|seen| definition.served(seen)).collect();
-    let alert = Alert { name: rule.name.clone(), sightings: own.clone(), ..Alert::default() };
     case.count_excuses(&mut judge.verdict);
     leases::check_maintenance(&case, &served, &mut judge.verdict);
     // An edit that is on its way does not suspend promise 4.

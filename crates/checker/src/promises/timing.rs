@@ -97,10 +97,10 @@ pub struct Held<'a> {
     missed_ms: Vec<(Promise, Range<u64>)>,
 }
 
-/// Of an alert's sightings, those that were newer than all before them.
+/// Of what clients got of an alert, the sightings that were newer than all before them.
 pub fn news<'a>(alert: &Alert<'a>) -> Vec<&'a Sighting> {
     let mut news: Vec<&Sighting> = Vec::new();
-    for seen in &alert.sightings {
+    for seen in alert.sightings.iter().filter(|seen| seen.reached_a_client()) {
         news.extend(news.last().is_none_or(|last| seen.status.epoch > last.status.epoch).then_some(seen));
     }
     news

@@ -62,6 +62,28 @@ impl World<'_> {
         self.clients.streams.iter_mut().for_each(|stream| stream.has_gap = true);
     }
 
+    /// Notes the changes that the pager took in and no client got, so that every page's cause is judged.
+    ///
+    /// A change can be stored and then replaced while no replica may answer. A poll then gets only the later one, and
+    /// so does a stream that had not yet opened.
+    pub fn note_unseen_changes(&mut self) {
+        let (visits, mut read) = (std::mem::take(&mut self.clients.visits), Epoch::default());
+        for Visit { at_ms, copy, .. } in &visits {
+            for change in &copy.history[copy.history.partition_point(|change| change.epoch <= read)..] {
+                read = change.epoch;
+                if !self.clients.fetched.contains(&read) {
+                    let status = render::change(change, &copy.stored.fleet);
+                    self.keep(
+                        Sighting { client: CLIENTS, channel: Channel::Store, at_ms: *at_ms, status },
+                        copy,
+                    );
+                }
+            }
+        }
+        self.outside.record.sightings.sort_by_key(|seen| (seen.at_ms, seen.channel != Channel::Store));
+        self.clients.visits = visits;
+    }
+
     /// Asks a random replica for every rule. It first makes sure that its copy of the store is current.
     fn poll(&mut self, client: usize) {
         let index = self.outside.agenda.rng.random_range(0..self.replicas.len());
@@ -151,10 +173,14 @@ impl World<'_> {
         }
     }
 
-    /// Notes a status, and fetches its cut if no client has yet.
     fn note(&mut self, client: usize, channel: Channel, status: RuleStatus, copy: &State) {
-        let (record, epoch) = (&mut self.outside.record, Epoch(status.epoch));
-        record.sightings.push(Sighting { client, channel, at_ms: self.outside.agenda.now_ms, status });
+        self.keep(Sighting { client, channel, at_ms: self.outside.agenda.now_ms, status }, copy);
+    }
+
+    /// Records a sighting, and fetches its cut if no client has yet.
+    fn keep(&mut self, seen: Sighting, copy: &State) {
+        let (record, epoch) = (&mut self.outside.record, Epoch(seen.status.epoch));
+        record.sightings.push(seen);
         if self.clients.fetched.insert(epoch)
             && let Some(change) = copy.history.iter().rfind(|change| change.epoch == epoch)
             && let Some(decision) = change.status.decision()

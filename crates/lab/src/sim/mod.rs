@@ -69,6 +69,7 @@ pub fn replay(plan: &Plan, detail: Detail, out: Box<dyn Write>) -> Outcome {
 
 fn judge(mut world: World) -> Outcome {
     world.run();
+    world.note_unseen_changes();
     let (mut record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
     let visits = &world.clients.visits;
     record.pages = Some(visits::pages(visits));

@@ -48,7 +48,7 @@ fn delay_alert(serves_safe: bool) -> (Record, u64) {
     record.pages = None;
     record.sightings.retain_mut(|seen| match seen.channel {
         _ if !(from_ms..from_ms + 6000).contains(&seen.at_ms) => true,
-        Channel::Stream { .. } => {
+        Channel::Stream { .. } | Channel::Store => {
             seen.at_ms = from_ms + 6000;
             true
         }
@@ -481,4 +481,23 @@ fn a_page_that_never_comes_comes_twice_or_never_resolves_is_caught() {
     find(&paging(again), Promise::OnePage, Late);
     let orphan = |pages: &mut Vec<Page>, _| pages.push(Page { rule: "removed".into(), ..pages[0].clone() });
     assert!(find(&paging(orphan), Promise::OnePage, Wrong).evidence.contains("no rule has"));
+}
+
+#[test]
+fn a_change_that_only_the_pager_read_explains_its_page_but_must_be_true_and_meets_no_deadline() {
+    let mut record = sound(&flood(""));
+    let epoch = record.cuts[1].epoch;
+    let mut read = record.sightings.iter().find(|seen| seen.status.epoch == epoch).unwrap().clone();
+    record.sightings.retain(|seen| seen.status.epoch != epoch);
+    find(&promises::check(&record), Promise::OnePage, Wrong);
+
+    (read.client, read.channel) = (usize::MAX, Channel::Store);
+    let place = record.sightings.partition_point(|seen| seen.at_ms < read.at_ms);
+    record.sightings.insert(place, read);
+    let verdict = promises::check(&record);
+    assert!(verdict.broken.iter().all(|broken| broken.promise != Promise::OnePage), "{:#?}", verdict.broken);
+    assert!(verdict.broken.iter().any(|broken| broken.promise == Promise::AlertInTime));
+
+    record.sightings[place].status.value = Some(0.0);
+    find(&promises::check(&record), Promise::ConsistentCut, Wrong);
 }
