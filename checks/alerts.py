@@ -58,6 +58,16 @@ class Alert:
                     ends[tick] = ends.get(tick + 1, tick)
         return self.spells[fires, sites]
 
+    def key_losses(self, start, end):
+        """Lost disks that may have held a silent key which would still be remembered, if silence fires this alert."""
+        fires_when_silent = self.name in self.truth.option_rules and "customer" in self.rule.by and options.is_beyond(self.rule, self.rule.value_of(0, 0))
+        losses = self.truth.losses(start - options.FORGET_AFTER_MS, end) if fires_when_silent else []
+        return [loss for loss in losses if loss["node"] in self.sites]
+
+    def is_certain_enough(self, status, start, end):
+        """Whether it is SAFE or FIRING, or UNCERTAIN only for such a loss."""
+        return status["status"] != "UNCERTAIN" or status["reason_code"] == "lost_input" and bool(self.key_losses(start, end))
+
     def deadline_ms(self, fires):
         return options.deadline_ms(self.rule, self.truth.lease_ms, fires)
 

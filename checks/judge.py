@@ -285,7 +285,7 @@ def a_healthy_fleet_is_never_uncertain(record, truth):
         # A rule with a long `for` sees the trial's first records at a heartbeat.
         first_at = truth.began + (truth.lease_ms + PROMISE_MS if alert.rule.for_s * 1000 >= truth.lease_ms else 0)
         if alert.rule is not workload.ADDED and first_at <= at < truth.ended and truth.fleet_is_whole(*span, alert.sites) and truth.coordinators_can_work(*span):
-            yield verdict(at, status["status"] != "UNCERTAIN", f"{alert} is UNCERTAIN: {status['reason']}")
+            yield verdict(at, alert.is_certain_enough(status, *span), f"{alert} is UNCERTAIN: {status['reason']}")
 
 
 def lasting_sides(truth, rule):

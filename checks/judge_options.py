@@ -13,8 +13,10 @@ SIDES = {True: "FIRING", False: "SAFE"}
 SITE_MISSING_AFTER_MS = 5000
 
 
-def shows(alert, fires):
+def shows(alert, fires, start, end):
     """A key is mentioned only while it is across, so its last word may be an UNCERTAIN that is not."""
+    if alert.key_losses(start, end):
+        return lambda status: (status["status"] == "FIRING" or partial_is_across(status)) == fires
     if alert.customer and not fires:
         return lambda status: status["status"] != "FIRING" and not partial_is_across(status) and not holds_a_page(alert, status)
     return lambda status: status["status"] == SIDES[fires]
@@ -29,7 +31,7 @@ def each_alert_comes_by_its_deadline(record, truth):
         for fires in SIDES:
             for start, end in alert.debts(fires):
                 if truth.fleet_is_whole(start, end, alert.sites) and truth.coordinators_can_work(start, end):
-                    wait_ms = alert.wait_ms(start, shows(alert, fires))
+                    wait_ms = alert.wait_ms(start, shows(alert, fires, start, end))
                     yield verdict(start, wait_ms <= end - start, f"{alert}: {SIDES[fires]} came after {wait_ms:.0f} ms, not {end - start}")
 
 
@@ -57,7 +59,7 @@ def each_partial_finding_comes_by_its_deadline(record, truth):
 
 def the_rest_is_watched_during_maintenance(record, truth):
     for alert, fires, start, end in without_one_site(truth, truth.plain_alerts + truth.option_alerts, is_in_maintenance=True):
-        wait_ms = alert.wait_ms(start, shows(alert, fires))
+        wait_ms = alert.wait_ms(start, shows(alert, fires, start, end))
         yield verdict(start, wait_ms <= end - start, f"{alert}: {SIDES[fires]} on the other sites came after {wait_ms:.0f} ms")
 
 
@@ -69,10 +71,10 @@ def maintenance_excuses_a_site(record, truth):
             status, span = poll["status"], (poll["sent"] - PROMISE_MS, poll["at"])
             if not (outage["began"] < poll["sent"] < outage["back"] + PROMISE_MS and truth.is_in_maintenance(site, outage["began"], poll["at"])):
                 continue
-            sites = truth.alert_of(status).sites
-            if site in sites and truth.fleet_is_whole(*span, sites - {site}) and truth.coordinators_can_work(*span):
+            alert = truth.alert_of(status)
+            if site in alert.sites and truth.fleet_is_whole(*span, alert.sites - {site}) and truth.coordinators_can_work(*span):
                 is_surely_away = outage["down"] + truth.lease_ms + SKEW_MS < poll["sent"] and poll["at"] < outage["up"]
-                holds = status["status"] != "UNCERTAIN" and (site in status["excluded_sites"] or not is_surely_away)
+                holds = alert.is_certain_enough(status, *span) and (site in status["excluded_sites"] or not is_surely_away)
                 yield verdict(poll["sent"], holds, f"{site} is away for maintenance, yet {status}")
 
 
@@ -92,6 +94,15 @@ def a_duplicate_site_means_uncertain(record, truth):
                 yield verdict(poll["sent"], status["status"] == "UNCERTAIN", f"{duplicate['site']} runs twice, yet {status}")
 
 
+def a_lost_disk_may_have_held_a_silent_key(record, truth):
+    """So a rule that silence fires is not SAFE until such a key would have been forgotten."""
+    for poll in answered_polls(record) + record["group_poll"]:
+        alert, status = truth.alert_of(poll["status"]), poll["status"]
+        wipes = [loss for loss in alert.key_losses(poll["at"], poll["at"]) if loss["disk"] == "wiped" and loss["node"] not in status["excluded_sites"]]
+        if any(truth.noticed(loss) + PROMISE_MS < poll["sent"] for loss in wipes) and not truth.lost_store(0, poll["at"]):
+            yield verdict(poll["sent"], status["status"] != "SAFE", f"{alert} is SAFE, though a site has lost its keys")
+
+
 def no_old_status_is_served_for_any_alert(record, truth):
     """A grouped rule is FIRING while any of its groups is."""
     for poll in answered_polls(record) + record["group_poll"]:
@@ -109,7 +120,8 @@ def the_list_of_groups_has_those_that_fire(record, truth):
         for alert in truth.alerts_of(listing["rule"]):
             status = listed.pop(alert.group, None)
             if alert.is_owed(True, *span) and truth.coordinators_can_work(span[0] - PROMISE_MS, span[1]):
-                yield verdict(listing["sent"], status and status["status"] == "FIRING", f"{alert} fires, and is listed as {status}")
+                is_listed = status and (status["status"] == "FIRING" or alert.key_losses(*span))
+                yield verdict(listing["sent"], is_listed, f"{alert} fires, and is listed as {status}")
             elif alert.is_owed(False, *span):
                 yield verdict(listing["sent"], not status or status["status"] != "FIRING", f"{alert} is back, and is listed as {status}")
         yield verdict(listing["sent"], not listed, f"{listing['rule']} lists groups that were never across: {list(listed)}")
@@ -285,6 +297,7 @@ JUDGES = {
     maintenance_excuses_a_site: "6",
     a_site_is_excluded_only_while_away_for_maintenance: "4",
     a_duplicate_site_means_uncertain: "4",
+    a_lost_disk_may_have_held_a_silent_key: "by",
     each_group_and_partial_finding_is_paged: "page",
     no_page_of_a_group_is_lost_or_made_up: "page",
     a_missing_site_is_one_alert: "page",

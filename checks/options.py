@@ -15,6 +15,7 @@ CUSTOMERS = ["acme", "globex", 'in"itech ü', "corner", "nightly", "tiny"]
 CALM_CUSTOMERS = [f"calm-{number}" for number in range(300)]
 MIN_RECORDS = 20
 MAX_AGE_S = 60
+FORGET_AFTER_MS = 3_600_000
 
 # Well back, well across, between the two limits, and right at each.
 BACK, ACROSS = [0, 0.02], [0.6, 0.9]
