@@ -15,6 +15,10 @@ use crate::message::keyed::KeyedReport;
 use crate::message::{Order, RuleIndex};
 use crate::{Bounds, CoordinatorId, Tick};
 
+/// Candidates get a bulky stream at most once in this long. A line that is full makes more of them stand, and each would
+/// fill it further. One that is passed over gets the stream when it has won.
+const CANDIDATE_BULK_TICKS: u64 = 50;
+
 /// Who a stream is for: a candidate, or with `None` the leader.
 type Asker = Option<CoordinatorId>;
 
@@ -42,6 +46,8 @@ pub(super) struct KeyedRules {
     streams: BTreeMap<(Asker, u64), Stream>,
     /// The link on which each candidate last asked. It has one stream however many links it asks on.
     links: BTreeMap<CoordinatorId, CoordinatorId>,
+    /// The tick from which a candidate may be sent a bulky stream again.
+    bulk_from: Tick,
 }
 
 impl KeyedRules {
@@ -112,6 +118,7 @@ impl KeyedRules {
     /// The links on which a candidate is owed a report.
     pub fn candidates(&self) -> impl Iterator<Item = CoordinatorId> {
         let owing = self.streams.iter().filter(|(_, stream)| stream.urgency() > Urgency::Silent);
+        let owing = owing.filter(|(_, stream)| self.sealed >= self.bulk_from || !stream.is_bulky());
         owing.filter_map(|((asker, _), _)| self.links.get(&(*asker)?).copied())
     }
 
@@ -126,6 +133,11 @@ impl KeyedRules {
         let link_of = |asker: Asker| self.links.get(&asker?).copied();
         let streams = self.streams.iter_mut().filter(|((asker, _), _)| link_of(*asker) == link);
         let mut streams: Vec<_> = streams.map(|(_, stream)| stream).collect();
+        if link.is_some() && self.sealed < self.bulk_from {
+            streams.retain(|stream| !stream.is_bulky());
+        } else if link.is_some() && streams.iter().any(|stream| stream.is_bulky()) {
+            self.bulk_from = self.sealed + CANDIDATE_BULK_TICKS;
+        }
         streams.sort_by_key(|stream| stream.unsent_bytes(repeat));
         let mut used = 0;
         let mut fits = |bytes: usize| {

@@ -21,6 +21,12 @@ const ABANDONED_TICKS: u64 = 30;
 /// A report takes at most this long to be taken in.
 const IN_FLIGHT_TICKS: u64 = 2;
 
+/// Updates of more bytes than this take several packets. They may only be slow, and each copy would slow them further.
+const BULK_BYTES: usize = 1_400;
+
+/// The wait before they are sent again doubles each time, up to this.
+const MAX_BACKOFF_TICKS: u64 = 16;
+
 /// An acknowledgement doubles what a report costs. So a site that has news at more than about half of the judged
 /// ticks promises to speak at the next one. It weighs the last tick by this much.
 const NEWS_WEIGHT: f32 = 0.1;
@@ -55,6 +61,8 @@ pub(super) struct Stream {
     /// The latest updates with their bytes, and the number of the last one that need not be sent.
     updates: VecDeque<(Arc<Update>, usize)>,
     sent: u64,
+    /// When bulky updates that the asker lacks were last sent, and for how many ticks they are not sent again.
+    backoff: (Tick, u64),
     query: Option<Arc<Query>>,
     answer: Option<(Arc<Answer>, usize)>,
     urgency: Urgency,
@@ -88,6 +96,7 @@ impl Stream {
             number,
             updates: VecDeque::new(),
             sent: number,
+            backoff: (Tick(0), 0),
             query: None,
             answer: None,
             urgency: Urgency::Silent,
@@ -140,11 +149,32 @@ impl Stream {
         self.query = order.query.clone().or(self.query.take());
 
         let lacks_updates = order.have == 0 || ((order.resend || probe) && order.have < self.number);
+        // Only an asker that knows what it lacks can be kept waiting. Any other would take the silence for a proof.
+        let is_awaited = order.have == 0 || order.resend;
+        if is_new || !lacks_updates {
+            self.backoff = (sealed, IN_FLIGHT_TICKS);
+        }
+        let is_on_its_way =
+            is_on_its_way || (lacks_updates && is_awaited && self.backs_off(order.have, sealed));
         if is_new || (lacks_updates && !is_on_its_way && !self.send_again(order.have)) {
             self.next = if is_new { order.from } else { order.from.min(self.next) };
             (self.starts, self.sent) = (true, self.number);
             self.updates.clear();
         }
+    }
+
+    /// Whether it is too soon to send the updates after `have` again. If it is not, the next wait is longer.
+    fn backs_off(&mut self, have: u64, sealed: Tick) -> bool {
+        let lacking = self.updates.iter().filter(|(update, _)| update.number > have);
+        let (since, wait) = self.backoff;
+        if lacking.map(|(_, bytes)| bytes).sum::<usize>() <= BULK_BYTES {
+            return false;
+        }
+        let is_too_soon = sealed.since(since) < wait;
+        if !is_too_soon {
+            self.backoff = (sealed, (2 * wait).min(MAX_BACKOFF_TICKS));
+        }
+        is_too_soon
     }
 
     /// Goes back to the update after `have`, or to a later one that starts a stream. False if neither is at hand.
@@ -233,6 +263,11 @@ impl Stream {
     /// shows the leader any that it lacks.
     fn sent(&self, repeat: bool) -> u64 {
         self.sent.min(self.number.saturating_sub(repeat.into()))
+    }
+
+    /// Whether what it has to send takes several packets.
+    pub fn is_bulky(&self) -> bool {
+        self.unsent_bytes(false) > BULK_BYTES
     }
 
     pub fn unsent_bytes(&self, repeat: bool) -> usize {
