@@ -163,6 +163,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         for (slot, old_watch) in old.keys.alerts().filter(|(_, watch)| watch.owes_status) {
             let watch = self.keys.watch(self.prover.slot_for(old.prover.key(slot)), None);
             (watch.owes_status, watch.flaw) = (true, old_watch.flaw.clone());
+            (watch.has_fired, watch.stopped_blind) = (old_watch.has_fired, old_watch.stopped_blind.clone());
             watch.shown = old_watch.shown.filter(|_| is_same);
         }
         if has_same_sites && old.rule().wait_fingerprints[0] == self.rule().wait_fingerprints[0] {
@@ -224,6 +225,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             self.cover.iter_mut().for_each(|cover| cover.flaw.clone_from(&doubt));
             self.latest.iter_mut().for_each(|latest| latest.flaw.clone_from(&doubt));
             self.keys.watches_mut().for_each(|(_, watch)| watch.flaw.clone_from(&doubt));
+        }
+        if self.blindness.is_some() && blindness.is_none() {
+            self.keys.watches_mut().for_each(|(_, watch)| watch.regain_sight(ended));
         }
         (self.doubt, self.blindness) = (doubt, blindness);
         true
@@ -337,7 +341,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let crowded = self.cover.as_ref().and_then(|cover| cover.crowded_site).or(self.keys.unwatched());
         let unwatched = crowded.map(|site| Reason::Incomplete(site, Caveat::TooManyGroups));
         self.unwatched = unwatched.or(self.unwatched.take().filter(|_| !are_settled));
-        let reason = flaw.clone().or(self.blind_spot(scope).filter(|_| !fires));
+        let unconfirmed = || self.keys.alerts().find_map(|(_, watch)| watch.stopped_blind.clone());
+        let reason = flaw.clone().or(self.blind_spot(scope).or_else(unconfirmed).filter(|_| !fires));
         let is_settled = are_settled && (cut.is_some() || reason.is_some());
         // While keys are open, bad news goes out at once. The findings do not become whole until those keys are settled,
         // since they may have been proved only over the sites that were at hand.

@@ -34,6 +34,10 @@ pub(super) struct Watch {
     /// Why that finding is not whole, or has been in doubt since.
     pub flaw: Option<Reason>,
     evidence: Option<Evidence>,
+    /// Whether it has fired since it was last SAFE, so that its page is open.
+    pub has_fired: bool,
+    /// Why its rule was blind when it stopped firing. Its page stays open until it is seen to be back, or fires again.
+    pub stopped_blind: Option<Reason>,
     /// What clients were last told under this term and these rules.
     pub shown: Option<Gist>,
     /// Whether clients must be told its status even if that is SAFE. They take a key that is not mentioned to be so.
@@ -56,6 +60,8 @@ impl Watch {
             is_judged: false,
             flaw: None,
             evidence: None,
+            has_fired: alert.is_firing(true),
+            stopped_blind: None,
             shown: None,
             owes_status: !rule.is_keyed() || saved.is_some(),
             alert,
@@ -132,11 +138,18 @@ impl Watch {
         self.flaw.get_or_insert(Reason::Incomplete(site, Caveat::TooManyGroups));
     }
 
+    /// Its rule can see again as of `tick`. If it stopped firing meanwhile, only a cut from then on can confirm that.
+    pub fn regain_sight(&mut self, tick: Tick) {
+        if self.stopped_blind.is_some() && self.flaw.is_none() {
+            (self.flaw, self.judged) = (self.stopped_blind.clone(), self.judged.max(tick));
+        }
+    }
+
     /// Why it is uncertain. `blindness` is why the rule may not be seeing what would make it fire.
     pub fn reason(&self, rule: &Rule, blindness: Option<&Reason>) -> Option<Reason> {
         // A group with no value is not across. A rule that has no groups cannot say that much.
         let undefined = self.evidence.as_ref().and_then(|it| it.value.err()).filter(|_| !rule.is_grouped());
-        let blindness = || blindness.filter(|_| !self.is_firing()).cloned();
+        let blindness = || blindness.or(self.stopped_blind.as_ref()).filter(|_| !self.is_firing()).cloned();
         self.flaw.clone().or_else(blindness).or(undefined.map(Reason::Undefined))
     }
 
@@ -157,6 +170,12 @@ impl Watch {
         };
         if !self.owes_status || (self.evidence.is_none() && can_wait) {
             return None;
+        }
+        let is_back = self.flaw.is_none() && self.evidence.as_ref().is_some_and(|it| !it.across);
+        if self.alert.is_firing(true) {
+            (self.has_fired, self.stopped_blind) = (true, None);
+        } else if is_back && self.has_fired {
+            (self.has_fired, self.stopped_blind) = (blindness.is_some(), blindness.cloned());
         }
         let (reason, across) = (self.reason(rule, blindness), self.is_firing());
         let has_finding = |it: &&Evidence| {
