@@ -1,6 +1,7 @@
 //! A rule's true sums over its windows, for the whole fleet or with some input left out.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use safezone_protocol::Tick;
@@ -114,20 +115,25 @@ impl<'a> Oracle<'a> {
         }
     }
 
-    /// The ticks at which records would have counted for the rule, had they had the fields in its `by`.
-    pub(crate) fn keyless_ticks(&self) -> impl Iterator<Item = u64> {
-        let index = match self.place {
-            Place::Pane(_) => None,
-            Place::Keyed(series) => Some(self.ledger.summarizer().keyless_index(series)),
+    /// The ticks at which records would have counted for the rule, had they had the fields in its `by`. It leaves out
+    /// the records of some sites, and gives no ticks if the sums of one of those were not kept.
+    pub(crate) fn keyless_ticks(&self, left_out: &BTreeSet<usize>) -> Vec<u64> {
+        let Place::Keyed(series) = self.place else { return Vec::new() };
+        if !left_out.iter().all(|site| self.ledger.has_sums_of(*site)) {
+            return Vec::new();
+        }
+        let index = self.ledger.summarizer().keyless_index(series);
+        let count = |sums: &[i128]| sums.get(index).copied().unwrap_or(0);
+        let count_at = |site: usize, tick: Tick| -> i128 {
+            self.rows(site, &(tick..=tick)).iter().map(|row| count(&self.ledger.sums(site, row))).sum()
         };
-        let totals = index.into_iter().flat_map(|index| {
-            self.ledger
-                .entries
-                .totals
-                .iter()
-                .filter(move |(_, sums)| sums.get(index).is_some_and(|count| *count > 0))
-        });
-        totals.map(|(tick, _)| *tick)
+        let totals = self.ledger.entries.totals.iter().filter(|(_, sums)| count(sums) > 0);
+        totals
+            .filter(|(tick, sums)| {
+                count(sums) > left_out.iter().map(|site| count_at(*site, Tick(**tick))).sum()
+            })
+            .map(|(tick, _)| *tick)
+            .collect()
     }
 
     /// The ticks that the rule's windows reach over, once `tick` has ended.

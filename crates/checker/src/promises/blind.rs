@@ -2,7 +2,7 @@
 //!
 //! Nothing that is not being watched may be SAFE. Keys that were watched before a flood keep every promise.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use safezone_protocol::{TICK_MS, Tick};
@@ -38,14 +38,11 @@ impl Blindness {
         }
         // A rule with several windows, or with one that moves in steps, counts a record for somewhere between these times.
         let (least_ticks, most_ticks) = (shortest_window_ticks(case), case.oracle.rule.span_ticks());
-        let maybe = keyless(case, most_ticks, least_ticks);
+        let maybe = keyless(case, &BTreeSet::new(), most_ticks, least_ticks);
         possible.extend(maybe.into_iter().map(|ticks| ticks.start..ticks.end + news_ticks(case)));
-        // The ledger counts such records for the whole fleet only, so they may be at sites that do not count.
-        if case.scope.others.is_empty() && case.health.iter().all(|(_, health)| health.outsiders.is_empty()) {
-            let known = |ticks: Range<u64>| {
-                (ticks.start + news_ticks(case)..ticks.end, "no record has its `by` fields")
-            };
-            certain.extend(keyless(case, least_ticks, most_ticks).into_iter().map(known));
+        if case.scope.others.is_empty() {
+            let known = known_keyless(case, least_ticks, most_ticks);
+            certain.extend(known.into_iter().map(|ticks| (ticks, "no record has its `by` fields")));
         }
         Self { certain, possible: ranges::merged(possible) }
     }
@@ -60,10 +57,26 @@ fn shortest_window_ticks(case: &Case) -> u64 {
     case.oracle.rule.windows.iter().map(|window| window.ticks).min().unwrap_or(0)
 }
 
-/// The ticks at which a record has lacked a key within `keyless_ticks`, and none of the scope's sites has had one with
-/// a key within `keyed_ticks`.
-fn keyless(case: &Case, keyless_ticks: u64, keyed_ticks: u64) -> Ranges {
-    let keyless = ranges::merged(case.oracle.keyless_ticks().map(|tick| tick..tick + keyless_ticks));
+/// The ticks at which the coordinators must have known that records lack their keys. Those of a site that may be away,
+/// as on maintenance, count only while every site is in the fleet.
+fn known_keyless(case: &Case, keyless_ticks: u64, keyed_ticks: u64) -> Ranges {
+    let absences = case
+        .faults
+        .iter()
+        .filter(|fault| matches!(fault.kind, FaultKind::NotInFleet(_) | FaultKind::Moving(_)));
+    let leavers = absences.clone().filter_map(|fault| fault.kind.site()).collect();
+    let away = ranges::merged(absences.map(|fault| Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0));
+    let of_all = ranges::without(keyless(case, &BTreeSet::new(), keyless_ticks, keyed_ticks), &away);
+    let both = of_all.into_iter().chain(keyless(case, &leavers, keyless_ticks, keyed_ticks));
+    ranges::merged(both.map(|ticks| ticks.start + news_ticks(case)..ticks.end))
+}
+
+/// The ticks at which a record has lacked a key within `keyless_ticks`, at a site that is not `left_out`, and none of the
+/// scope's sites has had one with a key within `keyed_ticks`.
+fn keyless(case: &Case, left_out: &BTreeSet<usize>, keyless_ticks: u64, keyed_ticks: u64) -> Ranges {
+    let keyless = ranges::merged(
+        case.oracle.keyless_ticks(left_out).into_iter().map(|tick| tick..tick + keyless_ticks),
+    );
     let mut keyed = Vec::new();
     for site in (0..case.record.sites).filter(|site| !keyless.is_empty() && !case.scope.others.contains(site))
     {

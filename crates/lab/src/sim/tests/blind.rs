@@ -85,6 +85,21 @@ fn records_without_a_key_blind_a_rule_even_if_they_move_from_site_to_site() {
 }
 
 #[test]
+fn records_without_a_key_blind_a_rule_only_while_their_site_counts() {
+    let plan = plan_with(vec![requests("", 1, 0..200_000, 500)]);
+    let is_safe_meanwhile = |isolated| {
+        let episodes = vec![
+            episode(35_000, 13_000, Fault::Maintenance(isolated)),
+            episode(38_000, 9000, Fault::Isolate(Target::Site(isolated), Way::Both)),
+        ];
+        let outcome = run_unbroken(&plan, episodes);
+        let mut later = outcome.record.sightings.iter().filter(|seen| seen.at_ms > outcome.start_ms + 30_000);
+        later.any(|seen| seen.status.reason_code.is_none())
+    };
+    assert_eq!([0, 1].map(is_safe_meanwhile), [false, true]);
+}
+
+#[test]
 fn a_window_that_empties_and_fills_again_costs_no_report() {
     let reports = |flows| {
         let plan = plan_with(flows);
