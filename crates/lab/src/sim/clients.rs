@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
-use safezone_coordinator::json::RuleStatus;
+use safezone_coordinator::json::{self, RuleStatus};
 use safezone_coordinator::{ServedRule, render};
 use safezone_protocol::{Change, Epoch};
 use safezone_simnet::Node;
@@ -113,13 +113,8 @@ impl World<'_> {
         for change in unread.filter(|change| !change.group.is_empty() && listed.insert(change.alert())) {
             let served = rules.iter().find(|served| served.rule.name == change.rule);
             let answer = served.map(|served| served.look_up(&change.group));
-            let is_own = |answer: &RuleStatus| {
-                let own = render::change(change, &copy.stored.fleet);
-                let finding = |it: &RuleStatus| it.partial.map(|partial| (partial.across, partial.value));
-                (answer.epoch, answer.cut_tick, answer.status, answer.value, finding(answer))
-                    == (own.epoch, own.cut_tick, own.status, own.value, finding(&own))
-            };
-            if let Some(answer) = answer.filter(is_own) {
+            let own = render::change(change, &copy.stored.fleet);
+            if let Some(answer) = answer.and_then(|answer| as_sighting_of(own, answer)) {
                 self.note(client, Channel::Poll { asked_ms }, answer, &copy);
             }
         }
@@ -188,4 +183,27 @@ impl World<'_> {
             record.cuts.extend(render::cut(change, &decision.cut.inputs, &copy.stored.fleet));
         }
     }
+}
+
+/// The answer about a group as a sighting of the group's last change, if it tells the client of that change.
+///
+/// Once its rule has a later change, a group that has recovered is served with that one's epoch and cut, and without a
+/// value. The client has learnt of the recovery all the same.
+fn as_sighting_of(change: RuleStatus, answer: RuleStatus) -> Option<RuleStatus> {
+    let is_safe = |it: &RuleStatus| it.status == json::State::Safe;
+    if is_safe(&change) && is_safe(&answer) && answer.epoch > change.epoch {
+        let same_rules = answer.rules_version == change.rules_version;
+        let RuleStatus { excluded_sites, pending_since_tick, .. } = answer;
+        return same_rules.then_some(RuleStatus { excluded_sites, pending_since_tick, ..change });
+    }
+    let gist = |it: &RuleStatus| {
+        (
+            it.epoch,
+            it.cut_tick,
+            it.status,
+            it.value,
+            it.partial.map(|partial| (partial.across, partial.value)),
+        )
+    };
+    (gist(&answer) == gist(&change)).then_some(answer)
 }
