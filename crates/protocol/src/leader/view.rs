@@ -107,7 +107,8 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
         Kind::Plain(plain) => {
             Some(plain.monitor.cut().map_or(Tick(0), |cut| cut.tick).max(checked[it.scope]))
         }
-        Kind::Keyed(keyed) => keyed.monitor.covered_through(),
+        // A round can close on silence, which is no evidence of a site that has died.
+        Kind::Keyed(keyed) => keyed.monitor.covered_through().map(|tick| tick.min(checked[it.scope])),
     };
     let has_floors = |it: &Monitored| match &it.kind {
         Kind::Plain(plain) => matches!(plain.monitor.method(), Method::Floors(_)),

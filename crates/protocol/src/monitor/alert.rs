@@ -57,6 +57,8 @@ pub(super) struct Alert {
     state: AlertState,
     /// The state that the store holds, or is about to.
     saved: Option<AlertState>,
+    /// No wait ends for lack of findings before this tick.
+    kept_until: Tick,
 }
 
 impl Alert {
@@ -71,7 +73,12 @@ impl Alert {
             gap: gap_ms / TICK_MS,
         };
         let state = saved.unwrap_or_default().under(rule);
-        Self { waits, resolves_on_partial: rule.resolve_on_partial, state, saved }
+        Self { waits, resolves_on_partial: rule.resolve_on_partial, state, saved, kept_until: Tick(0) }
+    }
+
+    /// Lets the waits that it has taken over from `old` last as long as they would have, though the lease may be shorter now.
+    pub fn keep_waits_of(&mut self, old: &Self) {
+        self.kept_until = old.waits_seen().map(|seen| seen + old.waits.gap).fold(old.kept_until, Tick::max);
     }
 
     /// The alert over all of its sites, or else its partial finding.
@@ -109,7 +116,8 @@ impl Alert {
     pub fn observe(&mut self, seen: Observation, sites: impl FnOnce() -> u64) {
         let AlertState { whole, partial, paged_over, .. } = &mut self.state;
         for track in [&mut *whole, &mut *partial] {
-            track.wait = track.wait.filter(|wait| seen.tick.since(wait.seen) < self.waits.gap);
+            track.wait =
+                track.wait.filter(|wait| seen.tick < self.kept_until.max(wait.seen + self.waits.gap));
         }
         if !seen.whole {
             self.waits.advance(partial, seen);

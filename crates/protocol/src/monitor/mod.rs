@@ -160,8 +160,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// its statuses stand for as long as they would have.
     pub fn succeed(&mut self, old: &Monitor<dyn Prover + '_>, has_same_sites: bool) {
         let is_same = old.rule().fingerprint == self.rule().fingerprint;
-        for (slot, old_watch) in old.keys.alerts().filter(|(_, watch)| watch.owes_status) {
+        for (slot, old_watch) in old.keys.alerts() {
             let watch = self.keys.watch(self.prover.slot_for(old.prover.key(slot)), None);
+            watch.alert.keep_waits_of(&old_watch.alert);
+            if !old_watch.owes_status {
+                continue;
+            }
             (watch.owes_status, watch.flaw) = (true, old_watch.flaw.clone());
             (watch.has_fired, watch.stopped_blind) = (old_watch.has_fired, old_watch.stopped_blind.clone());
             watch.shown = old_watch.shown.filter(|_| is_same);
