@@ -24,7 +24,7 @@ const IN_FLIGHT_TICKS: u64 = 2;
 /// Updates of more bytes than this take several packets. They may only be slow, and each copy would slow them further.
 const BULK_BYTES: usize = 1_400;
 
-/// The wait before they are sent again doubles each time, up to this.
+/// The wait before they are sent again doubles each time, up to a tick for each packet, and up to this.
 const MAX_BACKOFF_TICKS: u64 = 16;
 
 /// An acknowledgement doubles what a report costs. So a site that has news at more than about half of the judged
@@ -167,10 +167,8 @@ impl Stream {
     fn backs_off(&mut self, have: u64, sealed: Tick) -> bool {
         let lacking = self.updates.iter().filter(|(update, _)| update.number > have);
         let (since, wait) = self.backoff;
-        if lacking.map(|(_, bytes)| bytes).sum::<usize>() <= BULK_BYTES {
-            return false;
-        }
-        let is_too_soon = sealed.since(since) < wait;
+        let packets = lacking.map(|(_, bytes)| bytes).sum::<usize>() / BULK_BYTES;
+        let is_too_soon = sealed.since(since) < wait.min(packets as u64);
         if !is_too_soon {
             self.backoff = (sealed, (2 * wait).min(MAX_BACKOFF_TICKS));
         }
