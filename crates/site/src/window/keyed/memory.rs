@@ -13,8 +13,16 @@ use crate::window::saved::MAX_COUNT;
 impl Entry {
     /// If some silent keys may be missing from the table at `tick`, the last tick at which those had a record.
     pub(super) fn lacks_keys_at(&self, tick: Tick) -> Option<Tick> {
-        self.lacks_keys_through
-            .filter(|&last| self.table.keeps_silent_keys() && tick < self.table.forgets_at(last))
+        self.lacks_keys_through.filter(|&last| self.would_remember(last, tick))
+    }
+
+    fn would_remember(&self, last_record: Tick, tick: Tick) -> bool {
+        self.table.keeps_silent_keys() && tick < self.table.forgets_at(last_record)
+    }
+
+    /// The last tick at which a key that is missing for either reason had a record.
+    fn misses_keys_through(&self) -> Option<Tick> {
+        self.lacks_keys_through.max(self.turned_away_through)
     }
 }
 
@@ -32,6 +40,9 @@ impl Tables {
             if is_unchanged || !(entry.table.keeps_silent_keys() && old.table.keeps_silent_keys()) {
                 continue;
             }
+            // A new table must look in the log for the keys that the old one turned away. One that is kept knows of them.
+            let turned_away = entry.fill_until.and(old.table.last_dropped(now).max(old.turned_away_through));
+            entry.turned_away_through = entry.turned_away_through.max(turned_away);
             let mut lacks = old.lacks_keys_at(now);
             // The first sum of such a rule counts its records.
             if rule.sum_keys()[0] == old_rule.sum_keys()[0] {
@@ -61,7 +72,7 @@ impl Tables {
 
     /// For a checkpoint: each table's doubt about its silent keys.
     pub fn save_lacking_keys(&self) -> Vec<Option<Tick>> {
-        self.entries.iter().map(|entry| entry.lacks_keys_through).collect()
+        self.entries.iter().map(Entry::misses_keys_through).collect()
     }
 
     /// Takes back what [`Self::save_lacking_keys`] gave.
@@ -73,7 +84,9 @@ impl Tables {
 
     /// Whether a rule's table may lack a silent key that the rule should remember at `tick`.
     pub fn lacks_silent_keys(&self, rule: usize, tick: Tick) -> bool {
-        self.entry_of(rule).is_some_and(|entry| entry.lacks_keys_at(tick).is_some())
+        self.entry_of(rule).is_some_and(|entry| {
+            entry.misses_keys_through().is_some_and(|last| entry.would_remember(last, tick))
+        })
     }
 }
 

@@ -43,6 +43,8 @@ struct Entry {
     gaps: Gaps,
     /// A key whose last record came at this tick or before may be missing from the table.
     lacks_keys_through: Option<Tick>,
+    /// Until it is filled, the last tick at which the table from before an edit turned a key away.
+    turned_away_through: Option<Tick>,
     arrivals: Arrivals,
 }
 
@@ -116,6 +118,7 @@ impl Tables {
                         fill_until: from,
                         gaps,
                         lacks_keys_through: None,
+                        turned_away_through: None,
                         arrivals: Arrivals::default(),
                     }
                 }
@@ -195,6 +198,9 @@ impl Tables {
                 let gaps = gaps(self.rules[entry.source].0);
                 // A fill looks for the keys that a table lacks as far back as the log goes.
                 let lacks_keys_through = entry.lacks_keys_through.min(gaps.last_tick());
+                if let Some(through) = entry.turned_away_through.min(gaps.last_tick()) {
+                    table.note_dropped(through);
+                }
                 arrivals.append(&entry.arrivals);
                 *entry = Entry {
                     table,
@@ -202,6 +208,7 @@ impl Tables {
                     fill_until: None,
                     gaps,
                     lacks_keys_through,
+                    turned_away_through: None,
                     arrivals,
                 };
             }

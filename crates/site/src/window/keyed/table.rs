@@ -147,13 +147,28 @@ impl Table {
     pub fn remember_keys_of(&mut self, other: &Self, now: Tick) {
         for (key, last) in other.last_records(now) {
             let until = self.forgets_at(last);
-            if now < until
-                && key.as_bytes().len() <= self.shape.limits.max_key_bytes
-                && let Some(slot) = self.slot_for(key.as_bytes(), now, || Some(key.clone()))
-            {
+            if now >= until {
+                continue;
+            }
+            if key.as_bytes().len() > self.shape.limits.max_key_bytes {
+                self.dropped.key_too_long = self.dropped.key_too_long.max(self.expiry(last));
+            } else if let Some(slot) = self.slot_for(key.as_bytes(), now, || Some(key.clone())) {
                 self.stays[slot].until = self.stays[slot].until.max(until);
             }
         }
+    }
+
+    /// If records that were dropped matter at `now`, the tick of the last of them, rounded up to the end of a pane.
+    pub fn last_dropped(&self, now: Tick) -> Option<Tick> {
+        let expiry = self.dropped.no_slot.max(self.dropped.key_too_long);
+        self.is_overflowing(now).then(|| now.min(expiry - self.expiry(Tick(0)).0))
+    }
+
+    /// Notes that records of any key, up to this tick, may have been dropped for want of a slot.
+    pub fn note_dropped(&mut self, through: Tick) {
+        let expiry = self.expiry(through);
+        self.dropped.no_slot = self.dropped.no_slot.max(expiry);
+        self.turned_away.merge(&TurnedAway::any_until(expiry));
     }
 
     /// Whether records that were dropped matter at `tick`: they would be in the window, or their key would be remembered.

@@ -77,6 +77,38 @@ fn a_flood_in_the_log_does_not_take_the_room_of_a_silent_key() {
 }
 
 #[test]
+fn a_silent_key_that_was_turned_away_is_found_or_doubted_once_the_bound_is_raised() {
+    for bound in ["max_groups = 1", "max_key_bytes = 5"] {
+        for (minutes, expected) in [(2, (true, None)), (30, (false, Some(Caveat::TooManyGroups)))] {
+            let mut site = Site::new(&format!("{QUIET}{bound}"));
+            site.take(r#"{"who": "busy"}"#);
+            site.take(r#"{"who": "silent"}"#);
+            site.stay_busy(minutes);
+            install(&mut site, QUIET);
+            assert_eq!(site.remembers(), expected, "{bound}, after {minutes} minutes");
+            site.stay_busy(62 - minutes);
+            assert_eq!(site.remembers(), (false, None), "{bound}, after {minutes} minutes");
+        }
+    }
+}
+
+#[test]
+fn a_silent_key_that_a_lower_bound_leaves_out_is_doubted_until_it_would_be_forgotten() {
+    for bound in ["max_groups = 1", "max_key_bytes = 5"] {
+        let mut site = Site::new(QUIET);
+        site.take(r#"{"who": "busy"}"#);
+        site.take(r#"{"who": "silent"}"#);
+        site.stay_busy(30);
+        install(&mut site, &format!("{QUIET}{bound}"));
+        site.remembers();
+        site.stay_busy(29);
+        assert_eq!(site.remembers(), (false, Some(Caveat::TooManyGroups)), "{bound}");
+        site.stay_busy(33);
+        assert_eq!(site.remembers(), (false, None), "{bound}");
+    }
+}
+
+#[test]
 fn after_an_edit_of_which_records_count_the_log_says_which_keys_are_silent() {
     for (left_out, is_remembered) in [("other", true), ("silent", false)] {
         let mut site = Site::with_a_silent_key(2);
