@@ -29,6 +29,8 @@ Some site is away most of the time, so a wait that starts again with every spell
 A partial finding may also *start* a wait toward firing. Otherwise an incident that began during a spell would page, resolve when the site
 returned, and page again a `for` later. It never starts a wait toward recovery.
 
+That last choice let `for` fire early, and [has been replaced](one-kernel.md#waits).
+
 ## A site that keeps dropping out
 
 Each return to SAFE costs a cut, so SAFE used to be held back for 45 s after a site's third loss. That was an exception to two promises, and

@@ -48,6 +48,8 @@ Recoveries include those for which SAFE was then held back, for up to 45 s, afte
 
 ## What still fails
 
+This section is from before the kernels were merged. [The latest sweeps](one-kernel.md#what-still-fails) have a harsher generator and checker.
+
 The aim was a million fresh seeds with no broken promise. At 728ce6e, 207 of 356,500 broke one, and **they have not been traced**. Half of the seeds draw groups,
 `for` and the other options. By the first promise that each broke:
 

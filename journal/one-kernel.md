@@ -1,0 +1,117 @@
+# One kernel for every rule
+
+**The problem.** At fc11f08 keyed rules had a kernel of their own, written beside the plain one without its guards. It gave several false SAFEs, and
+most had one cause: a key was calm unless something remembered to look at it. A quiet key could stay SAFE over a crossing with no fault at all.
+
+**The choice.** A prover only says what it knows of each key at a tick, and one kernel owns cuts, alerts and how long a status is served. A key is open
+until a round settles it, and a plain rule is one key. [docs/safety.md](../docs/safety.md) has the argument. Patching the keyed kernel was not tried,
+since each patch would have been a copy of a guard that the plain one already had.
+
+The kernel is 1,501 lines, or 1,113 without comments and blank lines. The provers have 407 and 1,498 on that second count. `protocol` as a whole
+**grew**, from 15,152 lines to 18,116, since it also took on quotas for keys, blind rules and lookups.
+
+| Twins at fc11f08 | Now |
+|---|---|
+| `Cadence` and `Rounds` | `Cadence` |
+| `PendingCut` and `PendingQuery` | One generic `PendingCut` does the waiting. `PendingQuery` remains as that and the layout of a query's rows |
+| `History` and `Snapshots` | [`History`](site-past.md#one-history) |
+| `MessageBudget` and `Storm` | Both spend from one `TokenBucket`. They remain two types, since they buy different things when it runs dry |
+
+## Waits
+
+The old rule let a partial finding start the alert's own wait, so `for` could fire after a fraction of its time. Now only a whole finding starts it. A partial one
+that is across keeps it going, and one that is back does not count. The partial finding has a wait of its own, and once that has paged, a whole cut that is across fires at once.
+
+## What the merge got wrong
+
+The first sweep of the new kernel was not clean. Each of these was a missing rule, and was mended as one.
+
+| What happened | Found by | The rule that was missing |
+|---|---|---|
+| A leader that was always late never cut its open keys, and the first mend then held up every round | seeds | A round is held up for one query at most |
+| A key's page resolved because another key fired | seed 8010970 | A group that is not SAFE keeps a stored state, even a calm one |
+| A key read SAFE for 0.1 s after a site returned | seed 19001077 | Findings become whole only once every key is settled |
+| Unwatched keys read SAFE after an edit, or as they found room | 15 of 12,000 seeds with no advice | "Not watched" lasts until every key is settled |
+| A wait ended although an earlier tick was open, and back | seed 9007330 | No exception for plain rules: an open key's wait cannot end |
+| A partial page was taken back by a tick older than itself | seed 9105105 | Only a cut changes whether the partial finding fires |
+| A partial page resolved once the failing site was away too | the model check | The kernel stores over which sites it paged |
+| With more alerts than fit one query, UNCERTAIN never ended | the model check | A whole cut is asked only for the keys that lack one |
+| A forgotten key with `keep_firing_for` fired for good | the outside check | A key is remembered if a site names it, and not because it has an alert |
+| A page resolved when a blind rule could see again | the outside check | It stays UNCERTAIN until a later cut finds it back |
+| Two leaders had one term after the store went backward | plan 5030183 | Each coordinator has terms of its own |
+
+The model check found two bugs that 66,000 seeds had not, and the outside check found more than that. None of the three replaces another.
+
+Terms of its own have a price. A coordinator that is cut off and stands again and again moves its term by the number of coordinators each time, and so ahead of the clock.
+The clock then protects epochs less well, should the store and every node lose their memory soon after it wins. That was not measured.
+
+## Wrong guesses
+
+- **That a recovery while blind should be a partial finding.** It mended 11 seeds in 3,000 and broke more than a dozen, since `keep_firing_for` then ran twice. Blindness only hides a SAFE.
+- **That a checker's complaint about an empty cut was noise.** A cut of no sites is a finding while sites are missing, and must be none once they are back.
+- **That a flooded seed which passes is mended.** See below.
+
+## What it costs
+
+`safezone-lab backtest --scenario NAME --seed 41` at 800 sites, on the suite's cases, 1206719 against the kernel shortly before d586c88. That is **before** the
+[bounds on keys](floods.md) landed, and it has not been measured again. The rows of 10,000 sites were not run, and 14 of the 172 cases did not finish on both sides.
+
+| Network | Cases | Over 5% dearer | Notes |
+|---|--:|--:|---|
+| clean | 82 | 0 | The worst is 0.6% more bytes |
+| 1% loss, 70 ms apart | 76 | 2 | `customers` with `for` fell from 4.85 messages to 0.76, and from 324 broken promises to none |
+
+One of the two is `median-correlation`, which tips into pushing by chance: over 21 seeds it costs 0.416 before and 0.405 after. The other is
+`customers-sparse-bad-day` with `for`. Three seeds of five are dearer, and the means go from 1.96 messages and 1,218 bytes to **2.17 and 1,432**.
+
+## A flood that got worse
+
+Seed 106 has keys of 1,000 bytes and a line of 568 kbit/s. A new leader asks every site to start its stream, the line fills, standbys miss the leader's heartbeat and stand,
+and each asks for the streams again. The old kernel did this too. But more keys are now watched and pushed, so a start names 15 keys where it named 9, and the line stays full.
+
+| The plan of seed 106 | Timings with a wrong answer |
+|---|---|
+| 1206719 | 1 of 30 |
+| 9729ff3 | 7 of 7 |
+| A site waits longer before each further copy of a bulky update | 8 of 12 |
+| It also sends bulk to one candidate in 5 s | 3 of 12 |
+| The wait is at most a tick for each packet, or else plan 5025246 is late (5c04668) | **15 of 30** |
+
+**This regression is not mended.** It needs no loss, and the checker changed between the first row and the rest, which may account for a part of it.
+Under its own timing the seed breaks no promise outright, but 82 of its changes are late (150 at 1206719). That is over the rate that
+`the_first_200_seeds_break_no_promise` allows, so **that test fails**. A mark that left the seed out of the rate was reviewed, rejected and reverted.
+The cure is that bulk never delays a heartbeat, and that a new leader need not ask for whole streams.
+
+## What still fails
+
+Fresh seeds at 5c04668, as they first came out: `safezone-lab sim --seeds A..B --policy P`. None crashed. A seed counts under each promise that it broke.
+
+| | shipped | none | random |
+|---|--:|--:|--:|
+| First seed | 30000000 | 30100000 | 30200000 |
+| Seeds | 50,016 | 50,016 | 48,453 |
+| **With a wrong answer** | **154** | **97** | **110** |
+| Only late | 176 | not judged | not judged |
+| `AlertInTime` | 49 | 22 | 29 |
+| `UncertainOnlyWithCause` | 55 | | |
+| `InputKept` | 31 | 26 | 21 |
+| `NeverSafeWhileBlind` | 29 | 24 | 36 |
+| `ConsistentCut` | 11 | 6 | 10 |
+| `TrueAtCut` | 3 | 14 | 3 |
+| `NeverSooner` | 5 | 2 | 9 |
+| `RecoveryInTime` | 2 | 4 | 5 |
+| Others | 1 | 1 | 1 |
+
+Seeds 30223445..30225008 of the random policy ran out of time and are left out. They had shown three failures by then. For comparison, the old kernel
+had a wrong answer in 253 of 2,000 seeds, with `--without bounds`.
+
+| Class | Seeds | What is known |
+|---|---|---|
+| A second process with a site's name is believed | 30001030, 30000022, 30000345 | Of 24 failures with an untrue or empty cut, 23 draw a clone or a duplicate. Only a few were read |
+| The line into a coordinator is full | 44 of the shipped 154, such as 30000369 | The flood above |
+| An alert is owed and is not given | 30015830, 30018848; none: 30100148 | Not traced, so they may be the kernel's |
+| A wait ends too soon | 30019044; random: 30202194 | Not traced |
+| A page stays open, or resolves early | none: 30142591; random: 30239218 | Not traced |
+| A silent key's page resolves after an edit | 9600354 | Probably its name was put off for lack of bytes, and it was taken to be forgotten |
+| A key that was put off is SAFE while it waits anew | none: 9001671 | It should stay UNCERTAIN until that wait ends |
+| Putting `by` in another order resolves its pages | the outside check | Groups are compared name by name, in order |
