@@ -16,7 +16,12 @@ SITE_MISSING_AFTER_MS = 5000
 def shows(alert, fires, start, end):
     """A key is mentioned only while it is across, so its last word may be an UNCERTAIN that is not."""
     if alert.key_losses(start, end):
-        return lambda status: (status["status"] == "FIRING" or partial_is_across(status)) == fires
+        def is_back(status):
+            return not partial_is_across(status) and (bool(status["partial"]) or not holds_a_page(alert, status))
+
+        if fires:
+            return lambda status: status["status"] == "FIRING" or partial_is_across(status)
+        return lambda status: status["status"] == "SAFE" or status["status"] == "UNCERTAIN" and is_back(status)
     if alert.customer and not fires:
         return lambda status: status["status"] != "FIRING" and not partial_is_across(status) and not holds_a_page(alert, status)
     return lambda status: status["status"] == SIDES[fires]
@@ -120,7 +125,7 @@ def the_list_of_groups_has_those_that_fire(record, truth):
         for alert in truth.alerts_of(listing["rule"]):
             status = listed.pop(alert.group, None)
             if alert.is_owed(True, *span) and truth.coordinators_can_work(span[0] - PROMISE_MS, span[1]):
-                is_listed = status and (status["status"] == "FIRING" or alert.key_losses(*span))
+                is_listed = status and (status["status"] == "FIRING" or alert.key_losses(*span) and partial_is_across(status))
                 yield verdict(listing["sent"], is_listed, f"{alert} fires, and is listed as {status}")
             elif alert.is_owed(False, *span):
                 yield verdict(listing["sent"], not status or status["status"] != "FIRING", f"{alert} is back, and is listed as {status}")

@@ -89,21 +89,20 @@ Fresh seeds at 5c04668, as they first came out: `safezone-lab sim --seeds A..B -
 | | shipped | none | random |
 |---|--:|--:|--:|
 | First seed | 30000000 | 30100000 | 30200000 |
-| Seeds | 50,016 | 50,016 | 48,453 |
-| **With a wrong answer** | **154** | **97** | **110** |
+| Seeds | 50,016 | 50,016 | 50,016 |
+| **With a wrong answer** | **154** | **97** | **113** |
 | Only late | 176 | not judged | not judged |
 | `AlertInTime` | 49 | 22 | 29 |
 | `UncertainOnlyWithCause` | 55 | | |
-| `InputKept` | 31 | 26 | 21 |
-| `NeverSafeWhileBlind` | 29 | 24 | 36 |
+| `InputKept` | 31 | 26 | 23 |
+| `NeverSafeWhileBlind` | 29 | 24 | 37 |
 | `ConsistentCut` | 11 | 6 | 10 |
 | `TrueAtCut` | 3 | 14 | 3 |
 | `NeverSooner` | 5 | 2 | 9 |
 | `RecoveryInTime` | 2 | 4 | 5 |
 | Others | 1 | 1 | 1 |
 
-Seeds 30223445..30225008 of the random policy ran out of time and are left out. They had shown three failures by then. For comparison, the old kernel
-had a wrong answer in 253 of 2,000 seeds, with `--without bounds`.
+For comparison, the old kernel had a wrong answer in 253 of 2,000 seeds, with `--without bounds`.
 
 | Class | Seeds | What is known |
 |---|---|---|
@@ -114,4 +113,5 @@ had a wrong answer in 253 of 2,000 seeds, with `--without bounds`.
 | A page stays open, or resolves early | none: 30142591; random: 30239218 | Not traced |
 | A silent key's page resolves after an edit | 9600354 | Probably its name was put off for lack of bytes, and it was taken to be forgotten |
 | A key that was put off is SAFE while it waits anew | none: 9001671 | It should stay UNCERTAIN until that wait ends |
+| A key with a short `for` is UNCERTAIN for 0.8 s after a site returns inside its maintenance | the outside check | Late, not wrong. A query that was under way lacks that site |
 | Putting `by` in another order resolves its pages | the outside check | Groups are compared name by name, in order |
