@@ -305,3 +305,77 @@ promise that was changed on purpose. Those that were looser without good cause a
 | The model check's client, for keys that may be unwatched (ef92461) | Nearly. It no longer refused a key's SAFE on a cut that is across | Put back |
 | The planted bugs' edits | Yes. A test must now also pass without its bug, and the clock's bug must again show a wrong SAFE | All 18 are caught at 641f424 |
 | The upgrade, the wire, the dashboard at full size, the package, security, and the test of maintenance | Yes. They add assertions or follow new wording. The upgrade goes from wire version 3 to 5, so 4 to 5 is tested only in the codec | |
+
+## Grouped rules, attacked after the kernels were merged
+
+A checker who had written none of the product attacked groups on real processes for 70 minutes, with an oracle of their own that shares nothing with `checks/`.
+Its scripts were not kept. **One wrong answer is open (T), and `checks/` does not pass at 5c04668** (AB, AD, AF).
+
+### What was checked
+
+A **random trial** has 5 sites in 3 regions, 1 or 3 coordinators, and 14 rules drawn from six statistics, four ways to group, and all the options. For 150 to 240 s
+it kills and pauses nodes, edits rules, labels, retires and adds sites, begins maintenance, and floods `max_groups`, up to three at a time. The truth is added up from the
+acknowledgements, at every tick. On fc11f08 one such trial found early recoveries, untrue SAFEs and pages that resolved in their incidents, so the oracle can fail.
+
+| Promise | Held against |
+|---|---|
+| Each group's deadline, both ways, with `for`, `keep_firing_for` and `recover_at`; and its partial finding's | polls of any key, listed or not, and what a client that only streams holds |
+| No wait is cut short, also for a partial finding and near an outage or an edit | the true side at each tick of the wait |
+| A change is true at its cut, which is over the group's own sites | the cut's sites and tick |
+| Epochs rise; a site past its lease means UNCERTAIN; a healthy group is never UNCERTAIN | the stream, the polls and the faults' times |
+| The list of groups and a fresh stream agree with the changes | both, throughout the later trials |
+| No page is false, lost, left open, or resolved in its incident | a webhook |
+| A flood leaves older keys whole; a silent key fires, and is forgotten in time | the same checks, on those keys |
+| A wait and a page survive edits; a blind rule is not SAFE | directed runs: 18 kinds of repeated edit or fault under 25 waits, and 19 blind spells over an open page |
+| A storm pages every customer; a default zone hides no key | 10,000 customers at once, through failovers, restarts and edits; 69,000 verdicts of 24 formulas, with negative sums and odd bytes in keys |
+
+Not checked: Alertmanager, lost disks, partitions and clocks (`checks/` has those), lying sites, packet loss, windows over 10 minutes, and load. A trial takes 1,000 to 7,000 records a second.
+
+| Commit | Random trials | Found, there or in directed runs |
+|---|--:|---|
+| 5fd12bc | 32 | S |
+| ef92461 | 7 | T, U, V, W, X |
+| c88d6ef | 9 | nothing new |
+| 9729ff3 | 22 | Y, Z, AA; and by `checks/` (the short trial with seed 4101, and six trials with seed 4102) AB and AC |
+| **5c04668, after the last fix** | 14 | T again, AD, AE. The reproductions of S, V, W, X and Y pass |
+
+### What was found
+
+| | Kind | Found | Then |
+|---|---|---|---|
+| S | wrong | With `keep_firing_for`, a silent key was never forgotten, so its page stayed open for good. It needed no fault | Fixed in 9729ff3 |
+| T | wrong | An edit that only changes the order of `by` resolves the open pages, and starts `for` again | **Open** |
+| U | wrong | An edit of `where` starts a pending wait again | Not changed. `where` now counts as part of the value |
+| V | wrong | A shorter lease dropped the waits of a rule with a long `for`. A page that was due in 50 s took 74 | Fixed in dbf1e1c |
+| W | wrong | After a flood of 2 s, a customer who began to fail 8 s later was unwatched for two minutes | Gone at c88d6ef, probably through de8ccc1 |
+| X | wrong | With 700 keys and repeated edits of `max_groups`, pages that were due in 24 s took up to 34 | **Not traced.** It came in the one run at ef92461, and in neither of two at 5c04668 |
+| Y | wrong | When a blind spell ended during an incident, the page resolved and fired again: after `for`, or at once in a race | Fixed in 33dd650 |
+| Z | wrong | api.md told a streaming client to forget its groups at `filling`. One that did so lost five firing groups for up to 30 s | The document is mended (5372611) |
+| AA | wrong | The partial finding of a key that a site had turned away names that site in its cut, and leaves out its records | Not changed. It is a stated exception now (5372611) |
+| AB | wrong age | A keyed rule's `checked_through_tick` ran up to 0.9 s past the loss of one of its sites | dbf1e1c did not end it. **Open**: at 5c04668 it shows in rules that are keyed *and* grouped by region |
+| AC | late | When a site returned within its maintenance, keyed rules with a short `for` were UNCERTAIN for 0.8 s | **Open.** It came once, at 9729ff3 |
+| AD | late | About 3 s after a site's restart, a keyed rule with a long `for` is UNCERTAIN (`filling`) again for about a second. In the random trial, another rule was edited at that moment | **Open** |
+| AE | late | Made-up keys that fire fill the webhook's queue. Other rules' pages then waited 8 s and more, behind a receiver that took 80 to 180 pages a second | **Open**. pages.md says that pages come one at a time |
+
+One storm at 5c04668 also failed: its pages took 69 s and came twice, and most resolutions had not come 50 s later. It shared two cores with seven other clusters and a judge.
+With four cores, shared only with judges, the same storm took 23.5 s, as at ef92461. No status was wrong in either.
+
+The oracle was mended where it asked for more than the documents do. A wait starts only on a whole finding, and may start again for a key that was unwatched. Made-up keys
+hold their room for `forget_after`. A partial finding over no site at all, after a lone coordinator's pause, is not held to `keep_firing_for`. A repeated page after a cold start is allowed.
+
+### The outside check at 5c04668
+
+| Seed | Trials | Load | Outages | Crossings | Worst delay | Broken |
+|---|---|---|---|---|---|---|
+| 5219 | all 20 × 130 s, seven at a time | 11 to 84 | 368 | 288 | 1.64 s, but for `lone-naps` | AB in `maintenance` and `options-partitions`; AD in `slow-rules`; `lone-naps` lost its coordinator |
+| 5219 | `lone-naps` again | 5 to 11 | 17 | 3 | 1.27 s | AF |
+
+In `lone-naps` the coordinator vanished while it was paused, in the second in which the shell that had started the run ended. Three paused sites went the same way in the random trials,
+and the one whose exit was recorded had been sent SIGHUP. So that trial was run again, with its shell kept.
+
+**AF, open:** 7 of 52,034 checks of acknowledgements failed, all at one site. Each batch's tick had ended about 2 ms before it was sent, and the judge allows 1 ms. The judge is unchanged.
+
+**One mutation was missed**, `for_is_a_lease_short`, and 58 were caught. It was not traced, so this run does not show that `checks/` would see an early `for`. The random trials check that more strictly.
+
+**One judge was changed after it had failed** (de529e5). After a lost disk, a rule that silence fires is now UNCERTAIN for `forget_after` more, and the judge allowed one window.
+It now holds that rule's partial findings to the same deadline instead, and a new judge refuses SAFE. Both caught a falsehood that was planted by hand in a record. Neither has a mutation.
