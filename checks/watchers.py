@@ -85,7 +85,7 @@ class Watchers:
             sent = now_ms()
             code, listing = client.call(f"/v1/rules/{rule}/groups")
             if code == 200:
-                groups = [{key: each[key] for key in ("group", "status")} for each in listing["groups"]]
+                groups = [{key: each.get(key) for key in ("group", "status", "partial")} for each in listing["groups"]]
                 self.record.add("listing", rule=rule, sent=sent, at=now_ms(), groups=groups)
             time.sleep(0.015)
 

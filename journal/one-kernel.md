@@ -115,3 +115,4 @@ For comparison, the old kernel had a wrong answer in 253 of 2,000 seeds, with `-
 | A key that was put off is SAFE while it waits anew | none: 9001671 | It should stay UNCERTAIN until that wait ends |
 | A key with a short `for` is UNCERTAIN for 0.8 s after a site returns inside its maintenance | the outside check | Late, not wrong. A query that was under way lacks that site |
 | Putting `by` in another order resolves its pages | the outside check | Groups are compared name by name, in order |
+| `checked_through_tick` of a keyed rule by region runs up to 0.9 s past a lost site | `checks/promises.py --short` | Not traced. **It fails that check in some runs**, and so `./test.sh` |
