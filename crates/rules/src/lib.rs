@@ -56,6 +56,15 @@ impl RuleSet {
         file::parse(source).map_err(|mistakes| ConfigError::new(source, mistakes))
     }
 
+    /// The same rules, as they are to replace `running`: a `by` whose names have only changed places keeps its old order.
+    ///
+    /// That order means nothing to an operator. But keys, stored alerts and pages are laid out by it, so to change it would
+    /// end every alert of the rule.
+    #[must_use]
+    pub fn with_order_of_by(self, running: &Self) -> Self {
+        file::reorder_by(&self, running).and_then(|source| Self::parse(&source).ok()).unwrap_or(self)
+    }
+
     /// The rules at these indexes alone, over the same fields, for summing no more than they need.
     /// Its source and digest are still those of the whole file.
     pub fn only(&self, rules: &[usize]) -> Self {

@@ -65,18 +65,20 @@ pub async fn apply(
 ) -> Answer<Applied> {
     let parsed = tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await;
     let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
-    let rules = Arc::new(parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?);
+    let rules = parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?;
     api.administer(move |api, stored| replace(api, stored, rules, author, query.dry_run)).await
 }
 
 async fn replace(
     api: Arc<Api>,
     before: Stored,
-    rules: Arc<RuleSet>,
+    rules: RuleSet,
     author: Author,
     dry_run: bool,
 ) -> Result<Applied, ApiError> {
-    let running = &before.rules;
+    let (running, set) = (&before.rules, before.rules.set.clone());
+    let rules = tokio::task::spawn_blocking(move || Arc::new(rules.with_order_of_by(&set))).await;
+    let rules = rules.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
     let already_running = running.set.source() == rules.source();
     let differences = running.set.diff(&rules);
     let mut version = running.version;

@@ -63,6 +63,22 @@ pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
     Ok(RuleSet { freshness, ..RuleSet::new(source.into(), lease_ms, fields, rules) })
 }
 
+/// The source of `set`, with the entries of each `by` in the order that the same rule has in `running`, if they are the same.
+pub(crate) fn reorder_by(set: &RuleSet, running: &RuleSet) -> Option<String> {
+    let orders: BTreeMap<_, _> = running.rules().iter().map(|rule| (&rule.name, &rule.by_names)).collect();
+    let (file, mut source) = (toml::from_str::<File>(set.source()).ok()?, set.source().to_owned());
+    // From the end of the file, so that each replacement leaves the places of the others as they were.
+    for entry in file.rule.iter().rev() {
+        let order = orders.get(entry.name.get_ref()).filter(|order| order.len() == entry.by.len());
+        let place = |name: &String| entry.by.iter().find(|it| it.get_ref() == name).map(Text::span);
+        let places: Option<Vec<_>> = order.and_then(|order| order.iter().map(place).collect());
+        for (to, from) in entry.by.iter().zip(places.unwrap_or_default()).rev() {
+            source.replace_range(to.span(), &set.source()[from]);
+        }
+    }
+    (source != set.source()).then_some(source)
+}
+
 /// Every result's value, or else every mistake.
 fn all<T>(results: impl Iterator<Item = Result<T, Mistake>>) -> Result<Vec<T>, Vec<Mistake>> {
     let mut mistakes = Vec::new();

@@ -34,7 +34,7 @@ pub(super) struct RuleEntry {
     below: Option<Spanned<f64>>,
     recover_at: Option<Spanned<f64>>,
     #[serde(default)]
-    by: Vec<Text>,
+    pub by: Vec<Text>,
     sites: Option<Text>,
     max_groups: Option<Spanned<i64>>,
     max_key_bytes: Option<Spanned<i64>>,

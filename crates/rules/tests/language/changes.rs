@@ -47,3 +47,17 @@ fn keys_and_fingerprints_stay_the_same_from_release_to_release() {
     let fingerprints: Vec<u64> = rules.rules().iter().map(|rule| rule.fingerprint).collect();
     insta::assert_snapshot!(format!("{fingerprints:x?}"));
 }
+
+#[test]
+fn the_names_in_by_keep_their_running_order_unless_they_are_other_names() {
+    let by = |lists: [&str; 3]| {
+        let rules = lists.map(|list| format!("value = 'mean(x)'\nby = [{list}]"));
+        compile(&rules.each_ref().map(String::as_str))
+    };
+    let running = by(["'origin', 'site.a', 'site.long'"; 3]);
+    let edited =
+        by(["'site.long', \"origin\", 'site.a'", "'site.a', 'origin'", "'site.a', 'site.long', 'origin'"]);
+    let kept =
+        by(["\"origin\", 'site.a', 'site.long'", "'site.a', 'origin'", "'origin', 'site.a', 'site.long'"]);
+    assert_eq!(edited.with_order_of_by(&running).source(), kept.source());
+}

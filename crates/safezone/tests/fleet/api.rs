@@ -194,6 +194,15 @@ async fn sites_join_and_retire_through_a_standby() {
 }
 
 #[tokio::test]
+async fn putting_the_names_of_by_in_another_order_changes_nothing() {
+    let config = |by: &str| CONFIG.replace("above = 10", &format!("above = 10\nby = [{by}]"));
+    let cluster = Cluster::start(Spec::new(BINARY, config("'site.name', 'site.rack'"), 1)).await.unwrap();
+    let client = client(&[cluster.url(Node::Coordinator(0)).to_owned()]);
+    let applied = client.apply(&config("'site.rack', 'site.name'"), false).await.unwrap();
+    assert!(applied.already_running && applied.differences.is_empty());
+}
+
+#[tokio::test]
 async fn a_dry_run_or_a_bad_file_changes_nothing_and_a_good_one_is_versioned() {
     let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await.unwrap();
     let (url, file) = (cluster.url(Node::Coordinator(0)).to_owned(), cluster.dir().join("next.toml"));
