@@ -76,13 +76,12 @@ fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTra
     // A replica serves only statuses of this term, so a monitor that has none yet need hold up no other. Otherwise a
     // site that is slow to answer a new leader would keep the alerts of other regions from every client.
     let monitors = running.iter().flat_map(|running| &running.monitored).map(Monitored::monitor);
-    let mut limits =
-        monitors.filter(|it| it.summary().is_some()).map(|it| it.valid_until_unix_ms()).peekable();
+    let mut limits = monitors.filter(|it| it.summary().is_some()).map(|it| it.validity()).peekable();
     if limits.peek().is_none() && !running.is_empty() {
         return None;
     }
-    for until_unix_ms in limits {
-        let left_ms = until_unix_ms?.saturating_sub(now.unix_ms);
+    for validity in limits {
+        let left_ms = validity?.until_unix_ms.saturating_sub(now.unix_ms);
         valid_until_ms = valid_until_ms.min(now.steady_ms + left_ms);
     }
     let checked = |scope: &Scope| sites.checked_through(scope.present.iter().copied()).unwrap_or_default();
@@ -108,7 +107,7 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
             Some(plain.monitor.cut().map_or(Tick(0), |cut| cut.tick).max(checked[it.scope]))
         }
         // A round can close on silence, which is no evidence of a site that has died.
-        Kind::Keyed(keyed) => keyed.monitor.covered_through().map(|tick| tick.min(checked[it.scope])),
+        Kind::Keyed(keyed) => Some(keyed.monitor.validity()?.checked_through.min(checked[it.scope])),
     };
     let has_floors = |it: &Monitored| match &it.kind {
         Kind::Plain(plain) => matches!(plain.monitor.method(), Method::Floors(_)),

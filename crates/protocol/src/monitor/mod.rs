@@ -40,8 +40,11 @@ use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::status::Gist;
 use crate::store::AlertState;
-use crate::timing::{PATIENCE_MS, READ_LEASE_MS};
-use crate::{AlertId, Caveat, Cut, Now, Reason, SiteId, Status, Tick};
+use crate::timing::{BEAT_TICKS, PATIENCE_MS, READ_LEASE_MS};
+use crate::{AlertId, Caveat, Cut, Now, Reason, SiteId, Status, TICK_MS, Tick};
+
+/// The statuses wait no longer than this for a cut that is not void: the longest beat, and a query.
+const MAX_HOLD_MS: u64 = BEAT_TICKS * TICK_MS + 2 * PATIENCE_MS;
 
 /// What a monitor is of.
 #[derive(Clone, Debug)]
@@ -88,6 +91,15 @@ struct Cover {
     is_trusted: bool,
 }
 
+/// How far the statuses have been checked, and so for how long they may be served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Validity {
+    /// An instant of the fleet's time.
+    pub until_unix_ms: u64,
+    /// The last round of all keys that they rest on, which may be from before a change of rules or fleet.
+    pub checked_through: Tick,
+}
+
 /// One rule over one set of sites.
 #[derive(Clone, Debug)]
 pub(crate) struct Monitor<P: ?Sized> {
@@ -101,8 +113,9 @@ pub(crate) struct Monitor<P: ?Sized> {
     /// Why nothing can be SAFE now, though a finding can be whole and can fire.
     blindness: Option<Reason>,
     summary: Option<Summary>,
-    /// The instant of the fleet's time until which the statuses may be served.
-    valid_until_unix_ms: Option<u64>,
+    validity: Option<Validity>,
+    /// Since when, on the steady clock, the statuses have been waiting for a better cut. See [`Self::can_wait`].
+    held_since_ms: Option<u64>,
     /// Why some keys are not watched. It lasts until all keys are settled, and through an edit, since a key that has only
     /// just found room may have been across all along.
     unwatched: Option<Reason>,
@@ -121,7 +134,7 @@ impl<P: Prover> Monitor<P> {
         saved: &BTreeMap<AlertId, AlertState>,
     ) -> Self {
         let keys = Keys::new(subject.names.rule().clone(), subject.lease_ms, subject.cadence);
-        let (cover, latest, doubt, blindness, summary, valid_until_unix_ms, unwatched, needs) =
+        let (cover, latest, doubt, blindness, summary, validity, held_since_ms, unwatched, needs) =
             Default::default();
         let mut monitor = Self {
             subject,
@@ -131,7 +144,8 @@ impl<P: Prover> Monitor<P> {
             doubt,
             blindness,
             summary,
-            valid_until_unix_ms,
+            validity,
+            held_since_ms,
             unwatched,
             needs,
             prover,
@@ -149,7 +163,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// piled up unread, or its clock was wrong and has been set back.
     pub fn restart(&mut self, now: Now, scope: &Scope) {
         let ended = now.tick() - 1;
-        (self.cover, self.valid_until_unix_ms) = (None, None);
+        (self.cover, self.validity) = (None, None);
         self.needs = self.find_needs(scope);
         self.latest.take_if(|latest| latest.tick > ended);
         self.keys.watches_mut().for_each(|(_, watch)| watch.judged = watch.judged.min(ended));
@@ -174,7 +188,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             self.subject.watched_since = old.subject.watched_since;
         }
         if is_same {
-            (self.summary, self.valid_until_unix_ms) = (old.summary.clone(), old.valid_until_unix_ms);
+            (self.summary, self.validity) = (old.summary.clone(), old.validity);
             self.unwatched.clone_from(&old.unwatched);
         }
     }
@@ -187,23 +201,24 @@ impl<P: Prover + ?Sized> Monitor<P> {
             changes.statuses.extend(id.zip(Status::of(Some(reason.clone()), &[], None)));
         }
         self.summary = Some(Summary { reason: Some(reason), firing: false, cut: None, is_whole: false });
-        self.valid_until_unix_ms = Some(now.unix_ms + self.subject.cadence.deadline_ms);
+        let until_unix_ms = now.unix_ms + self.subject.cadence.deadline_ms;
+        self.validity = Some(Validity { until_unix_ms, checked_through: now.tick() - 1 });
     }
 
     /// Takes in all that the prover has learnt, and asks for the cuts that are needed.
     pub fn step(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
         let ended = now.tick() - 1;
-        if self.covered_through().max(self.latest.as_ref().map(|latest| latest.tick)) > Some(ended) {
+        if self.cover.as_ref().map(|it| it.tick).max(self.latest.as_ref().map(|it| it.tick)) > Some(ended) {
             self.restart(now, scope);
         }
         let mut has_news = self.note_doubts(ended, scope);
+        has_news |= self.held_since_ms.is_some() && !self.can_wait(now);
         while let Some(round) = self.prover.round(now, scope, &self.keys) {
             assert!(round.tick <= ended, "a tick that has not ended is judged");
             let is_past = matches!(round.source, Source::Past);
             self.take(now, round, scope);
             if !is_past {
-                self.publish(scope, changes);
-                self.summarize(scope);
+                self.publish(now, scope, changes);
             }
             has_news = true;
         }
@@ -211,8 +226,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let soon = Tick::at((now.unix_ms + READ_LEASE_MS).saturating_sub(self.subject.cadence.deadline_ms));
         has_news |= self.keys.give_up(soon, |slot| self.prover.origin(slot));
         if has_news {
-            self.publish(scope, changes);
-            self.summarize(scope);
+            self.publish(now, scope, changes);
             self.needs = self.find_needs(scope);
         }
         self.ask_for_needs(now, scope);
@@ -244,8 +258,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             (false, true) => self.cover.as_ref().and_then(|cover| cover.flaw.clone()),
             (false, false) => self.latest.as_ref().and_then(|latest| latest.flaw.clone()),
         };
-        let is_void = matches!(round.source, Source::Void)
-            || matches!(round.flaw, Some(Reason::Incomplete(_, Caveat::Filling)));
+        let is_void = matches!(round.source, Source::Void) || is_filling(&round.flaw);
         let basis = Basis {
             tick,
             cut: if let (Source::Cut(cut), false) = (&round.source, is_void) {
@@ -298,9 +311,23 @@ impl<P: Prover + ?Sized> Monitor<P> {
         });
     }
 
-    fn publish(&mut self, scope: &Scope, changes: &mut Changes) {
+    /// Whether the statuses can wait for the next cut, if the last was void although nothing is in doubt.
+    ///
+    /// A site that has just returned may have no sums for the last judged tick, and that is no reason to be UNCERTAIN.
+    /// The old statuses stand meanwhile, for no longer than they would have.
+    /// See `neither_an_edit_of_the_fleet_nor_a_takeover_is_uncertain_after_a_sites_return`.
+    fn can_wait(&self, now: Now) -> bool {
+        let has_time = |validity: Validity| now.unix_ms + PATIENCE_MS < validity.until_unix_ms;
+        self.doubt.is_none()
+            && self.held_since_ms.is_none_or(|since_ms| now.steady_ms < since_ms + MAX_HOLD_MS)
+            && self.summary.as_ref().is_none_or(|old| old.is_whole && self.validity.is_some_and(has_time))
+    }
+
+    fn publish(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
+        let can_wait = self.can_wait(now);
+        let is_held = |flaw: &Option<Reason>| can_wait && is_filling(flaw);
         let (names, mut statuses) = (&self.subject.names, Vec::new());
-        for (slot, watch) in self.keys.watches_mut() {
+        for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| !is_held(&watch.flaw)) {
             if let Some(status) = watch.publish(names.rule(), self.blindness.as_ref(), &scope.missing) {
                 let is_certain = !matches!(status, Status::Uncertain { .. });
                 assert!(
@@ -320,6 +347,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             .into_iter()
             .filter_map(|(slot, status)| Some((names.id_of(self.prover.key(slot))?, status)));
         changes.statuses.extend(named);
+        let is_held = is_held(&self.flaw());
+        self.held_since_ms = self.held_since_ms.or(Some(now.steady_ms)).filter(|_| is_held);
+        self.summarize(scope);
     }
 
     /// Why the keys that are watched are not all SAFE or FIRING.
@@ -356,7 +386,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
             _ if reason.is_some() => firing || old.reason.is_none(),
             _ => fires,
         };
-        if is_settled || self.summary.as_ref().is_some_and(is_urgent) {
+        let is_held = self.held_since_ms.is_some();
+        if !is_held && (is_settled || self.summary.as_ref().is_some_and(is_urgent)) {
             self.summary = Some(Summary { reason, firing, cut, is_whole: flaw.is_none() });
         }
         let Some(cover) = self.cover.as_mut().filter(|cover| cover.is_trusted || is_settled) else { return };
@@ -364,7 +395,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let of_keys =
             self.keys.all_right_through(self.summary.as_ref().is_some_and(|summary| summary.is_whole));
         let right_through = of_keys.map_or(cover.tick, |tick| tick.min(cover.tick));
-        self.valid_until_unix_ms = Some(right_through.end_ms() + self.subject.cadence.deadline_ms);
+        let until_unix_ms = right_through.end_ms() + self.subject.cadence.deadline_ms;
+        let validity = Some(Validity { until_unix_ms, checked_through: cover.tick });
+        self.validity = if is_held { self.validity.min(validity) } else { validity };
     }
 
     fn find_needs(&self, scope: &Scope) -> Vec<Need> {
@@ -417,6 +450,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 }
 
+/// Whether a flaw is that some site had no sums for the tick.
+fn is_filling(flaw: &Option<Reason>) -> bool {
+    matches!(flaw, Some(Reason::Incomplete(_, Caveat::Filling)))
+}
+
 /// What the leader and the policy may look at.
 impl<P: Prover + ?Sized> Monitor<P> {
     pub fn rule(&self) -> &Arc<Rule> {
@@ -448,19 +486,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.summary.as_ref()
     }
 
-    /// The instant of the fleet's time until which its statuses may be served.
-    pub fn valid_until_unix_ms(&self) -> Option<u64> {
-        self.valid_until_unix_ms
+    /// With none, its statuses may not be served.
+    pub fn validity(&self) -> Option<Validity> {
+        self.validity
     }
 
     /// Whether some open key must be cut now.
     pub fn has_due_keys(&self) -> bool {
         self.cover.as_ref().is_some_and(|cover| self.keys.is_any_due_at(cover.tick))
-    }
-
-    /// The tick of the last round of all keys.
-    pub fn covered_through(&self) -> Option<Tick> {
-        self.cover.as_ref().map(|cover| cover.tick)
     }
 
     /// Why a key that has no status of its own is not SAFE, if the findings are whole.

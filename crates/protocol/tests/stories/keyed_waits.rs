@@ -54,9 +54,9 @@ fn a_new_leader_does_not_count_the_ticks_before_a_key_existed() {
 }
 
 /// A rule with a long `for`, whose site 2 has been paused for over a lease, and the status that acme should have.
-fn with_a_site_away(until: f64) -> [(Stage, &'static str); 2] {
+fn with_a_site_away(coordinators: u8, until: f64) -> [(Stage, &'static str); 2] {
     [(HEALTHY, "SAFE"), (FAILING, "FIRING")].map(|(sums, status)| {
-        let mut stage = settled(1, &format!("{ERRORS}for = '20s'"));
+        let mut stage = settled(coordinators, &format!("{ERRORS}for = '20s'"));
         stage.set(1, "acme", sums);
         stage.run_to(60.0);
         stage.cut_off.insert((2, 0));
@@ -72,7 +72,7 @@ fn with_a_site_away(until: f64) -> [(Stage, &'static str); 2] {
 #[test]
 fn a_long_for_is_decided_within_3_s_of_a_sites_return() {
     for second in 76..85 {
-        for (mut stage, status) in with_a_site_away(second.into()) {
+        for (mut stage, status) in with_a_site_away(1, second.into()) {
             stage.redial(2);
             stage.run(3_000);
             assert_eq!(stage.answer_for("acme"), Some(status), "back at {second} s");
@@ -83,10 +83,33 @@ fn a_long_for_is_decided_within_3_s_of_a_sites_return() {
 #[test]
 fn a_long_for_is_decided_within_3_s_of_a_sites_restart() {
     for second in 76..85 {
-        for (mut stage, status) in with_a_site_away(second.into()) {
+        for (mut stage, status) in with_a_site_away(1, second.into()) {
             stage.restart(2);
             stage.run(3_000);
             assert_eq!(stage.answer_for("acme"), Some(status), "restarted at {second} s");
+        }
+    }
+}
+
+/// Both begin with the last judged tick, at 75.1 s, of which the site that was away has no sums.
+#[test]
+fn neither_an_edit_of_the_fleet_nor_a_takeover_is_uncertain_after_a_sites_return() {
+    for is_takeover in [false, true] {
+        for (mut stage, status) in with_a_site_away(2, 76.0) {
+            stage.redial(2);
+            stage.run_to(79.5);
+            if is_takeover {
+                stage.dead = Some(0);
+            } else {
+                stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("rack".into(), "7".into()));
+            }
+            let transcript = stage.run_to(82.5);
+            assert!(!stage.was_uncertain_since(79.5), "{transcript}");
+            let last = stage.last_change.unwrap();
+            assert!(
+                !is_takeover || last.epoch.term() > stage.changes[0].epoch.term(),
+                "{status} is restated"
+            );
         }
     }
 }

@@ -3,7 +3,8 @@
 use safezone_protocol::SiteId;
 use safezone_protocol::store::{Fleet, Maintenance};
 
-use crate::stage::{SKEWED, START_MS, Stage, config};
+use crate::groups::{ERRORS, FAILING, settled};
+use crate::stage::{KEYED_CONFIG, SKEWED, START_MS, Stage, config};
 use crate::tell::{assert_first, changes};
 
 const EU: &str = "{site.region=\"eu\"}";
@@ -114,4 +115,57 @@ fn a_region_whose_sites_are_all_away_for_maintenance_pages_nobody() {
     stage.cut_off.clear();
     stage.redial(2);
     assert_eq!(changes(&stage.run_to(43.0)), [&format!("{US} SAFE"), "SAFE"]);
+}
+
+/// The edit makes every region start a new round, and that of `eu` waits for site 1.
+#[test]
+fn a_change_of_the_fleet_does_not_make_the_evidence_of_a_silent_site_look_newer_or_older() {
+    let config = format!("{KEYED_CONFIG}{ERRORS}").replace("\"customer\"]", "'customer', 'site.region']");
+    let mut stage = Stage::with_config(1, &config);
+    stage.run_to(2.0);
+    stage.edit_fleet(|fleet| (0..3).for_each(|site| label(fleet, site, ["eu", "eu", "us"][site])));
+    stage.run_to(16.3);
+    stage.cut_off.insert((1, 0));
+    grant_maintenance(&mut stage, 1, 1_000);
+    for _ in 0..130 {
+        stage.run(10);
+        let (leader, now) = stage.first();
+        let checked_through = leader.view(now).unwrap().rules[0].checked_through;
+        assert!((Stage::tick_ending(6.0)..=Stage::tick_ending(16.3)).contains(&checked_through));
+    }
+}
+
+/// The cut that ends acme's wait is asked for at about 21.5 s.
+#[test]
+fn a_site_that_returns_from_maintenance_during_a_query_is_asked_too() {
+    for tenths in 0..15 {
+        let mut stage = settled(1, &format!("{ERRORS}for = '2s'"));
+        stage.cut_off.insert((2, 0));
+        grant_maintenance(&mut stage, 2, 1_000);
+        stage.run_to(19.0);
+        stage.set(1, "acme", FAILING);
+        stage.run_to(20.5 + f64::from(tenths) / 10.0);
+        stage.cut_off.clear();
+        stage.redial(2);
+        stage.run_to(24.0);
+        assert!(!stage.was_uncertain_since(15.0), "back after {tenths} tenths");
+        assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+    }
+}
+
+#[test]
+fn a_site_that_restarts_within_its_maintenance_makes_no_key_uncertain() {
+    for (wait, second) in ["0s", "20s"].into_iter().flat_map(|wait| (60..69).map(move |it| (wait, it))) {
+        let mut stage = settled(1, &format!("{ERRORS}for = '{wait}'"));
+        stage.set(1, "acme", FAILING);
+        stage.cut_off.insert((2, 0));
+        grant_maintenance(&mut stage, 2, 1_000);
+        stage.run_to(second.into());
+        stage.cut_off.clear();
+        stage.restart(2);
+        for _ in 0..500 {
+            stage.run(10);
+            assert_eq!(stage.answer_for("acme"), Some("FIRING"), "for = {wait}, back at {second} s");
+        }
+    }
 }

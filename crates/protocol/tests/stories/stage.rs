@@ -317,6 +317,12 @@ impl Stage {
         self.changes.iter().filter_map(|change| change.status.decision()).any(|decision| decision.across)
     }
 
+    /// Whether any status has become UNCERTAIN since so many seconds after the start.
+    pub fn was_uncertain_since(&self, seconds: f64) -> bool {
+        let mut since = self.changes.iter().filter(|change| change.at_unix_ms >= instant(seconds));
+        since.any(|change| matches!(change.status, Status::Uncertain { .. }))
+    }
+
     /// Whether the store holds a wait for a customer.
     pub fn is_pending(&self, customer: &str) -> bool {
         let mut alerts = self.store.alerts.iter();

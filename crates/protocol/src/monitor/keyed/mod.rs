@@ -34,10 +34,9 @@ use super::cut::source_of;
 use super::prover::{Finding, Need, Prover, Round, Slot, Source, Wanted};
 use super::{Keys, Monitor, Scope, Subject};
 use crate::cadence::Cadence;
-use crate::message::RuleIndex;
 use crate::message::keyed::{Mode, Window};
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
-use crate::{Bounds, Caveat, Decision, Inputs, KeySet, Now, SiteId, Tick};
+use crate::{Bounds, Decision, Inputs, KeySet, Now, SiteId, Tick};
 
 /// By this long after a tick's end, a site that had news has been heard.
 const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
@@ -69,7 +68,6 @@ pub(crate) type KeyedMonitor = Monitor<KeyedProver>;
 #[derive(Clone, Debug)]
 pub(crate) struct KeyedProver {
     rule: Arc<Rule>,
-    index: RuleIndex,
     session: u64,
     zone: Option<DefaultZone>,
     schedule: Schedule,
@@ -89,8 +87,6 @@ pub(crate) struct KeyedProver {
     waiting_since_ms: Option<u64>,
     /// What the keys were last judged with.
     judged: Option<Judged>,
-    /// How many rounds were skipped before any was judged.
-    skipped: u64,
     left_out: LeftOut,
     queries: Queries,
     /// The findings of the last query that the kernel has yet to take, the oldest tick first.
@@ -118,7 +114,7 @@ impl KeyedProver {
         (sites, rules): (usize, usize),
         bounds: Bounds,
     ) -> Self {
-        let (rule, index, cadence) = (subject.names.rule().clone(), subject.index, subject.cadence);
+        let (rule, cadence) = (subject.names.rule().clone(), subject.cadence);
         let (dims, sites) = (rule.condition.dims(), sites.max(1));
         let rows = bounds.sums / (sites * (dims + 1));
         let room = rows.min(2 * rule.key_limits.max_groups);
@@ -126,7 +122,6 @@ impl KeyedProver {
         let of_all_sites = 2 * rule.key_limits.max_groups * sites;
         let keys = of_all_sites.min(AFFORDABLE_KEYS).min(bounds.sums / AFFORDABLE_PART / dims);
         Self {
-            index,
             session,
             zone: rule.condition.default_zone(),
             schedule,
@@ -146,7 +141,6 @@ impl KeyedProver {
             tick: Tick(0),
             waiting_since_ms: None,
             judged: None,
-            skipped: 0,
             left_out: LeftOut::default(),
             queries: Queries::default(),
             findings: VecDeque::new(),
@@ -169,23 +163,14 @@ impl KeyedProver {
         if self.streams.admit(&scope.present) {
             // A site that returns is asked for the round's tick, so that the statuses need not wait for the next.
             self.waiting_since_ms = self.waiting_since_ms.max(Some(now.steady_ms));
-            self.queries.drop_if_put_off(now);
+            self.streams.to_order.extend(self.queries.admit(now, &scope.present));
         }
     }
 
     /// Closes the round that is waiting, if every site that must speak of its tick has.
-    fn close_round(&mut self, now: Now, scope: &Scope) -> bool {
+    fn close_round(&mut self, now: Now) -> bool {
         let is_early = now.unix_ms < self.tick.end_ms() + if self.all_have_spoken() { 0 } else { NEWS_MS };
         if is_early || self.queries.pending().is_some() || self.streams.awaited(self.tick).next().is_some() {
-            return false;
-        }
-        // When a new term changes the beat, sites have no groups for the last tick that would have been a beat. That is
-        // no reason to be uncertain, and the next beat comes in time.
-        let may_skip = self.judged.is_none() && self.skipped < MAX_ROUNDS_BEHIND && !self.cadence.is_slow;
-        let is_blank = || self.streams.statements().any(|(_, it)| it.window.caveat == Some(Caveat::Filling));
-        if may_skip && scope.doubt(self.index, &self.rule, self.tick).is_none() && is_blank() {
-            self.skipped += 1;
-            self.open_round(now, self.tick + self.cadence.interval);
             return false;
         }
         self.waiting_since_ms = None;
@@ -319,7 +304,7 @@ impl Prover for KeyedProver {
             self.open_round(now, if is_far_behind { latest } else { next });
             self.streams.apply_all(self.tick, &mut self.table, &self.directory);
         }
-        self.close_round(now, scope).then(|| self.judge(true, scope, keys))?
+        self.close_round(now).then(|| self.judge(true, scope, keys))?
     }
 
     fn restart(&mut self, now: Now, scope: &Scope, keys: &Keys) {

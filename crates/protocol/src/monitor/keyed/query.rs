@@ -86,9 +86,12 @@ impl Queries {
         self.order = Some(tick + delay);
     }
 
-    /// Drops a query whose answers are to travel with a later heartbeat. Its keys stay open.
-    pub fn drop_if_put_off(&mut self, now: Now) {
+    /// Sites have returned, and a query that is under way would not be whole without them. One whose answers are to
+    /// travel with a later heartbeat is dropped instead, and its keys stay open. Returns the sites to ask.
+    pub fn admit(&mut self, now: Now, present: &[SiteId]) -> Vec<SiteId> {
         self.pending.take_if(|query| query.is_put_off(now));
+        let Some(PendingQuery { layout, cut }) = &mut self.pending else { return Vec::new() };
+        present.iter().copied().filter(|site| cut.wait_for(now, layout.query.tick, *site)).collect()
     }
 
     /// Has every site sent an order, which it confirms after `tick` unless a query asks for an answer sooner.
