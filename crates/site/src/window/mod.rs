@@ -290,7 +290,9 @@ impl Window {
                 return Sources { generations, fill: None, gaps: Gaps::default() };
             }
         }
-        for (index, fill) in self.fills.iter().enumerate() {
+        // A fill for a short window may also keep the sums over another rule's longer one, but lacks their older part.
+        let reaches = |(_, fill): &(usize, &Fill)| fill.ticks().start <= fill.ticks().end - rule.span_ticks();
+        for (index, fill) in self.fills.iter().enumerate().filter(reaches) {
             let joint = starts.iter().position(|&start| start == fill.ticks().end);
             if let Some((joint, lookup)) = joint.zip(fill.generation.lookup(rules, rule)) {
                 // Several generations may begin at one tick. All but the newest of them are empty.
