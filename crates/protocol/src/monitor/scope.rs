@@ -41,7 +41,7 @@ impl Scope {
         self.away_since = away.iter().map(|site| sites.away_since(*site)).max().unwrap_or_default();
         let (excluded, missing): (Vec<SiteId>, Vec<SiteId>) = away.into_iter().partition(has_leave);
         self.doubts = sites.doubts(now, present.iter().chain(&missing).copied());
-        sites.update_blindness(&mut self.blindness, &present);
+        sites.update_blindness(now, &mut self.blindness, &present);
         let has_changed = present != self.present;
         (self.present, self.missing, self.excluded) = (present, missing, excluded);
         has_changed

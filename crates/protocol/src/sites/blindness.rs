@@ -3,13 +3,27 @@
 use std::collections::BTreeMap;
 
 use crate::message::RuleIndex;
-use crate::{Reason, SiteId, Tick, Uncounted};
+use crate::{Now, Reason, SiteId, Tick, Uncounted};
+
+/// One site's records without a key may leave its window at the very beat at which another's enter, and the two reports
+/// come in either order. So a rule stays blind for this long after the last site has said that it has none.
+const KEYLESS_HOLD_MS: u64 = 1_000;
 
 /// What one site last said that it cannot count, and at which tick.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reported {
     pub uncounted: Uncounted,
     pub through: Tick,
+}
+
+impl Reported {
+    /// Follows an edit, given the new index of each rule that it left alone. Such a rule keeps its statuses meanwhile,
+    /// so it must stay as blind as it was.
+    pub fn renumber(&mut self, places: &[Option<RuleIndex>]) {
+        let no_keys = &mut self.uncounted.no_keys;
+        *no_keys = no_keys.iter().filter_map(|(rule, it)| Some(((*places.get(*rule)?)?, *it))).collect();
+        no_keys.sort_unstable_by_key(|(rule, _)| *rule);
+    }
 }
 
 /// What the rules over one set of sites cannot see.
@@ -28,6 +42,8 @@ struct Keyless {
     /// Whether every site has reported since then. A site with an empty window does not hurry to say that its first
     /// key has come. See `a_first_key_that_is_not_reported_yet_does_not_make_a_rule_blind`.
     is_confirmed: bool,
+    /// When some site was last known to have such records, on the steady clock.
+    seen_ms: u64,
 }
 
 impl Blindness {
@@ -38,7 +54,11 @@ impl Blindness {
     }
 
     /// Looks again at what the sites that are present have said.
-    pub(super) fn update<'a>(&mut self, sites: impl Iterator<Item = (SiteId, &'a Reported)> + Clone) {
+    pub(super) fn update<'a>(
+        &mut self,
+        now: Now,
+        sites: impl Iterator<Item = (SiteId, &'a Reported)> + Clone,
+    ) {
         self.late_site = sites.clone().find(|(_, it)| it.uncounted.is_mostly_late).map(|(site, _)| site);
         let mut earliest = BTreeMap::<RuleIndex, (Tick, SiteId)>::new();
         for (site, reported) in sites.clone() {
@@ -46,15 +66,18 @@ impl Blindness {
                 earliest.entry(rule).and_modify(|it| *it = (since, site).min(*it)).or_insert((since, site));
             }
         }
-        let judge = |(rule, (mut since, site)): (RuleIndex, (Tick, SiteId))| {
-            for (_, reported) in sites.clone() {
-                since = since.max(reported.uncounted.without_keys(rule)?.since);
-            }
+        let seen_ms = now.steady_ms;
+        for (rule, (since, site)) in earliest {
+            let emptied = sites.clone().filter_map(|(_, it)| Some(it.uncounted.without_keys(rule)?.since));
             // Such records may move from site to site faster than heartbeats come, so the wait does not start again.
-            let since = self.keyless.get(&rule).map_or(since, |known| known.since);
+            let since = self.keyless.get(&rule).map_or(emptied.fold(since, Tick::max), |known| known.since);
             let is_confirmed = sites.clone().all(|(_, reported)| reported.through >= since);
-            Some((rule, Keyless { site, since, is_confirmed }))
-        };
-        self.keyless = earliest.into_iter().filter_map(judge).collect();
+            self.keyless.insert(rule, Keyless { site, since, is_confirmed, seen_ms });
+        }
+        self.keyless.retain(|rule, keyless| {
+            now.steady_ms < keyless.seen_ms + KEYLESS_HOLD_MS
+                && sites.clone().any(|(site, _)| site == keyless.site)
+                && sites.clone().all(|(_, reported)| reported.uncounted.without_keys(*rule).is_some())
+        });
     }
 }

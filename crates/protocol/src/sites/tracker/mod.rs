@@ -120,9 +120,11 @@ impl SiteTracker {
     /// The rules have changed, and every site is about to be told.
     pub fn set_rules(&mut self, now: Now, rules: &Arc<RuleSet>) {
         let is_new = rules.digest() != self.rules.digest();
+        let place = |old: &Rule| rules.rules().iter().position(|new| new.fingerprint == old.fingerprint);
+        let places: Vec<_> = self.rules.rules().iter().map(place).collect();
         for progress in self.sites.iter_mut().flatten().filter(|_| is_new) {
             (progress.version, progress.caveats) = (0, Vec::new());
-            progress.reported.uncounted.no_keys.clear();
+            progress.reported.renumber(&places);
             // A site may have been silent for longer than a lease that is shorter than the one it knew. It gets the
             // time to answer. See `shortening_the_lease_loses_no_healthy_site`.
             let shortened_ms = progress.heard_ms.unwrap_or(0) + rules.lease_ms();
@@ -306,8 +308,8 @@ impl SiteTracker {
     }
 
     /// Brings `blindness` up to date with what the `present` sites have said.
-    pub fn update_blindness(&self, blindness: &mut Blindness, present: &[SiteId]) {
-        blindness.update(present.iter().filter_map(|site| Some((*site, &self.get(*site)?.reported))));
+    pub fn update_blindness(&self, now: Now, blindness: &mut Blindness, present: &[SiteId]) {
+        blindness.update(now, present.iter().filter_map(|site| Some((*site, &self.get(*site)?.reported))));
     }
 
     pub fn marks(&self) -> BTreeMap<SiteId, HighWaterMark> {

@@ -77,6 +77,11 @@ impl SiteTracker {
             progress.route.heard(now, via);
         }
         progress.input = Some(report.input);
+        // The sums in a late report still go into cuts, so what they leave uncounted must be known too.
+        if same_rules && (timely || report.through >= progress.reported.through) {
+            self.has_changed |= progress.reported.uncounted != report.uncounted;
+            progress.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
+        }
         if progress.log.check(report) {
             (self.has_changed, self.has_urgent_marks) = (true, true);
         }
@@ -129,11 +134,7 @@ impl SiteTracker {
         if has_new_caveats {
             progress.caveats.clone_from(&report.caveats);
         }
-        let has_new_uncounted = same_rules && progress.reported.uncounted != report.uncounted;
-        if same_rules {
-            progress.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
-        }
-        self.has_changed |= has_arrived || has_new_caveats || has_new_uncounted;
+        self.has_changed |= has_arrived || has_new_caveats;
     }
 
     fn is_unsettled(&self, now: Now, site: SiteId) -> bool {
