@@ -8,7 +8,7 @@ use std::ops::Range;
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::ranges::{self, Ranges};
-use super::{Case, DEADLINE_TICKS, FaultKind};
+use super::{Case, DEADLINE_TICKS, FaultKind, FaultSpan};
 
 /// The ticks at which a scope's alerts cannot be SAFE, and those at which they need not be.
 pub struct Blindness {
@@ -163,9 +163,16 @@ impl Unwatched {
 /// For each key, the ticks at which it had had a record within the last `ticks`: at one site, or else in the whole fleet.
 fn stays(case: &Case, site: Option<usize>, ticks: u64) -> HashMap<usize, Ranges> {
     let mut stays = HashMap::<usize, Ranges>::new();
+    let loss = |fault: &FaultSpan| match &fault.kind {
+        FaultKind::InputLost { site: loser, ticks, .. } if Some(*loser) == site => Some(ticks.end().0),
+        _ => None,
+    };
+    let losses: Vec<u64> = case.faults.iter().filter_map(loss).collect();
     case.oracle.arrivals(site, |tick, key| {
         let stays = stays.entry(key).or_default();
-        match stays.last_mut().filter(|last| tick <= last.end) {
+        // A key is new again to a site that has lost its disk.
+        let is_lost = |last: &Range<u64>| losses.iter().any(|lost| (last.end - ticks..tick).contains(lost));
+        match stays.last_mut().filter(|last| tick <= last.end && !is_lost(last)) {
             Some(last) => last.end = tick + ticks,
             None => stays.push(tick..tick + ticks),
         }

@@ -128,7 +128,13 @@ impl<'a> Case<'a> {
         (0..self.record.sites).all(is_away)
     }
 
-    /// The ticks at which that had been so for 3 s.
+    /// Whether its last site may have left.
+    pub fn may_be_deserted(&self, health: &Health) -> bool {
+        let lists = [&health.outsiders, &health.movers, &self.scope.others];
+        (0..self.record.sites).all(|site| lists.iter().any(|list| list.contains(&site)))
+    }
+
+    /// The ticks at which it had had no site for 3 s.
     pub fn ticks_without_sites(&self) -> Ranges {
         let spells = self.health.iter().filter(|(_, health)| self.has_no_site(health));
         ranges::merged(spells.map(|(ticks, _)| ticks.clone()))

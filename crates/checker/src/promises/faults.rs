@@ -60,6 +60,8 @@ pub struct Health {
     pub outsiders: BTreeSet<usize>,
     /// The members whose lease ran out before those 3 s, and that are still unreachable or still wait for their disk.
     pub missing: BTreeSet<usize>,
+    /// The sites that have joined, left or had leave to be away in those 3 s.
+    pub movers: BTreeSet<usize>,
     /// Whether some member could not be reached at some time in those 3 s, or may not have been.
     has_unreachable_site: bool,
     /// Whether some other member could not be reached, or may not have been.
@@ -130,6 +132,7 @@ impl Health {
         let excuse = match &fault.kind {
             FaultKind::CoordinatorLost(_) | FaultKind::Lossy | FaultKind::RefusingLate(_) => return,
             FaultKind::Moving(site) | FaultKind::NotInFleet(site) => {
+                self.movers.insert(*site);
                 return self.doubt([Gap::whole(*site)]);
             }
             FaultKind::InputLost { site, ticks, .. } => {

@@ -137,7 +137,13 @@ fn changes<'a>(case: &Case, alert: &Alert<'a>, past: &Past) -> Vec<(&'a Sighting
         changes.extend(case.definition.made(&seen.status).then_some((seen, before)));
         let may_have_recovered =
             || past.may_have_recovered(alert, Tick::at(seen.status.changed_at_unix_ms).0);
-        (before, last) = (before.after(&seen.status, may_have_recovered), Some(seen));
+        // A poll gives the reason that holds now, and only the change itself says why it was made.
+        let is_change = |it: &&&Sighting| it.status.epoch == seen.status.epoch && !it.is_current();
+        let change = (seen.is_current() && seen.status.status == State::Uncertain)
+            .then(|| alert.sightings.iter().find(is_change))
+            .flatten()
+            .unwrap_or(&seen);
+        (before, last) = (before.after(&change.status, may_have_recovered), Some(seen));
     }
     changes
 }

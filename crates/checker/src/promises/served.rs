@@ -12,7 +12,7 @@ use super::leases::SLACK_MS;
 use super::ranges;
 use super::sides::Sides;
 use super::timing::Due;
-use super::{Alert, Case, FaultKind, Promise, Sighting, Verdict};
+use super::{Alert, Case, FaultKind, FaultSpan, Promise, Sighting, Verdict};
 
 /// Ticks after whose ends some statuses are wrong.
 #[derive(Clone)]
@@ -83,8 +83,13 @@ impl Ban {
 pub fn overdue(case: &Case, whole: &Sides, alert: &Alert, due: Due) -> Vec<Ban> {
     let (wait_ticks, grace_ticks) = (due.wait_ticks(case), case.grace_ticks());
     // The first cut over other input may be of a tick from just before, so the time starts again.
-    let onsets =
-        case.faults.iter().filter(|fault| fault.kind.changes_input()).map(|fault| Tick::at(fault.from_ms).0);
+    // So does a wait whose end the store has forgotten while no coordinator was there to remember it.
+    let is_forgotten = |fault: &FaultSpan| {
+        fault.kind == FaultKind::StoreRolledBack
+            && case.has_fault(fault.from_ms, fault.until_ms, |kind| *kind == FaultKind::TooFewCoordinators)
+    };
+    let restarts = |fault: &&FaultSpan| fault.kind.changes_input() || wait_ticks > 0 && is_forgotten(fault);
+    let onsets = case.faults.iter().filter(restarts).map(|fault| Tick::at(fault.from_ms).0);
     let onsets = ranges::merged(onsets.map(|tick| tick..tick + 1));
     let runs = ranges::without(whole.runs(alert.key, |side| due.follows_from(side)), &onsets);
     let overdue = |run: Range<u64>| {

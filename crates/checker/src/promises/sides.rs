@@ -102,6 +102,11 @@ impl Sides {
         Some(sides)
     }
 
+    /// With no site, nothing is across, although a count of nothing is 0.
+    pub fn of_no_site(keys: usize, ticks: Range<u64>) -> Self {
+        Self { turns: vec![vec![(ticks.start, Side::UNSEEN)]; keys], ticks }
+    }
+
     /// What is certain over parts that follow each other.
     pub fn join(keys: usize, parts: &[Part]) -> Self {
         let ticks = parts.first().zip(parts.last()).map_or(0..0, |(first, last)| first.0.start..last.0.end);

@@ -70,13 +70,19 @@ impl<'a> Timeline<'a> {
             let ticks = run[0].0.start.saturating_sub(DEADLINE_TICKS)..run[run.len() - 1].0.end;
             timeline.sides(timeline.gaps(&run[0].1.outsiders), ticks);
         }
-        let is_alike = |a: &Health, b: &Health| (&a.outsiders, &a.doubted) == (&b.outsiders, &b.doubted);
+        let is_alike = |a: &Health, b: &Health| {
+            (&a.outsiders, &a.movers, &a.doubted) == (&b.outsiders, &b.movers, &b.doubted)
+        };
         let part = |run: &[(Range<u64>, Health)]| {
             let (ticks, health) = (run[0].0.start..run[run.len() - 1].0.end, &run[0].1);
             if case.has_no_site(health) {
                 return (ticks, Vec::new());
             }
-            timeline.part(&health.outsiders, &health.doubted, ticks)
+            let (ticks, mut all) = timeline.part(&health.outsiders, &health.doubted, ticks);
+            if case.may_be_deserted(health) && !all.is_empty() {
+                all.push(Rc::new(Sides::of_no_site(keys, ticks.clone())));
+            }
+            (ticks, all)
         };
         let parts: Vec<Part> = case.health.chunk_by(|a, b| is_alike(&a.1, &b.1)).map(part).collect();
         timeline.whole = Sides::join(keys, &parts);
