@@ -8,7 +8,10 @@ use std::ops::Range;
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::ranges::{self, Ranges};
-use super::{Case, DEADLINE_TICKS, FaultKind, FaultSpan};
+use super::{Case, DEADLINE_TICKS, FaultKind, FaultSpan, SLACK_MS, fires};
+
+/// What a report takes for one key besides its name.
+const STATEMENT_BYTES: usize = 8;
 
 /// The ticks at which a scope's alerts cannot be SAFE, and those at which they need not be.
 pub struct Blindness {
@@ -33,19 +36,30 @@ impl Blindness {
             (Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0, is_certain, "a site turns its records away as late")
         });
         for (ticks, is_certain, cause) in refusals {
-            possible.push(ticks.start..ticks.end + news_ticks(case));
+            possible.push(doubted(case, ticks.clone()));
             certain.extend(is_certain.then_some((ticks.start + news_ticks(case)..ticks.end, cause)));
         }
         // A rule with several windows, or with one that moves in steps, counts a record for somewhere between these times.
         let (least_ticks, most_ticks) = (shortest_window_ticks(case), case.oracle.rule.span_ticks());
         let maybe = keyless(case, &BTreeSet::new(), most_ticks, least_ticks);
-        possible.extend(maybe.into_iter().map(|ticks| ticks.start..ticks.end + news_ticks(case)));
+        possible.extend(maybe.into_iter().map(|ticks| doubted(case, ticks)));
         if case.scope.others.is_empty() {
             let known = known_keyless(case, least_ticks, most_ticks);
             certain.extend(known.into_iter().map(|ticks| (ticks, "no record has its `by` fields")));
         }
         Self { certain, possible: ranges::merged(possible) }
     }
+}
+
+/// The ticks at which a blind spell may keep an alert from being SAFE.
+///
+/// A site whose clock is ahead reports it early. And an alert that stopped firing meanwhile keeps its page open until it
+/// is seen to be back, so if it is across again it stays UNCERTAIN until its `for` is over.
+fn doubted(case: &Case, blind: Range<u64>) -> Range<u64> {
+    let (end, wait_ticks) = (blind.end + news_ticks(case), case.oracle.rule.for_ms / TICK_MS);
+    let has_fired = || case.sightings.iter().any(|seen| Tick::at(seen.at_ms).0 < end && fires(&seen.status));
+    let pending_ticks = if wait_ticks > 0 && has_fired() { wait_ticks + case.grace_ticks() } else { 0 };
+    blind.start.saturating_sub(SLACK_MS / TICK_MS)..end + pending_ticks
 }
 
 /// How long a site's news may take if it waits for a heartbeat.
@@ -104,22 +118,31 @@ impl Unwatched {
     pub fn of(case: &Case) -> Self {
         let (oracle, limits) = (case.oracle, case.oracle.rule.key_limits);
         let room = case.record.room.map_or(limits.max_groups, |room| room.min(limits.max_groups));
-        let is_long = |key: usize| {
-            oracle.keys()[key].iter().map(|value| value.len() + 1).sum::<usize>() > limits.max_key_bytes + 1
+        let bytes = |key: usize| oracle.keys()[key].iter().map(|value| value.len() + 1).sum::<usize>();
+        let is_long = |key: usize| bytes(key) > limits.max_key_bytes + 1;
+        let report_bytes = case.record.report_bytes.unwrap_or(usize::MAX - 1);
+        let all_fit = || {
+            oracle.own_keys().count() <= room
+                && oracle.own_keys().map(|key| bytes(key) + STATEMENT_BYTES).sum::<usize>() <= report_bytes
+                && !oracle.own_keys().any(is_long)
         };
         let mut unwatched = Self::default();
-        if !oracle.rule.is_keyed() || oracle.own_keys().count() <= room && !oracle.own_keys().any(is_long) {
+        if !oracle.rule.is_keyed() || all_fit() {
             return unwatched;
         }
         // A key takes room for as long as it is counted or remembered, and until the leader has heard that it is not.
         let (span_ticks, news_ticks) = (oracle.rule.span_ticks(), news_ticks(case));
         let held = stays(case, None, span_ticks + limits.forget_after_ticks + news_ticks);
-        let short =
-            held.iter().filter(|(key, _)| !is_long(**key)).flat_map(|(_, stays)| stays.iter().cloned());
-        // Once there is room again, a key's sums are complete after one more window.
-        let floods =
-            ranges::shared_by(room + 1, short).into_iter().map(|flood| flood.start..flood.end + span_ticks);
-        let floods = ranges::merged(floods);
+        let short = held.iter().filter(|(key, _)| !is_long(**key));
+        let short = short.flat_map(|(key, stays)| stays.iter().map(|stay| (stay.clone(), bytes(*key))));
+        let too_many = ranges::shared_by(room + 1, short.clone().map(|(stay, _)| stay));
+        let too_large =
+            ranges::weighing(report_bytes + 1, short.map(|(stay, bytes)| (stay, bytes + STATEMENT_BYTES)));
+        // Once there is room again, a key's sums are complete after one more window. One that was turned away and has
+        // fallen silent is missed for as long as it would have been remembered.
+        let reach_ticks = span_ticks + limits.forget_after_ticks;
+        let floods = too_many.into_iter().chain(too_large);
+        let floods = ranges::merged(floods.map(|flood| flood.start..flood.end + reach_ticks));
 
         let known_ticks = shortest_window_ticks(case);
         let known = stays(case, None, known_ticks + limits.forget_after_ticks);

@@ -46,6 +46,9 @@ pub struct Record {
     /// How many keys of one rule the leader has room for, if that may be fewer than the rule's `max_groups`.
     #[serde(default)]
     pub room: Option<usize>,
+    /// How many bytes one rule may take in a report, if the names of its keys may not fit.
+    #[serde(default)]
+    pub report_bytes: Option<usize>,
     /// Whether the kernel had other advice than the shipped policy's. Lateness is then never wrong, however long it lasts.
     #[serde(default)]
     pub has_bad_advice: bool,
@@ -70,6 +73,7 @@ impl Record {
             maintenance: Vec::new(),
             pages: None,
             room: None,
+            report_bytes: None,
             has_bad_advice: false,
         }
     }
