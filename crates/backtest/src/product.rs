@@ -277,15 +277,16 @@ impl Hub for ProductHub {
     fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, site: SiteId, up: bool) {
         self.drive(now, coordinator, |replica| {
             replica.ends[site.0 as usize] = End::new();
-            replica.coordinator.handle_link(now, site, up);
+            replica.coordinator.handle_links(now, site, up.into());
         });
     }
 
     fn handle_bytes(&mut self, now: Now, to: CoordinatorId, from: SiteId, bytes: &[u8]) {
-        self.drive(now, to, |replica| {
-            let message = replica.ends[from.0 as usize].decode(bytes);
-            replica.coordinator.handle_message(now, from, message);
-        });
+        let replica = &mut self.replicas[usize::from(to.0)];
+        let end = &mut replica.ends[from.0 as usize];
+        let reply = replica.coordinator.handle_message(now, from, end.decode(bytes));
+        self.outputs.extend(reply.map(|reply| HubOutput::Send(to, from, end.encode(&reply))));
+        self.drive(now, to, |_| {});
     }
 
     fn advance(&mut self, now: Now) {

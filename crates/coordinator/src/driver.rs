@@ -2,7 +2,6 @@
 //!
 //! It has a thread to itself. It never logs, and waits for nothing but its next input.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use safezone_protocol::{CoordinatorId, Event, Now, SiteId, View};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::links::{LinkId, Peers, SiteLink};
+use crate::links::{LinkId, Peers, SiteLink, SiteLinks};
 use crate::metrics::Metrics;
 use crate::store::{Store, Writer};
 
@@ -86,7 +85,7 @@ impl Handle {
 pub struct Driver {
     machine: Coordinator,
     mailbox: Mailbox,
-    links: HashMap<SiteId, SiteLink>,
+    links: SiteLinks,
     peers: Peers,
     fleet: Arc<Fleet>,
     stored: watch::Receiver<Stored>,
@@ -107,7 +106,7 @@ impl Driver {
         tokio::spawn(write(writer, pending, mailbox.handle.inputs.clone(), metrics.clone()));
         let (events, unlogged) = mpsc::channel(EVENTS_MAX);
         tokio::spawn(log(unlogged));
-        let links = HashMap::new();
+        let links = SiteLinks::default();
         Self { machine, mailbox, links, peers, fleet, stored, requests, events, metrics }
     }
 
@@ -139,7 +138,7 @@ impl Driver {
         self.machine.handle_step(machine_now());
         share_fleet_time(self.machine.now(machine_now()));
         self.carry_out();
-        self.metrics.links.set(i64::try_from(self.links.len()).unwrap_or(i64::MAX));
+        self.metrics.links.set(i64::try_from(self.links.sites()).unwrap_or(i64::MAX));
         let (round_trip_ms, distance) = self.machine.distance();
         let last_step = LastStep {
             leader: self.machine.leader(),
@@ -157,20 +156,23 @@ impl Driver {
     fn take(&mut self, input: Input) {
         match input {
             Input::LinkUp(site, link) if link.belongs_to(site, &self.fleet) => {
-                self.links.insert(site, link);
-                self.machine.handle_link(machine_now(), site, true);
+                if let Some(open) = self.links.add(site, link) {
+                    self.machine.handle_links(machine_now(), site, open);
+                }
             }
-            Input::LinkDown(site, link) if self.is_current(site, link) => self.close(site),
-            Input::Site(site, link, message) if self.is_current(site, link) => {
-                self.machine.handle_message(machine_now(), site, message);
+            Input::LinkDown(site, id) => self.keep_links(site, |link| link.id != id),
+            Input::Site(site, id, message) if self.links.has(site, id) => {
+                if let Some(reply) = self.machine.handle_message(machine_now(), site, message) {
+                    self.keep_links(site, |link| link.id != id || link.send(reply.clone()));
+                }
             }
             Input::Peer(peer, message) => self.machine.handle_peer(machine_now(), peer, message),
             Input::Reply(serial, reply) if serial == self.requests.borrow().0 => {
                 self.machine.handle_reply(machine_now(), reply);
             }
             Input::Call(call) => call(&mut self.machine, machine_now()),
-            // These speak of a link or a request that has been replaced.
-            Input::LinkUp(..) | Input::LinkDown(..) | Input::Site(..) | Input::Reply(..) => {}
+            // These speak of a link that has been closed, or a request that has been replaced.
+            Input::LinkUp(..) | Input::Site(..) | Input::Reply(..) => {}
         }
         self.carry_out();
     }
@@ -181,9 +183,8 @@ impl Driver {
         }
         let stored = self.stored.borrow_and_update().clone();
         self.fleet = stored.fleet.clone();
-        let strangers = self.links.iter().filter(|(site, link)| !link.belongs_to(**site, &self.fleet));
-        for site in strangers.map(|(site, _)| *site).collect::<Vec<_>>() {
-            self.close(site);
+        for site in self.links.strangers(&self.fleet) {
+            self.keep_links(site, |_| false);
         }
         self.machine.handle_stored(machine_now(), stored);
         self.carry_out();
@@ -192,11 +193,7 @@ impl Driver {
     fn carry_out(&mut self) {
         while let Some(output) = self.machine.poll_output() {
             match output {
-                Output::Site(site, message) => {
-                    if self.links.get(&site).is_some_and(|link| !link.send(message)) {
-                        self.close(site);
-                    }
-                }
+                Output::Site(site, message) => self.keep_links(site, |link| link.send(message.clone())),
                 Output::Peer(peer, message) => self.peers.send(peer, message),
                 Output::Event(event) => drop(self.events.try_send(event)),
                 Output::Store(request) => {
@@ -206,13 +203,11 @@ impl Driver {
         }
     }
 
-    fn is_current(&self, site: SiteId, link: LinkId) -> bool {
-        self.links.get(&site).is_some_and(|current| current.id == link)
-    }
-
-    fn close(&mut self, site: SiteId) {
-        self.links.remove(&site);
-        self.machine.handle_link(machine_now(), site, false);
+    /// Calls `keeps` for each link to a site, and closes those for which it is false.
+    fn keep_links(&mut self, site: SiteId, keeps: impl FnMut(&SiteLink) -> bool) {
+        if let Some(open) = self.links.retain(site, keeps) {
+            self.machine.handle_links(machine_now(), site, open);
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! A coordinator: carries out what the election says, relays for the leader, and leads in its own terms.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
@@ -16,13 +16,19 @@ use crate::message::{FromSite, PeerMessage, Report, ToSite};
 use crate::outbox::Outbox;
 pub use crate::outbox::Output;
 use crate::publish::HeldLease;
-use crate::sites::Screen;
+use crate::sites::{Arrival, Screen};
 use crate::store::{self, Fleet, Reply, Request, Stored};
-use crate::timing::{Distance, MAX_SKEW_MS};
-use crate::{Bounds, CoordinatorId, Event, GroupView, Now, SiteId, SiteView, Term, View};
+use crate::timing::{Distance, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
+use crate::{Bounds, CoordinatorId, Event, GroupView, Now, SiteId, SiteView, Term, Tick, View};
 
 /// How often to call [`Coordinator::handle_step`].
 pub const STEP_MS: u64 = 10;
+
+/// How long it takes to make a link: TCP, TLS and the greeting take a round trip each.
+const DIAL_MS: u64 = 3 * MAX_ROUND_TRIP_MS;
+
+/// How long a site may pause between two attempts, and then take to be heard.
+const REDIAL_MS: u64 = 500 + MAX_ROUND_TRIP_MS;
 
 /// Why a request that only a leader can serve was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,6 +49,7 @@ pub struct Coordinator {
     link_probes: LinkProbes,
     lookups: Lookups,
     screen: Screen,
+    started_ms: u64,
     clock: CoordinatorClock,
     adviser: Option<Adviser>,
     bounds: Bounds,
@@ -52,14 +59,15 @@ impl Coordinator {
     /// Coordinator `id` of `coordinators`, with no links, that has read the store.
     pub fn new(now: Now, id: CoordinatorId, coordinators: u8, stored: Stored) -> Self {
         Self {
-            outbox: Outbox { me: id, coordinators, links: BTreeSet::new(), outputs: VecDeque::new() },
+            outbox: Outbox { me: id, coordinators, links: BTreeMap::new(), outputs: VecDeque::new() },
             election: Election::new(now, id, coordinators, (stored.term, stored.leader)),
             stored,
             leader: None,
             lease: None,
             link_probes: LinkProbes::new(now),
             lookups: Lookups::default(),
-            screen: Screen::new(now),
+            screen: Screen::default(),
+            started_ms: now.steady_ms,
             clock: CoordinatorClock::new(now),
             adviser: None,
             bounds: Bounds::default(),
@@ -95,41 +103,48 @@ impl Coordinator {
         self.bounds = bounds;
     }
 
-    /// The link to a site has come up, or gone down. A new link replaces the old one.
-    pub fn handle_link(&mut self, machine: Now, site: SiteId, up: bool) {
+    /// A link to a site has come up or gone down, and `open` are left.
+    ///
+    /// A new link must not close an older one. Whether that is still open tells a restart from a second process.
+    pub fn handle_links(&mut self, machine: Now, site: SiteId, open: usize) {
         let now = self.now(machine);
-        self.note_if_missing(now, site);
-        self.screen.handle_link(now, site, up);
-        if up {
-            self.outbox.links.insert(site);
-        } else {
+        if open == 0 {
             self.outbox.links.remove(&site);
-            self.link_probes.hasten(now);
+            return self.link_probes.hasten(now);
         }
-        if let Some(leader) = self.leader.as_mut().filter(|_| up) {
+        self.outbox.links.insert(site, open);
+        if open > 1 {
+            // A process that is alive answers this, and a machine that has rebooted resets the link.
+            self.outbox.send(site, None, ToSite::ProbeLink(self.outbox.me));
+        }
+        if let Some(leader) = &mut self.leader {
             leader.handle_link_up(now, site);
         }
     }
 
-    /// A site's message has arrived.
-    pub fn handle_message(&mut self, machine: Now, from: SiteId, message: FromSite) {
+    /// A site's message has arrived. Gives what to send back on the same link, and on no other.
+    #[must_use]
+    pub fn handle_message(&mut self, machine: Now, from: SiteId, message: FromSite) -> Option<ToSite> {
         let now = self.now(machine);
         let (reading, report) = match message {
             FromSite::Report(report) => (None, Some(report)),
             FromSite::Clock(reading, report) => (Some(reading), report),
-            FromSite::Found(found) => return self.handle_found(from, found),
+            FromSite::Found(found) => {
+                self.handle_found(from, found);
+                return None;
+            }
         };
-        if let Some(reply) = reading.and_then(|reading| self.clock.handle_site(machine, from, reading)) {
-            self.outbox.outputs.push_back(Output::Site(from, ToSite::Clock(reply)));
+        let reply = reading.and_then(|reading| self.clock.handle_site(machine, from, reading));
+        if let Some(report) = report.filter(|report| Screen::is_well_formed(now, report)) {
+            if let Some(leader) = self.election.leader().filter(|leader| *leader != self.outbox.me) {
+                self.outbox.outputs.push_back(Output::Peer(leader, PeerMessage::Up(from, report.clone())));
+            }
+            let sent = reading
+                .filter(|it| it.is_set)
+                .map(|it| Tick::at(it.steady_ms.saturating_add_signed(it.offset_ms)) - 1);
+            self.handle_report(now, from, None, sent, report);
         }
-        let Some(message) = report else { return };
-        if !Screen::is_well_formed(now, &message) {
-            return;
-        }
-        if let Some(leader) = self.election.leader().filter(|leader| *leader != self.outbox.me) {
-            self.outbox.outputs.push_back(Output::Peer(leader, PeerMessage::Up(from, message.clone())));
-        }
-        self.handle_report(now, from, None, message);
+        reply.map(ToSite::Clock)
     }
 
     /// Another coordinator's message has arrived.
@@ -141,8 +156,8 @@ impl Coordinator {
                 self.outbox.outputs.extend(reply.map(|reply| Output::Peer(from, PeerMessage::Clock(reply))));
                 self.survive_step(now, self.now(machine));
             }
-            PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), report),
-            PeerMessage::Down(site, message) if self.outbox.links.contains(&site) => {
+            PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), None, report),
+            PeerMessage::Down(site, message) if self.outbox.links.contains_key(&site) => {
                 self.outbox.send(site, None, message);
             }
             PeerMessage::Down(..) => {}
@@ -207,7 +222,6 @@ impl Coordinator {
         };
         self.elect(now, Input::Step(reach));
         if let Some(leader) = &mut self.leader {
-            leader.sites_mut().note_contests(now, &self.screen);
             leader.step(now, &mut self.outbox);
         }
         self.lookups.step(now, &mut self.outbox);
@@ -270,7 +284,12 @@ impl Coordinator {
     /// The fleet, site by site.
     pub fn sites(&self, machine: Now) -> Result<Vec<SiteView>, NotLeader> {
         let now = self.now(machine);
-        Ok(self.leading().ok_or(NotLeader)?.sites(now))
+        let mut sites = self.leading().ok_or(NotLeader)?.sites(now);
+        // A process that is frozen says nothing, but its link keeps its replacement from being believed.
+        for view in sites.iter_mut().filter(|view| !view.present) {
+            view.duplicate |= self.outbox.links.get(&view.site) > Some(&1);
+        }
+        Ok(sites)
     }
 
     /// For the rule with this fingerprint, the latest sums of its groups of site labels, or of its keys that fire or are pending.
@@ -304,7 +323,7 @@ impl Coordinator {
             let fresh = Self::new(now, self.outbox.me, self.outbox.coordinators, self.stored.clone());
             let old = std::mem::replace(self, fresh);
             (self.outbox, self.screen, self.clock) = (old.outbox, old.screen, old.clock);
-            self.bounds = old.bounds;
+            (self.bounds, self.started_ms) = (old.bounds, old.started_ms);
             self.outbox.store(Request::Abandon);
         }
     }
@@ -317,12 +336,6 @@ impl Coordinator {
         self.leader.as_deref_mut().filter(|leader| leader.is_claimed()).ok_or(NotLeader)
     }
 
-    fn note_if_missing(&mut self, now: Now, site: SiteId) {
-        if self.leader.as_mut().is_some_and(|leader| !leader.sites_mut().is_attending(site)) {
-            self.screen.handle_missing(now, site);
-        }
-    }
-
     fn handle_found(&mut self, site: SiteId, found: Found) {
         match self.election.leader().filter(|leader| *leader != self.outbox.me) {
             Some(leader) => {
@@ -332,22 +345,36 @@ impl Coordinator {
         }
     }
 
-    fn handle_report(&mut self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: Report) {
-        self.note_if_missing(now, site);
-        if self.leading().is_none() {
-            self.screen.handle_standing_by(site, &self.stored);
-        }
-        if !self.screen.admit(now, site, via.is_none(), &report, &self.stored) {
-            return;
-        }
+    fn handle_report(
+        &mut self,
+        now: Now,
+        site: SiteId,
+        via: Option<CoordinatorId>,
+        sent: Option<Tick>,
+        report: Report,
+    ) {
         let own = self.leader.as_ref().map(|leader| leader.term());
         let is_believed = self.screen.believes_term(now, site, report.term, own, &self.stored);
         let term = if is_believed { report.term } else { Term(0) };
         let appeals = report.standing.as_ref().is_some_and(|standing| standing.wants_ack);
         self.elect(now, Input::Report { term, appeals });
-        if let Some(leader) = &mut self.leader {
+        let is_alone = self.is_alone(now, site, via, &report);
+        if let Some(leader) = &mut self.leader
+            && leader.sites_mut().admit(now, site, &report, Arrival { is_alone, sent })
+        {
             leader.handle_report(now, site, via, report, &mut self.outbox);
         }
+    }
+
+    /// Whether the links show no process with a site's name but the one that sent this report.
+    fn is_alone(&self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: &Report) -> bool {
+        // The process that the store names may still be dialing a coordinator that has just started.
+        let all_have_dialed =
+            now.steady_ms >= self.started_ms + REDIAL_MS + DIAL_MS || !self.stored.marks.contains_key(&site);
+        // A process that has just started may reach a standby first. Later, a single link is its own, or the way to the site is cut.
+        let has_dialed =
+            via.is_none() || now.unix_ms >= report.process.boot_tick.end_ms().saturating_add(DIAL_MS);
+        all_have_dialed && self.outbox.links.get(&site).is_none_or(|open| *open == 1 && has_dialed)
     }
 
     /// Gives the election an input, and does what it asks for.

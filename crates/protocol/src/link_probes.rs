@@ -35,7 +35,7 @@ impl LinkProbes {
     /// The leader has lost a standby, perhaps to a power loss that no site saw. Sites that learn of it now are
     /// already dialing when it returns, even if the leader is gone by then.
     pub fn probe_peer(peer: CoordinatorId, outbox: &mut Outbox) {
-        for site in outbox.links.clone() {
+        for site in outbox.links.clone().into_keys() {
             outbox.send(site, None, ToSite::ProbeLink(peer));
         }
     }
@@ -47,7 +47,7 @@ impl LinkProbes {
         self.wait_ms = (2 * self.wait_ms).min(MAX_WAIT_MS);
         self.due_ms = now.steady_ms + self.wait_ms;
         for (site, _) in fleet.members() {
-            if !outbox.links.contains(&site) {
+            if !outbox.links.contains_key(&site) {
                 outbox.tell_peers(&PeerMessage::Down(site, ToSite::ProbeLink(outbox.me)));
             }
         }

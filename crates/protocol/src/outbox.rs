@@ -1,6 +1,6 @@
 //! A coordinator's outputs, and the choice of link for each.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::message::{PeerMessage, ToSite};
 use crate::{CoordinatorId, Event, SiteId, store};
@@ -8,7 +8,7 @@ use crate::{CoordinatorId, Event, SiteId, store};
 /// What the caller must do.
 #[derive(Clone, Debug)]
 pub enum Output {
-    /// Send this on the link to a site. It is dropped if the link is down.
+    /// Send this on every link to a site. It is dropped if there is none.
     Site(SiteId, ToSite),
     /// Send this to another coordinator. It is dropped if the link is down.
     Peer(CoordinatorId, PeerMessage),
@@ -22,8 +22,8 @@ pub enum Output {
 pub(crate) struct Outbox {
     pub me: CoordinatorId,
     pub coordinators: u8,
-    /// The sites whose link to this coordinator is up.
-    pub links: BTreeSet<SiteId>,
+    /// The sites that have a link to this coordinator, and how many each has.
+    pub links: BTreeMap<SiteId, usize>,
     pub outputs: VecDeque<Output>,
 }
 
@@ -32,14 +32,14 @@ impl Outbox {
     pub fn send(&mut self, site: SiteId, via: Option<CoordinatorId>, message: ToSite) {
         match via {
             Some(standby) => self.outputs.push_back(Output::Peer(standby, PeerMessage::Down(site, message))),
-            None if self.links.contains(&site) => self.outputs.push_back(Output::Site(site, message)),
+            None if self.links.contains_key(&site) => self.outputs.push_back(Output::Site(site, message)),
             None => self.tell_peers(&PeerMessage::Down(site, message)),
         }
     }
 
     /// Sends on the direct link and through every standby.
     pub fn send_everywhere(&mut self, site: SiteId, message: ToSite) {
-        if self.links.contains(&site) {
+        if self.links.contains_key(&site) {
             self.outputs.push_back(Output::Site(site, message.clone()));
         }
         self.tell_peers(&PeerMessage::Down(site, message));

@@ -110,7 +110,7 @@ pub struct Rules {
 }
 
 /// How far a site's log was known to reach, so that an old or empty disk is noticed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HighWaterMark {
     /// The log.
     pub log: LogId,
@@ -120,8 +120,11 @@ pub struct HighWaterMark {
     pub tick: Tick,
     /// Input up to this tick may have been lost.
     pub lost_through: Option<Tick>,
-    /// The process that said so. A coordinator that has just started believes no other at once.
+    /// The process that said so. A new leader believes no other until this one is gone.
     pub incarnation: u64,
+    /// A second process with the site's name was running at this tick, and had not yet been silent for a lease.
+    #[serde(default)]
+    pub duplicate_through: Option<Tick>,
     /// Whether the leader was going without the site. The next one then does not wait as long for it.
     pub is_silent: bool,
 }

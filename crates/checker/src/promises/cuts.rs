@@ -140,10 +140,11 @@ fn gaps_at_site(
     let is_unheard =
         || record.faults.iter().any(|fault| muffles(&fault.kind) && fault.touches(since_ms, seen.at_ms));
     let of_duplicate = || {
-        let mut duplicates = record.faults.iter().filter(|fault| fault.kind == FaultKind::Duplicate(site));
-        let gap = duplicates.find_map(|duplicate| gap_of_duplicate(case, site, inputs, duplicate))?;
-        let lost = losses(record, site, tick.end_ms()).into_iter().map(|loss| loss.0);
-        (!is_whole || is_unheard()).then(|| [gap].into_iter().chain(lost).collect())
+        let was_running = |fault: &&FaultSpan| fault.touches(since_ms, seen.at_ms);
+        let mut duplicates =
+            record.faults.iter().filter(was_running).filter(|fault| fault.kind == FaultKind::Duplicate(site));
+        let gaps = duplicates.find_map(|duplicate| gaps_of_duplicate(case, site, inputs, duplicate))?;
+        (!is_whole || is_unheard()).then_some(gaps)
     };
     let given = |losses: Vec<(Gap, bool)>| {
         check_inputs(case, site, inputs, tick, &losses, is_whole)
@@ -160,13 +161,27 @@ fn gaps_at_site(
 
 /// The input that a duplicate lacks, if this part of a cut can be a duplicate's: one with no batch, or with the site's
 /// own up to when its disk was copied.
-fn gap_of_duplicate(case: &Case, site: usize, inputs: &CutSite, duplicate: &FaultSpan) -> Option<Gap> {
-    let Some(last) = inputs.last else { return Some(Gap::whole(site)) };
-    let around = Tick::at(duplicate.from_ms - SLACK_MS)..=Tick::at(duplicate.from_ms + SLACK_MS);
-    let rows = case.record.ledger.rows(site);
-    let place = rows.iter().rposition(|row| row.position == last && row.tick <= *around.end())?;
-    let next = rows.get(place + 1).filter(|next| next.tick >= *around.start())?;
-    Some(Gap { site, ticks: next.tick..=Tick(u64::MAX) })
+fn gaps_of_duplicate(case: &Case, site: usize, inputs: &CutSite, duplicate: &FaultSpan) -> Option<Vec<Gap>> {
+    let (record, copied_ms) = (case.record, duplicate.from_ms);
+    // This is not `Gap::whole`, which stands for a site that the cut does not name.
+    let Some(last) = inputs.last else {
+        return Some(vec![Gap { site, ticks: Tick(0)..=Tick::at(record.until_ms) }]);
+    };
+    let rows = record.ledger.rows(site);
+    let place =
+        rows.iter().rposition(|row| row.position == last && row.tick <= Tick::at(copied_ms + SLACK_MS))?;
+    // A copy lacks what the site had lost before it was made, and keeps what the site lost afterward.
+    let mut gaps: Vec<Gap> = losses(record, site, copied_ms).into_iter().map(|loss| loss.0).collect();
+    gaps.retain(|gap| !gap.ticks.contains(&rows[place].tick));
+    // It also lacks the batches that were waiting for a disk that hung.
+    let hangs = record.faults.iter().filter(|fault| fault.kind == FaultKind::SlowDisk(site));
+    let durable_ms = hangs
+        .filter(|hang| hang.covers(copied_ms, copied_ms))
+        .fold(copied_ms, |ms, hang| ms.min(hang.from_ms));
+    let next = rows[place + 1..].iter().find(|row| !gaps.iter().any(|gap| gap.ticks.contains(&row.tick)));
+    let lacks_from = next.map_or(Tick(u64::MAX), |next| next.tick);
+    gaps.push(Gap { site, ticks: lacks_from..=Tick(u64::MAX) });
+    (lacks_from >= Tick::at(durable_ms - SLACK_MS)).then_some(gaps)
 }
 
 /// Whether a disk was copied between two batches of one tick. The ledger can leave out only whole ticks.

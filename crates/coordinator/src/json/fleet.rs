@@ -36,7 +36,7 @@ pub struct Site {
     pub url: Option<String>,
     /// Whether cuts and proofs cover it.
     pub present: bool,
-    /// Whether a second process with its name has been running lately.
+    /// Whether a second process with its name has been running lately, or waits for a frozen one to be stopped.
     #[serde(default)]
     pub duplicate: bool,
     /// The time since its last valid message, if this leader has had one.

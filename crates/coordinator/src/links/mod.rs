@@ -7,4 +7,4 @@ mod site;
 
 pub use accept::Acceptor;
 pub use peers::{Linked, Peer, Peers};
-pub use site::{LinkId, SiteLink, SiteUrls};
+pub use site::{LinkId, SiteLink, SiteLinks, SiteUrls};

@@ -1,4 +1,4 @@
-//! One link to one site.
+//! The links to sites: one for each process that uses a site's name.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -16,7 +16,10 @@ use crate::driver::Input;
 /// A site that is this far behind gains nothing from the backlog. A new link starts it afresh.
 const OUTBOX_MAX: usize = 64;
 
-/// Tells a link from the earlier ones to the same site.
+/// More links in one site's name are closed as they come. The older ones stay, as the site itself is likely among them.
+const MAX_LINKS_PER_SITE: usize = 8;
+
+/// Tells a link from the others to the same site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkId(pub u64);
 
@@ -40,6 +43,48 @@ impl SiteLink {
     /// Whether the name that it greeted with is still that of a member with this id.
     pub fn belongs_to(&self, site: SiteId, fleet: &Fleet) -> bool {
         fleet.sites.get(site.0 as usize).is_some_and(|member| !member.retired && member.name == self.name)
+    }
+}
+
+/// The open links, by site. No list is empty.
+#[derive(Default)]
+pub struct SiteLinks(HashMap<SiteId, Vec<SiteLink>>);
+
+impl SiteLinks {
+    /// Adds a link beside any that the site has, and says how many it then has. `None` if there is no room for it.
+    pub fn add(&mut self, site: SiteId, link: SiteLink) -> Option<usize> {
+        let links = self.0.entry(site).or_default();
+        (links.len() < MAX_LINKS_PER_SITE).then(|| {
+            links.push(link);
+            links.len()
+        })
+    }
+
+    /// Closes the links to a site for which `keeps` is false. If there were any, says how many are left.
+    pub fn retain(&mut self, site: SiteId, keeps: impl FnMut(&SiteLink) -> bool) -> Option<usize> {
+        let links = self.0.get_mut(&site)?;
+        let before = links.len();
+        links.retain(keeps);
+        let left = links.len();
+        if left == 0 {
+            self.0.remove(&site);
+        }
+        (left < before).then_some(left)
+    }
+
+    pub fn has(&self, site: SiteId, id: LinkId) -> bool {
+        self.0.get(&site).is_some_and(|links| links.iter().any(|link| link.id == id))
+    }
+
+    /// The sites that are linked under a name which the fleet no longer has.
+    pub fn strangers(&self, fleet: &Fleet) -> Vec<SiteId> {
+        let strangers = self.0.iter().filter(|(site, links)| !links[0].belongs_to(**site, fleet));
+        strangers.map(|(site, _)| *site).collect()
+    }
+
+    /// How many sites have a link.
+    pub fn sites(&self) -> usize {
+        self.0.len()
     }
 }
 

@@ -60,11 +60,10 @@ pub struct Process {
     /// The transaction that was last sent, and the term that was last claimed.
     sent: (Stamp, Stamp),
     claimed: Option<Term>,
-    sites: BTreeMap<SiteId, Link<ToSite, FromSite>>,
+    /// Each process that uses a site's name has a link of its own.
+    sites: BTreeMap<SiteId, BTreeMap<Socket, Link<ToSite, FromSite>>>,
     /// The largest message that it takes from a site. As in the daemon, that never falls.
     max_report_bytes: usize,
-    /// Which site is at the other end of each socket.
-    sockets: BTreeMap<Socket, SiteId>,
     dialed: BTreeMap<usize, (Link<PeerMessage, PeerMessage>, bool)>,
     accepted: BTreeMap<usize, Link<PeerMessage, PeerMessage>>,
 }
@@ -93,7 +92,7 @@ impl Replica {
         if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {
             machine.set_adviser(adviser);
         }
-        let (view, leased_ms, request, sent, claimed, sites, sockets, dialed, accepted) = Default::default();
+        let (view, leased_ms, request, sent, claimed, sites, dialed, accepted) = Default::default();
         let told = copy.stamp;
         self.process = Some(Process {
             machine,
@@ -108,7 +107,6 @@ impl Replica {
             sent,
             claimed,
             sites,
-            sockets,
             dialed,
             accepted,
         });
@@ -169,7 +167,7 @@ impl Replica {
             match output {
                 Output::Site(site, message) => {
                     outside.reached.see_order(&message);
-                    if let Some(link) = process.sites.get_mut(&site) {
+                    for link in process.sites.entry(site).or_default().values_mut() {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
                     }
                 }
@@ -284,9 +282,10 @@ impl Process {
             self.told = self.copy.stamp;
             self.max_report_bytes =
                 self.max_report_bytes.max(max_report_bytes(&stored.rules.set, outside.plan.bounds));
-            let strangers: Vec<SiteId> =
-                self.sites.keys().copied().filter(|site| !self.is_member(*site)).collect();
-            strangers.into_iter().for_each(|site| self.hang_up(outside, now, site));
+            let strangers = self.sites.iter().filter(|(site, _)| !self.is_member(**site));
+            let links: Vec<_> =
+                strangers.flat_map(|(site, links)| links.keys().map(|socket| (*site, *socket))).collect();
+            links.into_iter().for_each(|(site, socket)| self.hang_up(outside, now, site, socket));
             self.machine.handle_stored(now, self.copy.stored.clone());
         }
         self.machine.handle_step(now);
@@ -300,11 +299,11 @@ impl Process {
         self.copy.stored.fleet.sites.get(site.0 as usize).is_some_and(|member| !member.retired)
     }
 
-    fn hang_up(&mut self, outside: &mut Outside, now: Now, site: SiteId) {
-        if let Some(link) = self.sites.remove(&site) {
-            self.sockets.remove(&link.socket);
-            outside.network.close(&mut outside.agenda, link.socket);
-            self.machine.handle_link(now, site, false);
+    fn hang_up(&mut self, outside: &mut Outside, now: Now, site: SiteId, socket: Socket) {
+        outside.network.close(&mut outside.agenda, socket);
+        let links = self.sites.entry(site).or_default();
+        if links.remove(&socket).is_some() {
+            self.machine.handle_links(now, site, links.len());
         }
     }
 
@@ -317,36 +316,36 @@ impl Process {
         segment: Segment,
     ) {
         let site = SiteId(outside.site_of_host[host] as u32);
-        match (segment, self.sockets.contains_key(&socket)) {
-            (Segment::Hello, _) if self.is_member(site) => {
-                if let Some(replaced) = self.sites.insert(site, Link::new(socket)) {
-                    self.sockets.remove(&replaced.socket);
-                    outside.network.close(&mut outside.agenda, replaced.socket);
-                }
-                self.sockets.insert(socket, site);
+        let is_member = self.is_member(site);
+        let links = self.sites.entry(site).or_default();
+        match (segment, links.get_mut(&socket)) {
+            (Segment::Hello, _) if is_member => {
+                links.insert(socket, Link::new(socket));
                 outside.network.send(&mut outside.agenda, socket, Segment::Welcome);
-                self.machine.handle_link(now, site, true);
+                self.machine.handle_links(now, site, links.len());
             }
-            (Segment::Data(bytes), true) if bytes.len() > self.max_report_bytes => {
+            (Segment::Data(bytes), Some(_)) if bytes.len() > self.max_report_bytes => {
                 outside.agenda.tell(
                     Detail::Story,
                     node,
                     format_args!("site-{site} has sent {} bytes, which is too many", bytes.len()),
                 );
                 outside.reached.note(Sometimes::ReportTooLarge, true);
-                self.hang_up(outside, now, site);
+                self.hang_up(outside, now, site, socket);
             }
-            (Segment::Data(bytes), true) => {
-                let Some(report) = self.sites.get_mut(&site).map(|link| link.read(&bytes)) else { return };
+            (Segment::Data(bytes), Some(link)) => {
+                let report = link.read(&bytes);
                 outside.agenda.tell(Detail::Messages, node, format_args!("from site-{site}: {report:?}"));
                 outside.reached.see_report(site, &report);
-                self.machine.handle_message(now, site, report);
+                if let Some(reply) = self.machine.handle_message(now, site, report) {
+                    link.send(&mut outside.network, &mut outside.agenda, &reply);
+                }
             }
-            (_, true) => {
+            (_, Some(_)) => {
                 outside.agenda.tell(Detail::Messages, node, format_args!("link to site-{site} is down"));
-                self.hang_up(outside, now, site);
+                self.hang_up(outside, now, site, socket);
             }
-            (_, false) => outside.network.close(&mut outside.agenda, socket),
+            (_, None) => outside.network.close(&mut outside.agenda, socket),
         }
     }
 

@@ -116,7 +116,7 @@ async fn greet(
     }
     let (hello, version) = hello?;
     // A coordinator that wakes from a pause finds the hellos of attempts that were given up long ago. Admitting one
-    // would displace that site's live link.
+    // would look like a second process with that site's name.
     if hangup.has_come() {
         return Err(LinkError::Closed);
     }

@@ -65,7 +65,7 @@ impl Leader {
             self.publisher.save_marks_now();
         }
         let snapshot = || snapshot(now, &self.running, &self.scopes, &self.sites);
-        self.publisher.step(now, outbox, || self.sites.marks(), snapshot);
+        self.publisher.step(now, outbox, || self.sites.marks(now), snapshot);
     }
 }
 

@@ -1,193 +1,139 @@
 //! Which process speaks for a site, when there may be two with its name.
 //!
-//! The process that was there first, the incumbent, keeps the name for as long as it is heard. Any other is a
-//! challenger: either a restart or a duplicate. Its link displaces the incumbent's, so an incumbent that is alive
-//! dials again and is soon heard. A challenger is therefore believed only when that has had time to happen and has
-//! not, or when the incumbent is known to be gone. Until then its sums reach no cut, and its log moves
-//! no high-water mark. See `a_clone_that_answers_a_new_leader_first_is_not_believed`.
+//! Every process keeps links of its own, and whatever is sent to a site goes to all of them. Three rules follow.
+//!
+//! 1. The process that is believed keeps the name for as long as it lives. It is gone once it has left a probe on every
+//!    route unanswered, unless the leader has two links in its name: then it is only frozen, or its answer is on its way.
+//! 2. Two processes that ran at the same tick are duplicates. That is a doubt until one has been silent for a lease.
+//! 3. Input that either of them took is lost if the other is believed.
+//!
+//! The store's mark names the process and holds both doubts, so a new leader starts where the last one stopped.
 
+use super::integrity::LogIntegrity;
+use super::{MAX_LEAD_MS, is_timely};
 use crate::message::{Process, Report};
 use crate::store::HighWaterMark;
-use crate::timing::MAX_ROUND_TRIP_MS;
-use crate::{LogId, Now, Tick};
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
+use crate::{Now, Tick};
 
-/// The longest that a site pauses before it dials again.
-const REDIAL_MS: u64 = 500;
-
-/// A live incumbent is heard within this: the close reaches it, it pauses, TCP, TLS and the greeting take a round
-/// trip each, and its report comes back.
-pub(super) const PROBATION_MS: u64 = REDIAL_MS + 4 * MAX_ROUND_TRIP_MS + 100;
-
-/// Two processes ran at once if one sealed a tick this long after the other started.
+/// Two processes ran at once if one was running this long after the other started. Their clocks may differ a little.
 const OVERLAP_TICKS: u64 = 5;
 
-/// A process, and the last tick that it was heard to seal.
+/// What a coordinator knows of a report from the way that it came.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    /// Whether this coordinator's links show no other process with the site's name.
+    pub is_alone: bool,
+    /// When it was sent, if it came with a reading of the site's clock, as the answer to a probe does. That shows a
+    /// process to be running even if its disk hangs, so that it seals no tick.
+    pub sent: Option<Tick>,
+}
+
+/// A process, and the last tick at which it is known to have been running.
 #[derive(Clone, Copy, Debug)]
 struct Speaker {
-    process: Process,
-    log: LogId,
+    incarnation: u64,
+    boot_tick: Tick,
     through: Tick,
 }
 
 impl Speaker {
-    fn overlaps(self, other: Self) -> bool {
-        let (older, newer) =
-            if self.process.boot_tick <= other.process.boot_tick { (self, other) } else { (other, self) };
-        older.through >= newer.process.boot_tick + OVERLAP_TICKS
-    }
-
-    /// Whether a leader has believed another process while this one was running.
-    fn is_passed_over(self, mark: Option<&HighWaterMark>) -> bool {
-        mark.is_some_and(|mark| {
-            mark.incarnation != self.process.incarnation
-                && mark.tick >= self.process.boot_tick + OVERLAP_TICKS
-        })
+    /// The last tick at which both were running, if they are two processes that ran at once.
+    fn overlap(self, other: Self) -> Option<Tick> {
+        let (older, newer) = if self.boot_tick <= other.boot_tick { (self, other) } else { (other, self) };
+        let ran_at_once =
+            self.incarnation != other.incarnation && older.through >= newer.boot_tick + OVERLAP_TICKS;
+        ran_at_once.then_some(self.through.min(other.through))
     }
 }
 
-/// One coordinator's knowledge of the processes that use one site's name.
+/// What the leader knows of the processes that use one site's name.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Identity {
-    incumbent: Option<Speaker>,
-    /// The last other process that was heard, and not believed.
-    challenger: Option<Speaker>,
-    /// Whether the incumbent's link to this coordinator closed, and it has not been heard since.
-    has_hung_up: bool,
-    /// Whether the leader counts it as missing.
-    is_missing: bool,
-    is_linked: bool,
-    /// When a link last took the place of one that was up.
-    displaced_ms: Option<u64>,
-    /// The process that last spoke on the direct link.
-    link_holder: Option<u64>,
-    /// When a challenger was first heard, since the incumbent last was.
-    challenged_ms: Option<u64>,
-    /// Whether the last process to speak started on all of the marked log, as after a power loss.
-    has_whole_log: bool,
-    /// The last tick at which two processes are known to have been running.
+    believed: Option<Speaker>,
+    /// The last other process that was heard.
+    rival: Option<Speaker>,
+    /// Since when the believed process has owed the answer to a probe.
+    asked_ms: Option<u64>,
+    /// The last tick at which two processes were running, until a lease has passed since.
     duplicate_through: Option<Tick>,
-    /// When the younger of two such processes was last believed in place of the older, whose input is then lost.
-    superseded_at: Option<Tick>,
 }
 
 impl Identity {
-    pub fn handle_link(&mut self, now: Now, up: bool) {
-        if up && self.is_linked {
-            // Whoever held the link may be the incumbent, and must be given the time to dial again.
-            (self.displaced_ms, self.challenged_ms) = (Some(now.steady_ms), None);
-        }
-        self.is_linked = up;
-        let holder = self.link_holder.take();
-        self.has_hung_up |= !up && holder.is_some() && holder == self.incumbent_id();
+    /// Carries on from the last leader's mark.
+    ///
+    /// Marks are stored only every few seconds, so a duplicate may have run on since. Its doubt lasts at least until
+    /// it has had the time to answer this leader too. See `a_new_leader_knows_of_a_duplicate_before_it_hears_it`.
+    pub fn new(now: Now, mark: Option<HighWaterMark>, lease_ms: u64) -> Self {
+        let speaker = |mark: HighWaterMark| Speaker {
+            incarnation: mark.incarnation,
+            boot_tick: Tick(0),
+            through: mark.tick,
+        };
+        let earliest = Tick::at((now.unix_ms + CUT_DEADLINE_MS).saturating_sub(lease_ms));
+        let duplicate_through = mark.and_then(|mark| mark.duplicate_through).map(|tick| tick.max(earliest));
+        Self { believed: mark.map(speaker), duplicate_through, ..Self::default() }
     }
 
-    /// The leader has given up on the incumbent. That counts only once it has had the time to dial again, since another
-    /// process may have caused it by taking the link just before a heartbeat.
-    pub fn handle_missing(&mut self, now: Now) {
-        self.is_missing |= self.displaced_ms.is_none_or(|ms| now.steady_ms >= ms + PROBATION_MS);
+    /// The site has been probed.
+    pub fn note_probe(&mut self, now: Now) {
+        self.asked_ms.get_or_insert(now.steady_ms);
     }
 
-    /// Starts a challenger's probation afresh, unless it looks just like a restart. Otherwise a failover would add a
-    /// second probation to the first. See `a_site_that_lost_power_just_before_a_failover_serves_one_probation`.
-    /// Also gives way to the leader's choice of process.
-    pub fn stand_by(&mut self, mark: Option<&HighWaterMark>) {
-        self.challenged_ms.take_if(|_| !self.has_whole_log);
-        self.incumbent.take_if(|known| known.is_passed_over(mark));
-    }
-
-    /// Takes a timely report, and says whether it counts. `mark` names the process that a
-    /// leader has believed already, and `started_ms` is when this coordinator began to take links.
+    /// Takes a report, and says whether it comes from the process that speaks for the site. Any loss of input that
+    /// shows is noted in `log`.
     pub fn admit(
         &mut self,
         now: Now,
         report: &Report,
-        is_direct: bool,
-        mark: Option<&HighWaterMark>,
-        started_ms: u64,
+        arrival: Arrival,
+        lease_ms: u64,
+        log: &mut LogIntegrity,
     ) -> bool {
-        let id = report.process.incarnation;
-        let mut speaker = Speaker { process: report.process, log: report.log, through: report.through };
-        // Two challengers are duplicates of each other, even if the incumbent is long gone.
-        if let Some(other) =
-            self.challenger.filter(|other| other.process.incarnation != id && other.overlaps(speaker))
-        {
-            self.duplicate_through = self.duplicate_through.max(Some(other.through.min(speaker.through)));
+        let Process { incarnation, boot_tick, boot_position, .. } = report.process;
+        let has_come = |tick: &Tick| *tick <= Tick::at(now.unix_ms + MAX_LEAD_MS.unsigned_abs());
+        let through = arrival.sent.max(Some(report.through)).filter(has_come).unwrap_or_default();
+        let speaker = Speaker { incarnation, boot_tick, through };
+        let overlap = |other: Option<Speaker>| other?.overlap(speaker);
+        let both_ran = overlap(self.believed).max(overlap(self.rival));
+        self.duplicate_through =
+            self.duplicate_through.max(both_ran.filter(|tick| now.unix_ms < tick.end_ms() + lease_ms));
+        if let Some(believed) = self.believed.as_mut().filter(|it| it.incarnation == incarnation) {
+            (*believed, self.asked_ms) =
+                (Speaker { through: through.max(believed.through), ..speaker }, None);
+            return true;
         }
-        if is_direct {
-            self.link_holder = Some(id);
+        let is_duplicate = overlap(self.believed).is_some();
+        // The last words of a process that has been replaced may arrive after the first of its successor.
+        if !is_duplicate && self.believed.is_some_and(|believed| boot_tick < believed.boot_tick) {
+            return false;
         }
-        self.has_whole_log =
-            mark.is_some_and(|mark| mark.log == report.log && mark.position <= report.process.boot_position);
-        let is_marked = mark.map(|mark| mark.incarnation == id);
-        // Processes that take each other's links also make the site miss its deadlines, so missing is not enough.
-        let is_silent = |known: Speaker| known.through.end_ms() + 2 * PROBATION_MS < now.unix_ms;
-        let is_gone = self.is_missing && self.incumbent.is_none_or(is_silent);
-        let is_believed = match self.incumbent {
-            Some(known) if known.process.incarnation == id => {
-                speaker = Speaker { through: known.through.max(speaker.through), ..known };
-                true
-            }
-            Some(known) if known.overlaps(speaker) => {
-                self.duplicate_through = self.duplicate_through.max(Some(known.through.min(speaker.through)));
-                let takes_over = is_marked != Some(true) && (is_gone || self.outlasts_probation(now));
-                if takes_over && known.process.boot_tick < speaker.process.boot_tick {
-                    self.superseded_at = Some(speaker.through);
-                }
-                takes_over || is_marked == Some(true)
-            }
-            // A last message of a process that has been replaced.
-            Some(known) if speaker.process.boot_tick < known.process.boot_tick => return false,
-            Some(_) => {
-                // A link also closes when it is cut. So that is enough only for what looks just like a restart.
-                let has_restarted = self.has_hung_up && (self.has_whole_log || mark.is_none());
-                has_restarted || is_gone || is_marked == Some(true) || self.outlasts_probation(now)
-            }
-            None => {
-                // The marked process has been dialing since this coordinator started, if it is alive. But one that ran
-                // beside this process may only be cut off from here.
-                let had_time = self.displaced_ms.is_none()
-                    && now.steady_ms >= started_ms + PROBATION_MS
-                    && !speaker.is_passed_over(mark);
-                had_time || is_gone || is_marked != Some(false) || self.outlasts_probation(now)
-            }
-        };
-        if is_believed {
-            (self.incumbent, self.challenged_ms) = (Some(speaker), None);
-            (self.has_hung_up, self.is_missing) = (false, false);
-            self.challenger.take_if(|other| other.process.incarnation == id);
+        let has_left =
+            self.believed.is_none() || self.asked_ms.is_some_and(|ms| now.steady_ms >= ms + PATIENCE_MS);
+        let takes_over = arrival.is_alone && has_left && is_timely(now, report);
+        if is_duplicate && (takes_over || report.position > boot_position) {
+            log.note_loss(through);
+        }
+        if takes_over {
+            (self.believed, self.rival, self.asked_ms) = (Some(speaker), None, None);
         } else {
-            self.challenger = Some(speaker);
+            self.rival = Some(speaker);
         }
-        is_believed
+        takes_over
     }
 
-    /// Whether a challenger is waiting to be believed, or has only just become believable.
-    pub fn is_challenged(&self, now: Now) -> bool {
-        self.challenged_ms.is_some_and(|ms| now.steady_ms < ms + 2 * PROBATION_MS)
+    /// Whether a process that is not believed has been heard lately. Probes reach both, and show which of them live.
+    pub fn is_contested(&self, now: Now) -> bool {
+        self.rival.is_some_and(|rival| now.unix_ms < rival.through.end_ms() + 2 * CUT_DEADLINE_MS)
     }
 
-    /// The last process that was not believed, and its log.
-    pub fn challenger(&self) -> Option<(Process, LogId)> {
-        self.challenger.map(|other| (other.process, other.log))
-    }
-
+    /// The last tick at which two processes were running, while that is a doubt.
     pub fn duplicate_through(&self) -> Option<Tick> {
         self.duplicate_through
     }
 
-    pub fn superseded_at(&self) -> Option<Tick> {
-        self.superseded_at
-    }
-
-    fn incumbent_id(&self) -> Option<u64> {
-        self.incumbent.map(|known| known.process.incarnation)
-    }
-
-    fn outlasts_probation(&mut self, now: Now) -> bool {
-        // An old challenge was another process's, or this coordinator has been cut off since and heard neither.
-        if !self.is_challenged(now) {
-            self.challenged_ms = None;
-        }
-        now.steady_ms >= *self.challenged_ms.get_or_insert(now.steady_ms) + PROBATION_MS
+    /// Ends the doubt about a duplicate if a lease has passed. True if it has just ended.
+    pub fn expire(&mut self, now: Now, lease_ms: u64) -> bool {
+        self.duplicate_through.take_if(|tick| now.unix_ms >= tick.end_ms() + lease_ms).is_some()
     }
 }

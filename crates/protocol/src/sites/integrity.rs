@@ -1,6 +1,6 @@
 //! Noticing that a site's log has lost acknowledged input, by holding its reports against a high-water mark.
 
-use crate::message::{LogRepair, Process, Report};
+use crate::message::{LogRepair, Report};
 use crate::store::HighWaterMark;
 use crate::{LogId, Tick};
 
@@ -25,10 +25,9 @@ impl LogIntegrity {
         self.mark?.lost_through
     }
 
-    /// Input up to this tick may be lost. True if that is news.
-    pub fn note_loss(&mut self, tick: Tick) -> bool {
-        let mark = self.mark.as_mut().filter(|mark| mark.lost_through < Some(tick));
-        mark.map(|mark| mark.lost_through = Some(tick)).is_some()
+    /// Input up to this tick may be lost.
+    pub fn note_loss(&mut self, tick: Tick) {
+        self.mark.iter_mut().for_each(|mark| mark.lost_through = mark.lost_through.max(Some(tick)));
     }
 
     /// Holds a report against the mark, and raises the mark. True if it shows a process, a log or a loss that the
@@ -36,8 +35,7 @@ impl LogIntegrity {
     pub fn check(&mut self, report: &Report) -> bool {
         let Report { log, position, through, process, .. } = *report;
         let incarnation = process.incarnation;
-        let fresh =
-            HighWaterMark { log, position, tick: through, lost_through: None, incarnation, is_silent: false };
+        let fresh = HighWaterMark { log, position, tick: through, incarnation, ..HighWaterMark::default() };
         let known = *self.mark.get_or_insert(fresh);
         // A standby that wakes relays old reports, which may name the log as it was before it was renamed.
         if incarnation == known.incarnation && through <= known.tick {
@@ -59,20 +57,6 @@ impl LogIntegrity {
         let mark = HighWaterMark { lost_through, ..if advances { fresh } else { known } };
         self.mark = Some(mark);
         (mark.incarnation, mark.log, mark.lost_through) != (known.incarnation, known.log, known.lost_through)
-    }
-
-    /// What a process that is not yet believed must put right. If it began after the mark, on less of the same log, it
-    /// is on an old disk or is a copy, and either way needs a new id. That does not wait for its probation, since
-    /// whatever it acknowledges meanwhile prolongs the doubt. See `an_old_disk_is_renamed_without_waiting_for_a_probation`.
-    pub fn repair_of_challenger(&self, process: Process, log: LogId) -> Option<LogRepair> {
-        let mark = self.mark?;
-        let has_forked =
-            log == mark.log && process.boot_tick > mark.tick && process.boot_position < mark.position;
-        has_forked.then_some(LogRepair {
-            incarnation: process.incarnation,
-            renew: Some(log),
-            lost_through: None,
-        })
     }
 
     /// What the process must put right. A loss is passed on unless the site `admits` it or no rule reaches back to it,

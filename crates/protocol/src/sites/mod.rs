@@ -1,8 +1,8 @@
 //! What coordinators know of each site: its lease, its route, its process, and the integrity of its log.
 //!
-//! A report passes two stages. Every coordinator keeps a [`Screen`], which decides whose reports count and how much
-//! of it to believe. The leader also keeps a [`SiteTracker`], which turns the reports that pass into leases and
-//! doubts. Nothing here knows what a rule computes.
+//! A report passes two stages. Every coordinator keeps a [`Screen`], which turns away what no honest site says. The
+//! leader also keeps a [`SiteTracker`], which decides whose reports count, and turns them into leases and doubts.
+//! Nothing here knows what a rule computes.
 
 mod blindness;
 mod doubts;
@@ -16,6 +16,7 @@ mod tracker;
 
 pub(crate) use self::blindness::Blindness;
 pub(crate) use self::doubts::Doubts;
+pub(crate) use self::identity::Arrival;
 pub(crate) use self::progress::Floors;
 pub(crate) use self::screen::Screen;
 pub(crate) use self::tracker::SiteTracker;

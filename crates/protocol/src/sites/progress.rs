@@ -1,8 +1,9 @@
 //! How far one site has come: whether it is present, what it has confirmed, and what it owes.
 
 use super::blindness::Reported;
+use super::identity::Identity;
 use super::integrity::LogIntegrity;
-use crate::message::{LogRepair, Report, RuleIndex, Standing};
+use crate::message::{Report, RuleIndex, Standing};
 use crate::route::Route;
 use crate::store::HighWaterMark;
 use crate::timing::{MAX_ROUND_TRIP_MS, PATIENCE_MS};
@@ -42,6 +43,7 @@ pub(super) struct SiteProgress {
     pub route: Route,
     /// If it has never been heard, it is waited for until then.
     pub expected_until_ms: u64,
+    pub identity: Identity,
     pub log: LogIntegrity,
     /// The process that the numbers below are about.
     pub incarnation: Option<u64>,
@@ -69,12 +71,6 @@ pub(super) struct SiteProgress {
     pub caveats: Vec<(RuleIndex, Caveat)>,
     pub reported: Reported,
     pub input: Option<InputHealth>,
-    /// Whether a second process is waiting to be believed. Probes reach both, and settle it.
-    pub is_challenged: bool,
-    /// What that process must put right meanwhile.
-    pub challenger_repair: Option<LogRepair>,
-    /// Whether a second process has been heard within a lease, running beside this one.
-    pub is_duplicate: bool,
     /// When it was lately lost, oldest first.
     pub losses_ms: Vec<u64>,
 }
@@ -125,7 +121,7 @@ impl SiteProgress {
 
     /// Whether it is time to ask it for a report.
     pub fn is_overdue(&self, now: Now, patience_for_absent_ms: u64) -> bool {
-        if self.is_challenged {
+        if self.identity.is_contested(now) {
             return true;
         }
         if self.presence == Presence::Absent {

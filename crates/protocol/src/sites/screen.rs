@@ -1,15 +1,13 @@
 //! The checks that every coordinator makes on a site's report before it relays it or acts on it.
 //!
 //! A site may be broken or hostile. Whatever it says, the worst that it can do to the fleet is to be missing.
-//! Standbys screen too, so that a new leader starts out knowing which process is which.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use super::identity::Identity;
-use super::{MAX_LEAD_MS, is_timely};
-use crate::message::{Process, Report};
+use super::MAX_LEAD_MS;
+use crate::message::Report;
 use crate::store::Stored;
-use crate::{Caveat, Epoch, LogId, Now, SiteId, Term, Tick};
+use crate::{Caveat, Epoch, Now, SiteId, Term, Tick};
 
 /// Above this, a term's epochs would pass 2^53. No honest site holds such a term before the year 2255.
 const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
@@ -24,58 +22,20 @@ const DEPOSE_GAP_MS: u64 = 600_000;
 const MAX_CAVEAT_BYTES: usize = 256;
 
 /// What one coordinator believes of all sites. It outlives terms.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Screen {
-    started_ms: u64,
     sites: BTreeMap<SiteId, Witness>,
-    /// The sites for which a second process has been heard lately.
-    contested: BTreeSet<SiteId>,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Witness {
-    identity: Identity,
     /// The last term that it named.
     term: Term,
     /// When its report alone last ended a term.
     deposed_ms: Option<u64>,
 }
 
-/// A site whose name a second process has used lately.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Contest {
-    pub site: SiteId,
-    /// Whether it is still open which of them speaks for the site.
-    pub is_open: bool,
-    /// The process that waits to be believed, and its log.
-    pub challenger: Option<(Process, LogId)>,
-    /// When the two were last known to be running at once.
-    pub duplicate_through: Option<Tick>,
-    /// When the younger of them was believed in place of the older.
-    pub superseded_at: Option<Tick>,
-}
-
 impl Screen {
-    pub fn new(now: Now) -> Self {
-        Self { started_ms: now.steady_ms, sites: BTreeMap::new(), contested: BTreeSet::new() }
-    }
-
-    /// The direct link to a site has come up, perhaps in place of another, or has closed.
-    pub fn handle_link(&mut self, now: Now, site: SiteId, up: bool) {
-        self.sites.entry(site).or_default().identity.handle_link(now, up);
-    }
-
-    /// The leader counts a site as missing, so a new process need not wait for the old one to be heard.
-    pub fn handle_missing(&mut self, now: Now, site: SiteId) {
-        self.sites.entry(site).or_default().identity.handle_missing(now);
-    }
-
-    /// This coordinator does not lead, so no probation runs but a restart's. It may be the one that is cut off from the incumbent,
-    /// and unlike a leader it does not ask on every route.
-    pub fn handle_standing_by(&mut self, site: SiteId, stored: &Stored) {
-        self.sites.entry(site).or_default().identity.stand_by(stored.marks.get(&site));
-    }
-
     /// Whether a report is within the bounds that any honest one keeps. Only such a report is relayed.
     pub fn is_well_formed(now: Now, report: &Report) -> bool {
         let is_short = |caveat: &Caveat| match caveat {
@@ -94,28 +54,6 @@ impl Screen {
             && report.caveats.is_sorted_by(|a, b| a.0 < b.0)
             && report.uncounted.no_keys.is_sorted_by(|a, b| a.0 < b.0)
             && report.caveats.iter().map(|(_, caveat)| caveat).chain(samples).all(is_short)
-    }
-
-    /// Whether a report comes from the process that speaks for its site. One that is not timely proves nothing
-    /// either way and passes, since the site tracker takes no new process from it.
-    pub fn admit(
-        &mut self,
-        now: Now,
-        site: SiteId,
-        is_direct: bool,
-        report: &Report,
-        stored: &Stored,
-    ) -> bool {
-        if !is_timely(now, report) {
-            return true;
-        }
-        let mark = stored.marks.get(&site);
-        let witness = self.sites.entry(site).or_default();
-        let is_admitted = witness.identity.admit(now, report, is_direct, mark, self.started_ms);
-        if !is_admitted {
-            self.contested.insert(site);
-        }
-        is_admitted
     }
 
     /// Whether to believe that `term` has begun, because a site names it. `own` is the term that this coordinator
@@ -147,19 +85,5 @@ impl Screen {
         let agrees = |site: &SiteId| self.sites.get(site).is_some_and(|other| other.term >= term);
         let members = || stored.fleet.members().map(|(site, _)| site);
         2 * members().filter(agrees).count() > members().count()
-    }
-
-    pub(super) fn contests(&self, now: Now) -> impl Iterator<Item = Contest> {
-        self.contested.iter().filter_map(move |&site| {
-            let identity = &self.sites.get(&site)?.identity;
-            let is_open = identity.is_challenged(now);
-            Some(Contest {
-                site,
-                is_open,
-                challenger: identity.challenger().filter(|_| is_open),
-                duplicate_through: identity.duplicate_through(),
-                superseded_at: identity.superseded_at(),
-            })
-        })
     }
 }

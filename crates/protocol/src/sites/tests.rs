@@ -2,10 +2,10 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
-use super::identity::PROBATION_MS;
 use super::*;
 use crate::message::{Process, Standing};
 use crate::store::{Fleet, Rules, Stored};
+use crate::timing::PATIENCE_MS;
 use crate::{Caveat, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -33,6 +33,8 @@ struct Coordinator {
     screen: Screen,
     tracker: SiteTracker,
     reports: u64,
+    /// How many processes have a link in the site's name.
+    links: usize,
 }
 
 impl Coordinator {
@@ -40,13 +42,13 @@ impl Coordinator {
         let fleet = Fleet::of((0..3).map(|site| format!("site-{site}")));
         let stored = Stored::new(Rules { version: 1, set: rules("10s") }, Arc::new(fleet));
         let tracker = SiteTracker::new(at(0), &stored, &[]);
-        let mut coordinator = Self { stored, screen: Screen::new(at(0)), tracker, reports: 0 };
+        let mut coordinator = Self { stored, screen: Screen::default(), tracker, reports: 0, links: 1 };
         coordinator.take_over(0);
         coordinator
     }
 
     fn take_over(&mut self, ms: u64) {
-        self.stored.marks = Arc::new(self.tracker.marks());
+        self.stored.marks = Arc::new(self.tracker.marks(at(ms)));
         self.tracker = SiteTracker::new(at(ms), &self.stored, &[]);
         self.tracker.set_claimed(at(ms), TERM);
         (0..3).for_each(|site| self.tracker.require(SiteId(site), 1, 0));
@@ -73,10 +75,9 @@ impl Coordinator {
 
     /// Whether the report's sums may go into a cut.
     fn takes(&mut self, ms: u64, report: &Report) -> bool {
-        let is_admitted = Screen::is_well_formed(at(ms), report)
-            && self.screen.admit(at(ms), SITE, true, report, &self.stored);
-        self.tracker.note_contests(at(ms), &self.screen);
-        is_admitted
+        let arrival = Arrival { is_alone: self.links == 1, sent: Some(at(ms).tick() - 1) };
+        Screen::is_well_formed(at(ms), report)
+            && self.tracker.admit(at(ms), SITE, report, arrival)
             && self.tracker.handle_report(at(ms), SITE, None, report).is_some_and(|taken| taken.samples)
     }
 
@@ -85,8 +86,13 @@ impl Coordinator {
         self.takes(ms, &report)
     }
 
+    /// Sends the site a probe, which must be due.
+    fn probe(&mut self, ms: u64) {
+        assert!(self.tracker.due_probes(at(ms), []).contains(&SITE));
+        self.tracker.probe_sent(at(ms), SITE);
+    }
+
     fn doubt(&mut self, ms: u64) -> Option<Reason> {
-        self.tracker.note_contests(at(ms), &self.screen);
         self.tracker.expire_leases(at(ms));
         self.tracker.doubts(at(ms), [SITE]).reason(0, 6000, at(ms).tick())
     }
@@ -98,15 +104,15 @@ impl Coordinator {
 
 #[test]
 fn a_clone_that_answers_a_new_leader_first_is_not_believed() {
-    for restarts in [false, true] {
-        let (mut coordinator, real, clone) = (Coordinator::new(), process(1, 0, 0), process(2, 20_000, 5));
+    // The real site may have a link of its own to the new leader, or be heard only through a standby.
+    for links in [2, 1] {
+        let (mut coordinator, real, clone) = (Coordinator::new(), process(1, 0, 0), process(2, 19_000, 5));
         assert!(coordinator.hears(1000, real, 5));
         coordinator.take_over(20_000);
-        if restarts {
-            coordinator.screen = Screen::new(at(20_000));
-        }
+        coordinator.links = links;
         assert!(!coordinator.hears(20_100, clone, 5));
-        assert!(coordinator.hears(20_900, real, 9));
+        coordinator.probe(20_100);
+        assert!(coordinator.hears(20_400, real, 9));
         assert!(!coordinator.hears(21_400, clone, 5));
         assert_eq!(coordinator.doubt(21_400), Some(Reason::DuplicateSite(SITE)));
         // Once the clone has been gone for a lease, nothing is left of it.
@@ -117,32 +123,70 @@ fn a_clone_that_answers_a_new_leader_first_is_not_believed() {
 }
 
 #[test]
-fn a_restart_is_believed_at_once_if_the_old_link_closed_and_otherwise_after_probation() {
-    for closed in [true, false] {
-        let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 5));
-        assert!(coordinator.hears(1000, process(1, 0, 0), 5));
-        coordinator.screen.handle_link(at(2000), SITE, !closed);
-        assert_eq!(coordinator.hears(2100, new, 5), closed);
-        assert_eq!(coordinator.tracker.due_probes(at(2100), []).contains(&SITE), !closed);
-        assert!(coordinator.hears(2100 + PROBATION_MS, new, 5));
-        assert_eq!(coordinator.doubt(4000), None);
-    }
+fn a_restart_is_believed_once_the_old_link_has_closed_and_a_probe_has_gone_unanswered() {
+    let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 5));
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    assert!(!coordinator.hears(2100, new, 5));
+    coordinator.probe(2100);
+    assert!(!coordinator.hears(2300, new, 5));
+    assert!(coordinator.hears(2100 + PATIENCE_MS, new, 5));
+    assert_eq!(coordinator.doubt(4000), None);
 }
 
 #[test]
-fn an_old_challenge_does_not_shorten_a_new_ones_probation() {
-    let mut coordinator = Coordinator::new();
+fn a_process_that_is_silent_keeps_its_name_for_as_long_as_its_link_is_open() {
+    let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 5));
     assert!(coordinator.hears(1000, process(1, 0, 0), 5));
-    assert!(!coordinator.hears(2100, process(2, 2000, 0), 0));
-    assert!(!coordinator.hears(8100, process(3, 8000, 0), 0));
+    coordinator.links = 2;
+    assert!(!coordinator.hears(2100, new, 5));
+    coordinator.probe(2100);
+    assert!(!coordinator.hears(60_000, new, 5));
+    coordinator.links = 1;
+    assert!(coordinator.hears(60_100, new, 5));
+}
+
+/// Seed 30001778.
+#[test]
+fn a_process_whose_disk_hangs_is_a_duplicate_all_the_same() {
+    let mut coordinator = Coordinator::new();
+    let stuck = coordinator.report(1000, process(1, 0, 0), 5);
+    assert!(coordinator.takes(1000, &stuck));
+    assert!(!coordinator.hears(5100, process(2, 5000, 5), 5));
+    coordinator.takes(5600, &stuck);
+    assert_eq!(coordinator.doubt(5600), Some(Reason::DuplicateSite(SITE)));
+}
+
+#[test]
+fn a_new_leader_knows_of_a_duplicate_before_it_hears_it() {
+    let (mut coordinator, real) = (Coordinator::new(), process(1, 0, 0));
+    assert!(coordinator.hears(3000, real, 5));
+    assert!(!coordinator.hears(3000, process(2, 2000, 5), 5));
+    assert!(coordinator.tracker.take_urgent_marks());
+    // By then the stored tick is more than a lease old, as it may be while the duplicate runs on.
+    coordinator.take_over(14_000);
+    assert!(coordinator.hears(14_100, real, 5));
+    assert_eq!(coordinator.doubt(14_100), Some(Reason::DuplicateSite(SITE)));
+    assert_eq!(coordinator.doubt(15_600), None);
+    assert!(coordinator.tracker.take_urgent_marks());
+    assert_eq!(coordinator.tracker.marks(at(15_600))[&SITE].duplicate_through, None);
+}
+
+#[test]
+fn what_a_duplicate_has_acknowledged_is_lost_input() {
+    let (mut coordinator, real) = (Coordinator::new(), process(1, 0, 0));
+    assert!(coordinator.hears(3000, real, 5));
+    assert!(!coordinator.hears(3000, process(2, 2000, 5), 6));
+    coordinator.take_over(20_000);
+    assert!(coordinator.hears(20_100, real, 5));
+    assert_eq!(coordinator.doubt(22_000), Some(Reason::Incomplete(SITE, Caveat::LostInput)));
 }
 
 #[test]
 fn only_the_process_with_the_short_log_is_told_to_repair_it() {
-    let mut coordinator = Coordinator::new();
+    let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 4));
     assert!(coordinator.hears(1000, process(1, 0, 0), 5));
-    coordinator.screen.handle_link(at(2000), SITE, false);
-    assert!(coordinator.hears(2100, process(2, 2000, 4), 4));
+    coordinator.tracker.probe_sent(at(1500), SITE);
+    assert!(coordinator.hears(2100, new, 4));
     assert_eq!(coordinator.doubt(2100), Some(Reason::Incomplete(SITE, Caveat::LostInput)));
     let repair = coordinator.tracker.addressee(SITE).repair.unwrap();
     assert_eq!((repair.incarnation, repair.renew), (2, Some(LogId(7))));
@@ -182,7 +226,7 @@ fn a_report_that_no_honest_site_sends_renews_no_lease() {
         lie(&mut report);
         assert!(!coordinator.takes(1000, &report));
         assert_eq!(coordinator.doubt(2000), Some(Reason::MissingSites));
-        assert!(coordinator.tracker.marks().is_empty());
+        assert!(coordinator.tracker.marks(at(2000)).is_empty());
     }
 }
 
@@ -211,18 +255,10 @@ fn a_deposed_leader_does_not_confirm_a_report_that_is_meant_for_its_successor() 
 fn two_processes_are_duplicates_even_if_neither_is_the_one_that_was_believed() {
     let (mut coordinator, first, second) = (Coordinator::new(), process(2, 20_000, 0), process(3, 20_100, 0));
     assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    coordinator.links = 2;
     assert!(!coordinator.hears(21_000, first, 0));
     assert!(!coordinator.hears(21_100, second, 0));
     assert_eq!(coordinator.doubt(21_100), Some(Reason::DuplicateSite(SITE)));
-}
-
-#[test]
-fn a_process_on_an_old_disk_is_told_to_rename_its_log_before_it_is_believed() {
-    let mut coordinator = Coordinator::new();
-    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
-    assert!(!coordinator.hears(2100, process(2, 2000, 3), 3));
-    let repair = coordinator.tracker.addressee(SITE).repair.unwrap();
-    assert_eq!((repair.incarnation, repair.renew.is_some()), (2, true));
 }
 
 #[test]
@@ -246,17 +282,7 @@ fn input_is_lost_up_to_the_moment_that_a_duplicate_is_believed() {
     let (mut coordinator, real, clone) = (Coordinator::new(), process(1, 0, 0), process(2, 2000, 5));
     assert!(coordinator.hears(5000, real, 5));
     assert!(!coordinator.hears(6000, clone, 5));
-    assert!(coordinator.hears(6000 + PROBATION_MS, clone, 5));
-    assert_eq!(coordinator.tracker.marks()[&SITE].lost_through, Some(at(6000 + PROBATION_MS).tick() - 1));
-}
-
-/// Seed 3013873. The site's lease ends while the duplicate holds its link.
-#[test]
-fn a_duplicate_that_makes_the_real_site_miss_a_heartbeat_is_not_believed_for_that() {
-    let mut coordinator = Coordinator::new();
-    coordinator.screen.handle_link(at(500), SITE, true);
-    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
-    coordinator.screen.handle_link(at(10_500), SITE, true);
-    coordinator.screen.handle_missing(at(11_000), SITE);
-    assert!(!coordinator.hears(11_000, process(2, 10_400, 0), 0));
+    coordinator.probe(6000);
+    assert!(coordinator.hears(7000, clone, 5));
+    assert_eq!(coordinator.tracker.marks(at(7000))[&SITE].lost_through, Some(at(7000).tick() - 1));
 }

@@ -35,8 +35,10 @@ enum Message {
     Up(usize, u64, FromSite),
     Down(u8, ToSite),
     Peer(u8, PeerMessage),
-    /// The link between this site's machine and this coordinator has come up or gone down.
-    Link(usize, u8, bool),
+    /// To a site: its link to this coordinator has come up or gone down.
+    Link(u8, bool),
+    /// To a coordinator: this machine's site now has so many links to it.
+    Links(usize, usize),
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +46,8 @@ struct Replica {
     machine: Coordinator,
     copy: Content,
     request: Option<(Request, (Term, u64))>,
+    /// What it has yet to send back, and to which machine.
+    replies: Vec<(usize, ToSite)>,
 }
 
 #[derive(Clone, Debug)]
@@ -59,8 +63,8 @@ pub struct World {
     coordinators: u8,
     replicas: BTreeMap<u8, Replica>,
     hosts: BTreeMap<usize, SiteHost>,
-    /// The machine that holds each site's link to each coordinator, and when each machine may next dial.
-    links: BTreeMap<(usize, u8), usize>,
+    /// Which machines have a link to which coordinators, and when each may next dial.
+    links: BTreeSet<(usize, u8)>,
     redial_ms: BTreeMap<(usize, u8), u64>,
     inboxes: BTreeMap<Node, Vec<Message>>,
     store: Content,
@@ -226,11 +230,13 @@ impl World {
                     outgoing.extend(answer.map(|answer| (from, answer)));
                     site.machine.handle_message(now, CoordinatorId(from), message);
                 }
-                Message::Link(_, id, up) => {
+                Message::Link(id, up) => {
                     site.clock.handle_link(CoordinatorId(id));
                     site.machine.handle_link(now, CoordinatorId(id), up);
                 }
-                Message::Up(..) | Message::Peer(..) => unreachable!("only coordinators get these"),
+                Message::Up(..) | Message::Peer(..) | Message::Links(..) => {
+                    unreachable!("only coordinators get these")
+                }
             }
         }
         site.machine.handle_timeout(now);
@@ -239,9 +245,7 @@ impl World {
                 outgoing.push((to.0, site.clock.wrap(machine, to, report)));
             }
         }
-        outgoing.retain(|(to, _)| {
-            self.links.get(&(host % SITES, *to)) == Some(&host) && !self.has(Fault::CutFromSites(*to))
-        });
+        outgoing.retain(|(to, _)| self.links.contains(&(host, *to)) && !self.has(Fault::CutFromSites(*to)));
         let sent_ms = self.now_ms;
         sent.extend(
             outgoing
@@ -256,7 +260,10 @@ impl World {
             let mut machine =
                 Coordinator::new(machine, CoordinatorId(id), self.coordinators, self.store.stored.clone());
             self.client.rule.set_up(&mut machine);
-            self.replicas.insert(id, Replica { machine, copy: self.store.clone(), request: None });
+            self.replicas.insert(
+                id,
+                Replica { machine, copy: self.store.clone(), request: None, replies: Vec::new() },
+            );
         }
         self.read_inbox(id);
         let runs = self.runs(Node::Coordinator(id));
@@ -288,26 +295,32 @@ impl World {
                     if host == 0 {
                         self.client.note_report(sent_ms);
                     }
-                    replica.machine.handle_message(machine, site(host), message);
+                    let reply = replica.machine.handle_message(machine, site(host), message);
+                    replica.replies.extend(reply.map(|reply| (host, reply)));
                 }
                 Message::Peer(from, message) => {
                     replica.machine.handle_peer(machine, CoordinatorId(from), message)
                 }
-                Message::Link(host, _, up) => replica.machine.handle_link(machine, site(host), up),
-                Message::Down(..) => unreachable!("only sites get these"),
+                Message::Links(host, open) => replica.machine.handle_links(machine, site(host), open),
+                Message::Down(..) | Message::Link(..) => unreachable!("only sites get these"),
             }
         }
     }
 
     fn carry_out(&mut self, id: u8, sent: &mut Vec<(Node, Message)>) {
+        let replies = self.replicas.get_mut(&id).map(|replica| std::mem::take(&mut replica.replies));
+        for (host, reply) in replies.into_iter().flatten() {
+            let arrives = self.links.contains(&(host, id)) && !self.has(Fault::CutFromSites(id));
+            sent.extend(arrives.then_some((Node::Site(host), Message::Down(id, reply))));
+        }
         while let Some(replica) = self.replicas.get_mut(&id)
             && let Some(output) = replica.machine.poll_output()
         {
             match output {
                 coordinator::Output::Store(request) => replica.request = Some((request, replica.copy.stamp)),
                 coordinator::Output::Site(site, message) if !self.has(Fault::CutFromSites(id)) => {
-                    let host = self.links.get(&(site.index(), id));
-                    sent.extend(host.map(|host| (Node::Site(*host), Message::Down(id, message))));
+                    let hosts = self.linked(site.index(), id);
+                    sent.extend(hosts.map(|host| (Node::Site(host), Message::Down(id, message.clone()))));
                 }
                 coordinator::Output::Peer(CoordinatorId(to), message)
                     if !self.has(Fault::CutFromPeers(id)) && !self.has(Fault::CutFromPeers(to)) =>
@@ -319,7 +332,7 @@ impl World {
         }
     }
 
-    /// Each machine dials the coordinators that it has no link to. A new link displaces the site's old one.
+    /// Each machine dials the coordinators that it has no link to.
     fn dial(&mut self) {
         let coordinators = self.coordinators;
         for (host, id) in (0..=SITES).flat_map(|host| (0..coordinators).map(move |id| (host, id))) {
@@ -328,28 +341,27 @@ impl World {
             if !is_due || !both_run || self.has(Fault::CutFromSites(id)) {
                 continue;
             }
-            match self.links.insert((host % SITES, id), host) {
-                Some(holder) if holder == host => continue,
-                Some(displaced) => self.hang_up(displaced, id),
-                None => {}
+            if self.links.insert((host, id)) {
+                self.tell_of_link(host, id, true);
             }
-            self.post(Node::Site(host), Message::Link(host, id, true));
-            self.post(Node::Coordinator(id), Message::Link(host, id, true));
         }
     }
 
     fn close_links(&mut self, closes: impl Fn(usize, u8) -> bool) {
-        for ((_, id), host) in
-            self.links.extract_if(.., |(_, id), host| closes(*host, *id)).collect::<Vec<_>>()
-        {
-            self.hang_up(host, id);
-            self.post(Node::Coordinator(id), Message::Link(host, id, false));
+        for (host, id) in self.links.extract_if(.., |(host, id)| closes(*host, *id)).collect::<Vec<_>>() {
+            self.redial_ms.insert((host, id), self.now_ms + REDIAL_MS);
+            self.tell_of_link(host, id, false);
         }
     }
 
-    fn hang_up(&mut self, host: usize, id: u8) {
-        self.redial_ms.insert((host, id), self.now_ms + REDIAL_MS);
-        self.post(Node::Site(host), Message::Link(host, id, false));
+    fn tell_of_link(&mut self, host: usize, id: u8, up: bool) {
+        self.post(Node::Site(host), Message::Link(id, up));
+        self.post(Node::Coordinator(id), Message::Links(host, self.linked(host % SITES, id).count()));
+    }
+
+    /// The machines that have a link to a coordinator in a site's name.
+    fn linked(&self, site: usize, id: u8) -> impl Iterator<Item = usize> {
+        self.links.iter().filter(move |(host, to)| host % SITES == site && *to == id).map(|(host, _)| *host)
     }
 
     fn post(&mut self, to: Node, message: Message) {

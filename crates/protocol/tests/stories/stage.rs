@@ -183,7 +183,7 @@ impl Stage {
         (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
         for (site, id) in (0..3).flat_map(|site| (0..coordinators).map(move |id| (site, id))) {
             stage.sites[site].handle_link(now, CoordinatorId(id), true);
-            stage.coordinators[usize::from(id)].handle_link(now, SiteId(site as u32), true);
+            stage.coordinators[usize::from(id)].handle_links(now, SiteId(site as u32), 1);
         }
         stage
     }
@@ -263,7 +263,7 @@ impl Stage {
         let now = self.now();
         for up in [false, true] {
             self.sites[site].handle_link(now, CoordinatorId(0), up);
-            self.coordinators[0].handle_link(now, SiteId(site as u32), up);
+            self.coordinators[0].handle_links(now, SiteId(site as u32), up.into());
         }
     }
 
@@ -396,14 +396,14 @@ impl Stage {
             Packet::Up(site, to, mut report) => {
                 self.longest_report = self.longest_report.max(encode(&report).len());
                 self.forgery.filter(|_| site == 2).into_iter().for_each(|forge| forge(&mut report));
-                self.coordinators[usize::from(to)].handle_message(
+                _ = self.coordinators[usize::from(to)].handle_message(
                     now,
                     SiteId(site as u32),
                     over_the_wire(&FromSite::Report(report)),
                 );
             }
             Packet::Found(site, to, found) => {
-                self.coordinators[usize::from(to)].handle_message(
+                _ = self.coordinators[usize::from(to)].handle_message(
                     now,
                     SiteId(site as u32),
                     over_the_wire(&found),

@@ -89,6 +89,80 @@ async fn a_clone_that_answers_a_new_leader_first_gives_no_false_safe_and_leaves_
     );
 }
 
+async fn leader(cluster: &Cluster) -> Node {
+    Node::Coordinator(cluster.leader().await.unwrap())
+}
+
+#[tokio::test]
+async fn a_site_that_is_killed_and_restarted_is_believed_in_time_even_during_a_failover() {
+    let mut cluster = start(on_etcd(three_sites())).await;
+    let site = Node::Site(0);
+    for (has_failover, x, wanted) in [(false, 15, State::Firing), (true, 0, State::Safe)] {
+        let leader = leader(&cluster).await;
+        cluster[site].kill();
+        if has_failover {
+            cluster[leader].kill();
+        }
+        cluster.restart(site).await.unwrap();
+        for _ in 0..3 {
+            send(&cluster, 0, x).await;
+        }
+        let crossed = Instant::now();
+        until(&cluster, "the new process's input counts", |status| {
+            assert!(matches!(status.reason_code, None | Some(ReasonCode::MissingSites)), "{status:?}");
+            status.status == wanted
+        })
+        .await;
+        assert!(crossed.elapsed() < Duration::from_secs(3));
+    }
+}
+
+/// Three sites that fire only because of what site-0 took after its disk was copied for a clone, which is not running yet.
+async fn firing_with_a_copy_of_site_0() -> (Cluster, Node) {
+    let mut cluster = start(on_etcd(three_sites())).await;
+    let clone = cluster.add_site("site-0").unwrap();
+    let paths = [Node::Site(0), clone].map(|node| cluster[node].entry.data.clone());
+    assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
+    send(&cluster, 0, 1000).await;
+    until(&cluster, "the rule fires", |status| status.status == State::Firing).await;
+    (cluster, clone)
+}
+
+#[tokio::test]
+async fn a_clone_stays_a_doubt_across_a_failover_even_if_it_is_not_heard_again() {
+    let (mut cluster, clone) = firing_with_a_copy_of_site_0().await;
+    cluster.restart(clone).await.unwrap();
+    let is_named = |status: &RuleStatus| status.reason_code == Some(ReasonCode::DuplicateSite);
+    let term = until(&cluster, "the clone is named", is_named).await.epoch / 1_000_000;
+
+    let leader = leader(&cluster).await;
+    cluster[clone].kill();
+    cluster[leader].kill();
+    let first = until(&cluster, "a new leader serves", |status| status.epoch / 1_000_000 > term).await;
+    assert!(is_named(&first) && first.partial.is_none_or(|partial| partial.across), "{first:?}");
+    until(&cluster, "the rule fires again", |status| status.status == State::Firing).await;
+}
+
+#[tokio::test]
+async fn a_clone_takes_the_place_of_a_frozen_site_only_once_that_is_killed() {
+    let (mut cluster, clone) = firing_with_a_copy_of_site_0().await;
+    let real = Node::Site(0);
+    cluster[real].pause();
+    cluster.restart(clone).await.unwrap();
+    let is_named = |sites: &Sites| sites.sites[0].duplicate && !sites.sites[0].present;
+    wait_until("the clone is named", PATIENCE, async || Some(fleet(&cluster).await).filter(is_named))
+        .await
+        .unwrap();
+
+    let leader = leader(&cluster).await;
+    cluster[leader].kill();
+    let is_believed = |status: &RuleStatus| status.reason_code == Some(ReasonCode::LostInput);
+    never(&cluster, Duration::from_secs(3), |status| status.status == State::Safe || is_believed(status))
+        .await;
+    cluster[real].kill();
+    until(&cluster, "the clone is believed, and what it lacks is named", is_believed).await;
+}
+
 #[tokio::test]
 async fn a_log_that_is_shorter_than_a_stored_cut_is_noticed() {
     let mut cluster = start(three_sites()).await;

@@ -246,17 +246,15 @@ impl From<schema::Fleet> for Fleet {
 
 impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
     fn from(marks: &BTreeMap<SiteId, HighWaterMark>) -> Self {
-        let mark = |(site, mark): (&SiteId, &HighWaterMark)| {
-            let HighWaterMark { log, position, tick, lost_through, incarnation, is_silent } = *mark;
-            schema::HighWaterMark {
-                site: site.0,
-                log: log.0,
-                position,
-                tick: tick.0,
-                lost_through: lost_through.map(|tick| tick.0),
-                incarnation,
-                is_silent,
-            }
+        let mark = |(site, mark): (&SiteId, &HighWaterMark)| schema::HighWaterMark {
+            site: site.0,
+            log: mark.log.0,
+            position: mark.position,
+            tick: mark.tick.0,
+            lost_through: mark.lost_through.map(|tick| tick.0),
+            incarnation: mark.incarnation,
+            is_silent: mark.is_silent,
+            duplicate_through: mark.duplicate_through.map(|tick| tick.0),
         };
         Self { marks: marks.iter().map(mark).collect() }
     }
@@ -264,12 +262,16 @@ impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
 
 impl From<schema::HighWaterMarks> for BTreeMap<SiteId, HighWaterMark> {
     fn from(stored: schema::HighWaterMarks) -> Self {
-        let mark =
-            |schema::HighWaterMark { site, log, position, tick, lost_through, incarnation, is_silent }| {
-                let (log, tick, lost_through) = (LogId(log), Tick(tick), lost_through.map(Tick));
-                (SiteId(site), HighWaterMark { log, position, tick, lost_through, incarnation, is_silent })
-            };
-        stored.marks.into_iter().map(mark).collect()
+        let mark = |mark: &schema::HighWaterMark| HighWaterMark {
+            log: LogId(mark.log),
+            position: mark.position,
+            tick: Tick(mark.tick),
+            lost_through: mark.lost_through.map(Tick),
+            incarnation: mark.incarnation,
+            is_silent: mark.is_silent,
+            duplicate_through: mark.duplicate_through.map(Tick),
+        };
+        stored.marks.iter().map(|stored| (SiteId(stored.site), mark(stored))).collect()
     }
 }
 

@@ -189,6 +189,8 @@ pub struct HighWaterMark {
     pub incarnation: u64,
     #[prost(bool, tag = "7")]
     pub is_silent: bool,
+    #[prost(uint64, optional, tag = "8")]
+    pub duplicate_through: Option<u64>,
 }
 
 /// With no `state`, it removes the alert's state.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use safezone_rules::{Rule, RuleSet};
 
+use super::identity::Identity;
 use super::progress::{Presence, SiteProgress};
 use super::{Blindness, Doubts};
 use crate::message::LogRepair;
@@ -83,6 +84,7 @@ impl SiteTracker {
             let away_since = lease_ended.map_or(now.tick(), |tick| tick.min(now.tick())) - 1;
             let mut progress = SiteProgress::new(presence, mark, now.steady_ms + wait_ms);
             progress.away_since = away_since;
+            progress.identity = Identity::new(now, mark, stored.rules.set.lease_ms());
             (!member.retired).then_some(progress)
         };
         Self {
@@ -145,8 +147,13 @@ impl SiteTracker {
     }
 
     pub fn probe_sent(&mut self, now: Now, site: SiteId) {
+        let is_claimed = self.term.is_some();
         if let Some(progress) = self.get_mut(site) {
             (progress.probed_ms, progress.was_late) = (Some(now.steady_ms), false);
+            // No standby relays an answer to a candidate.
+            if is_claimed {
+                progress.identity.note_probe(now);
+            }
         }
         self.probes_ms.push_back(now.steady_ms);
         self.probes_ms.drain(..self.probes_ms.len().saturating_sub(MAX_PROBES));
@@ -174,6 +181,9 @@ impl SiteTracker {
 
     /// Makes missing the sites whose lease is about to end, and returns them.
     pub fn expire_leases(&mut self, now: Now) -> Vec<SiteId> {
+        for progress in self.sites.iter_mut().flatten() {
+            self.has_urgent_marks |= progress.identity.expire(now, self.rules.lease_ms());
+        }
         let has_ended = |progress: &SiteProgress| match progress.heard_ms {
             Some(_) => now.steady_ms + COMMIT_MS >= progress.lease_end_ms,
             None => now.steady_ms >= progress.expected_until_ms,
@@ -278,7 +288,7 @@ impl SiteTracker {
             via: progress.route.via,
             version: progress.version,
             needs_rules: progress.rules_digest.is_some_and(|digest| digest != self.rules.digest()),
-            repair: progress.challenger_repair.or(repair),
+            repair,
         }
     }
 
@@ -296,7 +306,7 @@ impl SiteTracker {
         let mut doubts = Doubts::default();
         for (site, progress) in sites.into_iter().filter_map(|site| Some((site, self.get(site)?))) {
             doubts.loss = doubts.loss.max(progress.log.lost_through().map(|tick| (tick, site)));
-            doubts.duplicate = doubts.duplicate.or(progress.is_duplicate.then_some(site));
+            doubts.duplicate = doubts.duplicate.or(progress.identity.duplicate_through().map(|_| site));
             doubts.flapping = doubts.flapping.or(is_flapping(now, &progress.losses_ms).then_some(site));
             if progress.presence == Presence::Present {
                 progress.caveats.iter().for_each(|(rule, caveat)| doubts.add_caveat(site, *rule, caveat));
@@ -312,12 +322,15 @@ impl SiteTracker {
         blindness.update(now, present.iter().filter_map(|site| Some((*site, &self.get(*site)?.reported))));
     }
 
-    pub fn marks(&self) -> BTreeMap<SiteId, HighWaterMark> {
+    pub fn marks(&self, now: Now) -> BTreeMap<SiteId, HighWaterMark> {
         let mark = |site| {
-            // A process that is on probation does speak, and the next leader must have the time to believe it.
-            let is_awaited = !self.has_heard(site) && !self.get(site)?.is_challenged;
-            let is_silent = !self.is_present(site) || is_awaited;
-            Some((site, HighWaterMark { is_silent, ..self.get(site)?.log.mark()? }))
+            let SiteProgress { identity, log, .. } = self.get(site)?;
+            // A process that is not believed yet does speak, and the next leader must have the time to believe it.
+            let is_silent = !self.is_present(site) || !(self.has_heard(site) || identity.is_contested(now));
+            Some((
+                site,
+                HighWaterMark { is_silent, duplicate_through: identity.duplicate_through(), ..log.mark()? },
+            ))
         };
         self.members().filter_map(mark).collect()
     }
@@ -330,7 +343,7 @@ impl SiteTracker {
             Some(SiteView {
                 site,
                 present: progress.presence == Presence::Present,
-                duplicate: progress.is_duplicate,
+                duplicate: progress.identity.duplicate_through().is_some(),
                 fault: caveats.find(|it| matches!(it, Caveat::LostInput | Caveat::InputBlocked)).cloned(),
                 is_mostly_late: progress.reported.uncounted.is_mostly_late,
                 silent_ms: progress.heard_ms.map(|ms| now.steady_ms.saturating_sub(ms)),

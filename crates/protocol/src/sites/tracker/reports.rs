@@ -3,9 +3,9 @@
 use super::{Addressee, SiteTracker};
 use crate::message::{Report, ToSite};
 use crate::sites::blindness::Reported;
-use crate::sites::progress::{Floors, Presence};
-use crate::sites::{MAX_LEAD_MS, Screen, is_timely, lag_ms};
-use crate::{CoordinatorId, Now, SiteId};
+use crate::sites::progress::{Floors, Presence, SiteProgress};
+use crate::sites::{Arrival, MAX_LEAD_MS, is_timely, lag_ms};
+use crate::{CoordinatorId, Now, SiteId, TICK_MS};
 
 /// What the leader is to do with a report.
 #[derive(Clone, Debug)]
@@ -29,28 +29,21 @@ impl SiteTracker {
         }
     }
 
-    /// Takes over what the screen knows of sites with two processes.
-    pub fn note_contests(&mut self, now: Now, screen: &Screen) {
+    /// Whether a report comes from the process that speaks for its site.
+    pub fn admit(&mut self, now: Now, site: SiteId, report: &Report, arrival: Arrival) -> bool {
         let lease_ms = self.rules.lease_ms();
-        for contest in screen.contests(now) {
-            let Some(progress) = self.get_mut(contest.site) else { continue };
-            let is_duplicate =
-                contest.duplicate_through.is_some_and(|tick| now.unix_ms < tick.end_ms() + lease_ms);
-            progress.is_challenged = contest.is_open;
-            let has_new_loss = contest.superseded_at.is_some_and(|tick| progress.log.note_loss(tick));
-            let repair =
-                contest.challenger.and_then(|(process, log)| progress.log.repair_of_challenger(process, log));
-            if std::mem::replace(&mut progress.challenger_repair, repair).is_none() && repair.is_some() {
-                progress.probed_ms = None;
-            }
-            self.has_changed |= std::mem::replace(&mut progress.is_duplicate, is_duplicate) != is_duplicate;
-            if has_new_loss {
-                (self.has_changed, self.has_urgent_marks) = (true, true);
-            }
+        let Some(SiteProgress { identity, log, .. }) = self.get_mut(site) else { return false };
+        let (was_duplicate, lost_through) = (identity.duplicate_through().is_some(), log.lost_through());
+        let is_admitted = identity.admit(now, report, arrival, lease_ms, log);
+        // A duplicate that takes input moves the loss on with every report. That can wait for the next marks.
+        let is_new_loss = log.lost_through() > lost_through.map(|tick| tick + 1000 / TICK_MS);
+        if is_new_loss || identity.duplicate_through().is_some() != was_duplicate {
+            (self.has_changed, self.has_urgent_marks) = (true, true);
         }
+        is_admitted
     }
 
-    /// Takes a report that the screen has admitted. None if it is to be ignored.
+    /// Takes a report that has been admitted. None if it is to be ignored.
     pub fn handle_report(
         &mut self,
         now: Now,
