@@ -84,8 +84,8 @@ A longer window spreads the crossings further, so it should be worse. That was n
 |---|---|
 | A `group_interval` of a minute for every rule | A rule without groups has no storms, and its resolution would wait for nothing |
 | The leader holds back a storm's news | Alertmanager would no longer know what fires within 3 s, and it can do the waiting itself |
-| The leader labels the alerts that begin in a storm, for a slower route | Needs no setting, and leaves a lone customer's page prompt. But a storm's first few alerts would be notified apart from the rest, and labels are an alert's identity. Not tried |
-| **A label on the rule chooses a slower route** | Chosen, and the examples have it. A rule that lacks it is as loud as before |
+| The leader labels the alerts that begin in a storm, for a slower route | Needs no setting, and leaves a lone customer's page prompt. But a storm's first few alerts would be notified apart from the rest, and labels are an alert's identity. [Built later](one-incident-one-page.md#a-storm-that-grows-slowly) |
+| **A label on the rule chooses a slower route** | Chosen then. A rule that lacked it was as loud as before |
 
 The label has a price. The first notification said that 7 groups fired, and the next, with 542, came a minute later. The customer that failed just after the storm waited about 24 s
 for that route's next turn.
@@ -105,9 +105,9 @@ for that route's next turn.
 Left as they are:
 
 - The count in `storm` can disagree with its notification, as 600 did with 274 firing alerts. Alertmanager can notify while it is taking in a storm's changes.
-- The dashboard and `status` list a storm by name, so its worst customers are only in the page. There they are ranked as of when each fired.
+- A storm's customers are ranked as of when each fired. The dashboard and `status` listed them by name, which has since been mended.
 - A failover empties a group's chart, but for the values at its changes of status.
-- The dashboard does not show that a group is silenced.
+- A group's page now says that it is silenced, but the list of groups does not.
 
 ## The tests on two cores
 

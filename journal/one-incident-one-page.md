@@ -41,6 +41,31 @@ and a second incident gives on-call **5 notifications** (`cargo test --test flee
 Our first version of that day failed, with five more. It "recovered" the customers by adding good requests at other sites, so they were truly across
 whenever one of those was away. A partial finding can page for a value that is safe over the whole fleet, and nothing here changes that.
 
+## A storm that grows slowly
+
+That day's 600 customers cross in one batch. [A newcomer's](first-use.md#a-day-on-call) crossed one after another, and the routes notified at each second in
+which any did: 22 times in the day. A label on the rule, for a slower route, made that 6. But a rule without it was as loud as before, and with it a lone
+customer waited for up to a minute.
+
+| Option | |
+|---|---|
+| The leader holds back all of a storm's news | One mechanism, and it needs no route. But Alertmanager would not know within 3 s what fires, and a route for one customer's own team would wait too |
+| Label every group after the first four | A storm that comes and goes in one batch, which cost 3 notifications, would be told of a minute late |
+| A label for each tenfold of growth | On-call would learn the size sooner. Each label is a group of Alertmanager's, with three or four notifications of its own |
+| **Label the groups that join a storm which has paged and is still growing, and send the recoveries of the others once a minute** | Chosen |
+
+The others were weighed only on paper. The rule for recoveries is needed because labels are an alert's identity: the groups that began a storm stay on the prompt
+route, and when a failure is sudden that is all of them. For the same reason a group that fires again at once keeps its labels. Otherwise the slow route would say
+"resolved" of it during its new incident.
+
+With 600 customers that cross over 24 s and recover over 24 s, and two unrelated incidents more than the first day has, on-call gets 13 notifications
+(`cargo test --test fleet whole_day::gradual -- --show-output`). Both of those incidents paged at once. The count is not bounded: each further minute in which a storm grows or ebbs
+adds one, and two if many of its first groups are among those that recover. A customer of the same rule that fails while a storm grows waits with it. The 15 s after which
+a storm has stopped growing is a judgment, and was not tuned.
+
+**Ranking a storm swapped two changes of one group.** A commit can hold several findings of a group, and the sort by damage kept them apart only if they were neighbours. The
+pager then took the older for the last, and a finding over other sites passed for a turn: a false "resolved", which three seeds of the simulator found. A group's changes are now ranked as one.
+
 ## The webhook
 
 Each page waited for a read of the store, to see that its sender still led, and for the write that recorded the page before.
@@ -66,6 +91,17 @@ cores of a busy machine). The first page takes 0.7 to 1.8 s of that, which is mo
 
 We guessed wrong twice. A distant read can be nearly 250 ms old when it comes, which left it almost no time to serve. And a bound of 250 pages made a storm wait
 for up to two writes, four times over. The receiver is now the limit: one that takes 10 ms over each page had the last after 13.4 s.
+
+### One rule's flood
+
+There was one queue for a receiver, so junk keys that fired held up every other rule's page. A queue for each rule would need a record of deliveries for each, and
+a rule for the epochs across them. Instead a page gets its place as it comes in: the next turn in which its rule has none, and never the head. So there is still one order,
+and the number of the last page delivered still says where a new leader goes on. A page that is overtaken takes the epoch of the one before it.
+
+With 9,000 keys firing and a receiver that takes 1.5 ms over each page, another rule's page came 13.7 s after its failure at 1fcd747 (one run), and now after 0.13 to 0.17 s (three runs).
+
+In those three runs the leader was then killed in the flood, and one page came twice each time. The bound of 1,000 is reached only by a leader that can read the store and not write it.
+No design has neither repeats nor losses without the receiver's help, so the `id` stays the remedy.
 
 ## Whom to blame
 

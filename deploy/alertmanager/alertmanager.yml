@@ -17,8 +17,8 @@ route:
     - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain)"]
       receiver: tickets
       group_by: [alertname, site, rule]
-    # Give this label to a rule with many groups. They seldom cross together, and each second in which some fire or
-    # resolve would be a notification. The first one still leaves at once, and later news waits for up to a minute.
+    # safezone gives this label to the groups that join a storm which has paged already. Without this route, each second
+    # in which some of them fired or resolved would be a notification.
     - matchers: [updates = every-minute]
       group_interval: 1m
 

@@ -2,7 +2,7 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { useAnswer, usePoll } from "../api.js";
-import { Absent, Badge, GroupName } from "../parts.js";
+import { Absent, Badge, GroupName, Notice } from "../parts.js";
 import { groupQuery, ruleLink } from "../routes.js";
 import { lookOf, rulePath } from "../rules.js";
 import { CutCard } from "./cut.js";
@@ -17,7 +17,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
   const status = rule.current && !problem ? data : null;
   const history = useAnswer(`${path}/history?${query}`, status?.epoch);
   const value = useGroupValue(`${path}/value?${query}`);
-  const silence = useAnswer(`${path}/silence?${query}`).data?.url;
+  const silence = usePoll(`${path}/silence?${query}`, 5000).data;
   const latest = value.data?.latest;
   const look = status ? lookOf(status, rule) : "UNKNOWN";
   // A name that was mistyped is SAFE too, and must not look like a healthy customer.
@@ -32,7 +32,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
         <h1><span role="status">${badge}</span><span><${GroupName} group=${group} by=${rule.by} /></span></h1>
         <${Definition} rule=${rule} />
       </div>
-      ${silence && html`<a href=${silence} target="_blank" rel="noreferrer">Silence</a>`}
+      ${silence?.url && html`<a href=${silence.url} target="_blank" rel="noreferrer">Silence</a>`}
     </div>
   `;
   if (!status) {
@@ -46,6 +46,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
   return html`
     ${heading}
     <${Notices} status=${status} look=${look} rule=${rule} nowMs=${nowMs} />
+    ${silence?.silenced && html`<${Notice} look="NOTE" title="Silenced in Alertmanager, so on-call is not notified of it" />`}
     ${latest && html`<${ValueNotices} latest=${latest} status=${status} rule=${rule} />`}
     <dl class="card facts">
       <${ValueFact} answer=${value} rule=${rule} />

@@ -56,7 +56,7 @@ function List({ rule, query, named, nowMs }) {
       total > groups.length &&
       html`
       <p class="more">
-        <span class="note">${plain(groups.length)} of ${plain(total)}, by name. Search to narrow them.</span>
+        <span class="note">${plain(groups.length)} of ${plain(total)}, the worst first. Search to narrow them.</span>
         <button onClick=${() => setLimit(limit * MORE)}>Show more</button>
       </p>
     `

@@ -195,7 +195,7 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
         Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
         Reason::Maintenance => "all of its sites are away for maintenance".into(),
         Reason::LateRecords(site) => {
-            format!("{} has turned away most of the last 10 s's records as too old", name(site))
+            format!("{} has turned away most of its records in the last 10 s, as too old", name(site))
         }
         Reason::NoKeys(site) => {
             format!("records reach {}, but none at any site has the fields in the rule's `by`", name(site))

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use safezone_notify::Counts;
 use safezone_protocol::store::{AlertState, Commit, Stored};
 use safezone_protocol::{
     AlertId, Caveat, Change, Decision, Group, Reason, RuleView, SiteId, Status, Unwatched, View,
@@ -146,6 +147,11 @@ impl<'a> ServedRule<'a> {
         let across =
             self.group_changes().filter(|last| last.status.decision().is_some_and(|found| found.across));
         across.map(|last| &last.group).collect()
+    }
+
+    /// What a group is ranked by in a storm, as of its last change.
+    pub fn damage(&self, group: &Group) -> u64 {
+        self.last_of(group).map_or(0, |last| Counts::damage_of(self.rule, last))
     }
 
     /// The groups that are waiting out `for`, over all their sites or over those at hand.

@@ -59,6 +59,15 @@ impl Kind {
 pub(crate) struct Subject(String, BTreeMap<String, String>);
 
 impl Subject {
+    /// A rule itself, which sorts just before its groups.
+    pub fn of_rule(rule: &str) -> Self {
+        Self(rule.into(), BTreeMap::new())
+    }
+
+    pub fn rule(&self) -> &str {
+        &self.0
+    }
+
     pub fn of(change: &Change) -> Self {
         Self(change.rule.clone(), change.group.0.iter().cloned().collect())
     }
@@ -119,6 +128,11 @@ impl Alert {
 
     pub(crate) fn is_firing(&self) -> bool {
         self.ends_at_unix_ms.is_none()
+    }
+
+    /// The name of its rule, which is empty if it is about a site.
+    pub(crate) fn rule(&self) -> &str {
+        self.labels.get("rule").map_or("", String::as_str)
     }
 
     /// What it is about, if it is a finding.

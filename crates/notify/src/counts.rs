@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use safezone_protocol::Decision;
+use safezone_protocol::{Change, Decision};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,11 @@ impl Counts {
         Some(Self { records: records.try_into().ok()?, failures, failures_are })
     }
 
-    /// What a storm's groups are ranked by.
+    /// What a storm's changes are ranked by: the failures behind one, or else its records.
+    pub fn damage_of(rule: &Rule, change: &Change) -> u64 {
+        change.status.decision().and_then(|found| Self::of(rule, found)).map_or(0, |counts| counts.damage())
+    }
+
     pub(crate) fn damage(&self) -> u64 {
         self.failures.unwrap_or(self.records)
     }

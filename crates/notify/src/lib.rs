@@ -17,6 +17,7 @@ mod links;
 mod notifier;
 mod options;
 mod paging;
+mod silences;
 mod storm;
 mod troubles;
 mod webhook;
@@ -32,6 +33,7 @@ pub use options::NotifyArgs;
 pub use paging::{Page, PagingState};
 use safezone_protocol::store::Stored;
 use safezone_protocol::{Change, Epoch, Reason, SiteId, SiteView, Term, View};
+pub use silences::Silences;
 
 /// What a [`Notifier`] needs of its coordinator.
 pub trait Source: Send + Sync + 'static {

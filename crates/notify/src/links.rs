@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reqwest::Url;
 
 use crate::Alert;
-use crate::labels::PAGED_AS;
+use crate::labels::{EVERY_MINUTE, PAGED_AS, UPDATES};
 
 /// What links begin with.
 #[derive(Clone, Debug)]
@@ -52,20 +52,24 @@ fn query(pairs: &BTreeMap<String, String>) -> String {
     form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
 }
 
-/// Alertmanager's form for a silence of this alert. For a finding, it covers the other kind of finding too.
-fn silence_form(alertmanager: &Url, alert: &Alert) -> String {
+/// The matchers for a silence of this alert. For a finding, they cover the other kind of finding too.
+pub(crate) fn matchers(alert: &Alert) -> Vec<String> {
     let mut labels = alert.labels.clone();
     labels.retain(|name, _| !(alert.kind.is_finding() && ["alertname", PAGED_AS].contains(&name.as_str())));
+    // A group has this label in one incident and not in the next.
+    labels.retain(|name, value| (name.as_str(), value.as_str()) != (UPDATES, EVERY_MINUTE));
     // The group of the sites that lack a label has no such label itself. Left out, it would match every group.
     for (name, _) in alert.group.iter().filter(|(_, value)| value.is_empty()) {
         labels.entry(name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")).or_default();
     }
     // A key comes from outside, and must not be able to end its matcher and widen the silence.
     let quote = |value: &str| value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
-    let matchers: Vec<_> =
-        labels.iter().map(|(name, value)| format!("{name}=\"{}\"", quote(value))).collect();
+    labels.iter().map(|(name, value)| format!("{name}=\"{}\"", quote(value))).collect()
+}
+
+fn silence_form(alertmanager: &Url, alert: &Alert) -> String {
     let filter: String =
-        form_urlencoded::byte_serialize(format!("{{{}}}", matchers.join(",")).as_bytes()).collect();
+        form_urlencoded::byte_serialize(format!("{{{}}}", matchers(alert).join(",")).as_bytes()).collect();
     // The origin leaves out any password, and Alertmanager's page does not read `+` as a space.
     let (origin, path) =
         (alertmanager.origin().ascii_serialization(), alertmanager.path().trim_end_matches('/'));

@@ -57,11 +57,8 @@ impl Notifier {
     /// Fails if the flags name a destination or a file that cannot be used.
     pub fn new(args: &NotifyArgs, registry: &mut Registry) -> anyhow::Result<Self> {
         let (http, secret, metrics) = (args.client()?, args.secret()?, Metrics::register(registry));
-        let alertmanager = |url: &Url| {
-            let mut url = url.clone();
-            url.set_path(&format!("{}/api/v2/alerts", url.path().trim_end_matches('/')));
-            Destination::new("alertmanager", url, &http, &metrics)
-        };
+        let alertmanager =
+            |url| Destination::new("alertmanager", alertmanager::alerts_url(url), &http, &metrics);
         let webhook = |url: &Url| Webhook {
             receiver: fingerprint(url.as_str()),
             destination: Destination::new("webhook", url.clone(), &http, &metrics),

@@ -5,12 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use reqwest::{Certificate, Url, redirect};
-use safezone_protocol::Group;
-use safezone_rules::Rule;
 
 use crate::links::Links;
 use crate::webhook::Secret;
-use crate::{Alert, Evidence, Kind};
 
 /// Where pages go. Every coordinator must be given the same.
 #[derive(Clone, Debug, clap::Args)]
@@ -58,12 +55,6 @@ impl Default for NotifyArgs {
 }
 
 impl NotifyArgs {
-    /// Alertmanager's form for a silence of a rule's group, if there is an Alertmanager.
-    pub fn silence_url(&self, rule: &Rule, group: &Group) -> Option<String> {
-        let alert = Alert::of_rule(Kind::Crossing, rule, group, 0, Evidence::default());
-        self.links(Vec::new()).silence(&alert)
-    }
-
     /// The links to these coordinators, unless the flags name another place.
     pub(crate) fn links(&self, coordinators: Vec<String>) -> Links {
         let external =

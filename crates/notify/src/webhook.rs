@@ -90,7 +90,8 @@ impl Webhook {
         loop {
             let page = self.next_page(session).await;
             let may_leave = |recorded: &u64| {
-                while unrecorded.pop_front_if(|earlier| earlier.number <= *recorded).is_some() {}
+                let place = unrecorded.iter().position(|earlier| earlier.number == *recorded);
+                unrecorded.drain(..place.map_or(0, |place| place + 1));
                 unrecorded.len() < UNRECORDED_MAX
                     && unrecorded.iter().all(|it| it.alert.labels != page.alert.labels)
             };

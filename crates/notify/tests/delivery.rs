@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test makes its own data")]
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -322,4 +322,27 @@ async fn a_forgotten_alert_is_resolved_though_alertmanager_first_fails_to_list_i
         }
     }
     panic!("the alert still fires");
+}
+
+#[tokio::test]
+async fn a_flood_of_one_rule_holds_up_no_other_and_a_new_leader_loses_none_of_the_pages_that_were_overtaken()
+{
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };
+    (0..600).for_each(|key| store.commit("keyed", Some(key), true));
+    store.commit("slow", None, true);
+    store.elect(&args);
+    let mut pages = Vec::new();
+    while pages.len() < 10 {
+        pages.push(webhook.next().await);
+    }
+    assert!(pages[..3].iter().any(|page| page["alert"]["labels"]["rule"] == "slow"));
+
+    store.elect(&args);
+    let mut ids: HashSet<_> = pages.iter().map(|page| page["id"].clone()).collect();
+    while ids.len() < 601 {
+        pages.push(webhook.next().await);
+        ids.insert(pages[pages.len() - 1]["id"].clone());
+    }
+    assert!(pages.is_sorted_by_key(|page| page["epoch"].as_u64()));
 }

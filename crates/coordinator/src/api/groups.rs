@@ -1,5 +1,6 @@
 //! The groups of a rule that has a `by`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use axum::Json;
@@ -33,7 +34,7 @@ pub struct ListQuery {
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Show {
-    /// Those that fire, or whose partial finding is across.
+    /// Those that fire, or whose partial finding is across, the worst first.
     #[default]
     Firing,
     /// Those that are waiting out `for`.
@@ -73,11 +74,13 @@ pub async fn list(
 fn select<'a>(served: &ServedRule<'a>, show: Show) -> Vec<&'a Group> {
     let (across, pending) = (served.groups_across(), served.groups_pending());
     let calm = || &(&served.groups_with_a_status() - &across) - &pending;
+    let mut worst_first = Vec::from_iter(across.iter().copied());
+    worst_first.sort_by_cached_key(|group| Reverse(served.damage(group)));
     match show {
-        Show::Firing => across.into_iter().collect(),
+        Show::Firing => worst_first,
         Show::Pending => pending.into_iter().collect(),
-        Show::Active => across.into_iter().chain(pending).collect(),
-        Show::All => across.iter().chain(&pending).copied().chain(calm()).collect(),
+        Show::Active => worst_first.into_iter().chain(pending).collect(),
+        Show::All => worst_first.into_iter().chain(pending.iter().copied()).chain(calm()).collect(),
     }
 }
 
@@ -172,9 +175,11 @@ pub async fn value(
 pub struct SilenceForm {
     /// Alertmanager's form, with the group's matchers filled in. It is null if there is no Alertmanager.
     url: Option<String>,
+    /// Whether the group fires under a silence. It is null if no Alertmanager answers.
+    silenced: Option<bool>,
 }
 
-/// Where one group can be silenced. The query names the group: `?customer=acme`.
+/// Where one group can be silenced, and whether it is. The query names the group: `?customer=acme`.
 #[utoipa::path(get, path = "/v1/rules/{name}/group/silence", operation_id = "group_silence",
     params(("name" = String, Path)),
     responses(
@@ -190,8 +195,9 @@ pub async fn silence(
 ) -> Answer<SilenceForm> {
     let stored = api.replica.store.stored();
     let rule = rules::find(&stored, &name)?;
-    let url = api.pages.silence_url(rule, &named_group(rule, &values)?);
-    Ok(Json(SilenceForm { url }))
+    let group = named_group(rule, &values)?;
+    let silenced = api.silences.is_silenced(rule, &group).await;
+    Ok(Json(SilenceForm { url: api.silences.form_url(rule, &group), silenced }))
 }
 
 fn named_group(rule: &Rule, values: &BTreeMap<String, String>) -> Result<Group, ApiError> {

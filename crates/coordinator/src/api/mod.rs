@@ -22,7 +22,7 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router, middleware};
 use safezone_net::http::ApiError;
 use safezone_net::{Scope, Security};
-use safezone_notify::NotifyArgs;
+use safezone_notify::Silences;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
@@ -46,7 +46,7 @@ pub struct Api {
     /// Held from the check of a change of rules or fleet until its outcome is known.
     administering: tokio::sync::Mutex<()>,
     last_ask: tokio::sync::Mutex<Option<exact::Ask>>,
-    pages: NotifyArgs,
+    silences: Silences,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -84,7 +84,7 @@ impl Api {
             metrics,
             to_leader,
             user_header: options.user_header.clone(),
-            pages: options.pages.clone(),
+            silences: Silences::new(&options.pages),
             administering,
             last_ask,
         }

@@ -58,7 +58,7 @@ pub enum ReasonCode {
     NoSites,
     /// All of its sites are away for maintenance.
     Maintenance,
-    /// A site has turned away most of the last 10 s's records as late.
+    /// A site has turned away most of its records in the last 10 s as late.
     LateRecords,
     /// Records pass the rule's `where`, and none has the fields in its `by`.
     NoKeys,

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::book::Book;
 use crate::alert::Subject;
 use crate::labels::{self, Labels, PAGED_AS};
-use crate::{Alert, Counts, Evidence, Kind, News};
+use crate::{Alert, Counts, Evidence, Kind, News, storm};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Findings {
@@ -34,6 +34,9 @@ pub(super) struct Findings {
     pub partials: BTreeMap<Subject, Partial>,
     /// What receivers were told before this epoch is not known for sure.
     pub doubted_before: Epoch,
+    /// Whether a rule had a growing storm at the time of a commit. That takes a look at all its open alerts, so the last
+    /// answer is kept.
+    last_storm: Option<((String, u64), bool)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +58,8 @@ impl Findings {
     pub fn is_at_rest(&self, rule: &Rule, labels: &Labels, stored: &Stored) -> bool {
         let (group, mut labels) = (labels::group_in(labels, rule), labels.clone());
         labels.remove(PAGED_AS);
-        Kind::FINDINGS.into_iter().any(|kind| labels == labels::of_rule(kind, rule, &group))
+        let own = Kind::FINDINGS.map(|kind| labels::of_rule(kind, rule, &group));
+        own.into_iter().any(|own| labels == own || labels == labels::in_storm(own))
             && self.found_safe_by(rule, group, stored).is_some()
     }
 
@@ -78,11 +82,7 @@ impl Findings {
             book.advance_to(together[together.len() - 1].epoch);
             let index = self.rules.as_ref().and_then(|(_, indexes)| indexes.get(&together[0].rule));
             let Some(rule) = index.map(|index| &set.rules()[*index]) else { continue };
-            together.sort_by_cached_key(|change| {
-                Reverse(
-                    change.status.decision().and_then(|found| Counts::of(rule, found)).map(|it| it.damage()),
-                )
-            });
+            put_worst_first(together, rule);
             for change in together {
                 // A grouped rule's own status only sums up its groups, each of which pages by itself.
                 if change.group.0.iter().map(|(name, _)| name).eq(&rule.by_names) {
@@ -168,7 +168,7 @@ impl Findings {
     }
 
     /// Takes in a finding that is across. `is_new` says that an alert which is still open is of an earlier incident.
-    fn page(&self, book: &mut Book, change: &Change, rule: &Rule, evidence: &Evidence, is_new: bool) {
+    fn page(&mut self, book: &mut Book, change: &Change, rule: &Rule, evidence: &Evidence, is_new: bool) {
         let [crossing, partial] = book.open(&Subject::of(change));
         let is_whole = matches!(change.status, Status::Firing(_));
         let alert = |kind| Alert::of_rule(kind, rule, &change.group, change.at_unix_ms, evidence.clone());
@@ -187,10 +187,19 @@ impl Findings {
         if is_whole && crossing.is_none() {
             let mut own = alert(Kind::Crossing);
             own.labels.extend(partial.map(|partial| (PAGED_AS.into(), partial.labels["alertname"].clone())));
-            book.fire(own);
+            self.begin(book, own);
         } else if partial.is_none() && (crossing.is_none() || is_new) {
-            book.fire(alert(Kind::PartialFinding));
+            self.begin(book, alert(Kind::PartialFinding));
         }
+    }
+
+    fn begin(&mut self, book: &mut Book, alert: Alert) {
+        let (rule, now_ms) = (alert.rule(), alert.starts_at_unix_ms);
+        let commit = (rule.to_owned(), now_ms);
+        self.last_storm.take_if(|(known, _)| *known != commit);
+        let find = || (commit, storm::is_growing(book.starts_ms(rule), now_ms));
+        let joins_storm = self.last_storm.get_or_insert_with(find).1;
+        book.begin(alert, joins_storm);
     }
 
     /// A leader speaks only of the groups that it has a state for. When the store comes back old, a group can lose its
@@ -261,9 +270,16 @@ fn fire_together(one: &Change, next: &Change) -> bool {
         |change: &Change| !change.group.is_empty() && change.status.decision().is_some_and(|it| it.across);
     (&one.rule, one.at_unix_ms, discriminant(&one.status))
         == (&next.rule, next.at_unix_ms, discriminant(&next.status))
-        && one.group != next.group
         && fires(one)
         && fires(next)
+}
+
+/// A group may change twice in one commit. Its changes are ranked as one, since out of order they would make a later
+/// finding look like a turn. See `two_changes_of_a_group_in_one_storm_are_taken_in_order`.
+fn put_worst_first(storm: &mut [&Arc<Change>], rule: &Rule) {
+    let last: HashMap<_, _> =
+        storm.iter().map(|&change| (&change.group, Counts::damage_of(rule, change))).collect();
+    storm.sort_by_cached_key(|change| Reverse(last[&change.group]));
 }
 
 /// A digest of what a partial finding covers: its sites, their logs, and why it is not whole.

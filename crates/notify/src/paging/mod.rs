@@ -168,12 +168,12 @@ impl PagingState {
         self.book.outboxes.values_mut().for_each(Outbox::expect_repeats);
     }
 
-    /// The pages that a receiver has yet to get, oldest first.
+    /// The pages that a receiver has yet to get, in order.
     pub fn undelivered(&self, receiver: &str) -> Option<&VecDeque<Page>> {
         self.book.outboxes.get(receiver).map(Outbox::pages)
     }
 
-    /// A receiver has taken every page up to this number.
+    /// A receiver has taken every page up to the one with this number.
     pub fn delivered(&mut self, receiver: &str, number: u64) {
         // The saved paging state can be older than the saved deliveries, and a new page must not pass for delivered.
         self.book.last_page = self.book.last_page.max(number);

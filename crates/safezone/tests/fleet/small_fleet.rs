@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{any_coordinator, client, safezone};
 use crate::pages::chain::{PATIENCE, Received, start_alertmanager, start_receiver};
@@ -66,6 +66,20 @@ impl SmallFleet {
     pub async fn alerts(&self) -> Option<Vec<Value>> {
         let url = format!("{}/api/v2/alerts", self.alertmanager);
         self.cluster.http().get(url).send().await.ok()?.json().await.ok()
+    }
+
+    /// Silences the alerts that have this label, in Alertmanager.
+    pub async fn silence(&self, name: &str, value: &str) -> Result<()> {
+        let silence = json!({
+            "matchers": [{"name": name, "value": value, "isRegex": false}],
+            "startsAt": "2020-01-01T00:00:00Z",
+            "endsAt": "2200-01-01T00:00:00Z",
+            "createdBy": "a test",
+            "comment": "a test",
+        });
+        let request = self.cluster.http().post(format!("{}/api/v2/silences", self.alertmanager));
+        request.json(&silence).send().await?.error_for_status()?;
+        Ok(())
     }
 
     /// How many requests the receiver has had at a path.

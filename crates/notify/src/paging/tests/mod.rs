@@ -1,3 +1,4 @@
+mod floods;
 mod incidents;
 mod wording;
 

@@ -188,7 +188,9 @@ fn a_silence_covers_one_group_whatever_its_key_and_gives_away_no_password() {
     let args =
         NotifyArgs { alertmanager: vec!["http://me:secret@am:9093".parse().unwrap()], ..Default::default() };
     let group = Group(vec![("key".into(), "a \"b\"".into()), ("site.region".into(), String::new())]);
-    let url = args.silence_url(&rules("by = ['key', 'site.region']").rules()[0], &group).unwrap();
+    let url = crate::Silences::new(&args)
+        .form_url(&rules("by = ['key', 'site.region']").rules()[0], &group)
+        .unwrap();
     let query = url.strip_prefix("http://am:9093/#/silences/new?").unwrap();
     let (_, filter) = form_urlencoded::parse(query.as_bytes()).next().unwrap();
     assert_eq!(filter, r#"{key="a \"b\"",rule="narrow",site_region=""}"#);

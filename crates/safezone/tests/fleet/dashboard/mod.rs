@@ -4,6 +4,7 @@ mod any_customer;
 mod browser;
 mod coverage;
 mod full_size;
+mod storm;
 
 use std::time::{Duration, Instant};
 

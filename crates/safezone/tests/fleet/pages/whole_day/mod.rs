@@ -1,5 +1,7 @@
 //! A whole day of on-call's in about a minute, with a real Alertmanager on the shipped routes.
 
+mod gradual;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
@@ -123,7 +125,12 @@ async fn play(config: &str) -> Result<()> {
     // They recover at that site too. Otherwise they would be across again whenever the others were away.
     day.send(&[0], &storm, 200, 200).await?;
     day.is_told("resolved", &storm).await?;
+    play_the_rest(day, config).await
+}
 
+/// What follows the storm.
+async fn play_the_rest(mut day: Day, config: &str) -> Result<()> {
+    let late = BTreeSet::from(["late".to_owned()]);
     day.send(&[0, 1, 2, 3], &late, 502, 50).await?;
     let news = day.is_told("firing", &late).await?;
     let form = day.fleet.until("/v1/rules/errors/group/silence?customer=late", |_| true).await?;

@@ -3,11 +3,13 @@
 //! An alert that fires is sent again and again, which notifies nobody. One that has resolved would notify again, so it is
 //! sent once, and after that only if Alertmanager lists it as firing.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+mod sent;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use reqwest::Url;
 use reqwest::header::HeaderMap;
 use safezone_net::now;
 use safezone_protocol::Epoch;
@@ -16,13 +18,14 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::sent::Sent;
 use crate::destination::Destination;
 use crate::evidence::short;
 use crate::links::Links;
 use crate::notifier::Session;
 use crate::paging::ALERT_LIFETIME_MS;
 use crate::storm::Storms;
-use crate::{Alert, CategoryShare, OwnValue, PagingState, Source};
+use crate::{Alert, CategoryShare, OwnValue, Source};
 
 /// Up to one request's worth of alerts, what a stale leader said or a restart made Alertmanager forget is wrong for
 /// no longer than this. More alerts than that take turns.
@@ -53,6 +56,13 @@ struct Held {
 /// All of those, and when they were asked for.
 type Listing = (Instant, Vec<Held>);
 
+/// Where the Alertmanager at `base` takes alerts and lists them.
+pub(crate) fn alerts_url(base: &Url) -> Url {
+    let mut url = base.clone();
+    url.set_path(&format!("{}/api/v2/alerts", base.path().trim_end_matches('/')));
+    url
+}
+
 /// Keeps one Alertmanager's picture fresh. It never returns.
 pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl Source>) {
     let (sender, listings) = mpsc::channel(1);
@@ -75,14 +85,14 @@ async fn keep_sending(
     mut listings: mpsc::Receiver<Listing>,
 ) {
     let (mut paging, mut sent, mut forgotten) = (session.paging.subscribe(), Sent::default(), Vec::new());
-    sent.note(session.resolved_earlier.clone(), &Storms::default());
+    sent.note(Instant::now(), session.resolved_earlier.clone(), &Storms::default());
     loop {
         let storms = Storms::among(paging.borrow_and_update().alerts());
-        let (alerts, has_more_news) = sent.most_urgent(&paging.borrow(), &storms);
+        let (alerts, has_more_news) = sent.most_urgent(Instant::now(), paging.borrow().alerts(), &storms);
         let mut resend = Instant::now() + RESEND;
         let body = body(&alerts, &std::mem::take(&mut forgotten), &storms, &session.links());
         if to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence).await {
-            sent.note(alerts, &storms);
+            sent.note(Instant::now(), alerts, &storms);
             if has_more_news {
                 continue;
             }
@@ -109,50 +119,6 @@ async fn keep_sending(
                 break;
             }
         }
-    }
-}
-
-/// What one Alertmanager was last sent of each alert. An alert that changes is a new `Arc`, so they go by address.
-#[derive(Default)]
-struct Sent(HashMap<usize, LastSent>);
-
-struct LastSent {
-    at: Instant,
-    storm: Option<Arc<str>>,
-    /// Keeps the address from being reused.
-    _alert: Arc<Alert>,
-}
-
-impl Sent {
-    /// What to send next: the news, worst first; then the alerts whose storm has changed; and then whatever has gone
-    /// longest without being repeated. It also says whether more is out of date than fits.
-    fn most_urgent(&mut self, paging: &PagingState, storms: &Storms) -> (Vec<Arc<Alert>>, bool) {
-        let mut known = std::mem::take(&mut self.0);
-        let mut queue = Vec::new();
-        for alert in paging.alerts() {
-            let entry = known.remove_entry(&Arc::as_ptr(alert).addr());
-            let last = entry.as_ref().map(|(_, last)| (last.storm.as_ref() == storms.of(alert), last.at));
-            queue.extend((alert.is_firing() || last.is_none()).then_some((last, alert)));
-            self.0.extend(entry);
-        }
-        queue.sort_by_key(|(last, alert)| (*last, Reverse((alert.is_firing(), alert.damage()))));
-        let has_more =
-            queue.get(ALERTS_PER_REQUEST).is_some_and(|(last, _)| !matches!(last, Some((true, _))));
-        (queue.into_iter().take(ALERTS_PER_REQUEST).map(|(_, alert)| alert.clone()).collect(), has_more)
-    }
-
-    fn note(&mut self, alerts: Vec<Arc<Alert>>, storms: &Storms) {
-        let at = Instant::now();
-        for alert in alerts {
-            let storm = storms.of(&alert).cloned();
-            self.0.insert(Arc::as_ptr(&alert).addr(), LastSent { at, storm, _alert: alert });
-        }
-    }
-
-    /// Makes an alert news again, unless it was sent after the listing that disagrees was `asked` for. True if it did.
-    fn take_back(&mut self, alert: &Arc<Alert>, asked: Instant) -> bool {
-        let address = Arc::as_ptr(alert).addr();
-        self.0.get(&address).is_some_and(|last| last.at <= asked) && self.0.remove(&address).is_some()
     }
 }
 
