@@ -38,5 +38,7 @@ pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use key_set::KeySet;
 pub use sealed::{Caveat, InputHealth, NoKeys, SealedTick, Span, Uncounted};
-pub use status::{AlertId, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status};
+pub use status::{
+    AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status,
+};
 pub use view::{GroupView, Mode, Point, RuleView, SiteView, Unwatched, View};

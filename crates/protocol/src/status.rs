@@ -178,6 +178,27 @@ impl Reason {
     }
 }
 
+/// Why an alert may have missed what would make it fire, although none of its sites is in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlindSpot {
+    /// See [`Reason::LateRecords`].
+    LateRecords(SiteId),
+    /// See [`Reason::NoKeys`].
+    NoKeys(SiteId),
+    /// There was no room for its key, which this site is named for.
+    Unwatched(SiteId),
+}
+
+impl From<BlindSpot> for Reason {
+    fn from(blind_spot: BlindSpot) -> Self {
+        match blind_spot {
+            BlindSpot::LateRecords(site) => Self::LateRecords(site),
+            BlindSpot::NoKeys(site) => Self::NoKeys(site),
+            BlindSpot::Unwatched(site) => Self::Incomplete(site, Caveat::TooManyGroups),
+        }
+    }
+}
+
 /// A rule's status.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Status {

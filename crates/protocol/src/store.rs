@@ -6,7 +6,7 @@ use std::sync::Arc;
 use safezone_rules::{GroupBy, Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{AlertId, Change, CoordinatorId, Epoch, Group, LogId, SiteId, Term, Tick};
+use crate::{AlertId, BlindSpot, Change, CoordinatorId, Epoch, Group, LogId, SiteId, Term, Tick};
 
 /// The sites that a whole cut must cover.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +141,8 @@ pub struct AlertState {
     /// Set while only the partial finding has paged. It is a digest of the sites over which that must turn back for the
     /// page to resolve, or 0 once it has been back over any others.
     pub paged_over: Option<u64>,
+    /// Why it is not SAFE although it does not fire. That lasts until it fires, or is found back while its rule can see.
+    pub unconfirmed: Option<BlindSpot>,
 }
 
 impl AlertState {
@@ -162,7 +164,7 @@ impl AlertState {
             fingerprint: to_fire << 32 | to_recover,
             whole: carry(self.whole),
             partial: carry(self.partial),
-            paged_over: self.paged_over,
+            ..self
         }
     }
 

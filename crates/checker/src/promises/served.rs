@@ -21,7 +21,7 @@ pub struct Ban {
     pub statuses: &'static [State],
     pub promise: Promise,
     pub why: &'static str,
-    /// For how long one of them must be served without a break. A key that has only just found room has its wait before it.
+    /// For how long one of them must be served without a break. A key that fires, and has only just found room, has its `keep_firing_for` before it.
     pub patience_ms: u64,
 }
 
@@ -103,8 +103,9 @@ pub fn overdue(case: &Case, whole: &Sides, alert: &Alert, due: Due) -> Vec<Ban> 
         }
         // An answer comes during the next tick, and may follow from an edit of the fleet in it.
         let ban = Ban::overdue(due, known_by(case, since, since + wait_ticks + grace_ticks)..run.end - 1);
-        let may_wait_again =
-            wait_ticks > 0 && alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &run));
+        let may_wait_again = due == Due::Safe
+            && wait_ticks > 0
+            && alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &run));
         Ban { patience_ms: if may_wait_again { (wait_ticks + grace_ticks) * TICK_MS } else { 0 }, ..ban }
     };
     runs.into_iter().map(overdue).filter(|ban| !ban.ticks.is_empty()).collect()

@@ -104,6 +104,7 @@ impl Leader {
         };
         // Nobody watched anything before the first leader.
         leader.lay_out(now, if epoch == Epoch::default() { now.tick() - 1 } else { stored.fleet.regrouped });
+        last_view.into_iter().for_each(|view| leader.keep_unwatched_keys(view));
         leader
     }
 

@@ -130,7 +130,7 @@ impl RunningRule {
                 heir.monitor.keep_baseline(&old.monitor);
             }
             if let (Kind::Keyed(heir), Some(old), true) = (&mut heir.kind, old.keyed(), is_same) {
-                heir.monitor.keep_unwatched_keys(&old.monitor);
+                heir.monitor.keep_unwatched_keys(old.monitor.unwatched_keys());
             }
         }
         ended

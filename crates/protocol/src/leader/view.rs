@@ -60,6 +60,21 @@ impl Leader {
         groups.collect()
     }
 
+    /// Learns from the last leader's view which keys it did not watch.
+    pub(super) fn keep_unwatched_keys(&mut self, view: &View) {
+        for running in self.running.iter_mut().filter(|running| running.rule.is_keyed()) {
+            let Some(last) = view.rules.iter().find(|last| last.name == running.rule.name) else { continue };
+            for Monitored { scope, kind } in &mut running.monitored {
+                let (Kind::Keyed(keyed), Some(site)) = (kind, self.scopes[*scope].members.first()) else {
+                    continue;
+                };
+                let unwatched = last.unwatched.as_ref().filter(|it| it.regions.contains(site));
+                let none = (!last.doubted.contains(site)).then(KeySet::empty);
+                keyed.monitor.keep_unwatched_keys(unwatched.map(|it| it.keys.clone()).or(none));
+            }
+        }
+    }
+
     pub(super) fn publish(&mut self, now: Now, outbox: &mut Outbox) {
         if self.sites.take_urgent_marks() {
             self.publisher.save_marks_now();

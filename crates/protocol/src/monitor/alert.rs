@@ -6,7 +6,7 @@ use safezone_rules::Rule;
 
 use crate::store::{AlertState, Track, Wait};
 use crate::timing::PROMISE_MS;
-use crate::{TICK_MS, Tick};
+use crate::{BlindSpot, SiteId, TICK_MS, Tick};
 
 /// On which side of its limit an alert's value was at one tick.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +20,12 @@ pub(super) struct Observation {
     pub is_cut: bool,
     /// False if the alert had other sites at that tick, or some of their sums are lacking.
     pub may_start_wait: bool,
+    /// Why its rule may not have seen, at that tick, what would make it fire.
+    pub blindness: Option<BlindSpot>,
+    /// The site to name if its key is not watched, or was not at the judged tick before.
+    pub was_unwatched: Option<SiteId>,
+    /// Whether some site still has no room for its key.
+    pub is_crowded: bool,
 }
 
 /// A rule's waits, in ticks.
@@ -112,13 +118,41 @@ impl Alert {
         [self.state.whole.wait, self.state.partial.wait].into_iter().flatten().map(|wait| wait.seen)
     }
 
+    /// Why it is not SAFE although it does not fire.
+    pub fn unconfirmed(&self) -> Option<BlindSpot> {
+        self.state.unconfirmed
+    }
+
     /// Takes in a finding. `sites` gives a digest of those in its cut.
     pub fn observe(&mut self, seen: Observation, sites: impl FnOnce() -> u64) {
-        let AlertState { whole, partial, paged_over, .. } = &mut self.state;
-        for track in [&mut *whole, &mut *partial] {
+        for track in [&mut self.state.whole, &mut self.state.partial] {
             track.wait =
                 track.wait.filter(|wait| seen.tick < self.kept_until.max(wait.seen + self.waits.gap));
         }
+        let before = self.state.whole;
+        self.advance(seen, sites);
+        let AlertState { whole, partial, unconfirmed, .. } = self.state;
+        let is_calm = !seen.across && (whole, partial) == Default::default();
+        self.state.unconfirmed = match (before, whole) {
+            (_, Track { firing: true, .. }) => None,
+            // Its incident may be going on unseen, so its page must stay open.
+            (Track { firing: true, .. }, _) => seen.blindness,
+            _ if seen.whole && !seen.across => unconfirmed.and(seen.blindness),
+            // The prover remembers a key that still has no room, so a flood's keys need no alerts.
+            _ if is_calm && seen.is_crowded => {
+                unconfirmed.filter(|why| !matches!(why, BlindSpot::Unwatched(_)))
+            }
+            // It may have been across for all of `for` already.
+            // See `a_key_that_has_found_room_is_not_safe_until_its_wait_is_decided`.
+            (Track { wait: None, .. }, _) if self.waits.fire > 0 => {
+                unconfirmed.or(seen.was_unwatched.map(BlindSpot::Unwatched))
+            }
+            _ => unconfirmed,
+        };
+    }
+
+    fn advance(&mut self, seen: Observation, sites: impl FnOnce() -> u64) {
+        let AlertState { whole, partial, paged_over, .. } = &mut self.state;
         if !seen.whole {
             self.waits.advance(partial, seen);
             if seen.is_cut && !whole.firing && (partial.firing || paged_over.is_some()) {

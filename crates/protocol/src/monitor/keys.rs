@@ -20,13 +20,20 @@ struct Open {
     room: Room,
 }
 
+impl Open {
+    fn given_up(&self) -> Option<SiteId> {
+        if let Room::GivenUp(site) = self.room { Some(site) } else { None }
+    }
+}
+
 /// Whether there has been room to ask the sites for an open key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Room {
     Enough,
     /// It has been left out of a query, and waits for the next.
     PassedOver,
-    /// Its time ran out meanwhile. It is not watched until it is proved or cut, and this site is named for that.
+    /// Its time ran out meanwhile, or some site had no room to state it. It is not watched until it is proved or cut,
+    /// and this site is named for that.
     GivenUp(SiteId),
 }
 
@@ -83,10 +90,7 @@ impl Keys {
 
     /// The open keys for which there was no room in time, with the site that is named for each.
     pub fn given_up(&self) -> impl Iterator<Item = (Slot, SiteId)> {
-        self.open.iter().filter_map(|(slot, open)| match open.room {
-            Room::GivenUp(site) => Some((*slot, site)),
-            Room::Enough | Room::PassedOver => None,
-        })
+        self.open.iter().filter_map(|(slot, open)| Some((*slot, open.given_up()?)))
     }
 
     /// The last tick at which a key was proved or cut.
@@ -148,6 +152,10 @@ impl Keys {
             self.open.retain(|slot, _| is_listed(slot) || alerts.binary_search(slot).is_ok());
             alerts.into_iter().for_each(|slot| self.leave_open(slot, round.has_other_sites));
         }
+        for (slot, site) in round.returned {
+            let open = Open { settled: self.settled, room: Room::Enough };
+            self.open.entry(slot).or_insert(open).room = Room::GivenUp(site);
+        }
         for (slot, finding) in round.findings {
             let is_known = !matches!(finding, Finding::Absent(_));
             let is_settled = match (finding, &round.source) {
@@ -165,7 +173,7 @@ impl Keys {
                 }
                 (Finding::Proved { across }, _) => {
                     !self.lacks_past(slot, round.tick, across)
-                        && self.watch(slot, None).take_proof(round.tick, across, basis.may_start_wait)
+                        && self.watch(slot, None).take_proof(basis, across)
                 }
                 (Finding::SafeAgain(sums), Source::Cut(cut)) if basis.flaw.is_none() => {
                     let rule = self.rule.clone();
@@ -205,7 +213,8 @@ impl Keys {
             }
         }
         let (tick, rule) = (basis.tick, self.rule.clone());
-        self.watch(slot, None).take_sums(&rule, basis, sums, is_known);
+        let was_unwatched = self.open.get(&slot).and_then(Open::given_up);
+        self.watch(slot, None).take_sums(&rule, basis, (sums, is_known), was_unwatched);
         tick >= self.tick
     }
 
@@ -228,8 +237,9 @@ impl Keys {
     fn leave_open(&mut self, slot: Slot, has_other_sites: bool) {
         let judged = self.watches.get(&slot).filter(|watch| watch.is_judged).map(|watch| watch.judged);
         if judged < Some(self.tick) || (judged == Some(self.tick) && has_other_sites) {
-            let settled = self.settled.max(judged.filter(|judged| *judged < self.tick).unwrap_or_default());
-            self.open.entry(slot).or_insert(Open { settled, room: Room::Enough });
+            // A cut may come after the next round has left its key open, and still settles it through its own tick.
+            let open = self.open.entry(slot).or_insert(Open { settled: self.settled, room: Room::Enough });
+            open.settled = open.settled.max(judged.filter(|judged| *judged < self.tick).unwrap_or_default());
         }
     }
 
@@ -268,15 +278,14 @@ impl Keys {
         !overdue.is_empty()
     }
 
-    /// A site that is named for a key which is not watched.
-    pub(super) fn unwatched(&self) -> Option<SiteId> {
-        let given_up = self.given_up().next().map(|(_, site)| site);
-        given_up.or_else(|| self.alerts().find_map(|(_, watch)| watch.crowded_site()))
+    /// The keys that are not SAFE for lack of room, now or when their waits began, with the site that is named for each.
+    pub(super) fn unwatched(&self) -> impl Iterator<Item = (Slot, SiteId)> {
+        self.given_up().chain(self.alerts().filter_map(|(slot, watch)| Some((slot, watch.unwatched()?))))
     }
 
     /// Whether every key is proved, cut, given up, or free to wait.
     pub(super) fn are_settled(&self) -> bool {
-        self.due_at(self.tick).all(|open| matches!(open.room, Room::GivenUp(_)))
+        self.due_at(self.tick).all(|open| open.given_up().is_some())
             && self.alerts().all(|(_, watch)| watch.is_judged)
     }
 
@@ -288,10 +297,7 @@ impl Keys {
                 self.watches.get(slot).filter(|watch| watch.owes_status).and_then(|watch| watch.shown);
             shown.map_or(are_certain, |shown| !shown.is_uncertain())
         };
-        let watched = self
-            .open
-            .iter()
-            .filter(|(slot, open)| !matches!(open.room, Room::GivenUp(_)) && is_certain(slot));
+        let watched = self.open.iter().filter(|(slot, open)| open.given_up().is_none() && is_certain(slot));
         // A wait starts at a judged tick, and the value may have crossed just after the one before.
         let waits = self.alerts().filter(|(slot, watch)| watch.flaw.is_none() && is_certain(slot));
         let waits = waits.filter_map(|(_, watch)| Some(watch.alert.wait_ends(true)? - self.cadence.interval));

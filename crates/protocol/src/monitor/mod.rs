@@ -41,7 +41,7 @@ use crate::message::RuleIndex;
 use crate::status::Gist;
 use crate::store::AlertState;
 use crate::timing::{BEAT_TICKS, PATIENCE_MS, READ_LEASE_MS};
-use crate::{AlertId, Caveat, Cut, Now, Reason, SiteId, Status, TICK_MS, Tick};
+use crate::{AlertId, BlindSpot, Caveat, Cut, Now, Reason, SiteId, Status, TICK_MS, Tick};
 
 /// The statuses wait no longer than this for a cut that is not void: the longest beat, and a query.
 const MAX_HOLD_MS: u64 = BEAT_TICKS * TICK_MS + 2 * PATIENCE_MS;
@@ -111,14 +111,16 @@ pub(crate) struct Monitor<P: ?Sized> {
     /// Why no finding can be whole now.
     doubt: Option<Reason>,
     /// Why nothing can be SAFE now, though a finding can be whole and can fire.
-    blindness: Option<Reason>,
+    blindness: Option<BlindSpot>,
+    /// Why that was last so, and the tick at which it ended.
+    last_blindness: Option<(BlindSpot, Tick)>,
     summary: Option<Summary>,
     validity: Option<Validity>,
     /// Since when, on the steady clock, the statuses have been waiting for a better cut. See [`Self::can_wait`].
     held_since_ms: Option<u64>,
-    /// Why some keys are not watched. It lasts until all keys are settled, and through an edit, since a key that has only
-    /// just found room may have been across all along.
-    unwatched: Option<Reason>,
+    /// A site that is named for keys which are not watched. It lasts until all keys are settled, and through an edit,
+    /// since a key that has only just found room may have been across all along.
+    unwatched: Option<SiteId>,
     /// The cuts that the statuses are waiting for, the most urgent first.
     needs: Vec<Need>,
     prover: P,
@@ -143,6 +145,7 @@ impl<P: Prover> Monitor<P> {
             latest,
             doubt,
             blindness,
+            last_blindness: None,
             summary,
             validity,
             held_since_ms,
@@ -181,7 +184,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 continue;
             }
             (watch.owes_status, watch.flaw) = (true, old_watch.flaw.clone());
-            (watch.has_fired, watch.stopped_blind) = (old_watch.has_fired, old_watch.stopped_blind.clone());
             watch.shown = old_watch.shown.filter(|_| is_same);
         }
         if has_same_sites && old.rule().wait_fingerprints[0] == self.rule().wait_fingerprints[0] {
@@ -189,7 +191,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         if is_same {
             (self.summary, self.validity) = (old.summary.clone(), old.validity);
-            self.unwatched.clone_from(&old.unwatched);
+            self.unwatched = old.unwatched;
         }
     }
 
@@ -244,9 +246,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             self.latest.iter_mut().for_each(|latest| latest.flaw.clone_from(&doubt));
             self.keys.watches_mut().for_each(|(_, watch)| watch.flaw.clone_from(&doubt));
         }
-        if self.blindness.is_some() && blindness.is_none() {
-            self.keys.watches_mut().for_each(|(_, watch)| watch.regain_sight(ended));
-        }
+        self.last_blindness = self.blindness.map(|why| (why, ended)).or(self.last_blindness);
         (self.doubt, self.blindness) = (doubt, blindness);
         true
     }
@@ -272,6 +272,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             may_start_wait: !is_void
                 && round.flaw != Some(Reason::MissingSites)
                 && tick >= subject.watched_since.max(scope.away_since),
+            blindness: self.blindness.or(self.last_blindness.filter(|it| tick < it.1).map(|it| it.0)),
         };
         if round.is_of_all_keys {
             self.extend_cover(now, &round, basis.flaw.clone());
@@ -328,7 +329,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let is_held = |flaw: &Option<Reason>| can_wait && is_filling(flaw);
         let (names, mut statuses) = (&self.subject.names, Vec::new());
         for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| !is_held(&watch.flaw)) {
-            if let Some(status) = watch.publish(names.rule(), self.blindness.as_ref(), &scope.missing) {
+            if let Some(status) = watch.publish(names.rule(), self.blindness, &scope.missing) {
                 let is_certain = !matches!(status, Status::Uncertain { .. });
                 assert!(
                     !is_certain || (self.doubt.is_none() && scope.missing.is_empty()),
@@ -372,10 +373,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (fires, firing) = (shown().any(|gist| gist == Gist::Firing), shown().any(Gist::is_across));
         let (flaw, cut) = (self.flaw(), self.latest.as_ref().and_then(|latest| latest.cut.clone()));
         let are_settled = self.cover.is_some() && self.keys.are_settled();
-        let crowded = self.cover.as_ref().and_then(|cover| cover.crowded_site).or(self.keys.unwatched());
-        let unwatched = crowded.map(|site| Reason::Incomplete(site, Caveat::TooManyGroups));
-        self.unwatched = unwatched.or(self.unwatched.take().filter(|_| !are_settled));
-        let unconfirmed = || self.keys.alerts().find_map(|(_, watch)| watch.stopped_blind.clone());
+        let crowded = self.cover.as_ref().and_then(|cover| cover.crowded_site);
+        let unwatched = crowded.or_else(|| Some(self.keys.unwatched().next()?.1));
+        self.unwatched = unwatched.or(self.unwatched.filter(|_| !are_settled));
+        let unconfirmed = || Some(self.keys.alerts().find_map(|(_, it)| it.alert.unconfirmed())?.into());
         let reason = flaw.clone().or(self.blind_spot(scope).or_else(unconfirmed).filter(|_| !fires));
         let is_settled = are_settled && (cut.is_some() || reason.is_some());
         // While keys are open, bad news goes out at once. The findings do not become whole until those keys are settled,
@@ -387,7 +388,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
             _ => fires,
         };
         let is_held = self.held_since_ms.is_some();
-        if !is_held && (is_settled || self.summary.as_ref().is_some_and(is_urgent)) {
+        // A rule with no keys has no other to wait for. Its one key may be open again by the time that its cut comes.
+        let is_only_key =
+            !self.rule().is_keyed() && self.keys.alerts().all(|(_, it)| it.last_cut().is_some());
+        if !is_held && (is_settled || is_only_key || self.summary.as_ref().is_some_and(is_urgent)) {
             self.summary = Some(Summary { reason, firing, cut, is_whole: flaw.is_none() });
         }
         let Some(cover) = self.cover.as_mut().filter(|cover| cover.is_trusted || is_settled) else { return };
@@ -403,7 +407,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
     fn find_needs(&self, scope: &Scope) -> Vec<Need> {
         let Some(cover) = &self.cover else { return vec![Need::Whole(Tick(0))] };
         let wait_ends = self.keys.wait_ends().map(|(_, end)| self.subject.cadence.cut_for(end)).min();
-        let lacks_cut = self.latest.as_ref().is_none_or(|latest| latest.is_void)
+        // A cut of no site is a finding only while sites are missing.
+        let is_empty = |cut: &Arc<Cut>| cut.inputs.is_empty() && scope.missing.is_empty();
+        let lacks_cut = self.latest.as_ref().and_then(|latest| latest.cut.as_ref()).is_none_or(is_empty)
             || self.keys.alerts().any(|(_, watch)| !watch.is_judged);
         let is_outdated = (self.flaw().is_some() && self.doubt.is_none())
             || (lacks_cut && !scope.is_filling(self.subject.index) && !scope.has_no_site());
@@ -498,17 +504,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// Why a key that has no status of its own is not SAFE, if the findings are whole.
     pub fn blind_spot(&self, scope: &Scope) -> Option<Reason> {
-        let crowded = scope
-            .crowded_site(self.subject.index)
-            .map(|site| Reason::Incomplete(site, Caveat::TooManyGroups));
-        self.blindness.clone().or(self.unwatched.clone()).or(crowded)
+        let crowded = self.unwatched.or(scope.crowded_site(self.subject.index));
+        self.blindness.or(crowded.map(BlindSpot::Unwatched)).map(Reason::from)
     }
 
     /// Why it is uncertain now, or why some of its keys are.
     pub fn reason(&self, scope: &Scope) -> Option<Reason> {
         let mut alerts = self.keys.alerts().filter(|_| !self.rule().is_keyed());
         match alerts.next() {
-            Some((_, only)) => only.reason(self.rule(), self.blindness.as_ref()),
+            Some((_, only)) => only.reason(self.rule(), self.blindness),
             None => self.summary.as_ref()?.reason.clone().or_else(|| self.blind_spot(scope)),
         }
     }

@@ -29,6 +29,8 @@ pub(crate) struct Round {
     pub flaw: Option<Reason>,
     /// A site that has keys which nobody watches. Only a round of all keys says so.
     pub unwatched: Option<SiteId>,
+    /// The calm keys among its findings that may be across, and that nobody watched at the round before. Each has a site to name.
+    pub returned: Vec<(Slot, SiteId)>,
     pub findings: Vec<(Slot, Finding)>,
 }
 
@@ -44,6 +46,7 @@ impl Round {
             has_other_sites: false,
             flaw,
             unwatched,
+            returned: Vec::new(),
             findings,
         }
     }

@@ -7,7 +7,7 @@ use safezone_rules::Rule;
 use crate::message::RuleIndex;
 use crate::sites::{Blindness, Doubts, SiteTracker};
 use crate::store::Fleet;
-use crate::{Now, Reason, SiteId, Tick};
+use crate::{BlindSpot, Now, Reason, SiteId, Tick};
 
 /// The whole fleet, or the sites that a rule's `sites` and `by` select. All lists are sorted.
 #[derive(Clone, Debug)]
@@ -59,7 +59,7 @@ impl Scope {
     }
 
     /// Why a rule cannot be SAFE, although its findings can be whole and can fire.
-    pub fn blindness(&self, index: RuleIndex) -> Option<Reason> {
+    pub fn blindness(&self, index: RuleIndex) -> Option<BlindSpot> {
         self.blindness.reason(index)
     }
 

@@ -9,7 +9,7 @@ use super::alert::{Alert, Observation};
 use crate::message::Goal;
 use crate::status::Gist;
 use crate::store::AlertState;
-use crate::{Caveat, Cut, Decision, Reason, SiteId, Status, Tick};
+use crate::{BlindSpot, Caveat, Cut, Decision, Reason, SiteId, Status, Tick};
 
 /// What a key's sums at one tick can be used for.
 #[derive(Clone, Debug)]
@@ -22,6 +22,8 @@ pub(super) struct Basis {
     /// Whether it lacks sums that the sites at hand should have had.
     pub is_void: bool,
     pub may_start_wait: bool,
+    /// Why the rule may not have seen, at that tick, what would make it fire.
+    pub blindness: Option<BlindSpot>,
 }
 
 #[derive(Clone, Debug)]
@@ -34,10 +36,6 @@ pub(super) struct Watch {
     /// Why that finding is not whole, or has been in doubt since.
     pub flaw: Option<Reason>,
     evidence: Option<Evidence>,
-    /// Whether it has fired since it was last SAFE, so that its page is open.
-    pub has_fired: bool,
-    /// Why its rule was blind when it stopped firing. Its page stays open until it is seen to be back, or fires again.
-    pub stopped_blind: Option<Reason>,
     /// What clients were last told under this term and these rules.
     pub shown: Option<Gist>,
     /// Whether clients must be told its status even if that is SAFE. They take a key that is not mentioned to be so.
@@ -60,8 +58,6 @@ impl Watch {
             is_judged: false,
             flaw: None,
             evidence: None,
-            has_fired: alert.is_firing(true),
-            stopped_blind: None,
             shown: None,
             owes_status: !rule.is_keyed() || saved.is_some(),
             alert,
@@ -91,8 +87,22 @@ impl Watch {
         }
     }
 
+    /// The site to name if it is not watched, or has not been for long enough to say that it is SAFE.
+    pub fn unwatched(&self) -> Option<SiteId> {
+        match self.alert.unconfirmed() {
+            Some(BlindSpot::Unwatched(site)) => Some(site),
+            _ => self.crowded_site(),
+        }
+    }
+
     /// Takes in its sums. A key that is not `known` to any site is not across, whatever they are.
-    pub fn take_sums(&mut self, rule: &Rule, basis: Basis, sums: Vec<i128>, is_known: bool) {
+    pub fn take_sums(
+        &mut self,
+        rule: &Rule,
+        basis: Basis,
+        (sums, is_known): (Vec<i128>, bool),
+        was_unwatched: Option<SiteId>,
+    ) {
         assert!(basis.tick >= self.judged, "an alert takes its cuts in order");
         assert!(!basis.is_void || basis.cut.is_none(), "no status can name a cut that lacks sums");
         let whole = basis.flaw.is_none() && !basis.is_void;
@@ -101,25 +111,45 @@ impl Watch {
             Finding::Safe(value) => (Ok(value), false),
             Finding::Undefined(why) => (Err(why), false),
         };
-        let Basis { tick, cut, flaw, may_start_wait, .. } = basis;
         // A rule that has no groups is UNCERTAIN while it has no value. That resolves no page, so it must not stop the firing.
-        let is_cut = cut.is_some() && (value.is_ok() || rule.is_grouped());
-        let sites = || cut.as_deref().map_or(0, Cut::digest);
-        self.alert.observe(Observation { tick, across, whole, is_cut, may_start_wait }, sites);
-        self.evidence = cut.map(|cut| Evidence { cut, sums, value, across });
-        (self.judged, self.is_judged, self.flaw) = (tick, true, flaw);
+        let is_cut = basis.cut.is_some() && (value.is_ok() || rule.is_grouped());
+        let was_unwatched = was_unwatched.or(self.crowded_site());
+        (self.judged, self.is_judged, self.flaw) = (basis.tick, true, basis.flaw.clone());
+        let seen = self.observation(&basis, across);
+        let seen = Observation { whole, is_cut, was_unwatched: was_unwatched.or(seen.was_unwatched), ..seen };
+        self.alert.observe(seen, || basis.cut.as_deref().map_or(0, Cut::digest));
+        self.evidence = basis.cut.map(|cut| Evidence { cut, sums, value, across });
         self.owes_status |= self.alert.is_firing(whole);
     }
 
     /// Takes in a proof. False if it settles nothing: only a cut can find the value on another side than the last did.
-    pub fn take_proof(&mut self, tick: Tick, across: bool, may_start_wait: bool) -> bool {
+    pub fn take_proof(&mut self, basis: &Basis, across: bool) -> bool {
         // With no cut to go by, a proof has no side to keep. That will do only for a status that claims nothing.
         let Some(evidence) = &self.evidence else { return self.flaw.is_some() };
         if evidence.across == across {
-            let whole = self.flaw.is_none();
-            self.alert.observe(Observation { tick, across, whole, is_cut: false, may_start_wait }, || 0);
+            self.alert.observe(self.observation(basis, across), || 0);
         }
         evidence.across == across
+    }
+
+    /// A finding that is no cut, and is as whole as the last.
+    fn observation(
+        &self,
+        &Basis { tick, may_start_wait, blindness, .. }: &Basis,
+        across: bool,
+    ) -> Observation {
+        let (whole, was_unwatched) = (self.flaw.is_none(), self.crowded_site());
+        let is_crowded = was_unwatched.is_some();
+        Observation {
+            tick,
+            across,
+            whole,
+            is_cut: false,
+            may_start_wait,
+            blindness,
+            was_unwatched,
+            is_crowded,
+        }
     }
 
     /// Lets SAFE rest on an older cut again, if the alert is calm and that cut was safe.
@@ -138,19 +168,12 @@ impl Watch {
         self.flaw.get_or_insert(Reason::Incomplete(site, Caveat::TooManyGroups));
     }
 
-    /// Its rule can see again as of `tick`. If it stopped firing meanwhile, only a cut from then on can confirm that.
-    pub fn regain_sight(&mut self, tick: Tick) {
-        if self.stopped_blind.is_some() && self.flaw.is_none() {
-            (self.flaw, self.judged) = (self.stopped_blind.clone(), self.judged.max(tick));
-        }
-    }
-
     /// Why it is uncertain. `blindness` is why the rule may not be seeing what would make it fire.
-    pub fn reason(&self, rule: &Rule, blindness: Option<&Reason>) -> Option<Reason> {
+    pub fn reason(&self, rule: &Rule, blindness: Option<BlindSpot>) -> Option<Reason> {
         // A group with no value is not across. A rule that has no groups cannot say that much.
         let undefined = self.evidence.as_ref().and_then(|it| it.value.err()).filter(|_| !rule.is_grouped());
-        let blindness = || blindness.or(self.stopped_blind.as_ref()).filter(|_| !self.is_firing()).cloned();
-        self.flaw.clone().or_else(blindness).or(undefined.map(Reason::Undefined))
+        let blindness = blindness.or(self.alert.unconfirmed()).filter(|_| !self.is_firing());
+        self.flaw.clone().or(blindness.map(Reason::from)).or(undefined.map(Reason::Undefined))
     }
 
     /// The state to store, if that has changed. A group that is not SAFE keeps one even while it is calm, since a later
@@ -161,7 +184,12 @@ impl Watch {
     }
 
     /// Its status, if clients are owed one that differs from the last.
-    pub fn publish(&mut self, rule: &Rule, blindness: Option<&Reason>, missing: &[SiteId]) -> Option<Status> {
+    pub fn publish(
+        &mut self,
+        rule: &Rule,
+        blindness: Option<BlindSpot>,
+        missing: &[SiteId],
+    ) -> Option<Status> {
         // With no cut to go by, a status that is already uncertain waits for the one that is on its way. So does a new
         // leader, which would otherwise drop its predecessor's partial finding for a moment.
         let can_wait = match self.flaw {
@@ -170,12 +198,6 @@ impl Watch {
         };
         if !self.owes_status || (self.evidence.is_none() && can_wait) {
             return None;
-        }
-        let is_back = self.flaw.is_none() && self.evidence.as_ref().is_some_and(|it| !it.across);
-        if self.alert.is_firing(true) {
-            (self.has_fired, self.stopped_blind) = (true, None);
-        } else if is_back && self.has_fired {
-            (self.has_fired, self.stopped_blind) = (blindness.is_some(), blindness.cloned());
         }
         let (reason, across) = (self.reason(rule, blindness), self.is_firing());
         let has_finding = |it: &&Evidence| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::message::RuleIndex;
-use crate::{Now, Reason, SiteId, Tick, Uncounted};
+use crate::{BlindSpot, Now, SiteId, Tick, Uncounted};
 
 /// One site's records without a key may leave its window at the very beat at which another's enter, and the two reports
 /// come in either order. So a rule stays blind for this long after the last site has said that it has none.
@@ -48,9 +48,9 @@ struct Keyless {
 
 impl Blindness {
     /// Why a rule cannot be SAFE.
-    pub fn reason(&self, rule: RuleIndex) -> Option<Reason> {
+    pub fn reason(&self, rule: RuleIndex) -> Option<BlindSpot> {
         let keyless = self.keyless.get(&rule).filter(|keyless| keyless.is_confirmed);
-        keyless.map(|keyless| Reason::NoKeys(keyless.site)).or(self.late_site.map(Reason::LateRecords))
+        keyless.map(|keyless| BlindSpot::NoKeys(keyless.site)).or(self.late_site.map(BlindSpot::LateRecords))
     }
 
     /// Looks again at what the sites that are present have said.

@@ -1,5 +1,7 @@
 //! Keys that cannot be cut in time, mostly for lack of room. Such a key may go unwatched, but it is not SAFE then.
 
+use safezone_protocol::Status;
+
 use crate::groups::{ERRORS, FAILING, settled};
 use crate::stage::Stage;
 
@@ -109,4 +111,22 @@ fn more_alerts_than_fit_into_a_query_are_all_decided_when_a_site_returns() {
     stage.redial(2);
     stage.run(3_000);
     assert_eq!(customers.iter().filter(|it| stage.answer_for(it) != Some("FIRING")).count(), 0);
+}
+
+/// Nobody knows for how long it had been across when it found room, and a new leader knows no better.
+#[test]
+fn a_key_that_has_found_room_is_not_safe_until_its_wait_is_decided() {
+    for (wait, is_taken_over) in [(5_000, false), (20_000, false), (20_000, true)] {
+        let mut stage = settled(2, &format!("{ERRORS}for = '{wait}ms'"));
+        stage.crowded = Some(2);
+        stage.run(30_000);
+        stage.set(2, "turned-away", FAILING);
+        stage.crowded = None;
+        assert_never_safe(&mut stage, "turned-away", 10_000);
+        stage.dead = is_taken_over.then_some(0);
+        stage.run(wait + 10_000);
+        let mut own = stage.changes.iter().filter(|change| change.group.is_empty());
+        assert!(!own.any(|it| it.epoch > stage.changes[1].epoch && matches!(it.status, Status::Safe(_))));
+        assert!(stage.has_paged());
+    }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Track, Wait};
 use safezone_protocol::{
-    AlertId, Caveat, Change, Cut, Decision, Epoch, Group, LogId, Mover, Reason, RegionMover, SiteId, Status,
-    Tick,
+    AlertId, BlindSpot, Caveat, Change, Cut, Decision, Epoch, Group, LogId, Mover, Reason, RegionMover,
+    SiteId, Status, Tick,
 };
 use safezone_zones::Undefined;
 
@@ -121,11 +121,12 @@ pub fn alert(id: &AlertId, state: Option<AlertState>) -> schema::Alert {
         wait_since: track.wait.map(|wait| wait.since.0),
         wait_seen: track.wait.map_or(0, |wait| wait.seen.0),
     };
-    let state = state.map(|AlertState { fingerprint, whole, partial, paged_over }| schema::AlertState {
-        fingerprint,
-        whole: track(whole),
-        partial: track(partial),
-        paged_over,
+    let state = state.map(|state| schema::AlertState {
+        fingerprint: state.fingerprint,
+        whole: track(state.whole),
+        partial: track(state.partial),
+        paged_over: state.paged_over,
+        unconfirmed: state.unconfirmed.map(|blind_spot| (&Reason::from(blind_spot)).into()),
     });
     schema::Alert { rule: id.rule.clone(), group: group(&id.group), state }
 }
@@ -135,8 +136,17 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
         firing: track.firing,
         wait: track.wait_since.map(|since| Wait { since: Tick(since), seen: Tick(track.wait_seen) }),
     };
-    let state = stored.state.map(|schema::AlertState { fingerprint, whole, partial, paged_over }| {
-        AlertState { fingerprint, whole: track(whole), partial: track(partial), paged_over }
+    let blind_spot = |stored: schema::Reason| match (SiteId(stored.site), stored.into()) {
+        (site, Reason::LateRecords(_)) => BlindSpot::LateRecords(site),
+        (site, Reason::NoKeys(_)) => BlindSpot::NoKeys(site),
+        (site, _) => BlindSpot::Unwatched(site),
+    };
+    let state = stored.state.map(|state| AlertState {
+        fingerprint: state.fingerprint,
+        whole: track(state.whole),
+        partial: track(state.partial),
+        paged_over: state.paged_over,
+        unconfirmed: state.unconfirmed.map(blind_spot),
     });
     (AlertId { rule: stored.rule, group: read_group(stored.group) }, state)
 }

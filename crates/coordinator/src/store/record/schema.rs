@@ -214,6 +214,8 @@ pub struct AlertState {
     pub partial: Track,
     #[prost(fixed64, optional, tag = "4")]
     pub paged_over: Option<u64>,
+    #[prost(message, optional, tag = "5")]
+    pub unconfirmed: Option<Reason>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -164,6 +164,7 @@ fn specimen() -> Commit {
         whole: Track { firing: true, wait: None },
         partial: waiting,
         paged_over: None,
+        unconfirmed: Some(safezone_protocol::BlindSpot::NoKeys(SiteId(1))),
     };
     commit.alerts[0].1 = Some(state);
     let mut fleet = Fleet::of(["oslo".to_owned()]);

@@ -134,6 +134,7 @@ impl Story {
             whole: firing,
             partial: firing,
             paged_over: None,
+            unconfirmed: None,
         });
         self.news.stored.update_alerts([(AlertId { rule: "narrow".into(), group: key(value) }, state)]);
     }

@@ -29,14 +29,13 @@ use self::statements::Statements;
 use self::streams::{Limits, Streams};
 pub(crate) use self::table::Totals;
 use self::table::{Table, WHOLE_SHARE};
-use self::unwatched::LeftOut;
 use super::cut::source_of;
 use super::prover::{Finding, Need, Prover, Round, Slot, Source, Wanted};
 use super::{Keys, Monitor, Scope, Subject};
 use crate::cadence::Cadence;
 use crate::message::keyed::{Mode, Window};
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
-use crate::{Bounds, Decision, Inputs, KeySet, Now, SiteId, Tick};
+use crate::{Bounds, Caveat, Decision, Inputs, KeySet, Now, SiteId, Tick};
 
 /// By this long after a tick's end, a site that had news has been heard.
 const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
@@ -87,7 +86,8 @@ pub(crate) struct KeyedProver {
     waiting_since_ms: Option<u64>,
     /// What the keys were last judged with.
     judged: Option<Judged>,
-    left_out: LeftOut,
+    /// The keys that the streams left out at the last round, or that were not watched before an edit.
+    left_out: Option<KeySet>,
     queries: Queries,
     /// The findings of the last query that the kernel has yet to take, the oldest tick first.
     findings: VecDeque<Round>,
@@ -141,7 +141,7 @@ impl KeyedProver {
             tick: Tick(0),
             waiting_since_ms: None,
             judged: None,
-            left_out: LeftOut::default(),
+            left_out: None,
             queries: Queries::default(),
             findings: VecDeque::new(),
             explainer: Explainer::default(),
@@ -241,7 +241,8 @@ impl KeyedProver {
         };
         let findings: Vec<_> = self.table.slots().filter_map(|slot| Some((slot, finding(slot)?))).collect();
         let unwatched = crowded.first().map(|(site, _)| *site);
-        self.left_out.advance(self.tick, all.unwatched, &findings, &self.table, keys);
+        let is_whole = flaw.is_none() && scope.missing.is_empty();
+        let returned = self.leave_out((all.unwatched, is_whole), &findings, keys);
         Some(Round {
             tick: self.tick,
             source,
@@ -250,6 +251,7 @@ impl KeyedProver {
             has_other_sites,
             flaw,
             unwatched,
+            returned,
             findings,
         })
     }
@@ -259,7 +261,15 @@ impl KeyedProver {
     }
 
     fn finish_query(&mut self, answers: Answers, scope: &Scope, keys: &Keys) {
-        let is_known = |slot: Slot| self.table.totals(slot).names > 0;
+        // An answer has zeros both for a silent key and for a forgotten one, and only the streams tell those apart. The
+        // stream of a site that has just restarted, or has had no room for the name, cannot say that it is forgotten.
+        let members = || self.streams.statements().map(|(_, statements)| &statements.window);
+        let is_blank =
+            members().count() < scope.present.len() || members().any(|it| it.caveat == Some(Caveat::Filling));
+        let crowded: Vec<&Window> = members().filter(|window| window.crowded).collect();
+        let may_be_unnamed = |slot: Slot| is_blank || crowded.iter().any(|it| self.may_lack(it, slot));
+        let is_known =
+            |slot: Slot| self.table.totals(slot).names > 0 || (keys.has_alert(slot) && may_be_unnamed(slot));
         let may_lack = |window: &Window, slot: Slot| self.may_lack(window, slot);
         self.findings = answers.rounds(self.cadence.interval, scope, is_known, may_lack, keys);
         self.explainer.note_answers(answers, self.findings.back().map(|round| &round.source));

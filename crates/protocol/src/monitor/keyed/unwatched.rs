@@ -1,63 +1,59 @@
 //! Which keys a flood has left unwatched, so that a replica can still answer SAFE for the others.
 
-use std::collections::BTreeMap;
+use safezone_zones::Side;
 
-use super::table::Table;
-use super::{KeyedMonitor, Slot};
+use super::{KeyedMonitor, KeyedProver, Slot};
 use crate::monitor::Keys;
-use crate::monitor::prover::Finding;
-use crate::{KeySet, Tick};
+use crate::monitor::prover::{Finding, Prover};
+use crate::{KeySet, SiteId};
 
-/// The keys that sites' streams leave out.
-#[derive(Clone, Debug, Default)]
-pub(super) struct LeftOut {
-    /// At the last round. Before the first, it is every key.
-    keys: KeySet,
-    /// Those that were open at the first round that had them again, and its tick. Nothing is known of them until they are cut.
-    returned: BTreeMap<Slot, Tick>,
-    /// Until the first round, the keys that were not watched before an edit.
-    inherited: Option<KeySet>,
-}
-
-impl LeftOut {
-    /// Takes in a round at `tick`, which leaves these keys out.
-    pub fn advance(
+impl KeyedProver {
+    /// Takes in the keys that a round leaves out, and returns the calm ones among its findings that the last round did.
+    /// Only those that may be across matter.
+    pub(super) fn leave_out(
         &mut self,
-        tick: Tick,
-        left_out: KeySet,
+        (left_out, is_whole): (KeySet, bool),
         findings: &[(Slot, Finding)],
-        table: &Table,
         keys: &Keys,
-    ) {
-        self.returned.retain(|slot, since| keys.settled_through(*slot) < *since && table.has(*slot));
-        let before = std::mem::replace(&mut self.keys, left_out);
-        let before = self.inherited.take().unwrap_or(before);
-        let open = findings.iter().filter(|(_, finding)| matches!(finding, Finding::Open));
-        for (slot, _) in open.filter(|(slot, _)| before.contains(table.key(*slot).as_bytes())) {
-            self.returned.entry(*slot).or_insert(tick);
+    ) -> Vec<(Slot, SiteId)> {
+        // If a flood is going on, any key may have lacked room before the first round.
+        let unknown = if left_out == KeySet::empty() { KeySet::empty() } else { KeySet::ALL };
+        let before = self.left_out.take().unwrap_or(unknown);
+        // A site that is missing says nothing of the keys that it had no room for.
+        self.left_out =
+            Some(if is_whole { left_out } else { self.and_unwatched(&[&before, &left_out], keys) });
+        if before == KeySet::empty() {
+            return Vec::new();
         }
+        let may_be_across = |finding: &Finding| match finding {
+            Finding::Exact(sums, _) => self.rule.condition.judge(sums).side() == Some(Side::Across),
+            finding => matches!(finding, Finding::Open),
+        };
+        let has_returned = |(slot, finding): &&(Slot, Finding)| {
+            before.contains(self.table.key(*slot).as_bytes())
+                && !keys.has_alert(*slot)
+                && may_be_across(finding)
+        };
+        findings.iter().filter(has_returned).map(|(slot, _)| (*slot, self.origin(*slot))).collect()
+    }
+
+    /// The keys in these sets, together with those that the kernel does not watch.
+    fn and_unwatched(&self, sets: &[&KeySet], keys: &Keys) -> KeySet {
+        let own = KeySet::of(keys.unwatched().map(|(slot, _)| KeySet::hash(self.table.key(slot).as_bytes())));
+        KeySet::union(sets.iter().copied().chain([&own]))
     }
 }
 
 impl KeyedMonitor {
-    /// Goes on from the monitor of the same rule from before an edit, whose statuses stand until the first round.
-    pub fn keep_unwatched_keys(&mut self, old: &Self) {
-        self.prover.left_out.inherited = old.unwatched_keys();
+    /// Goes on from the keys that were not watched before an edit or a takeover, if those are known.
+    pub fn keep_unwatched_keys(&mut self, keys: Option<KeySet>) {
+        self.prover.left_out = keys;
     }
 
     /// The keys that are not watched, apart from those that are too long. `None` if the other keys are in doubt too.
     pub fn unwatched_keys(&self) -> Option<KeySet> {
         let is_whole = self.summary.as_ref().is_some_and(|summary| summary.is_whole) && self.flaw().is_none();
-        if !is_whole || self.blindness.is_some() {
-            return None;
-        }
-        let LeftOut { keys, returned, inherited } = &self.prover.left_out;
-        let uncut = returned.iter().filter(|(slot, since)| self.keys.settled_through(**slot) < **since);
-        let in_doubt = self.keys.alerts().filter(|(_, watch)| watch.crowded_site().is_some());
-        let slots = (uncut.map(|(slot, _)| *slot))
-            .chain(in_doubt.map(|(slot, _)| slot))
-            .chain(self.keys.given_up().map(|(slot, _)| slot));
-        let own = KeySet::of(slots.map(|slot| KeySet::hash(self.prover.table.key(slot).as_bytes())));
-        Some(KeySet::union([inherited.as_ref().unwrap_or(keys), &own]))
+        let left_out = self.prover.left_out.as_ref().filter(|_| is_whole && self.blindness.is_none())?;
+        Some(self.prover.and_unwatched(&[left_out], &self.keys))
     }
 }

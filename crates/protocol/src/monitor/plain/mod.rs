@@ -50,6 +50,8 @@ pub(crate) struct PlainProver {
     baseline: Option<(CompletedCut, bool)>,
     /// The last judged tick that the floors were tried on, and whether they proved it. `None` has them tried again.
     tried: Option<(Tick, bool)>,
+    /// A judged tick that must be settled before any later cut is judged, since a dip there would end the alert's wait.
+    owed: Option<Tick>,
     has_lost_sites: bool,
     /// The sums that sites must be asked for.
     asks: Vec<(SiteId, Tick)>,
@@ -70,6 +72,7 @@ impl PlainProver {
             whole_cut,
             baseline,
             tried,
+            owed: None,
             has_lost_sites,
             asks,
         }
@@ -119,7 +122,8 @@ impl PlainProver {
 
     fn complete(&mut self, ended: Tick, scope: &Scope) -> Option<Round> {
         let latest = self.cut.as_ref().map(|cut| cut.tick);
-        let mut complete = self.pending.extract_if(..=ended, |_, cut| cut.is_complete(&scope.present));
+        let mut complete =
+            self.pending.extract_if(..=self.owed.unwrap_or(ended), |_, cut| cut.is_complete(&scope.present));
         let (tick, pending) = complete.find(|(tick, _)| Some(*tick) >= latest)?;
         let cut = CompletedCut::new(tick, pending.into_parts(&scope.present), &self.rule.condition, scope);
         self.has_answers = true;
@@ -180,6 +184,8 @@ impl Prover for PlainProver {
         }
         self.expect(now, scope);
         let due = self.cadence.judged_at(ended);
+        let is_waiting = self.has_answers && keys.waits_seen(KEY).next().is_some();
+        self.owed = Some(due).filter(|due| is_waiting && keys.settled_through(KEY) < *due);
         (self.narrow(scope, keys))
             .or_else(|| self.complete(ended, scope))
             .or_else(|| self.prove(due, scope, keys))
@@ -212,7 +218,8 @@ impl Prover for PlainProver {
             Need::Whole(from) => (last, Some(ended).filter(|ended| *ended >= from && *ended > last)?),
         };
         let is_coming = |cut: &PendingCut<Part>| cut.is_waiting() && cut.expects_all(&scope.present);
-        (!self.pending.range(from..=tick.max(ended)).any(|(_, cut)| is_coming(cut))).then_some(tick)
+        let until = self.owed.unwrap_or(ended).max(tick);
+        (!self.pending.range(from..=until).any(|(_, cut)| is_coming(cut))).then_some(tick)
     }
 
     fn ask(&mut self, now: Now, tick: Tick, _: Vec<Wanted>, scope: &Scope, _: &Keys) -> Vec<Slot> {
