@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use safezone_rules::Rule;
 use safezone_zones::{Condition, Side, Zone};
 
-use self::keyed::{KeyedOrder, KeyedReport};
+use self::keyed::{Fetch, KeyedOrder, KeyedReport};
 use self::lookup::{Found, Lookup};
 use crate::timing::Distance;
 use crate::{Caveat, CoordinatorId, InputHealth, LogId, Now, SiteId, Span, Term, Tick, Uncounted, View};
@@ -38,6 +38,8 @@ pub enum ToSite {
     Clock(Reading),
     /// A question for someone who is looking. The caller has [`Site::look_up`](crate::site::Site::look_up) answer it.
     Lookup(Lookup),
+    /// Asks for some of a large part of a keyed rule's report.
+    Fetch(Fetch),
 }
 
 /// Brings a site up to the leader's plan.

@@ -335,7 +335,11 @@ impl Process {
             }
             (Segment::Data(bytes), Some(link)) => {
                 let report = link.read(&bytes);
-                outside.agenda.tell(Detail::Messages, node, format_args!("from site-{site}: {report:?}"));
+                outside.agenda.tell(
+                    Detail::Messages,
+                    node,
+                    format_args!("from site-{site}, {} bytes: {report:?}", bytes.len()),
+                );
                 outside.reached.see_report(site, &report);
                 if let Some(reply) = self.machine.handle_message(now, site, report) {
                     link.send(&mut outside.network, &mut outside.agenda, &reply);

@@ -9,6 +9,7 @@ mod reports;
 mod rules;
 mod step;
 mod stopwatch;
+mod transfers;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use safezone_rules::RuleSet;
 
 use self::orders::Orders;
 use self::rules::{Monitored, RunningRule, Setting};
+use self::transfers::Transfers;
 use crate::advice::Adviser;
 use crate::monitor::{Changes, Scope};
 use crate::outbox::Outbox;
@@ -63,6 +65,9 @@ pub(crate) struct Leader {
     /// Advises in place of the policy.
     adviser: Option<Adviser>,
     orders: Orders,
+    /// Names the present layout of monitors to the sites' streams.
+    session: u64,
+    transfers: Transfers,
     publisher: Publisher,
     stepped_ms: u64,
 }
@@ -99,6 +104,8 @@ impl Leader {
             policy: Policy::new(now),
             adviser: None,
             orders: Orders::after(0, stored.rules.set.source()),
+            session: 0,
+            transfers: Transfers::default(),
             publisher: Publisher::new(now, me, term, distance, stored),
             stepped_ms: now.steady_ms,
         };
@@ -242,6 +249,7 @@ impl Leader {
             self.take_advice(now, outbox);
         }
         self.send_orders(now, outbox);
+        self.send_fetches(now, outbox);
         if liveness_check {
             self.chase(now, outbox);
         }
@@ -285,6 +293,7 @@ impl Leader {
         let (schedule, bounds, sites, saved) = (self.schedule, self.bounds, &self.sites, &self.saved);
         let setting = Setting { now, session, schedule, bounds, sites, saved, watched_since };
         (self.running, self.scopes) = rules::lay_out(&self.rules.set, &self.fleet, setting);
+        (self.session, self.transfers) = (session, Transfers::new(self.transfers.proven()));
         self.policy.set_sites(self.fleet.members().count());
     }
 

@@ -98,10 +98,33 @@ impl Leader {
         }
     }
 
-    /// The sites that have owed the leader their sums for this long.
+    /// Asks for more of the large parts that sites have announced, as far as the line has room.
+    pub(super) fn send_fetches(&mut self, now: Now, outbox: &mut Outbox) {
+        self.transfers.retain(|source, part| {
+            let running = &self.running[source.rule];
+            let monitored =
+                running.place_of(source.site, &self.scopes).map(|place| &running.monitored[place]);
+            self.sites.is_attending(source.site)
+                && monitored.and_then(Monitored::keyed).is_some_and(|it| it.monitor.wants(source.site, part))
+        });
+        for (site, fetch) in self.transfers.fetch(now, self.session, self.fleet.sites.len()) {
+            outbox.send(site, self.sites.addressee(site).via, ToSite::Fetch(fetch));
+        }
+    }
+
+    /// The sites that have owed the leader their sums for this long. One that is sending a large part as fast as it is
+    /// asked to is not late, unless that takes a whole lease.
     pub(super) fn late_sites(&self, now: Now, late_ms: u64) -> Vec<SiteId> {
-        let awaited = self.monitored().flat_map(|monitored| monitored.monitor().prover().awaited());
-        awaited.filter(|(_, since_ms)| now.steady_ms >= since_ms + late_ms).map(|(site, _)| site).collect()
+        let mut late = Vec::new();
+        for monitored in self.monitored() {
+            for (site, since_ms) in monitored.monitor().prover().awaited() {
+                let is_in_time = now.steady_ms < since_ms + self.rules.set.lease_ms();
+                let fetched_ms = self.transfers.owed_since_ms(now, monitored.source(site));
+                let since_ms = since_ms.max(fetched_ms.filter(|_| is_in_time).unwrap_or(0));
+                late.extend((now.steady_ms >= since_ms + late_ms).then_some(site));
+            }
+        }
+        late
     }
 
     /// Probes, on every route, the sites that owe a heartbeat, a confirmation or their sums.
@@ -146,8 +169,10 @@ impl Leader {
             }
         };
         let keyed = self.monitored_at(site).filter_map(Monitored::keyed);
-        let keyed =
-            keyed.map(|it| (it.monitor.index(), it.monitor.order_for(site, it.policy.stance_for(site))));
+        let allowance = self.transfers.allowance(self.fleet.sites.len());
+        let keyed = keyed.map(|it| {
+            (it.monitor.index(), it.monitor.order_for(site, it.policy.stance_for(site), allowance))
+        });
         Order {
             leader: self.me,
             term: self.term,

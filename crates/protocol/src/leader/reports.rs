@@ -5,9 +5,10 @@ use std::sync::Arc;
 use super::Leader;
 use super::rules::{Kind, Monitored};
 use crate::message::Report;
+use crate::message::keyed::KeyedReport;
 use crate::monitor::plain::Part;
 use crate::outbox::Outbox;
-use crate::sites::Floors;
+use crate::sites::{Floors, Screen};
 use crate::{CoordinatorId, Now, SiteId};
 
 impl Leader {
@@ -25,7 +26,7 @@ impl Leader {
         }
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();
-        self.take_keyed(site, &mut report);
+        self.take_keyed(now, site, &mut report);
         if (accepted.samples || accepted.floors != Floors::Ignore)
             && !(is_only_keyed && accepted.floors == Floors::Add)
         {
@@ -39,14 +40,25 @@ impl Leader {
     }
 
     /// A keyed rule's sections name their session and number themselves, so they can be taken from any report.
-    fn take_keyed(&mut self, site: SiteId, report: &mut Report) {
+    fn take_keyed(&mut self, now: Now, site: SiteId, report: &mut Report) {
+        let mut sections = std::mem::take(&mut report.keyed);
         for (index, running) in self.running.iter_mut().enumerate().filter(|(_, it)| it.rule.is_keyed()) {
-            let Some(Kind::Keyed(keyed)) = running.monitored_at(site, &self.scopes).map(|it| &mut it.kind)
-            else {
-                continue;
-            };
-            let section =
-                report.keyed.extract_if(.., |(rule, _)| *rule == index).next().map(|(_, section)| section);
+            let Some(monitored) = running.monitored_at(site, &self.scopes) else { continue };
+            let source = monitored.source(site);
+            let Kind::Keyed(keyed) = &mut monitored.kind else { continue };
+            let is_own =
+                |(rule, section): &mut (_, KeyedReport)| (*rule, section.session) == (index, self.session);
+            let mut section =
+                sections.extract_if(.., is_own).next().map(|(_, section)| section).unwrap_or_default();
+            for piece in &section.pieces {
+                let whole = self.transfers.take(now, source, piece, self.bounds.report_bytes);
+                if let Some(whole) =
+                    whole.filter(|whole| Screen::is_well_formed_section(whole, report.through))
+                {
+                    section.updates.extend(whole.updates);
+                    section.answer = whole.answer.or(section.answer);
+                }
+            }
             keyed.monitor.take_section(site, report, section);
         }
     }

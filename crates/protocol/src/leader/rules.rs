@@ -7,6 +7,7 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::grouped::GroupedRule;
 use super::stopwatch::Stopwatch;
+use super::transfers::Source;
 use crate::cadence::Cadence;
 use crate::message::{Aim, RuleIndex};
 use crate::monitor::keyed::{KeyedMonitor, KeyedProver};
@@ -72,6 +73,11 @@ impl Monitored {
     /// With the index of its scope.
     pub fn plain_mut(&mut self) -> Option<(&mut Plain, usize)> {
         if let Kind::Plain(plain) = &mut self.kind { Some((plain, self.scope)) } else { None }
+    }
+
+    /// What a site sends it, as the source of a transfer.
+    pub fn source(&self, site: SiteId) -> Source {
+        Source { is_slow: self.monitor().cadence().is_slow, rule: self.monitor().index(), site }
     }
 
     pub fn keyed(&self) -> Option<&Keyed> {

@@ -85,23 +85,25 @@ impl Leader {
 }
 
 /// All that has been decided so far, and until when it may be served: no longer than any site's lease, nor than any
-/// rule's deadline after the last tick that is covered. None while no rule has a status, or one that has lacks all cover.
+/// rule's deadline after the last tick that is covered. None while no rule can be served.
+///
+/// A rule that has no status of this term yet, or whose time is up, is left out and holds up no other.
 fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTracker) -> Option<Snapshot> {
-    let mut valid_until_ms = sites.lease_end_ms(sites.members()).unwrap_or(u64::MAX);
-    // A replica serves only statuses of this term, so a monitor that has none yet need hold up no other. Otherwise a
-    // site that is slow to answer a new leader would keep the alerts of other regions from every client.
-    let monitors = running.iter().flat_map(|running| &running.monitored).map(Monitored::monitor);
-    let mut limits = monitors.filter(|it| it.summary().is_some()).map(|it| it.validity()).peekable();
-    if limits.peek().is_none() && !running.is_empty() {
+    let left_ms = |running: &RunningRule| {
+        let monitors = running.monitored.iter().map(Monitored::monitor).filter(|it| it.summary().is_some());
+        let until_unix_ms = monitors.map(|it| Some(it.validity()?.until_unix_ms)).min()??;
+        until_unix_ms.checked_sub(now.unix_ms).filter(|left_ms| *left_ms > 0)
+    };
+    let served: Vec<_> = running.iter().filter_map(|running| Some((running, left_ms(running)?))).collect();
+    if served.is_empty() && !running.is_empty() {
         return None;
     }
-    for validity in limits {
-        let left_ms = validity?.until_unix_ms.saturating_sub(now.unix_ms);
-        valid_until_ms = valid_until_ms.min(now.steady_ms + left_ms);
-    }
+    let lease_end_ms = sites.lease_end_ms(sites.members()).unwrap_or(u64::MAX);
+    let valid_until_ms =
+        served.iter().map(|(_, left_ms)| now.steady_ms + left_ms).fold(lease_end_ms, u64::min);
     let checked = |scope: &Scope| sites.checked_through(scope.present.iter().copied()).unwrap_or_default();
     let checked: Vec<Tick> = scopes.iter().map(checked).collect();
-    let rules = running.iter().filter_map(|running| rule_view(running, scopes, &checked)).collect();
+    let rules = served.iter().filter_map(|(running, _)| rule_view(running, scopes, &checked)).collect();
     let missing = sites.members().filter(|site| !sites.is_present(*site)).collect();
     Some(Snapshot { missing, rules, valid_until_ms })
 }

@@ -189,6 +189,13 @@ impl Site {
             }
             ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
+            ToSite::Fetch(fetch) => {
+                for section in self.keyed.fetch(fetch) {
+                    let report =
+                        self.facts(Vec::new()).map(|it| Report { keyed: vec![(fetch.rule, section)], ..it });
+                    self.outputs.extend(report.map(|report| Output::Send(from, report)));
+                }
+            }
             ToSite::Order(order) if order.term < self.term => self.aside(from),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),
             // A candidate needs to hear that it is not cut off, even from a site that cannot give it sums.
@@ -331,7 +338,7 @@ impl Site {
         for &candidate in askers.iter().flatten() {
             let asks = self.take_asks(through, Some(candidate));
             let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
-            let keyed = self.keyed.take_reports(Some(candidate), false);
+            let keyed = self.keyed.take_reports(Some(candidate), false, false);
             let report = self.facts(samples).map(|report| Report { keyed, ..report });
             self.outputs.extend(report.map(|report| Output::Send(candidate, report)));
         }
@@ -367,7 +374,7 @@ impl Site {
         let renew_until = (occasion != Occasion::Probed).then_some(self.next_due);
         let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
         let Some(mut report) = self.facts(samples) else { return };
-        report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt);
+        report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len() > 1);
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
         self.reported_uncounted.clone_from(&report.uncounted);

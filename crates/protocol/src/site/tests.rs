@@ -30,6 +30,7 @@ pub(super) fn order(leader: u8, have: u64) -> Order {
         from: Tick(0),
         directives: Default::default(),
         query: None,
+        allowance: None,
     };
     Order {
         leader: CoordinatorId(leader),

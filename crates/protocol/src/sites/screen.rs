@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use super::MAX_LEAD_MS;
 use crate::message::Report;
+use crate::message::keyed::KeyedReport;
 use crate::store::Stored;
 use crate::{Caveat, Epoch, Now, SiteId, Term, Tick};
 
@@ -35,25 +36,28 @@ struct Witness {
     deposed_ms: Option<u64>,
 }
 
+fn is_short(caveat: &Caveat) -> bool {
+    !matches!(caveat, Caveat::LacksField(name) if name.len() > MAX_CAVEAT_BYTES)
+}
+
 impl Screen {
     /// Whether a report is within the bounds that any honest one keeps. Only such a report is relayed.
     pub fn is_well_formed(now: Now, report: &Report) -> bool {
-        let is_short = |caveat: &Caveat| match caveat {
-            Caveat::LacksField(name) => name.len() <= MAX_CAVEAT_BYTES,
-            _ => true,
-        };
         let samples = report.samples.iter().filter_map(|sample| sample.caveat.as_ref());
-        let windows = report.keyed.iter().flat_map(|(_, keyed)| keyed.windows());
-        let samples = samples.chain(windows.filter_map(|window| window.caveat.as_ref()));
         // A loss of input is dated by the start of the process that shows it, so that may not lie in the future.
         let latest_start = Tick::at(now.unix_ms + 2 * MAX_LEAD_MS.unsigned_abs()).max(report.through + 1);
-        // An update's ticks count from the update before it, or from 0, so they never reach past the last sealed tick.
-        let mut updates = report.keyed.iter().flat_map(|(_, keyed)| &keyed.updates);
         report.process.boot_tick <= latest_start
-            && updates.all(|update| update.ticks <= report.through.0)
+            && report.keyed.iter().all(|(_, section)| Self::is_well_formed_section(section, report.through))
             && report.caveats.is_sorted_by(|a, b| a.0 < b.0)
             && report.uncounted.no_keys.is_sorted_by(|a, b| a.0 < b.0)
             && report.caveats.iter().map(|(_, caveat)| caveat).chain(samples).all(is_short)
+    }
+
+    /// The same for a keyed rule's section, from a site that has sealed the tick `through`.
+    pub fn is_well_formed_section(section: &KeyedReport, through: Tick) -> bool {
+        // An update's ticks count from the update before it, or from 0, so they never reach past the last sealed tick.
+        section.updates.iter().all(|update| update.ticks <= through.0)
+            && section.windows().filter_map(|window| window.caveat.as_ref()).all(is_short)
     }
 
     /// Whether to believe that `term` has begun, because a site names it. `own` is the term that this coordinator

@@ -63,6 +63,7 @@ pub enum Place {
     Lookup,
     LookupTick,
     KeyHash,
+    Allowance,
 
     /// A number that is expected to be near 0, and is not remembered.
     None,

@@ -21,6 +21,7 @@ use safezone_rules::{Rule, RuleSet};
 use self::field::{Field, Reader, Writer};
 use self::memory::{Memory, Place};
 use crate::Bounds;
+use crate::message::keyed::KeyedReport;
 use crate::message::{FromSite, PeerMessage, Report, ToSite};
 
 /// A version of the wire format that this release speaks.
@@ -30,7 +31,7 @@ pub enum Version {
     V3 = 3,
     /// A sum's change takes about as many bits as its earlier changes had.
     V4 = 4,
-    /// Adds lookups, what a site cannot count, which keys are not watched, and the reasons that a rule is blind.
+    /// Adds lookups, pieces, what a site cannot count, which keys are not watched, and the reasons that a rule is blind.
     #[default]
     V5 = 5,
 }
@@ -90,23 +91,39 @@ pub trait Message: Field + Clone {
     }
 }
 
-impl Message for Report {}
+impl Message for KeyedReport {}
+
+/// A report that had lost its announcements would look like calm, so none of it crosses an older link.
+impl Message for Report {
+    fn since(&self) -> Version {
+        if self.keyed.iter().all(|(_, section)| section.pieces.is_empty()) {
+            Version::V3
+        } else {
+            Version::V5
+        }
+    }
+}
 
 impl Message for ToSite {
     fn since(&self) -> Version {
-        if matches!(self, Self::Lookup(_)) { Version::V5 } else { Version::V3 }
+        if matches!(self, Self::Lookup(_) | Self::Fetch(_)) { Version::V5 } else { Version::V3 }
     }
 }
 
 impl Message for FromSite {
     fn since(&self) -> Version {
-        if matches!(self, Self::Found(_)) { Version::V5 } else { Version::V3 }
+        match self {
+            Self::Report(report) | Self::Clock(_, Some(report)) => report.since(),
+            Self::Clock(_, None) => Version::V3,
+            Self::Found(_) => Version::V5,
+        }
     }
 }
 
 impl Message for PeerMessage {
     fn since(&self) -> Version {
         match self {
+            Self::Up(_, report) => report.since(),
             Self::Down(_, message) => message.since(),
             Self::Found(..) => Version::V5,
             _ => Version::V3,

@@ -10,7 +10,7 @@ use super::field::{Field, Reader, Writer, enums, numbers, place, structs};
 use super::memory::Place;
 use super::{Version, WireError};
 use crate::clock::{Purpose, Reading};
-use crate::message::keyed::{Answer, KeyedOrder, KeyedReport, Update};
+use crate::message::keyed::{Answer, Fetch, KeyedOrder, KeyedReport, Piece, Update};
 use crate::message::lookup::{self, Found, KeySample, Lookup, Question, SiteSums};
 use crate::message::{
     Aim, Ask, Directive, Echo, Floor, FromSite, Goal, LogRepair, Order, PeerMessage, Ping, Process, Promise,
@@ -59,6 +59,7 @@ enums! {
         2 => ProbeLink(coordinator),
         3 => Clock(reading),
         4 => Lookup(lookup),
+        5 => Fetch(fetch),
     }
     Directive { 0 => Push, 1 => Floors(reference, share: Share) }
     Distance { 0 => Local, 1 => Nearby, 2 => Regional, 3 => Continental, 4 => Overseas, 5 => Global }
@@ -151,11 +152,39 @@ impl Field for KeyedOrder {
         self.session.put(writer, Place::Session);
         self.from.put(writer, Place::Tick);
         writer.section(&Self { session: 0, from: Tick(0), ..self.clone() });
+        if writer.version >= Version::V5 {
+            self.allowance.put(writer, Place::Allowance);
+        }
     }
 
     fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
         let (session, from) = (Field::get(reader, Place::Session)?, Field::get(reader, Place::Tick)?);
-        Ok(Self { session, from, ..reader.section()? })
+        let mut order = Self { session, from, ..reader.section()? };
+        if reader.version >= Version::V5 {
+            order.allowance = Field::get(reader, Place::Allowance)?;
+        }
+        Ok(order)
+    }
+}
+
+impl Field for Fetch {
+    fn put(&self, writer: &mut Writer<'_>, _: Place) {
+        writer.section(self);
+    }
+
+    fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
+        reader.section()
+    }
+}
+
+impl Field for Piece {
+    fn put(&self, writer: &mut Writer<'_>, _: Place) {
+        writer.section(self);
+    }
+
+    fn get(reader: &mut Reader<'_>, _: Place) -> Result<Self, WireError> {
+        let (part, length, offset, bytes): (_, _, _, &[u8]) = reader.section()?;
+        Ok(Self { part, length, offset, bytes: bytes.to_vec() })
     }
 }
 
@@ -197,7 +226,7 @@ impl Field for Unwatched {
     }
 }
 
-/// From version 5 on, the section is followed by the unwatched keys of each window that is crowded.
+/// From version 5 on, the section is followed by the unwatched keys of each window that is crowded, and by its pieces.
 impl Field for KeyedReport {
     fn put(&self, writer: &mut Writer<'_>, _: Place) {
         self.session.put(writer, Place::Session);
@@ -206,6 +235,7 @@ impl Field for KeyedReport {
             let crowded = self.updates.iter().filter(|update| update.window.crowded);
             crowded.for_each(|update| update.amends_unwatched.put(writer, Place::None));
             self.windows().filter(|it| it.crowded).for_each(|it| it.unwatched.put(writer, Place::None));
+            self.pieces.put(writer, Place::None);
         }
     }
 
@@ -217,7 +247,7 @@ impl Field for KeyedReport {
             let (caveat, bytes) = reader.section()?;
             Update::unpack(caveat, bytes, &mut reader.packed_bytes).ok_or_else(malformed)
         })?;
-        let mut answer = None;
+        let (mut answer, mut pieces) = (None, Vec::new());
         if reader.section()? {
             let (id, windows, sums) =
                 (reader.section()?, reader.section_list(Reader::section)?, reader.section()?);
@@ -232,11 +262,13 @@ impl Field for KeyedReport {
             {
                 window.unwatched = Field::get(reader, Place::None)?;
             }
+            pieces = Field::get(reader, Place::None)?;
         }
         Ok(Self {
             session,
             updates: updates.into_iter().map(Into::into).collect(),
             answer: answer.map(Into::into),
+            pieces,
         })
     }
 }

@@ -219,3 +219,32 @@ fn a_site_that_dates_its_updates_in_the_future_goes_missing() {
     let named = (0..200).filter(&mut is_named).count();
     assert!(named >= 200, "it was named for {named} ticks of 200");
 }
+
+/// Each site has 30 kB of names to state, and the leader is lost. Gives the changes, and how many times those bytes were sent.
+fn fail_over_with_large_streams(bulk_delay_ms: u64) -> (Vec<String>, f64) {
+    let mut stage = Stage::keyed(3, ERRORS);
+    for site in 0..3 {
+        (0..125).for_each(|nth| stage.set(site, &junk(nth, 240), [1, 1]));
+    }
+    stage.run(15_000);
+    (stage.dead, stage.report_bytes, stage.bulk_delay_ms) = (Some(0), 0, bulk_delay_ms);
+    (changes(&stage.run(15_000)), stage.report_bytes as f64 / 90_000.0)
+}
+
+#[test]
+fn a_new_leader_gets_large_streams_once_and_misses_no_site_however_slowly_they_come() {
+    for bulk_delay_ms in [0, 500] {
+        let (found, copies) = fail_over_with_large_streams(bulk_delay_ms);
+        assert!(found == ["SAFE"] && (1.0..1.2).contains(&copies), "{found:?} after {copies} copies");
+    }
+}
+
+#[test]
+fn an_update_that_has_only_been_announced_keeps_the_rule_from_being_proved() {
+    let mut stage = settled("", Bounds::default());
+    (0..125).for_each(|nth| stage.set(2, &junk(nth, 240), [1, 1]));
+    stage.set(2, "acme", [2_000, 1_000]);
+    stage.bulk_delay_ms = 60_000;
+    let found = changes(&stage.run(3_500));
+    assert!(found.first().is_some_and(|change| change.starts_with("UNCERTAIN")), "{found:?}");
+}

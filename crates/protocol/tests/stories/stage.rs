@@ -101,6 +101,10 @@ pub struct Stage {
     /// The bytes of the longest message so far, each way.
     pub longest_report: usize,
     pub longest_order: usize,
+    /// The bytes of all reports so far.
+    pub report_bytes: usize,
+    /// How long a report of over a packet takes, beyond the usual. Those behind it on its link wait for it.
+    pub bulk_delay_ms: u64,
     /// The last change that was stored.
     pub last_change: Option<Change>,
     /// All changes that were stored, the oldest first.
@@ -171,6 +175,8 @@ impl Stage {
             turned_away: KeySet::ALL,
             longest_report: 0,
             longest_order: 0,
+            report_bytes: 0,
+            bulk_delay_ms: 0,
             last_change: None,
             changes: Vec::new(),
             lost_reports: [0; 3],
@@ -437,7 +443,15 @@ impl Stage {
             while let Some(output) = self.sites[site].poll_output() {
                 if let site::Output::Send(CoordinatorId(to), report) = output {
                     self.note(&format!("site-{site} → c{to}  {}", tell::report(&report)));
-                    self.in_flight.push_back((self.now_ms + ONE_WAY_MS, Packet::Up(site, to, report)));
+                    let bytes = encode(&report).len();
+                    let due_ms =
+                        self.now_ms + ONE_WAY_MS + if bytes > 1_400 { self.bulk_delay_ms } else { 0 };
+                    let on_link =
+                        |packet: &Packet| matches!(packet, Packet::Up(a, b, _) if (*a, *b) == (site, to));
+                    let ahead =
+                        self.in_flight.iter().filter(|(_, packet)| on_link(packet)).map(|(ms, _)| *ms);
+                    self.report_bytes += bytes;
+                    self.in_flight.push_back((ahead.fold(due_ms, u64::max), Packet::Up(site, to, report)));
                 }
             }
         }

@@ -42,6 +42,7 @@ pub fn to_site(message: &ToSite) -> String {
         ToSite::Order(order) => order,
         ToSite::ProbeLink(coordinator) => return format!("test your link to c{coordinator}"),
         ToSite::Lookup(_) => return "look up".to_owned(),
+        ToSite::Fetch(fetch) => return format!("fetch {} bytes", fetch.end - fetch.start),
         _ => return "confirmed".to_owned(),
     };
     let directives = order.directives.iter().map(|(_, directive)| match directive {
@@ -67,6 +68,10 @@ fn keyed_report(report: &KeyedReport) -> Vec<String> {
         words.extend((!update.has_news()).then(|| "no change".to_owned()));
     }
     words.extend(report.answer.iter().map(|answer| format!("answers {:?}", answer.sums)));
+    words.extend(report.pieces.iter().map(|piece| match piece.bytes.len() {
+        0 => format!("announces {} bytes", piece.length),
+        bytes => format!("a piece of {bytes} bytes"),
+    }));
     words
 }
 

@@ -45,7 +45,10 @@ pub fn report() -> FromSite {
     };
     let windows = caveats().map(|caveat| Window { caveat: Some(caveat), ..Window::default() }).into();
     let answer = Some(Arc::new(Answer { id: 9, windows, sums: vec![1 << 40, 0, -3] }));
-    let keyed = vec![(2, KeyedReport { session: SESSION, updates: vec![Arc::new(update)], answer })];
+    let keyed = vec![(
+        2,
+        KeyedReport { session: SESSION, updates: vec![Arc::new(update)], answer, pieces: Vec::new() },
+    )];
     FromSite::Report(Report { keyed, ..pushed(0, vec![1]) })
 }
 
@@ -54,11 +57,26 @@ pub fn flooded_report() -> FromSite {
     let window = Window { crowded: true, unwatched, ..Window::default() };
     let update = Update { number: 3, window: window.clone(), amends_unwatched: true, ..Update::default() };
     let answer = Some(Arc::new(Answer { id: 9, windows: vec![Window::default(), window], sums: vec![0; 2] }));
-    let keyed = vec![(2, KeyedReport { session: SESSION, updates: vec![Arc::new(update)], answer })];
+    let keyed = vec![(
+        2,
+        KeyedReport { session: SESSION, updates: vec![Arc::new(update)], answer, pieces: Vec::new() },
+    )];
     FromSite::Report(Report { keyed, ..pushed(0, vec![1]) })
 }
 
-pub fn orders() -> [ToSite; 3] {
+pub fn pieces() -> [FromSite; 2] {
+    [(0, Vec::new()), (4_200, vec![1, 2, 3])].map(|(offset, bytes)| {
+        let pieces = vec![Piece { part: Part::Update(3), length: 50_000, offset, bytes }];
+        let keyed = vec![(2, KeyedReport { session: SESSION, pieces, ..KeyedReport::default() })];
+        FromSite::Report(Report { keyed, ..pushed(0, Vec::new()) })
+    })
+}
+
+pub fn fetch() -> ToSite {
+    ToSite::Fetch(Fetch { session: SESSION, rule: 2, part: Part::Answer(9), start: 4_200, end: 8_400 })
+}
+
+pub fn orders(allowance: Option<usize>) -> [ToSite; 3] {
     let modes = vec![Mode::Push, Mode::Floor(floor(2.0), floor(0.01)), Mode::Default];
     let directives =
         Arc::new(Directives { since: 3, version: 4, serials: vec![7, 300, 301], modes, names: names() });
@@ -77,6 +95,7 @@ pub fn orders() -> [ToSite; 3] {
             from: Tick(18_000_000_135),
             directives: if stance == Stance::Lend { directives.clone() } else { Arc::default() },
             query: (stance == Stance::Push).then(|| query.clone()),
+            allowance,
         };
         ToSite::Order(Order { keyed: vec![(2, keyed)], ..ask(0, Distance::Local) })
     })

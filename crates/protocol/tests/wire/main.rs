@@ -35,12 +35,17 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("to a site", send(version, examples::to_site())),
         ("between coordinators", send(version, examples::between_peers())),
         ("a keyed rule, from a site", send(version, [keyed_examples::report()])),
-        ("a keyed rule, to a site", send(version, keyed_examples::orders())),
+        (
+            "a keyed rule, to a site",
+            send(version, keyed_examples::orders((version >= Version::V5).then_some(4_200))),
+        ),
     ];
     if version >= Version::V5 {
         conversations.extend([
             ("unwatched keys, from a site", send(version, [keyed_examples::flooded_report()])),
             ("unwatched keys, between coordinators", send(version, [1..4, 2..5].map(examples::flooded_view))),
+            ("pieces, from a site", send(version, keyed_examples::pieces())),
+            ("pieces, to a site", send(version, [keyed_examples::fetch()])),
             ("lookups, to a site", send(version, lookup_examples::to_site())),
             ("lookups, from a site", send(version, lookup_examples::from_site())),
             ("lookups, between coordinators", send(version, lookup_examples::between_peers())),
@@ -68,10 +73,11 @@ fn an_older_link_leaves_out_what_a_site_cannot_count_and_the_reasons_that_it_doe
 }
 
 #[test]
-fn an_older_link_carries_everything_but_lookups() {
+fn an_older_link_carries_everything_but_lookups_and_pieces() {
     fn carried<M: Message>(messages: &[M]) -> usize {
         messages.iter().filter(|message| Codec::new(Version::V4).carries(*message)).count()
     }
+    assert_eq!(carried(&keyed_examples::pieces()) + carried(&[keyed_examples::fetch()]), 0);
     assert_eq!(carried(&lookup_examples::to_site()), 0);
     assert_eq!(carried(&lookup_examples::from_site()), 0);
     assert_eq!(carried(&lookup_examples::between_peers()), 0);
@@ -144,7 +150,7 @@ fn the_keyed_lists_of_one_report_cannot_claim_much_memory_together() {
     // Each list takes 16 MiB, and 128 KiB on the wire.
     let update = std::sync::Arc::new(Update { differences: vec![0; 1 << 20], ..Update::default() });
     let decode = |sections: usize, updates: usize| {
-        let section = KeyedReport { session: 1, updates: vec![update.clone(); updates], answer: None };
+        let section = KeyedReport { updates: vec![update.clone(); updates], ..KeyedReport::default() };
         let mut bytes = Vec::new();
         Codec::default()
             .encode(&Report { keyed: vec![(0, section); sections], ..pushed(0, vec![]) }, &mut bytes);
@@ -199,7 +205,7 @@ proptest! {
         read_damaged::<FromSite>(version, examples::from_site(), at, flip);
         read_damaged::<ToSite>(version, examples::to_site(), at, flip);
         read_damaged::<FromSite>(version, vec![keyed_examples::report()], at, flip);
-        read_damaged::<ToSite>(version, keyed_examples::orders().into(), at, flip);
+        read_damaged::<ToSite>(version, keyed_examples::orders((version >= Version::V5).then_some(4_200)).into(), at, flip);
         read_damaged::<PeerMessage>(version, examples::between_peers(), at, flip);
         read_damaged::<PeerMessage>(Version::V5, lookup_examples::between_peers(), at, flip);
     }

@@ -5,6 +5,7 @@
 
 mod floor;
 mod packed;
+mod piece;
 mod update;
 
 use std::sync::Arc;
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::floor::KeyFloor;
 pub(crate) use self::packed::PACKED_BYTES;
+pub(crate) use self::piece::PACKET_BYTES;
+pub use self::piece::{Fetch, Part, Piece};
 use crate::{Caveat, KeySet, Span, Tick};
 
 /// A site's number for a key in its stream. It is free again once the key has been dropped.
@@ -47,6 +50,10 @@ pub struct KeyedOrder {
     pub directives: Arc<Directives>,
     /// The sums that a cut is waiting for.
     pub query: Option<Arc<Query>>,
+    /// How many bytes the site may send unasked. It only announces a larger [`Part`]. An older link leaves this out, and
+    /// the site then sends everything.
+    #[serde(skip)]
+    pub allowance: Option<usize>,
 }
 
 /// What a site states of the keys that have no directive.
@@ -124,7 +131,7 @@ impl Query {
 }
 
 /// The part of a report that is about one keyed rule.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct KeyedReport {
     /// The session that it belongs to.
     pub session: u64,
@@ -132,9 +139,17 @@ pub struct KeyedReport {
     pub updates: Vec<Arc<Update>>,
     /// The answer to a query.
     pub answer: Option<Arc<Answer>>,
+    /// The parts that are too large to send unasked, or the pieces of one that has been asked for.
+    #[serde(skip)]
+    pub pieces: Vec<Piece>,
 }
 
 impl KeyedReport {
+    /// Whether it says nothing.
+    pub fn is_empty(&self) -> bool {
+        self.updates.is_empty() && self.answer.is_none() && self.pieces.is_empty()
+    }
+
     /// Every window that it describes.
     pub fn windows(&self) -> impl Iterator<Item = &Window> {
         let updates = self.updates.iter().map(|update| &update.window);

@@ -4,7 +4,7 @@ use super::query::Asked;
 use super::{KeyedMonitor, KeyedProver};
 use crate::advice::KeyedAdvice;
 use crate::message::Report;
-use crate::message::keyed::{KeyedOrder, KeyedReport, Mode, Stance};
+use crate::message::keyed::{KeyedOrder, KeyedReport, Mode, Part, Stance};
 use crate::monitor::prover::{Slot, Wanted};
 use crate::monitor::{Keys, Scope};
 use crate::{Now, SiteId, Tick};
@@ -83,16 +83,35 @@ fn in_turns(lists: impl Iterator<Item = impl IntoIterator<Item = Wanted>>) -> Ve
 }
 
 impl KeyedMonitor {
-    /// Takes in any report of a site's, with its section if it has one. That may be a repeat, or follow a gap.
-    pub fn take_section(&mut self, site: SiteId, report: &Report, section: Option<KeyedReport>) {
+    /// Takes in any report of a site's, with its section for this session. That may be empty, a repeat, or follow a gap.
+    pub fn take_section(&mut self, site: SiteId, report: &Report, section: KeyedReport) {
         let prover = &mut self.prover;
         prover.streams.follow_process(site, report.process.incarnation);
-        let Some(section) = section.filter(|section| section.session == prover.session) else { return };
+        for piece in &section.pieces {
+            if let Part::Update(number) = piece.part {
+                prover.streams.expect(site, number);
+            }
+        }
         for update in section.updates {
             prover.streams.take(site, (report.log, report.through), update, prover.table.dims());
         }
         prover.streams.apply(site, prover.tick, &mut prover.table, &prover.directory);
         section.answer.into_iter().for_each(|answer| prover.queries.take(site, report.log, answer));
+    }
+
+    /// Whether a part that a site has announced is still of use.
+    pub fn wants(&self, site: SiteId, part: Part) -> bool {
+        let prover = &self.prover;
+        match part {
+            Part::Answer(id) => {
+                prover.queries.pending().and_then(|it| it.for_site(site)).is_some_and(|it| it.id == id)
+            }
+            Part::Update(number) => prover
+                .streams
+                .get(site)
+                .and_then(|stream| stream.last())
+                .is_none_or(|last| last.number < number),
+        }
     }
 
     /// Follows a piece of advice as far as that delays no status. None of it can cause a wrong one.
@@ -117,7 +136,7 @@ impl KeyedMonitor {
     }
 
     /// What a site is to be told. It is state, so it may be repeated.
-    pub fn order_for(&self, site: SiteId, stance: Option<Stance>) -> KeyedOrder {
+    pub fn order_for(&self, site: SiteId, stance: Option<Stance>, allowance: usize) -> KeyedOrder {
         let prover = &self.prover;
         let stream = prover.streams.get(site);
         let last = stream.and_then(|stream| stream.last());
@@ -136,6 +155,7 @@ impl KeyedMonitor {
             from: if is_judged { prover.tick + prover.cadence.interval } else { prover.tick },
             directives: prover.directory.since(last.map_or(0, |last| last.version), &prover.table),
             query: prover.queries.pending().and_then(|query| query.for_site(site)),
+            allowance: Some(allowance),
         }
     }
 

@@ -18,6 +18,9 @@ const QUICK_RETRY_TICKS: u64 = 30;
 /// A site is never this many updates ahead of the round, unless it is faulty.
 const MAX_QUEUED: usize = 16;
 
+/// An update that comes ahead of its turn is kept only if it takes no more memory than this.
+const MAX_EARLY_BYTES: usize = 64 << 10;
+
 /// The memory that a stream's queue may take, unless it is just one update. A site sends again what finds no room.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 
@@ -26,8 +29,10 @@ pub(crate) struct Stream {
     incarnation: Option<u64>,
     /// The last update that was taken, with its tick. `None` if the site has to start a new stream.
     last: Option<(Tick, Arc<Update>)>,
-    /// Whether an update has come that does not follow on from that one.
-    has_gap: bool,
+    /// The highest number of any update that has come or been announced.
+    newest: u64,
+    /// Small updates that have come ahead of their turn, by number.
+    early: BTreeMap<u64, Arc<Update>>,
     queue: VecDeque<(Tick, LogId, Arc<Update>)>,
     /// Whether the site is present. The updates of one that is joining wait in the queue.
     is_member: bool,
@@ -47,16 +52,18 @@ impl Stream {
     }
 
     pub(super) fn lacks_updates(&self) -> bool {
-        self.has_gap || self.last.is_none()
+        self.last().is_none_or(|last| last.number < self.newest)
     }
 
-    /// Whether the site's statements at `tick` cannot be known without a word from it.
+    /// Whether the site has to speak of every tick, even if it has no news.
     fn must_speak(&self) -> bool {
-        self.lacks_updates() || self.statements.as_ref().is_none_or(|statements| statements.again)
+        self.last.is_none() || self.statements.as_ref().is_none_or(|statements| statements.again)
     }
 
     fn is_awaited(&self, tick: Tick) -> bool {
-        self.is_member && self.must_speak() && self.last.as_ref().is_none_or(|(last, _)| *last < tick)
+        self.is_member
+            && (self.must_speak() || self.lacks_updates())
+            && self.last.as_ref().is_none_or(|(last, _)| *last < tick)
     }
 
     fn has_room_for(&self, update: &Update) -> bool {
@@ -74,7 +81,8 @@ impl Stream {
     }
 
     fn restart(&mut self) {
-        (self.last, self.has_gap) = (None, false);
+        (self.last, self.newest) = (None, 0);
+        self.early.clear();
         self.queue.clear();
     }
 }
@@ -134,7 +142,14 @@ impl Streams {
         self.by_site.iter().filter_map(|(site, stream)| Some((*site, stream.statements.as_ref()?)))
     }
 
-    /// Queues an update if it is the next of its stream, or starts a new one. Its report has sealed the tick `through`.
+    /// Notes that a site has an update which is too large to send unasked. Until that has come, its silence proves nothing.
+    pub(super) fn expect(&mut self, site: SiteId, number: u64) {
+        let stream = self.by_site.entry(site).or_default();
+        stream.newest = stream.newest.max(number);
+    }
+
+    /// Queues an update if it is the next of its stream or starts a new one, and then any that were waiting for it.
+    /// Its report has sealed the tick `through`.
     ///
     /// One that no correct site could send is dropped. The site then owes it, and goes missing if it has no better.
     pub(super) fn take(
@@ -145,6 +160,8 @@ impl Streams {
         dims: usize,
     ) {
         let stream = self.by_site.entry(site).or_default();
+        let was_whole = stream.newest <= stream.last().map_or(0, |last| last.number);
+        stream.newest = stream.newest.max(update.number);
         let tick = match &stream.last {
             Some((_, last)) if update.number <= last.number => return,
             _ if update.start.is_some() => Some(Tick(update.ticks)),
@@ -155,15 +172,22 @@ impl Streams {
         };
         let Some(tick) = tick.filter(|tick| *tick <= through && update.fits(self.limits.numbers_each, dims))
         else {
-            self.to_order.extend((!std::mem::replace(&mut stream.has_gap, true)).then_some(site));
+            self.to_order.extend(was_whole.then_some(site));
+            if stream.early.len() < MAX_QUEUED && update.memory() <= MAX_EARLY_BYTES {
+                stream.early.insert(update.number, update);
+            }
             return;
         };
         if update.start.is_some() {
-            stream.restart();
+            stream.queue.clear();
             stream.tried = tick;
         }
-        (stream.last, stream.has_gap) = (Some((tick, update.clone())), false);
+        stream.early.retain(|number, _| *number > update.number);
+        let next = stream.early.first_entry().filter(|next| *next.key() - 1 == update.number);
+        let next = next.map(|next| next.remove());
+        stream.last = Some((tick, update.clone()));
         stream.queue.push_back((tick, log, update));
+        next.into_iter().for_each(|next| self.take(site, (log, through), next, dims));
     }
 
     /// Notes which process speaks for a site. An earlier one's statements stand only for the ticks that have been judged.

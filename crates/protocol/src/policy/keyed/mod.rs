@@ -17,7 +17,7 @@ use crate::advice::KeyedAdvice;
 use crate::message::keyed::{Mode, Stance};
 use crate::monitor::Scope;
 use crate::monitor::keyed::{KeyedMonitor, Totals};
-use crate::timing::PATIENCE_MS;
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
 use crate::{Now, SiteId, Tick};
 
 /// With a long `for` and many keys, each site may cost this many messages in a round to show waits early…
@@ -122,7 +122,9 @@ impl KeyedPolicy {
             advice.extend(recruits.iter().map(|site| KeyedAdvice::Stance(*site, Stance::Lend)));
             self.recruited = (!recruits.is_empty()).then_some(tick);
             if !recruits.is_empty() && (open > LARGE_QUERY || !cannot_wait) {
-                self.waits_until_ms = now.steady_ms + PATIENCE_MS;
+                // Their floors may have to be fetched in pieces, and only a slow rule has the time for that.
+                self.waits_until_ms =
+                    now.steady_ms + if cadence.is_slow { 2 * CUT_DEADLINE_MS } else { PATIENCE_MS };
                 return advice;
             }
         }

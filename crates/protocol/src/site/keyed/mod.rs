@@ -11,13 +11,9 @@ use safezone_rules::{Rule, RuleSet};
 
 use self::stream::Stream;
 use super::history::History;
-use crate::message::keyed::KeyedReport;
+use crate::message::keyed::{Fetch, KeyedReport};
 use crate::message::{Order, RuleIndex};
 use crate::{Bounds, CoordinatorId, Tick};
-
-/// Candidates get a bulky stream at most once in this long. A line that is full makes more of them stand, and each would
-/// fill it further. One that is passed over gets the stream when it has won.
-const CANDIDATE_BULK_TICKS: u64 = 50;
 
 /// Who a stream is for: a candidate, or with `None` the leader.
 type Asker = Option<CoordinatorId>;
@@ -46,8 +42,6 @@ pub(super) struct KeyedRules {
     streams: BTreeMap<(Asker, u64), Stream>,
     /// The link on which each candidate last asked. It has one stream however many links it asks on.
     links: BTreeMap<CoordinatorId, CoordinatorId>,
-    /// The tick from which a candidate may be sent a bulky stream again.
-    bulk_from: Tick,
 }
 
 impl KeyedRules {
@@ -118,37 +112,29 @@ impl KeyedRules {
     /// The links on which a candidate is owed a report.
     pub fn candidates(&self) -> impl Iterator<Item = CoordinatorId> {
         let owing = self.streams.iter().filter(|(_, stream)| stream.urgency() > Urgency::Silent);
-        let owing = owing.filter(|(_, stream)| self.sealed >= self.bulk_from || !stream.is_bulky());
         owing.filter_map(|((asker, _), _)| self.links.get(&(*asker)?).copied())
     }
 
-    /// The sections for a report to the leader, or to the candidates on a link. With `repeat`, the last report may have been lost.
-    ///
-    /// What does not fit waits for the next tick's report. The smallest go first, so that one rule's flood delays no other.
+    /// The sections for a report to the leader, or to the candidates on a link. See [`Stream::take_report`].
     pub fn take_reports(
         &mut self,
         link: Option<CoordinatorId>,
         repeat: bool,
+        is_copied: bool,
     ) -> Vec<(RuleIndex, KeyedReport)> {
         let link_of = |asker: Asker| self.links.get(&asker?).copied();
         let streams = self.streams.iter_mut().filter(|((asker, _), _)| link_of(*asker) == link);
-        let mut streams: Vec<_> = streams.map(|(_, stream)| stream).collect();
-        if link.is_some() && self.sealed < self.bulk_from {
-            streams.retain(|stream| !stream.is_bulky());
-        } else if link.is_some() && streams.iter().any(|stream| stream.is_bulky()) {
-            self.bulk_from = self.sealed + CANDIDATE_BULK_TICKS;
-        }
-        streams.sort_by_key(|stream| stream.unsent_bytes(repeat));
-        let mut used = 0;
-        let mut fits = |bytes: usize| {
-            let fits = used == 0 || used + bytes <= self.bounds.report_bytes;
-            used += if fits { bytes } else { 0 };
-            fits
-        };
-        let mut sections: Vec<_> =
-            streams.into_iter().filter_map(|it| it.take_report(repeat, &mut fits)).collect();
+        let mut sections: Vec<_> = streams.filter_map(|(_, it)| it.take_report(repeat, is_copied)).collect();
         sections.sort_by_key(|(index, _)| *index);
         sections
+    }
+
+    /// A section for each piece that is asked for.
+    pub fn fetch(&self, fetch: Fetch) -> Vec<KeyedReport> {
+        let pieces = self.streams.values().flat_map(|stream| stream.pieces(fetch));
+        let section =
+            |piece| KeyedReport { session: fetch.session, pieces: vec![piece], ..KeyedReport::default() };
+        pieces.map(section).collect()
     }
 }
 
@@ -169,12 +155,12 @@ mod tests {
         keyed.advance(&History::default(), &rules);
         keyed.handle_candidate(second, &rules, &order(2, 0));
         keyed.advance(&History::default(), &rules);
-        let held = keyed.take_reports(Some(second), false)[0].1.updates[0].number;
+        let held = keyed.take_reports(Some(second), false, false)[0].1.updates[0].number;
         keyed.follow(first);
         keyed.follow(second);
         keyed.handle_order(None, &rules, &order(2, held));
         keyed.advance(&History::default(), &rules);
-        let reports = keyed.take_reports(None, false);
+        let reports = keyed.take_reports(None, false, false);
         let update = &reports[0].1.updates[0];
         assert!(update.start.is_some() && update.number > held);
     }

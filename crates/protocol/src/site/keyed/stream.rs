@@ -8,24 +8,26 @@ use safezone_rules::{Rule, RuleSet};
 use super::Urgency;
 use super::statements::Statements;
 use crate::message::RuleIndex;
-use crate::message::keyed::{Answer, KeyedOrder, KeyedReport, Query, Stance, Update};
+use crate::message::keyed::{
+    Answer, Fetch, KeyedOrder, KeyedReport, PACKET_BYTES, Part, Piece, Query, Stance, Update,
+};
 use crate::site::history::{History, Snapshot};
 use crate::{Bounds, Span, Tick};
 
 /// How many updates are kept to be sent again. A leader that lacks older ones gets a new stream.
 const KEPT_UPDATES: usize = 4;
 
+/// This many are kept if they are small, since the leader may take several beats to fetch the first.
+const KEPT_SMALL_UPDATES: usize = 16;
+
 /// A candidate that has been silent for this long has lost.
 const ABANDONED_TICKS: u64 = 30;
 
-/// A report takes at most this long to be taken in.
-const IN_FLIGHT_TICKS: u64 = 2;
+/// A piece has at most this many bytes, which TCP sends without waiting for an acknowledgement.
+const PIECE_BYTES: usize = 9 * PACKET_BYTES;
 
-/// Updates of more bytes than this take several packets. They may only be slow, and each copy would slow them further.
-const BULK_BYTES: usize = 1_400;
-
-/// The wait before they are sent again doubles each time, up to a tick for each packet, and up to this.
-const MAX_BACKOFF_TICKS: u64 = 16;
+/// The leader expects the sums that it has a site push, so each that has moved adds this much to the allowance.
+const MOVED_SUM_BYTES: usize = 4;
 
 /// An acknowledgement doubles what a report costs. So a site that has news at more than about half of the judged
 /// ticks promises to speak at the next one. It weighs the last tick by this much.
@@ -61,24 +63,36 @@ pub(super) struct Stream {
     /// The latest updates with their bytes, and the number of the last one that need not be sent.
     updates: VecDeque<(Arc<Update>, usize)>,
     sent: u64,
-    /// When bulky updates that the asker lacks were last sent, and for how many ticks they are not sent again.
-    backoff: (Tick, u64),
+    /// The number of the last update that has ever been sent or announced.
+    offered: u64,
+    /// How many bytes may be sent unasked, and how many the rule may ever take in one report.
+    allowance: Option<usize>,
+    max_bytes: usize,
     query: Option<Arc<Query>>,
-    answer: Option<(Arc<Answer>, usize)>,
+    answer: Option<KeptAnswer>,
     urgency: Urgency,
+}
+
+/// The answer to the last query.
+#[derive(Clone, Debug)]
+struct KeptAnswer {
+    answer: Arc<Answer>,
+    bytes: usize,
+    is_owed: bool,
+    was_offered: bool,
 }
 
 impl Stream {
     pub fn new(rule: &Rule, bounds: Bounds, number: u64) -> Self {
-        Self::with(Statements::new(rule, bounds), number)
+        Self::with(Statements::new(rule, bounds), bounds.report_bytes, number)
     }
 
     /// A stream that starts with this one's directives, so that a new leader's first round proves as much.
     pub fn successor(&self, number: u64) -> Self {
-        Self::with(self.statements.clone(), number)
+        Self::with(self.statements.clone(), self.max_bytes, number)
     }
 
-    fn with(statements: Statements, number: u64) -> Self {
+    fn with(statements: Statements, max_bytes: usize, number: u64) -> Self {
         Self {
             index: 0,
             session: None,
@@ -96,7 +110,9 @@ impl Stream {
             number,
             updates: VecDeque::new(),
             sent: number,
-            backoff: (Tick(0), 0),
+            offered: number,
+            allowance: None,
+            max_bytes,
             query: None,
             answer: None,
             urgency: Urgency::Silent,
@@ -131,11 +147,8 @@ impl Stream {
         if Some(order.session) < self.session {
             return;
         }
-        // A candidate that has just won asks again before it can have the stream's start, which may be large.
-        let is_on_its_way =
-            self.paused == Some(order.session) && sealed.since(self.ordered) <= IN_FLIGHT_TICKS;
         let is_new = self.session.replace(order.session).or(self.paused.take()) != Some(order.session);
-        (self.index, self.ordered) = (index, sealed);
+        (self.index, self.ordered, self.allowance) = (index, sealed, order.allowance);
         (self.interval, self.every_round) = (order.interval, order.every_round);
         if is_new {
             // The asker may hold updates of a stream that it was sent as a candidate, and that has since been dropped.
@@ -149,30 +162,11 @@ impl Stream {
         self.query = order.query.clone().or(self.query.take());
 
         let lacks_updates = order.have == 0 || ((order.resend || probe) && order.have < self.number);
-        // Only an asker that knows what it lacks can be kept waiting. Any other would take the silence for a proof.
-        let is_awaited = order.have == 0 || order.resend;
-        if is_new || !lacks_updates {
-            self.backoff = (sealed, IN_FLIGHT_TICKS);
-        }
-        let is_on_its_way =
-            is_on_its_way || (lacks_updates && is_awaited && self.backs_off(order.have, sealed));
-        if is_new || (lacks_updates && !is_on_its_way && !self.send_again(order.have)) {
+        if is_new || (lacks_updates && !self.send_again(order.have)) {
             self.next = if is_new { order.from } else { order.from.min(self.next) };
             (self.starts, self.sent) = (true, self.number);
             self.updates.clear();
         }
-    }
-
-    /// Whether it is too soon to send the updates after `have` again. If it is not, the next wait is longer.
-    fn backs_off(&mut self, have: u64, sealed: Tick) -> bool {
-        let lacking = self.updates.iter().filter(|(update, _)| update.number > have);
-        let (since, wait) = self.backoff;
-        let packets = lacking.map(|(_, bytes)| bytes).sum::<usize>() / BULK_BYTES;
-        let is_too_soon = sealed.since(since) < wait.min(packets as u64);
-        if !is_too_soon {
-            self.backoff = (sealed, (2 * wait).min(MAX_BACKOFF_TICKS));
-        }
-        is_too_soon
     }
 
     /// Goes back to the update after `have`, or to a later one that starts a stream. False if neither is at hand.
@@ -211,9 +205,13 @@ impl Stream {
             self.next = self.next + self.interval;
         }
         if let Some(query) = self.query.take_if(|query| query.tick + query.delay <= sealed) {
-            let ticks = (0..query.depth() as u64).map(|back| query.tick - back * self.interval);
-            let snapshots: Vec<_> = ticks.map(|tick| history.groups_at(tick, index, rule)).collect();
-            self.answer = self.statements.answer(&query, &snapshots).map(|(it, bytes)| (Arc::new(it), bytes));
+            let kept = self.answer.take().filter(|kept| kept.answer.id == query.id);
+            self.answer = kept.map(|kept| KeptAnswer { is_owed: true, ..kept }).or_else(|| {
+                let ticks = (0..query.depth() as u64).map(|back| query.tick - back * self.interval);
+                let snapshots: Vec<_> = ticks.map(|tick| history.groups_at(tick, index, rule)).collect();
+                let (answer, bytes) = self.statements.answer(&query, &snapshots)?;
+                Some(KeptAnswer { answer: Arc::new(answer), bytes, is_owed: true, was_offered: false })
+            });
             self.urgency = Urgency::Due;
         }
     }
@@ -246,10 +244,10 @@ impl Stream {
                 last: span.last.wrapping_sub(before.last),
             };
         }
-        if self.updates.len() > KEPT_UPDATES {
+        self.updates.push_back((Arc::new(update), bytes));
+        while self.keeps_too_many() {
             self.updates.pop_front();
         }
-        self.updates.push_back((Arc::new(update), bytes));
         self.urgency = self.urgency.max(urgency);
     }
 
@@ -257,37 +255,88 @@ impl Stream {
         if self.session.is_some() { self.urgency } else { Urgency::Silent }
     }
 
-    /// The number of the last update that a report need not have. With `repeat` it has the last one in any case, which
-    /// shows the leader any that it lacks.
-    fn sent(&self, repeat: bool) -> u64 {
-        self.sent.min(self.number.saturating_sub(repeat.into()))
+    fn keeps_too_many(&self) -> bool {
+        let later_bytes: usize = self.updates.iter().skip(1).map(|(_, bytes)| bytes).sum();
+        let is_small = later_bytes <= self.max_bytes / KEPT_UPDATES;
+        self.updates.len() > if is_small { KEPT_SMALL_UPDATES } else { KEPT_UPDATES + 1 }
     }
 
-    /// Whether what it has to send takes several packets.
-    pub fn is_bulky(&self) -> bool {
-        self.unsent_bytes(false) > BULK_BYTES
+    /// What has not been sent. A part that is over the allowance is only announced, and so is any of more than a packet
+    /// that has been offered before or `is_copied` to several links. Asking again thus never multiplies the load.
+    ///
+    /// With `repeat` it has the last update in any case, which shows the leader any that it lacks.
+    pub fn take_report(&mut self, repeat: bool, is_copied: bool) -> Option<(RuleIndex, KeyedReport)> {
+        let mut report = KeyedReport { session: self.session?, ..KeyedReport::default() };
+        let sent = self.sent.min(self.number.saturating_sub(repeat.into()));
+        let updates =
+            self.updates.iter().filter(|(update, _)| update.number > sent).map(|(update, bytes)| {
+                let moved = if update.start.is_some() { 0 } else { update.differences.len() };
+                (Part::Update(update.number), *bytes, update.number <= self.offered, moved * MOVED_SUM_BYTES)
+            });
+        let answer = self.answer.iter().filter(|kept| kept.is_owed);
+        let answer = answer.map(|kept| (Part::Answer(kept.answer.id), kept.bytes, kept.was_offered, 0));
+        let mut used = 0;
+        for (part, most_bytes, was_offered, expected) in updates.chain(answer) {
+            let limit =
+                |allowance| if was_offered || is_copied { PACKET_BYTES } else { allowance + expected };
+            let is_small = |limit: usize| most_bytes <= limit || self.bytes_of(part).len() <= limit;
+            if self
+                .allowance
+                .map(limit)
+                .is_none_or(|limit| used + most_bytes <= self.max_bytes && is_small(limit))
+            {
+                used += most_bytes;
+                self.add(part, &mut report);
+            } else {
+                report.pieces.push(Piece {
+                    part,
+                    length: self.bytes_of(part).len(),
+                    offset: 0,
+                    bytes: Vec::new(),
+                });
+            }
+        }
+        if let Some(kept) = &mut self.answer {
+            (kept.is_owed, kept.was_offered) = (false, true);
+        }
+        (self.sent, self.offered, self.urgency) = (self.number, self.number, Urgency::Silent);
+        (!report.is_empty()).then_some((self.index, report))
     }
 
-    pub fn unsent_bytes(&self, repeat: bool) -> usize {
-        let updates = self.updates.iter().filter(|(update, _)| update.number > self.sent(repeat));
-        updates.map(|(_, bytes)| bytes).chain(self.answer.iter().map(|(_, bytes)| bytes)).sum()
+    /// The pieces that are asked for, if they are this stream's. For a part that is gone, one piece says so.
+    pub fn pieces(&self, fetch: Fetch) -> Vec<Piece> {
+        if (self.session, self.index) != (Some(fetch.session), fetch.rule) {
+            return Vec::new();
+        }
+        let all = self.bytes_of(fetch.part);
+        let piece = |offset, bytes: &[u8]| Piece {
+            part: fetch.part,
+            length: all.len(),
+            offset,
+            bytes: bytes.to_vec(),
+        };
+        let Some(wanted) = all.get(fetch.start..fetch.end) else { return vec![piece(0, &[])] };
+        let size = PIECE_BYTES.min(self.max_bytes);
+        (fetch.start..)
+            .step_by(size)
+            .zip(wanted.chunks(size))
+            .map(|(offset, bytes)| piece(offset, bytes))
+            .collect()
     }
 
-    /// What has not been sent, as far as its bytes `fit` the report. The rest stays as urgent as it was.
-    pub fn take_report(
-        &mut self,
-        repeat: bool,
-        mut fit: impl FnMut(usize) -> bool,
-    ) -> Option<(RuleIndex, KeyedReport)> {
-        let (session, sent) = (self.session?, self.sent(repeat));
-        let mut unsent = self.updates.iter().filter(|(update, _)| update.number > sent).peekable();
-        let fitting = std::iter::from_fn(|| unsent.next_if(|(_, bytes)| fit(*bytes)));
-        let updates: Vec<_> = fitting.map(|(update, _)| update.clone()).collect();
-        self.sent = unsent.peek().map_or(self.number, |(next, _)| next.number - 1);
-        let answer = self.answer.take_if(|(_, bytes)| fit(*bytes)).map(|(answer, _)| answer);
-        let has_more = self.sent < self.number || self.answer.is_some();
-        self.urgency = if has_more { self.urgency.max(Urgency::News) } else { Urgency::Silent };
-        (answer.is_some() || !updates.is_empty())
-            .then_some((self.index, KeyedReport { session, updates, answer }))
+    /// Puts a part into a report, if it is still kept.
+    fn add(&self, part: Part, report: &mut KeyedReport) {
+        let updates = self.updates.iter().map(|(update, _)| update);
+        report.updates.extend(updates.filter(|update| part == Part::Update(update.number)).cloned());
+        if let Some(kept) = self.answer.as_ref().filter(|kept| part == Part::Answer(kept.answer.id)) {
+            report.answer = Some(kept.answer.clone());
+        }
+    }
+
+    /// The bytes of a part, or none if it is no longer kept.
+    fn bytes_of(&self, part: Part) -> Vec<u8> {
+        let mut alone = KeyedReport::default();
+        self.add(part, &mut alone);
+        if alone.is_empty() { Vec::new() } else { alone.to_bytes() }
     }
 }
