@@ -59,6 +59,8 @@ impl Blindness {
         now: Now,
         sites: impl Iterator<Item = (SiteId, &'a Reported)> + Clone,
     ) {
+        // A site that has just been added has said nothing yet, and the statuses from before it came still stand.
+        let sites = sites.filter(|(_, reported)| reported.through > Tick(0));
         self.late_site = sites.clone().find(|(_, it)| it.uncounted.is_mostly_late).map(|(site, _)| site);
         let mut earliest = BTreeMap::<RuleIndex, (Tick, SiteId)>::new();
         for (site, reported) in sites.clone() {
