@@ -41,7 +41,7 @@ impl Blindness {
         }
         // A rule with several windows, or with one that moves in steps, counts a record for somewhere between these times.
         let (least_ticks, most_ticks) = (shortest_window_ticks(case), case.oracle.rule.span_ticks());
-        let maybe = keyless(case, &BTreeSet::new(), most_ticks, least_ticks);
+        let maybe = keyless(case, [&BTreeSet::new(), &leavers(case)], most_ticks, least_ticks);
         possible.extend(maybe.into_iter().map(|ticks| doubted(case, ticks)));
         if case.scope.others.is_empty() {
             let known = known_keyless(case, least_ticks, most_ticks);
@@ -74,27 +74,31 @@ fn shortest_window_ticks(case: &Case) -> u64 {
 /// The ticks at which the coordinators must have known that records lack their keys. Those of a site that may be away,
 /// as on maintenance, count only while every site is in the fleet.
 fn known_keyless(case: &Case, keyless_ticks: u64, keyed_ticks: u64) -> Ranges {
-    let absences = case
-        .faults
-        .iter()
-        .filter(|fault| matches!(fault.kind, FaultKind::NotInFleet(_) | FaultKind::Moving(_)));
-    let leavers = absences.clone().filter_map(|fault| fault.kind.site()).collect();
-    let away = ranges::merged(absences.map(|fault| Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0));
-    let of_all = ranges::without(keyless(case, &BTreeSet::new(), keyless_ticks, keyed_ticks), &away);
-    let both = of_all.into_iter().chain(keyless(case, &leavers, keyless_ticks, keyed_ticks));
+    let away = ranges::merged(absences(case).map(|it| Tick::at(it.from_ms).0..Tick::at(it.until_ms).0));
+    let without = |left_out| keyless(case, [&left_out, &BTreeSet::new()], keyless_ticks, keyed_ticks);
+    let both = ranges::without(without(BTreeSet::new()), &away).into_iter().chain(without(leavers(case)));
     ranges::merged(both.map(|ticks| ticks.start + news_ticks(case)..ticks.end))
 }
 
-/// The ticks at which a record has lacked a key within `keyless_ticks`, at a site that is not `left_out`, and none of the
-/// scope's sites has had one with a key within `keyed_ticks`.
-fn keyless(case: &Case, left_out: &BTreeSet<usize>, keyless_ticks: u64, keyed_ticks: u64) -> Ranges {
+fn absences<'a>(case: &'a Case) -> impl Iterator<Item = &'a FaultSpan> {
+    case.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::NotInFleet(_) | FaultKind::Moving(_)))
+}
+
+/// The sites whose records do not count throughout.
+fn leavers(case: &Case) -> BTreeSet<usize> {
+    absences(case).filter_map(|fault| fault.kind.site()).collect()
+}
+
+/// The ticks at which a record has lacked a key within `keyless_ticks`, and none of the scope's sites has had one with a
+/// key within `keyed_ticks`. Each of the two leaves out the records of some sites.
+fn keyless(case: &Case, left_out: [&BTreeSet<usize>; 2], keyless_ticks: u64, keyed_ticks: u64) -> Ranges {
+    let (left_out, others) = (left_out[0], left_out[1] | &case.scope.others);
     let keyless = ranges::merged(
         case.oracle.keyless_ticks(left_out).into_iter().map(|tick| tick..tick + keyless_ticks),
     );
     let mut keyed = Vec::new();
-    for site in (0..case.record.sites).filter(|site| !keyless.is_empty() && !case.scope.others.contains(site))
-    {
-        let site = Some(site).filter(|_| !case.scope.others.is_empty());
+    for site in (0..case.record.sites).filter(|site| !keyless.is_empty() && !others.contains(site)) {
+        let site = Some(site).filter(|_| !others.is_empty());
         case.oracle.arrivals(site, |tick, _| keyed.extend((keyed.last() != Some(&tick)).then_some(tick)));
         if site.is_none() {
             break;

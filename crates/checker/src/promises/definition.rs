@@ -6,7 +6,7 @@ use safezone_coordinator::json::RuleStatus;
 use safezone_protocol::Tick;
 use safezone_rules::Rule;
 
-use super::{FaultSpan, Record, Sighting};
+use super::{FaultKind, FaultSpan, Record, Sighting};
 use crate::oracle::Oracle;
 
 /// One rule, through some configurations that follow each other. An edit of other rules excuses nothing for it.
@@ -169,7 +169,16 @@ impl<'a> Definition<'a> {
         let longer_ticks =
             earlier.map(|earlier| rule.span_ticks().saturating_sub(earlier.span_ticks())).max();
         let since = Tick::at(since_ms.max(self.record.from_ms)).0 + longer_ticks.unwrap_or(0);
-        since.min(self.judged_ticks().start)
+        // A site that was away at the edit learns of the rule later, and its first window ends then.
+        let (edit, next) =
+            (self.record.configs[self.configs.start], self.record.configs.get(self.configs.start + 1));
+        let is_own_fill = |fault: &&FaultSpan| {
+            matches!(fault.kind, FaultKind::Filling(_))
+                && (edit.asked_ms..next.map_or(u64::MAX, |next| next.asked_ms)).contains(&fault.from_ms)
+                && since_ms == edit.settled_ms
+        };
+        let fills = self.record.faults.iter().filter(is_own_fill).map(|fill| Tick::at(fill.until_ms).0);
+        fills.fold(since.min(self.judged_ticks().start), u64::max)
     }
 
     fn has_same_sites(&self, earlier: &Rule) -> bool {
