@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 use safezone_rules::GroupKey;
 
-use crate::KeySet;
+use crate::{KeySet, Tick};
 
 /// An immutable table of groups and their sums over the window.
 ///
@@ -21,7 +21,12 @@ pub struct GroupSums {
     /// A row of `dims` sums for each slot.
     sums: Vec<i128>,
     turned_away: KeySet,
+    /// For each slot, the tick since which its key has been in the table, if that is known.
+    arrivals: Arc<Vec<Tick>>,
 }
+
+/// When a key came, and its slot.
+pub(crate) type Seniority = (Tick, usize);
 
 /// Gives keys small numbers. Successive tables share one of these until a key comes or goes.
 #[derive(Clone, Debug, Default)]
@@ -38,12 +43,22 @@ impl GroupSums {
     /// A table of the slots that are `present`. `sums` has a row of `dims` for every slot.
     pub fn new(slots: Arc<GroupSlots>, present: Vec<bool>, dims: usize, sums: Vec<i128>) -> Self {
         assert!(present.len() == slots.end() && sums.len() == slots.end() * dims, "every slot has a row");
-        Self { slots, present, dims, sums, turned_away: KeySet::ALL }
+        Self { slots, present, dims, sums, turned_away: KeySet::ALL, arrivals: Arc::default() }
     }
 
     /// The same table, which knows the keys that it has had no room for.
     pub fn with_turned_away(self, turned_away: KeySet) -> Self {
         Self { turned_away, ..self }
+    }
+
+    /// The same table, which knows for each slot since when its key has been there.
+    pub fn with_arrivals(self, arrivals: Arc<Vec<Tick>>) -> Self {
+        Self { arrivals, ..self }
+    }
+
+    /// A rank that is lower for the keys that came before a flood than for the flood's, and highest for one that has no slot.
+    pub(crate) fn seniority(&self, slot: Option<usize>) -> Seniority {
+        slot.map_or((Tick(u64::MAX), 0), |slot| (self.arrivals.get(slot).copied().unwrap_or_default(), slot))
     }
 
     /// The keys that it may lack, besides those that are too long, while its rule has

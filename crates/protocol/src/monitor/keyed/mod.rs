@@ -117,7 +117,7 @@ impl KeyedProver {
         let (rule, cadence) = (subject.names.rule().clone(), subject.cadence);
         let (dims, sites) = (rule.condition.dims(), sites.max(1));
         let rows = bounds.sums / (sites * (dims + 1));
-        let room = rows.min(2 * rule.key_limits.max_groups);
+        let room = rows.min(2 * rule.key_limits.max_groups).min(bounds.key_numbers / sites);
         // Sites can be flooded with different keys, and each keeps those that have left for a while.
         let of_all_sites = 2 * rule.key_limits.max_groups * sites;
         let keys = of_all_sites.min(AFFORDABLE_KEYS).min(bounds.sums / AFFORDABLE_PART / dims);

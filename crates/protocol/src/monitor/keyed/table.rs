@@ -15,6 +15,9 @@ pub(super) const WHOLE_SHARE: u64 = 1 << 32;
 /// This part of the table's size is held in reserve, for sites that have used up their quota and name only a few keys.
 const RESERVE_PART: usize = 4;
 
+/// However small the table is, the reserve has room for this many keys.
+const MIN_RESERVE: usize = 64;
+
 /// The statements about one key, added up.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Totals {
@@ -81,7 +84,7 @@ impl Table {
             max_key_bytes: rule.key_limits.max_key_bytes,
             fields: rule.by.iter().filter(|entry| entry.field().is_some()).count(),
             quota: Quota::new(2 * keys),
-            reserve: Quota::new(keys / RESERVE_PART),
+            reserve: Quota::new(MIN_RESERVE.max(keys / RESERVE_PART)),
             changed: Vec::new(),
         }
     }

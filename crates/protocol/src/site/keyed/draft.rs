@@ -4,6 +4,7 @@ use safezone_rules::GroupKey;
 
 use super::entry::{Entry, Said};
 use crate::KeySet;
+use crate::group_sums::Seniority;
 use crate::message::keyed::{KeyFloor, KeyNumber, Update};
 
 /// Why a key is in an update. When there is no room for all, the last kinds are put off first.
@@ -30,13 +31,12 @@ pub(super) struct Statement<'a> {
     /// Whether the leader would be right to assume the default.
     pub is_default_true: bool,
     pub occasion: Occasion,
-    /// Its slot in the site's table. Keys that came before a flood have lower ones than the flood's.
-    pub seniority: usize,
+    pub seniority: Seniority,
     pub is_put_off: bool,
 }
 
 impl Statement<'_> {
-    fn priority(&self) -> (Occasion, usize) {
+    fn priority(&self) -> (Occasion, Seniority) {
         (self.occasion, self.seniority)
     }
 
@@ -93,16 +93,19 @@ pub(super) struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    /// Puts off the sums of new keys once `room` keys have theirs stated. Those that the leader has asked for may take
-    /// that to twice as many, which is all that it accepts.
+    /// Puts off the sums of new keys once `room` keys have theirs stated. Those that the leader has asked for, and the
+    /// oldest `room` keys, may take that to twice as many, which is all that it accepts.
     pub fn limit_sums(&mut self, room: usize) {
         let has_sums = |place: &usize| self.statements[*place].floor.is_none();
         let mut places: Vec<usize> = (0..self.statements.len()).filter(has_sums).collect();
         if places.len() > room {
+            let seniority = |place: &usize| self.statements[*place].seniority;
+            let first_junior = seniority(places.select_nth_unstable_by_key(room, seniority).1);
             places.sort_by_key(|place| self.statements[*place].priority());
             for (nth, place) in places.into_iter().enumerate().skip(room) {
                 let statement = &mut self.statements[place];
-                statement.is_put_off = statement.occasion == Occasion::New || nth >= 2 * room;
+                let is_junior = statement.occasion == Occasion::New && statement.seniority >= first_junior;
+                statement.is_put_off = is_junior || nth >= 2 * room;
             }
         }
     }

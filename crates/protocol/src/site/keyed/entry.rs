@@ -100,6 +100,11 @@ impl Entry {
         self.directive.is_some()
     }
 
+    /// Whether the leader needs what is stated of it to be sure of it, and has not asked for that.
+    pub fn is_needless_doubt(&self) -> bool {
+        self.serial.is_none() && (self.is_pushed() || self.floor().value() < 0.0)
+    }
+
     pub fn is_pushed(&self) -> bool {
         matches!(self.directive, Some((Mode::Push, _)))
     }

@@ -155,7 +155,7 @@ impl Statements {
             if let Some(serial) = entry.expire(tick) {
                 self.serials.remove(&serial);
             }
-            let was_named = entry.said != Said::Nothing;
+            let mut was_named = entry.said != Said::Nothing;
             let still_holds = !matches!(entry.said, Said::Sums(_)) && !entry.is_broken_by(margin);
             let floor = entry.next_floor(stance, reading, self.review_ticks);
             let is_default = match stance {
@@ -163,6 +163,10 @@ impl Statements {
                     slot.is_none() && !(keeps_absent && was_named && entry.was_needed_lately(tick))
                 }
                 _ if is_flooded && slot.is_none() && margin >= 0.0 && !entry.is_directed() => true,
+                // The leader may have had no room for this number, and would miss the key until it is at the default.
+                _ if index >= self.room && slot.is_none() && margin >= 0.0 && entry.is_needless_doubt() => {
+                    true
+                }
                 _ => entry.is_idle(floor, reading),
             };
             if is_default {
@@ -170,6 +174,14 @@ impl Statements {
                 entry.unsay();
                 idle.extend((!entry.is_directed()).then_some(index));
                 continue;
+            }
+            // The leader may have refused this number when it came among many, which does no harm while the key only lends.
+            // Now that it needs more, it is named again. The leader keeps a reserve for keys that come a few at a time.
+            let only_lent = matches!(entry.said, Said::Floor(said) if said.value() >= 0.0);
+            if index >= self.room && only_lent && floor.is_none_or(|floor| floor.value() < 0.0) {
+                update.dropped.push(number);
+                entry.said = Said::Nothing;
+                was_named = false;
             }
             let occasion = match (entry.has_said(floor, sums), floor) {
                 (true, Some(_)) => continue,
@@ -180,7 +192,7 @@ impl Statements {
                 (false, _) => Occasion::New,
             };
             let (is_default_true, seniority) =
-                (stance != Stance::Push && margin >= 0.0, slot.unwrap_or(usize::MAX));
+                (stance != Stance::Push && margin >= 0.0, table.seniority(slot));
             statements.push(Statement {
                 number,
                 floor,
@@ -215,7 +227,8 @@ impl Statements {
         (update, bytes)
     }
 
-    /// Gives an entry to each key that the default is not true of. Returns each entry's slot in the table.
+    /// Gives an entry to each key that the default is not true of. A stream that starts numbers all entries afresh.
+    /// Returns each entry's slot in the table.
     fn admit(&mut self, table: &GroupSums, tick: Tick, update: &mut Update) -> Vec<Option<usize>> {
         let slot_of = |(index, entry): (usize, &mut Entry)| entry.locate(self.keys.key(index)?, table);
         let mut slots: Vec<_> = self.entries.iter_mut().enumerate().map(slot_of).collect();
@@ -226,7 +239,7 @@ impl Statements {
         for (slot, key, sums) in table.iter() {
             records += u64::try_from(self.condition.count(sums)).unwrap_or(u64::MAX) as f64;
             if !has_entry[slot] && (stance != Stance::Exceptions || self.margin(sums) < 0.0) {
-                new.push((key, slot));
+                new.push((key.clone(), Some(slot), None));
             }
         }
         #[expect(
@@ -237,12 +250,27 @@ impl Statements {
         let size = (4.0 * libm::log2(records)) as u8;
         update.size = size;
 
-        // Neighbours in this order share most of their bytes.
-        new.sort_unstable();
-        for (key, slot) in new {
-            let number = self.add(key.clone(), tick);
+        if update.start.is_some() {
+            let (keys, entries) = (std::mem::take(&mut self.keys), std::mem::take(&mut self.entries));
+            let old = entries.into_iter().zip(slots.drain(..)).enumerate();
+            new.extend(
+                old.filter_map(|(index, (it, slot))| Some((keys.key(index)?.clone(), slot, Some(it)))),
+            );
+        }
+        // A leader that is short of room takes the lowest numbers, so the oldest keys get those. Within each part,
+        // neighbours in the order of their names share most of their bytes.
+        let oldest = self.room.saturating_sub(self.keys.occupied()).min(new.len());
+        new.sort_unstable_by_key(|(_, slot, _)| table.seniority(*slot));
+        let (older, newer) = new.split_at_mut(oldest);
+        [older, newer].into_iter().for_each(|part| part.sort_unstable_by(|a, b| a.0.cmp(&b.0)));
+        for (key, slot, entry) in new {
+            let number = self.add(key, tick);
+            if let Some(entry) = entry {
+                self.serials.extend(entry.serial.map(|serial| (serial, number)));
+                self.entries[number] = entry;
+            }
             slots.resize(self.entries.len(), None);
-            slots[number] = Some(slot);
+            slots[number] = slot;
         }
         slots
     }

@@ -23,6 +23,8 @@ pub(super) struct Table {
     slots: Arc<GroupSlots>,
     /// For each slot, the ticks at which its group is in the table.
     stays: Vec<Stay>,
+    /// For each slot, the tick of the record that began its stay. A checkpoint lacks this, so its keys count as the oldest.
+    arrivals: Arc<Vec<Tick>>,
     /// One for each of the rule's lookbacks.
     queues: Vec<Queue>,
     /// For each of the rule's sums, its queue and its place there.
@@ -66,8 +68,8 @@ impl Table {
             columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
             queues.push(Queue::new(lookback, shape.pane_ticks, columns));
         }
-        let (slots, stays, dropped, turned_away, swept, hints) = Default::default();
-        Self { shape, slots, stays, queues, places, dropped, turned_away, swept, hints }
+        let (slots, stays, arrivals, dropped, turned_away, swept, hints) = Default::default();
+        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, swept, hints }
     }
 
     /// Adds rows of sums, all of `tick`.
@@ -78,7 +80,7 @@ impl Table {
         }
         for (key, row) in rows.iter() {
             if let Some(slot) = self.slot_for(key, tick, || GroupKey::from_bytes(key)) {
-                self.stays[slot].until = until;
+                self.stay(slot, tick, until);
                 let added = cells::visit(row, self.places.len(), |sum, value| self.add_sum(slot, sum, value));
                 added.expect("the pane was made for this rule");
             }
@@ -101,9 +103,18 @@ impl Table {
             } else if let Some(slot) =
                 hinted.or_else(|| self.slot_for(key, tick, || Some(keys[place].clone())))
             {
-                (self.hints[place], self.stays[slot].until) = (slot, until);
+                self.hints[place] = slot;
+                self.stay(slot, tick, until);
                 row.iter().enumerate().for_each(|(sum, &value)| self.add_sum(slot, sum, value.into()));
             }
+        }
+    }
+
+    /// A record of `tick` keeps a group in the table until then. One that had left is new again.
+    #[inline]
+    fn stay(&mut self, slot: usize, tick: Tick, until: Tick) {
+        if std::mem::replace(&mut self.stays[slot].until, until) < tick {
+            Arc::make_mut(&mut self.arrivals)[slot] = tick;
         }
     }
 
@@ -154,6 +165,9 @@ impl Table {
                 self.dropped.key_too_long = self.dropped.key_too_long.max(self.expiry(last));
             } else if let Some(slot) = self.slot_for(key.as_bytes(), now, || Some(key.clone())) {
                 self.stays[slot].until = self.stays[slot].until.max(until);
+                let arrival = other.slots.find(key.as_bytes()).map_or(last, |theirs| other.arrivals[theirs]);
+                let ours = &mut Arc::make_mut(&mut self.arrivals)[slot];
+                *ours = arrival.min(*ours);
             }
         }
     }
@@ -194,7 +208,9 @@ impl Table {
         self.queues.iter().for_each(|queue| queue.copy_to(&mut sums, dims));
         let present = self.stays.iter().map(|stay| (stay.from..stay.until).contains(&tick)).collect();
         let turned_away = self.turned_away.at(tick - self.shape.limits.forget_after_ticks);
-        GroupSums::new(Arc::clone(&self.slots), present, dims, sums).with_turned_away(turned_away)
+        GroupSums::new(Arc::clone(&self.slots), present, dims, sums)
+            .with_turned_away(turned_away)
+            .with_arrivals(Arc::clone(&self.arrivals))
     }
 
     /// Takes over a table of the same shape that began where this one ends, and has come as far as `now`.
@@ -294,6 +310,7 @@ impl Table {
         let slot = Arc::make_mut(&mut self.slots).insert(owned()?);
         self.fit_slots();
         self.stays[slot] = Stay { from: self.turned_away.whole_from(key), until: tick + 1 };
+        Arc::make_mut(&mut self.arrivals)[slot] = tick;
         Some(slot)
     }
 
@@ -314,6 +331,7 @@ impl Table {
     fn fit_slots(&mut self) {
         let end = self.slots.end();
         self.stays.resize(end, Stay::default());
+        Arc::make_mut(&mut self.arrivals).resize(end, Tick(0));
         self.queues.iter_mut().for_each(|queue| queue.resize(end));
     }
 }
