@@ -106,9 +106,17 @@ pub fn overdue(case: &Case, whole: &Sides, alert: &Alert, due: Due) -> Vec<Ban> 
         let may_wait_again = due == Due::Safe
             && wait_ticks > 0
             && alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &run));
-        Ban { patience_ms: if may_wait_again { (wait_ticks + grace_ticks) * TICK_MS } else { 0 }, ..ban }
+        if !may_wait_again {
+            return vec![ban];
+        }
+        // That wait begins when the key finds room, which is not on record, so any later fault may break it.
+        let breaks = case.faults.iter().filter(|fault| fault.kind.interrupts());
+        let breaks = ranges::merged(breaks.map(|it| Tick::at(it.from_ms).0..Tick::at(it.until_ms).0 + 1));
+        let patience_ms = (wait_ticks + grace_ticks) * TICK_MS;
+        let spells = ranges::without(vec![ban.ticks.clone()], &breaks);
+        spells.into_iter().map(|ticks| Ban { ticks, patience_ms, ..ban }).collect()
     };
-    runs.into_iter().map(overdue).filter(|ban| !ban.ticks.is_empty()).collect()
+    runs.into_iter().flat_map(overdue).filter(|ban| !ban.ticks.is_empty()).collect()
 }
 
 /// The deadline for what happened at a tick, given the one that holds if every site is heard.
