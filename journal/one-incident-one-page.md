@@ -32,9 +32,8 @@ cannot know that, so the leader now decides.
   which the example routes drop. Routes that lack that line page twice, and lose nothing.
 - **An edit of a rule's labels** resolved the alert and fired another. Open alerts are now found by rule and group, and keep their labels.
 
-The pager sees only changes. If a second site goes missing while a finding stays across, no change says so, and a later recovery is not known to be
-over the same sites. The page then stays open until SAFE, and a second incident before that pages nobody anew. The remedy is for the leader to
-restate a partial finding when its sites change.
+The pager sees only changes. At first, if a second site went missing while a finding stayed across, no change said so. A later recovery was then not known to be
+over the same sites, and a second incident paged nobody. The leader now restates a partial finding when its sites change.
 
 A day of 600 customers that fail and recover, one that fails later, an edit, a restart of every site, one site that stays down, a failover,
 and a second incident gives on-call **5 notifications** (`cargo test --test fleet whole_day -- --show-output`).
@@ -59,7 +58,9 @@ route, and when a failure is sudden that is all of them. For the same reason a g
 "resolved" of it during its new incident.
 
 With 600 customers that cross over 24 s and recover over 24 s, and two unrelated incidents more than the first day has, on-call gets 13 notifications
-(`cargo test --test fleet whole_day::gradual -- --show-output`). Both of those incidents paged at once. The count is not bounded: each further minute in which a storm grows or ebbs
+(`cargo test --test fleet whole_day::gradual -- --show-output`). Both of those incidents paged at once.
+A day played by hand at 5c4e146, on six sites where 600 of 3,000 customers failed 30% of their requests at random, took 9. An earlier run of it took 12, and showed that the recoveries were not held back
+while a storm's alerts filled more than one request. The count is not bounded: each further minute in which a storm grows or ebbs
 adds one, and two if many of its first groups are among those that recover. A customer of the same rule that fails while a storm grows waits with it. The 15 s after which
 a storm has stopped growing is a judgment, and was not tuned.
 

@@ -90,6 +90,22 @@ async fn an_alert_that_cannot_resolve_while_a_site_is_down_does_not_mute_the_nex
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_incident_pages_although_a_second_site_went_missing_during_the_first() -> Result<()> {
+    let mut fleet = three_sites_and_many_rules().await?;
+    swing(&fleet, 0).await?;
+    fleet.notifications("/on-call", 1).await?;
+    for (site, tickets) in [(2, 1), (1, 2)] {
+        fleet.cluster[Node::Site(site)].kill();
+        fleet.notifications("/tickets", tickets).await?;
+    }
+    swing(&fleet, 1).await?;
+    fleet.until("/v1/rules/high", |status| status["partial"]["across"] == false).await?;
+    swing(&fleet, 2).await?;
+    assert_eq!(fleet.notifications("/on-call", 2).await?[1..], ["firing SafezonePartialFinding high"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_incident_that_paged_while_a_site_was_down_does_not_page_again_when_it_returns() -> Result<()> {
     let mut fleet = three_sites_and_many_rules().await?;
     fleet.cluster[Node::Site(2)].kill();
