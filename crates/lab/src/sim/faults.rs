@@ -23,8 +23,6 @@ pub struct Active {
     node: Option<Node>,
     /// The coordinator that it has made unfit to lead or to relay.
     pub lost: Option<Node>,
-    /// The process that it stopped, and when, if that one's machine still sends what it had written.
-    pub halted: Option<(Node, u64)>,
 }
 
 impl World<'_> {
@@ -54,9 +52,7 @@ impl World<'_> {
             Some(node) => Some(self.hit_node(index, fault, node, when.clone())),
             None => self.hit_fleet(index, fault, when.clone()),
         };
-        let halted =
-            node.filter(|_| matches!(fault, Fault::Kill(..) | Fault::Pause(_))).map(|node| (node, now_ms));
-        self.active.insert(index, Active { node, lost, halted });
+        self.active.insert(index, Active { node, lost });
         if is_for_good {
             self.outside.reached.note(Sometimes::EndsWithMajority, true);
             self.count_as_over();

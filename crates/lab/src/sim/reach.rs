@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use safezone_protocol::Tick;
+use safezone_protocol::message::FromSite;
 use safezone_simnet::Node;
 
 use super::world::World;
@@ -13,6 +14,28 @@ use crate::promises::{FaultKind, FaultSpan};
 const MARKED_MS: u64 = 11_000;
 /// A site that is back has linked and been heard after this long.
 const RELINK_MS: u64 = 2000;
+
+/// How far one site's honest reports have come.
+#[derive(Clone, Copy, Default)]
+pub struct Deliveries {
+    /// The tick of the last one that it wrote.
+    pub sent: Tick,
+    /// When the newest one that a coordinator has got was written, and when it came.
+    written_ms: u64,
+    delivered_ms: u64,
+}
+
+impl Deliveries {
+    /// A coordinator has read a message in this site's name.
+    pub fn note(&mut self, now_ms: u64, message: &FromSite) {
+        if let FromSite::Report(report) | FromSite::Clock(_, Some(report)) = message
+            && report.through <= self.sent
+            && report.through.end_ms().min(now_ms) > self.written_ms
+        {
+            (self.written_ms, self.delivered_ms) = (report.through.end_ms().min(now_ms), now_ms);
+        }
+    }
+}
 
 impl World<'_> {
     pub fn note_fault(&mut self, when: Range<u64>, kind: FaultKind) {
@@ -26,6 +49,7 @@ impl World<'_> {
     pub fn survey_reach(&mut self) {
         let now_ms = self.outside.agenda.now_ms;
         for site in 0..self.reach.len() {
+            self.release_last_messages(site);
             let kind = self.reach_of(site);
             if kind.as_ref() != self.reach[site].as_ref().map(|(kind, _)| kind)
                 && let Some((ended, from_ms)) =
@@ -33,26 +57,17 @@ impl World<'_> {
             {
                 self.note_fault(from_ms..now_ms, ended);
             }
-            self.release_last_messages(site);
         }
     }
 
-    /// A site that was cut off and then stopped is heard once more if the network heals, since TCP delivers what it
-    /// had written. From then on its lease runs from its stop, as that of any other stopped site does.
+    /// TCP may still deliver what a site wrote while it was unreachable: the network heals just as the site stops or begins
+    /// to lie, or a paused coordinator wakes just as the site is cut off. Its lease then runs from that report.
     fn release_last_messages(&mut self, site: usize) {
-        let node = Node::Site(site);
         let Some((FaultKind::Unreachable(_), from_ms)) = self.reach[site] else { return };
-        let mut halts = self.active.values().filter_map(|active| active.halted);
-        let Some((_, halted_ms)) = halts.find(|(halted, ms)| *halted == node && *ms > from_ms) else {
-            return;
-        };
-        let mut coordinators = (0..self.replicas.len()).map(Node::Coordinator);
-        if self.sites[site].lie.is_none()
-            && coordinators
-                .any(|other| !self.stopped.contains(&other) && self.outside.network.passes(node, other))
-        {
-            self.note_fault(from_ms..self.outside.agenda.now_ms, FaultKind::Unreachable(site));
-            self.reach[site] = Some((FaultKind::Unreachable(site), halted_ms));
+        let Deliveries { written_ms, delivered_ms, .. } = self.outside.deliveries[site];
+        if written_ms > from_ms {
+            self.note_fault(from_ms..delivered_ms, FaultKind::Unreachable(site));
+            self.reach[site] = Some((FaultKind::Unreachable(site), written_ms));
         }
     }
 

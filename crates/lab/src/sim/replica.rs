@@ -341,6 +341,7 @@ impl Process {
                     format_args!("from site-{site}, {} bytes: {report:?}", bytes.len()),
                 );
                 outside.reached.see_report(site, &report);
+                outside.deliveries[site.index()].note(outside.agenda.now_ms, &report);
                 if let Some(reply) = self.machine.handle_message(now, site, report) {
                     link.send(&mut outside.network, &mut outside.agenda, &reply);
                 }

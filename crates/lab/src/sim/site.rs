@@ -371,6 +371,9 @@ impl SiteHost {
                         self.site,
                         report.clone(),
                     ));
+                    if self.lie.is_none() && self.node == Node::Site(self.site) {
+                        outside.deliveries[self.site].sent = report.through;
+                    }
                     if let Some((link, true)) = self.links.get_mut(&to.0.into()) {
                         let message = match self.lie {
                             Some(lie) => lie.tell(now, report),

@@ -14,6 +14,7 @@ use super::flows::Requests;
 use super::operator::Operator;
 use super::plan::{Configs, Plan};
 use super::policies::Policy;
+use super::reach::Deliveries;
 use super::replica::{Replica, ReplicaTimer};
 use super::site::{SiteHost, SiteTimer};
 use super::sometimes::Reached;
@@ -68,6 +69,8 @@ pub struct Outside<'a> {
     pub store: Store,
     pub record: Record,
     pub reached: Reached,
+    /// By site.
+    pub deliveries: Vec<Deliveries>,
     /// The name that each site's machine uses.
     pub site_of_host: Vec<usize>,
     /// How many processes have stopped on each node.
@@ -153,6 +156,7 @@ impl<'a> World<'a> {
             store,
             record,
             reached: Reached::default(),
+            deliveries: vec![Deliveries::default(); sites],
             site_of_host,
             deaths: BTreeMap::new(),
             #[cfg(test)]
