@@ -92,7 +92,15 @@ pub fn overdue(case: &Case, whole: &Sides, alert: &Alert, due: Due) -> Vec<Ban> 
     let onsets = case.faults.iter().filter(restarts).map(|fault| Tick::at(fault.from_ms).0);
     let onsets = ranges::merged(onsets.map(|tick| tick..tick + 1));
     let runs = ranges::without(whole.runs(alert.key, |side| due.follows_from(side)), &onsets);
-    let overdue = |run: Range<u64>| {
+    // The wait of a key that was not watched begins when it finds room. That is not on record, so any later fault may break it.
+    let breaks = case.faults.iter().filter(|fault| fault.kind.interrupts());
+    let breaks = ranges::merged(breaks.map(|it| Tick::at(it.from_ms).0..Tick::at(it.until_ms).0 + 1));
+    let parts = runs.into_iter().flat_map(|run| {
+        let waits_anew = wait_ticks > 0 && alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &run));
+        let parts = ranges::without(vec![run], if waits_anew { &breaks } else { &[] });
+        parts.into_iter().map(move |run| (run, waits_anew))
+    });
+    let overdue = |(run, waits_anew): (Range<u64>, bool)| {
         let mut since = run.start.max(case.judged_ticks().start);
         for fault in case.faults.iter().filter(|fault| wait_ticks > 0 && fault.kind.interrupts()) {
             if since < run.end
@@ -103,20 +111,10 @@ pub fn overdue(case: &Case, whole: &Sides, alert: &Alert, due: Due) -> Vec<Ban> 
         }
         // An answer comes during the next tick, and may follow from an edit of the fleet in it.
         let ban = Ban::overdue(due, known_by(case, since, since + wait_ticks + grace_ticks)..run.end - 1);
-        let may_wait_again = due == Due::Safe
-            && wait_ticks > 0
-            && alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &run));
-        if !may_wait_again {
-            return vec![ban];
-        }
-        // That wait begins when the key finds room, which is not on record, so any later fault may break it.
-        let breaks = case.faults.iter().filter(|fault| fault.kind.interrupts());
-        let breaks = ranges::merged(breaks.map(|it| Tick::at(it.from_ms).0..Tick::at(it.until_ms).0 + 1));
-        let patience_ms = (wait_ticks + grace_ticks) * TICK_MS;
-        let spells = ranges::without(vec![ban.ticks.clone()], &breaks);
-        spells.into_iter().map(|ticks| Ban { ticks, patience_ms, ..ban }).collect()
+        let is_patient = waits_anew && due == Due::Safe;
+        Ban { patience_ms: if is_patient { (wait_ticks + grace_ticks) * TICK_MS } else { 0 }, ..ban }
     };
-    runs.into_iter().flat_map(overdue).filter(|ban| !ban.ticks.is_empty()).collect()
+    parts.map(overdue).filter(|ban| !ban.ticks.is_empty()).collect()
 }
 
 /// The deadline for what happened at a tick, given the one that holds if every site is heard.
