@@ -17,8 +17,9 @@ pub(crate) const MISSED_TICKS: u64 = 3;
 /// Bounds the tables of groups that a site keeps. A `for` of a minute takes this many heartbeats of a 10 s lease.
 const PAST_HEARTBEATS: u64 = 7;
 
-/// The same for a rule that is judged at beats, whose keys are left open only when a query has no room for them.
-const PAST_BEATS: u64 = 2;
+/// The same in ticks, for a rule that is judged at beats. Its keys are open, or their waits not yet stored, for no longer
+/// than its statuses are served.
+const PAST_TICKS: u64 = PROMISE_MS / TICK_MS;
 
 /// When one rule is judged. Sites and the leader derive the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +41,7 @@ impl Cadence {
             let past = rule.for_ms.div_ceil(schedule.heartbeat_ticks * TICK_MS).min(PAST_HEARTBEATS);
             (schedule.heartbeat_ticks, PROMISE_MS.max(2 * lease_ms), past)
         } else {
-            (schedule.beat_ticks, PROMISE_MS, PAST_BEATS)
+            (schedule.beat_ticks, PROMISE_MS, (PAST_TICKS / schedule.beat_ticks).clamp(2, PAST_HEARTBEATS))
         };
         Self { interval, is_slow, deadline_ms, past: if rule.is_keyed() { past } else { 0 } }
     }

@@ -1,6 +1,7 @@
 //! What the kernel holds about single keys. A key that is in none of these lists is calm, and is proved at every round.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use safezone_rules::Rule;
@@ -49,6 +50,8 @@ pub(crate) struct Keys {
     tick: Tick,
     /// The last tick before that one at which they are known to have been settled, unless they are open.
     settled: Tick,
+    /// The ticks before the first round at which a wait may have begun that an earlier leader had no time to store.
+    unseen: Range<Tick>,
 }
 
 /// What a prover and the policy may look at.
@@ -115,8 +118,8 @@ impl Keys {
 /// What the kernel does with them.
 impl Keys {
     pub(super) fn new(rule: Arc<Rule>, lease_ms: u64, cadence: Cadence) -> Self {
-        let (watches, open, tick, settled) = Default::default();
-        Self { rule, lease_ms, cadence, watches, open, tick, settled }
+        let (watches, open, tick, settled, unseen) = Default::default();
+        Self { rule, lease_ms, cadence, watches, open, tick, settled, unseen }
     }
 
     /// Starts to watch a key, from the state that the store holds for it if it is not being watched yet.
@@ -138,6 +141,11 @@ impl Keys {
         (self.settled, self.tick) = (settled, tick);
         // An idle key is kept until now, so that no older finding can follow the cut that made it so.
         self.watches.retain(|_, watch| !watch.is_idle() || watch.judged >= tick);
+    }
+
+    /// The first round is at the end of these ticks. A key that then begins a wait is asked for at all of them.
+    pub(super) fn look_back(&mut self, unseen: Range<Tick>) {
+        self.unseen = unseen;
     }
 
     /// Takes in what a round has found. `basis` is that of its exact findings.
@@ -208,7 +216,7 @@ impl Keys {
             if judged.is_none() && !is_across() {
                 return true;
             }
-            if self.lacks_past(slot, basis.tick, self.is_firing(slot) || is_across()) && !basis.is_void {
+            if self.lacks_past(slot, basis.tick, self.is_firing(slot) != is_across()) && !basis.is_void {
                 return false;
             }
         }
@@ -229,6 +237,7 @@ impl Keys {
         let must_wait =
             watch.map_or(self.rule.for_ms > 0, |watch| watch.alert.must_wait(watch.flaw.is_none()));
         let settled = self.open.get(&slot).map_or(self.settled, |open| open.settled);
+        let settled = if settled < self.unseen.end { settled.min(self.unseen.start - 1) } else { settled };
         let settled = settled.max(watch.map_or(Tick(0), |watch| watch.judged));
         if must_wait { self.cadence.next(settled).min(self.tick) } else { self.tick }
     }

@@ -298,9 +298,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let last = old.as_ref().map(|cover| cover.tick);
         if last < Some(round.tick) {
             // An earlier leader may have left calm keys open for as long as the sites keep their past.
-            let oldest =
-                (round.tick - cadence.backlog_ticks()).max(self.subject.watched_since.min(round.tick));
-            self.keys.advance(last.unwrap_or(cadence.judged_at(oldest - 1)), round.tick);
+            let back = |ticks| (round.tick - ticks).max(self.subject.watched_since.min(round.tick));
+            self.keys
+                .advance(last.unwrap_or(cadence.judged_at(back(cadence.backlog_ticks()) - 1)), round.tick);
+            if last.is_none() {
+                self.keys.look_back(back(cadence.past * cadence.interval)..round.tick);
+            }
         }
         let is_news = round.is_fresh && (last < Some(round.tick) || round.has_other_sites);
         self.cover = Some(Cover {
