@@ -11,8 +11,8 @@ use super::Published;
 #[derive(Clone, Debug, Default)]
 pub struct Statuses {
     rules: BTreeMap<String, BTreeMap<Group, Arc<Published>>>,
-    /// The version of the last change of rules, and the rules that it removed or redefined.
-    ended: (u64, BTreeSet<String>),
+    /// The versions of the last two changes of rules, and the rules that each removed or redefined.
+    ended: [(u64, BTreeSet<String>); 2],
 }
 
 impl Statuses {
@@ -37,8 +37,13 @@ impl Statuses {
 
     pub fn update(&mut self, published: &Arc<Published>) {
         let change = &published.change;
-        // One commit can hold both a new definition and the last changes under the old one.
-        if change.rules_version < self.ended.0 && self.ended.1.contains(&change.rule) {
+        // One commit can hold both a new definition and the last changes under the old one. Those that were decided
+        // while it was on its way come with the next commit, which may hold another edit.
+        if self
+            .ended
+            .iter()
+            .any(|(version, rules)| change.rules_version < *version && rules.contains(&change.rule))
+        {
             return;
         }
         let statuses = self.rules.entry(change.rule.clone()).or_default();
@@ -52,7 +57,7 @@ impl Statuses {
     /// A status says nothing about a rule that has since been removed, or given another meaning.
     pub fn end(&mut self, version: u64, rules: BTreeSet<String>) {
         self.rules.retain(|name, _| !rules.contains(name));
-        self.ended = (version, rules);
+        self.ended = [std::mem::take(&mut self.ended[1]), (version, rules)];
     }
 
     /// Drops the changes that a checkpoint does not list: whatever replaced them may have been deleted.
