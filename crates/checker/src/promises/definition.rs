@@ -6,7 +6,7 @@ use safezone_coordinator::json::RuleStatus;
 use safezone_protocol::Tick;
 use safezone_rules::Rule;
 
-use super::{FaultKind, FaultSpan, Record, Sighting};
+use super::{DEADLINE_MS, FaultSpan, Record, Sighting};
 use crate::oracle::Oracle;
 
 /// One rule, through some configurations that follow each other. An edit of other rules excuses nothing for it.
@@ -169,16 +169,15 @@ impl<'a> Definition<'a> {
         let longer_ticks =
             earlier.map(|earlier| rule.span_ticks().saturating_sub(earlier.span_ticks())).max();
         let since = Tick::at(since_ms.max(self.record.from_ms)).0 + longer_ticks.unwrap_or(0);
-        // A site that was away at the edit learns of the rule later, and its first window ends then.
-        let (edit, next) =
-            (self.record.configs[self.configs.start], self.record.configs.get(self.configs.start + 1));
-        let is_own_fill = |fault: &&FaultSpan| {
-            matches!(fault.kind, FaultKind::Filling(_))
-                && (edit.asked_ms..next.map_or(u64::MAX, |next| next.asked_ms)).contains(&fault.from_ms)
-                && since_ms == edit.settled_ms
-        };
-        let fills = self.record.faults.iter().filter(is_own_fill).map(|fill| Tick::at(fill.until_ms).0);
-        fills.fold(since.min(self.judged_ticks().start), u64::max)
+        // A site that is away at the edit learns of the rule when it is back, and its first window ends then.
+        let mut silences: Vec<_> = self.record.faults.iter().filter(|it| it.kind.is_silence()).collect();
+        silences.sort_by_key(|fault| fault.from_ms);
+        let told_ms = silences.into_iter().fold(since_ms, |told_ms, fault| {
+            let is_away = since_ms > 0 && fault.touches(since_ms - DEADLINE_MS, told_ms);
+            if is_away { told_ms.max(fault.until_ms.saturating_add(DEADLINE_MS)) } else { told_ms }
+        });
+        let since = since.min(self.judged_ticks().start);
+        if told_ms > since_ms { since.max(Tick::at(told_ms.min(self.record.until_ms)).0) } else { since }
     }
 
     fn has_same_sites(&self, earlier: &Rule) -> bool {

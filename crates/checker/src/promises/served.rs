@@ -12,7 +12,7 @@ use super::leases::SLACK_MS;
 use super::ranges;
 use super::sides::Sides;
 use super::timing::Due;
-use super::{Alert, Case, FaultKind, FaultSpan, Promise, Sighting, Verdict};
+use super::{Alert, Case, DEADLINE_MS, FaultKind, FaultSpan, Promise, Sighting, Verdict};
 
 /// Ticks after whose ends some statuses are wrong.
 #[derive(Clone)]
@@ -86,7 +86,9 @@ pub fn overdue(case: &Case, whole: &Sides, alert: &Alert, due: Due) -> Vec<Ban> 
     // So does a wait whose end the store has forgotten while no coordinator was there to remember it.
     let is_forgotten = |fault: &FaultSpan| {
         fault.kind == FaultKind::StoreRolledBack
-            && case.has_fault(fault.from_ms, fault.until_ms, |kind| *kind == FaultKind::TooFewCoordinators)
+            && case.has_fault(fault.from_ms, fault.until_ms + DEADLINE_MS, |kind| {
+                *kind == FaultKind::TooFewCoordinators
+            })
     };
     let restarts = |fault: &&FaultSpan| fault.kind.changes_input() || wait_ticks > 0 && is_forgotten(fault);
     let onsets = case.faults.iter().filter(restarts).map(|fault| Tick::at(fault.from_ms).0);
