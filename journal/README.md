@@ -44,6 +44,7 @@ Older entries use the names that the code had then:
 | [fleet time](fleet-time.md) | Why no node goes by its own wall clock |
 | [duplicates](duplicate-sites.md), [bounds](site-bounds.md) | Two processes with one name, and a site that lies |
 | [floods](floods.md) | Keys from the internet: fair shares of the leader, reports that fit, and doubting only the keys that were turned away |
+| [large updates](large-updates.md) | A new leader was flooded. Sites now announce what is large, and the leader fetches it as fast as its line allows |
 
 | The coordinator | |
 |---|---|

@@ -45,6 +45,16 @@ impl Outbox {
         self.tell_peers(&PeerMessage::Down(site, message));
     }
 
+    /// Sends on each route that [`Self::send`] does not take.
+    pub fn send_on_other_routes(&mut self, site: SiteId, via: Option<CoordinatorId>, message: ToSite) {
+        let has_link = self.links.contains_key(&site);
+        let others = self.peers().filter(|peer| via.map_or(has_link, |via| via != *peer));
+        self.outputs.extend(others.map(|peer| Output::Peer(peer, PeerMessage::Down(site, message.clone()))));
+        if via.is_some() && has_link {
+            self.outputs.push_back(Output::Site(site, message));
+        }
+    }
+
     pub fn tell_peers(&mut self, message: &PeerMessage) {
         self.outputs.extend(self.peers().map(|peer| Output::Peer(peer, message.clone())));
     }

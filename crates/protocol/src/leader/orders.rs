@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Leader;
-use super::rules::{Monitored, Plain};
+use super::rules::{Kind, Monitored, Plain};
 use crate::message::{Ask, Directive, Order, ToSite};
 use crate::monitor::plain::Method;
 use crate::outbox::Outbox;
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId, Tick};
+
+/// A rule waits this long for a site's large parts. After that, a partial finding without the site is of more use.
+const MAX_TRANSFER_MS: u64 = 10_000;
 
 /// The version of the plan, and the orders that are being drawn up.
 #[derive(Clone, Debug)]
@@ -92,7 +95,7 @@ impl Leader {
             if self.sites.is_attending(site) {
                 // A keyed rule has a budget of its own.
                 self.policy.spend(usize::from(!asks.is_empty() || !keyed.contains_key(&site)));
-                let order = Order { probe: first.is_none(), ..self.order_for(site, asks) };
+                let order = Order { probe: first.is_none(), ..self.order_for(now, site, asks) };
                 outbox.send(site, self.sites.addressee(site).via, ToSite::Order(order));
             }
         }
@@ -113,12 +116,12 @@ impl Leader {
     }
 
     /// The sites that have owed the leader their sums for this long. One that is sending a large part as fast as it is
-    /// asked to is not late, unless that takes a whole lease.
+    /// asked to is not late, for up to [`MAX_TRANSFER_MS`].
     pub(super) fn late_sites(&self, now: Now, late_ms: u64) -> Vec<SiteId> {
         let mut late = Vec::new();
         for monitored in self.monitored() {
             for (site, since_ms) in monitored.monitor().prover().awaited() {
-                let is_in_time = now.steady_ms < since_ms + self.rules.set.lease_ms();
+                let is_in_time = now.steady_ms < since_ms + MAX_TRANSFER_MS;
                 let fetched_ms = self.transfers.owed_since_ms(now, monitored.source(site));
                 let since_ms = since_ms.max(fetched_ms.filter(|_| is_in_time).unwrap_or(0));
                 late.extend((now.steady_ms >= since_ms + late_ms).then_some(site));
@@ -137,18 +140,26 @@ impl Leader {
         let mut late = self.late_sites(now, PATIENCE_MS);
         late.extend(urgent.flat_map(|monitored| monitored.stopwatch.stragglers(now, &monitored.monitor)));
         for site in self.sites.due_probes(now, late) {
-            outbox.send_everywhere(site, self.probe(now, site));
+            // Whatever is large goes only with the first. Through a standby it would hold up the leader's heartbeats.
+            let via = self.sites.addressee(site).via;
+            outbox.send(site, via, self.probe(now, site));
+            outbox.send_on_other_routes(site, via, self.repeat_probe(now, site));
         }
     }
 
     /// An order that brings one site up to date, whatever it has missed, and has it say where it stands.
     pub(super) fn probe(&mut self, now: Now, site: SiteId) -> ToSite {
         self.sites.probe_sent(now, site);
+        self.repeat_probe(now, site)
+    }
+
+    fn repeat_probe(&mut self, now: Now, site: SiteId) -> ToSite {
         let owed = self.monitored_at(site).filter_map(Monitored::plain).flat_map(|monitored| {
             let awaiting = monitored.monitor.pending().iter().filter(move |(_, cut)| cut.awaits(site));
             awaiting.map(|(tick, _)| Ask { tick: *tick, rule: monitored.monitor.index(), aim: None })
         });
-        ToSite::Order(Order { probe: true, ..self.order_for(site, owed.collect()) })
+        let owed = owed.collect();
+        ToSite::Order(Order { probe: true, ..self.order_for(now, site, owed) })
     }
 
     /// The monitors that a site counts for: at most one for each rule.
@@ -158,7 +169,7 @@ impl Leader {
             .filter_map(move |running| running.monitored.get(running.place_of(site, &self.scopes)?))
     }
 
-    fn order_for(&self, site: SiteId, asks: Vec<Ask>) -> Order {
+    fn order_for(&mut self, now: Now, site: SiteId, asks: Vec<Ask>) -> Order {
         let addressee = self.sites.addressee(site);
         let since = if addressee.version < self.orders.first_version { 0 } else { addressee.version };
         let directive = |Plain { monitor, .. }: &Plain| match monitor.method() {
@@ -168,11 +179,14 @@ impl Leader {
                 Some((monitor.index(), Directive::Floors(proof.reference().clone(), proof.share_of(site))))
             }
         };
-        let keyed = self.monitored_at(site).filter_map(Monitored::keyed);
         let allowance = self.transfers.allowance(self.fleet.sites.len());
-        let keyed = keyed.map(|it| {
-            (it.monitor.index(), it.monitor.order_for(site, it.policy.stance_for(site), allowance))
-        });
+        let monitored =
+            self.running.iter_mut().filter_map(|running| running.monitored_at(site, &self.scopes));
+        let section = |monitored: &mut Monitored| {
+            let Kind::Keyed(it) = &mut monitored.kind else { return None };
+            Some((it.monitor.index(), it.monitor.order_for(now, site, it.policy.stance_for(site), allowance)))
+        };
+        let keyed = monitored.filter_map(section).collect();
         Order {
             leader: self.me,
             term: self.term,
@@ -189,7 +203,7 @@ impl Leader {
                 .filter_map(directive)
                 .collect(),
             asks,
-            keyed: keyed.collect(),
+            keyed,
             probe: false,
             repair: addressee.repair,
         }

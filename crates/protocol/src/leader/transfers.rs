@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::message::RuleIndex;
 use crate::message::keyed::{Fetch, KeyedReport, PACKET_BYTES, Part, Piece};
-use crate::timing::{MAX_ROUND_TRIP_MS, PATIENCE_MS};
+use crate::timing::{MAX_ROUND_TRIP_MS, STALL_MS};
 use crate::{Now, SiteId};
 
-/// A site may always send this much unasked, and no less is asked for at a time, as each request costs two messages.
+/// No less than this is asked for at a time, as each request costs two messages.
 const MIN_FETCH_BYTES: usize = 3 * PACKET_BYTES;
 
 /// The most that one site sends of one rule at first, since whatever else it has to say waits behind that on its link.
@@ -19,9 +19,6 @@ const MAX_FETCH_BYTES: usize = 64 << 10;
 
 /// Bytes that come within this long of being asked for show what the line can carry.
 const PROMPT_MS: u64 = MAX_ROUND_TRIP_MS + 50;
-
-/// Bytes are asked for again after this long without any. By then a probe has found a route that works.
-const STALL_MS: u64 = 2 * PATIENCE_MS;
 
 /// A site keeps no more parts of one rule than this.
 const MAX_PARTS: usize = 17;
@@ -79,7 +76,7 @@ impl Transfers {
 
     /// How many bytes of each keyed rule a site may send unasked, in a fleet of this many.
     pub fn allowance(&self, sites: usize) -> usize {
-        (self.proven / sites.max(1)).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES)
+        (self.proven / sites.max(1)).clamp(PACKET_BYTES, MAX_FETCH_BYTES)
     }
 
     /// Takes a piece of a part of at most `max_bytes`. Gives the part once it is whole, unless it is malformed.

@@ -248,3 +248,15 @@ fn an_update_that_has_only_been_announced_keeps_the_rule_from_being_proved() {
     let found = changes(&stage.run(3_500));
     assert!(found.first().is_some_and(|change| change.starts_with("UNCERTAIN")), "{found:?}");
 }
+
+#[test]
+fn a_site_that_does_not_answer_is_not_sent_many_names_with_every_probe() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    stage.run(15_000);
+    (0..100).for_each(|nth| stage.set(0, &junk(nth, 240), [100, 100]));
+    stage.stalled = Some(1);
+    let told = stage.run(2_800);
+    let orders: Vec<_> = told.lines().filter(|line| line.contains("→ site-1")).collect();
+    let large = orders.iter().filter(|order| order.len() > 20_000).count();
+    assert!(orders.len() > 6 && (1..=2).contains(&large), "{large} of {} orders", orders.len());
+}

@@ -56,6 +56,15 @@ pub struct KeyedOrder {
     pub allowance: Option<usize>,
 }
 
+impl KeyedOrder {
+    /// Whether it takes more than about a packet.
+    pub(crate) fn is_large(&self) -> bool {
+        let keys = self.directives.serials.len() + self.query.as_ref().map_or(0, |query| query.serials.len());
+        let names = self.directives.names.iter().take(PACKET_BYTES).map(|name| name.as_bytes().len());
+        2 * keys + names.sum::<usize>() > PACKET_BYTES
+    }
+}
+
 /// What a site states of the keys that have no directive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stance {
