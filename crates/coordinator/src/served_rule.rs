@@ -226,16 +226,28 @@ impl<'a> ServedRule<'a> {
         change
     }
 
+    /// Whether a site by which the view names a region is in this group's. `None` if the view may be from before that site
+    /// got its labels, and they make a difference.
+    fn names_region_of(&self, site: SiteId, group: &Group) -> Option<bool> {
+        let fleet = &self.copy.stored.fleet;
+        let is_own = render::is_in_group(site, group, fleet);
+        let former =
+            fleet.former.get(&site).filter(|_| !self.view.was_granted_after(fleet.regrouped.end_ms()));
+        let was_own = former.map(|old| old.group_in(self.rule) == Some(group.split(self.rule).1));
+        Some(is_own).filter(|_| was_own.is_none_or(|was_own| was_own == is_own))
+    }
+
     /// Whether the only doubt in this group's region is about keys that are not watched, and its key is none of them.
     fn is_spared_by_flood(&self, group: &Group) -> bool {
-        let is_own = |&site| render::is_in_group(site, group, &self.copy.stored.fleet);
+        let is_own = |&site| self.names_region_of(site, group) == Some(true);
+        let may_be_own = |&site| self.names_region_of(site, group) != Some(false);
         let Some(key) = group.split(self.rule).0 else { return false };
         if let Status::Uncertain { reason, .. } = &self.last.status
             && self.view.epoch < self.last.epoch
         {
             // The view that says which keys a new flood has left unwatched is on its way. Until then the last one holds.
             let is_flood = matches!(reason, Reason::Incomplete(_, Caveat::TooManyGroups));
-            if !is_flood || !self.live.doubted.iter().any(is_own) {
+            if !is_flood || !self.live.doubted.iter().any(may_be_own) {
                 return is_flood;
             }
         }
@@ -247,7 +259,7 @@ impl<'a> ServedRule<'a> {
     /// Whether the rule is UNCERTAIN only for other regions than this group's.
     fn is_doubt_elsewhere(&self, group: &Group) -> bool {
         let fleet = &self.copy.stored.fleet;
-        let is_own = |&site| render::is_in_group(site, group, fleet);
+        let may_be_own = |&site| self.names_region_of(site, group) != Some(false);
         // The view may be a moment older than the change, so the sites that the change names count too.
         let of_change = match &self.last.status {
             Status::Uncertain { reason, missing, .. } if self.view.epoch < self.last.epoch => {
@@ -260,7 +272,7 @@ impl<'a> ServedRule<'a> {
             _ => Vec::new(),
         };
         let mut doubted = self.live.doubted.iter().chain(&of_change).peekable();
-        doubted.peek().is_some() && !doubted.any(is_own)
+        doubted.peek().is_some() && !doubted.any(may_be_own)
     }
 
     /// The cut that such a status names may be of one region alone, and says nothing of how far the others are checked,

@@ -19,6 +19,12 @@ pub struct Fleet {
     /// Before this tick a group's value was that of other sites, so no wait may be dated back past it.
     #[serde(default)]
     pub regrouped: Tick,
+    /// The sites that changed then, as they were before. A group that this did not touch goes by the next field.
+    #[serde(default)]
+    pub former: BTreeMap<SiteId, Member>,
+    /// The same tick as [`Self::regrouped`], for the change before the last.
+    #[serde(default)]
+    pub regrouped_before: Tick,
 }
 
 /// One site, past or present.
@@ -32,6 +38,9 @@ pub struct Member {
     pub labels: BTreeMap<String, String>,
     /// Its leave to be away, which may have expired.
     pub maintenance: Option<Maintenance>,
+    /// When that leave began. The leader sets it as it stores the fleet.
+    #[serde(default)]
+    pub excused_since: Tick,
 }
 
 /// An operator's permission for a site to be away without making any rule UNCERTAIN.
@@ -46,7 +55,7 @@ pub struct Maintenance {
 impl Member {
     /// A site that has just joined.
     pub fn new(name: String) -> Self {
-        Self { name, retired: false, labels: BTreeMap::new(), maintenance: None }
+        Self { name, retired: false, labels: BTreeMap::new(), maintenance: None, excused_since: Tick(0) }
     }
 
     /// The value of one of its labels. Unless an operator has set the label `name`, that is the site's own name.
@@ -82,15 +91,35 @@ impl Fleet {
     /// The first version of a fleet.
     pub fn of(names: impl IntoIterator<Item = String>) -> Self {
         let sites = names.into_iter().map(Member::new).collect();
-        Self { version: 1, sites, regrouped: Tick(0) }
+        Self { version: 1, sites, ..Self::default() }
     }
 
-    /// Sets [`Self::regrouped`] for a fleet that replaces `old` at `tick`.
+    /// Notes which sites change groups or begin their leave, for a fleet that replaces `old` at `tick`.
     pub(crate) fn replace(&mut self, old: &Self, tick: Tick) {
-        let is_same =
-            |(new, old): (&Member, &Member)| (new.retired, &new.labels) == (old.retired, &old.labels);
-        let are_same = self.sites.len() == old.sites.len() && self.sites.iter().zip(&old.sites).all(is_same);
-        self.regrouped = if are_same { old.regrouped } else { tick };
+        for (index, new) in self.sites.iter_mut().enumerate().filter(|(_, new)| new.maintenance.is_some()) {
+            let old = old.sites.get(index).filter(|old| old.maintenance_at(tick.end_ms()).is_some());
+            new.excused_since = old.map_or(tick, |old| old.excused_since);
+        }
+        let changed = |(site, new): (SiteId, &Member)| {
+            let old = old.sites.get(site.index()).cloned().unwrap_or(Member { retired: true, ..new.clone() });
+            ((new.retired, &new.labels) != (old.retired, &old.labels)).then_some((site, old))
+        };
+        let former: BTreeMap<_, _> = SiteId::number(&self.sites).filter_map(changed).collect();
+        (self.regrouped, self.former, self.regrouped_before) = if former.is_empty() {
+            (old.regrouped, old.former.clone(), old.regrouped_before)
+        } else {
+            (tick, former, old.regrouped)
+        };
+    }
+
+    /// The tick since which the group of a rule with these labels has had the same sites, at the latest.
+    pub(crate) fn same_sites_since(&self, rule: &Rule, labels: &Group) -> Tick {
+        let is_in = |member: &Member| member.group_in(rule).as_ref() == Some(labels);
+        let stays =
+            |(site, old): (&SiteId, &Member)| self.sites.get(site.index()).is_some_and(is_in) == is_in(old);
+        // An earlier release did not store which sites had changed.
+        let is_untouched = !self.former.is_empty() && self.former.iter().all(stays);
+        if is_untouched { self.regrouped_before } else { self.regrouped }
     }
 
     /// The sites that have not been retired.

@@ -85,7 +85,7 @@ pub struct Unwatched {
     pub rule: u64,
     /// One site of each region in which all other keys are watched, unless they are too long, and nothing else is in doubt.
     pub regions: Vec<SiteId>,
-    /// The keys, of all those regions together.
+    /// The keys, of all regions together. A new leader goes on from them.
     pub keys: KeySet,
 }
 

@@ -102,6 +102,14 @@ impl<'a> Timeline<'a> {
         all.get(1..).filter(|_| !health.has_doubt).map(<[_]>::to_vec)
     }
 
+    /// The sides at a tick with each choice of these sites, which were not counted then, added. `None` if those are not all known.
+    pub fn with_some_of(&self, sites: &BTreeSet<usize>, tick: u64) -> Option<Vec<Rc<Sides>>> {
+        let (_, health) = self.case.health.iter().find(|(ticks, _)| ticks.contains(&tick))?;
+        let gaps: Vec<Gap> = sites.iter().copied().map(Gap::whole).collect();
+        let (_, all) = self.part(&(&health.outsiders - sites), &gaps, self.whole.ticks.clone());
+        Some(all).filter(|all| !all.is_empty())
+    }
+
     /// The sides without some sites, for each choice from the doubted input to leave out too. The first leaves out none.
     fn part(&self, away: &BTreeSet<usize>, doubted: &[Gap], ticks: Range<u64>) -> Part {
         let doubted: Vec<&Gap> = doubted.iter().filter(|gap| !away.contains(&gap.site)).collect();

@@ -94,11 +94,38 @@ impl<'a> Past<'a> {
             .faults
             .iter()
             .filter(|fault| (at_ms..=at_ms + soon_ms + TICK_MS).contains(&fault.from_ms));
-        if coming.any(|fault| fault.kind.changes_input()) {
-            Side::UNKNOWN
-        } else {
-            self.timeline.whole.at(alert.key, tick)
+        let side = self.timeline.whole.at(alert.key, tick);
+        let (back, differs) =
+            (self.back_in_time(tick), |sides: &Rc<Sides>| sides.at(alert.key, tick) != side);
+        let is_either = !back.is_empty()
+            && self.timeline.with_some_of(&back, tick).is_none_or(|all| all.iter().any(differs));
+        // A duplicate passes for a site that is not heard, and nothing but a cut shows where its copy of the log ends.
+        let has_fault = |test: &dyn Fn(&FaultKind) -> bool| self.case.has_fault(at_ms, at_ms + soon_ms, test);
+        let is_replaced = |site| {
+            has_fault(&|kind| *kind == FaultKind::Duplicate(site))
+                && has_fault(&|kind| *kind == FaultKind::Impaired(site))
+        };
+        let is_unknown = is_either || has_fault(&|kind| kind.site().is_some_and(is_replaced));
+        if is_unknown || coming.any(|fault| fault.kind.changes_input()) { Side::UNKNOWN } else { side }
+    }
+
+    /// The sites that were away on maintenance at a tick, and came back before a key had to be cut at it. A calm key of
+    /// a rule with a long `for` may be cut that much later, and a site counts whenever it can be reached.
+    fn back_in_time(&self, tick: u64) -> BTreeSet<usize> {
+        let (case, at_ms) = (self.case, Tick(tick).end_ms());
+        if !case.is_slow() || !case.oracle.rule.is_keyed() {
+            return BTreeSet::new();
         }
+        let latest_ms = at_ms + case.oracle.rule.for_ms + case.grace_ticks() * TICK_MS;
+        let away =
+            case.faults.iter().filter(|fault| fault.covers(at_ms, at_ms) && fault.until_ms <= latest_ms);
+        let sites =
+            away.filter_map(|it| if let FaultKind::NotInFleet(site) = it.kind { Some(site) } else { None });
+        let has_leave = |site: &usize| {
+            let mut leaves = case.record.maintenance.iter().filter(|leave| leave.site == *site);
+            leaves.any(|leave| (leave.asked_ms..leave.until_ms).contains(&at_ms))
+        };
+        sites.filter(has_leave).collect()
     }
 
     /// Whether a change that was made at a tick can have ended the alert's firing, on a cut from within its deadline.

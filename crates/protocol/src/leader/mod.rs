@@ -110,7 +110,7 @@ impl Leader {
             stepped_ms: now.steady_ms,
         };
         // Nobody watched anything before the first leader.
-        leader.lay_out(now, if epoch == Epoch::default() { now.tick() - 1 } else { stored.fleet.regrouped });
+        leader.lay_out(now, if epoch == Epoch::default() { now.tick() - 1 } else { Tick(0) });
         last_view.into_iter().for_each(|view| leader.keep_unwatched_keys(view));
         leader
     }

@@ -135,7 +135,7 @@ impl RunningRule {
             if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
                 heir.monitor.keep_baseline(&old.monitor);
             }
-            if let (Kind::Keyed(heir), Some(old), true) = (&mut heir.kind, old.keyed(), is_same) {
+            if let (Kind::Keyed(heir), Some(old)) = (&mut heir.kind, old.keyed()) {
                 heir.monitor.keep_unwatched_keys(old.monitor.unwatched_keys());
             }
         }
@@ -194,6 +194,7 @@ fn start(rules: &RuleSet, index: RuleIndex, names: Names, scope: &Scope, setting
     let Setting { now, session, schedule, bounds, saved, watched_since, .. } = setting;
     let (rule, lease_ms) = (names.rule().clone(), rules.lease_ms());
     let cadence = Cadence::of(&rule, lease_ms, schedule);
+    let watched_since = watched_since.max(scope.fleet.same_sites_since(&rule, names.labels()));
     let subject = Subject { names, index, lease_ms, cadence, watched_since };
     if rule.is_keyed() {
         let keyed_rules = rules.rules().iter().filter(|rule| rule.is_keyed()).count();

@@ -65,12 +65,12 @@ impl Leader {
         for running in self.running.iter_mut().filter(|running| running.rule.is_keyed()) {
             let Some(last) = view.rules.iter().find(|last| last.name == running.rule.name) else { continue };
             for Monitored { scope, kind } in &mut running.monitored {
-                let (Kind::Keyed(keyed), Some(site)) = (kind, self.scopes[*scope].members.first()) else {
-                    continue;
-                };
-                let unwatched = last.unwatched.as_ref().filter(|it| it.regions.contains(site));
-                let none = (!last.doubted.contains(site)).then(KeySet::empty);
-                keyed.monitor.keep_unwatched_keys(unwatched.map(|it| it.keys.clone()).or(none));
+                let Kind::Keyed(keyed) = kind else { continue };
+                let is_doubted = last.doubted.iter().any(|site| self.scopes[*scope].members.contains(site));
+                let unwatched = last.unwatched.as_ref().filter(|_| is_doubted);
+                keyed
+                    .monitor
+                    .keep_unwatched_keys(Some(unwatched.map_or_else(KeySet::empty, |it| it.keys.clone())));
             }
         }
     }
@@ -108,6 +108,12 @@ fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTra
     Some(Snapshot { missing, rules, valid_until_ms })
 }
 
+/// The site by which the view names a region. A replica may not know of the last change of labels yet, so it is one that
+/// this left alone if there is any.
+fn name_of(scope: &Scope) -> Option<SiteId> {
+    scope.members.iter().copied().min_by_key(|site| scope.fleet.former.contains_key(site))
+}
+
 /// `checked` has, for each scope, the tick through which its sites have confirmed their checks.
 fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Option<RuleView> {
     if !running.is_ready() || running.own.as_ref().is_some_and(|own| !own.has_status()) {
@@ -132,9 +138,10 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
     };
     let reason = |it: &Monitored| it.monitor().reason(&scopes[it.scope]);
     let doubted = all().filter(|it| running.rule.is_keyed() && reason(it).is_some());
-    let unwatched =
-        |it: &Monitored| Some((*scopes[it.scope].members.first()?, it.keyed()?.monitor.unwatched_keys()?));
-    let (regions, keys): (Vec<SiteId>, Vec<KeySet>) = doubted.clone().filter_map(unwatched).unzip();
+    let flooded =
+        doubted.clone().filter(|it| it.keyed().is_some_and(|it| it.monitor.doubts_only_some_keys()));
+    let regions = flooded.filter_map(|it| name_of(&scopes[it.scope])).collect();
+    let keys: Vec<KeySet> = doubted.clone().filter_map(|it| it.keyed()?.monitor.unwatched_keys()).collect();
     let unwatched = Unwatched { rule: running.rule.fingerprint, regions, keys: KeySet::union(&keys) };
     let only = all().next().filter(|_| running.own.is_none()).and_then(Monitored::plain);
     let cut = only.and_then(|only| only.monitor.cut()).filter(|cut| !cut.is_void());
@@ -142,8 +149,8 @@ fn rule_view(running: &RunningRule, scopes: &[Scope], checked: &[Tick]) -> Optio
         name: running.rule.name.clone(),
         missing: list(|scope| &scope.missing),
         excluded: list(|scope| &scope.excluded),
-        doubted: doubted.filter_map(|it| scopes[it.scope].members.first().copied()).collect(),
-        unwatched: Some(unwatched).filter(|it| !it.regions.is_empty()),
+        doubted: doubted.filter_map(|it| name_of(&scopes[it.scope])).collect(),
+        unwatched: Some(unwatched).filter(|it| !it.regions.is_empty() || it.keys != KeySet::empty()),
         checked_through: all().filter_map(checked_through).min().unwrap_or_default(),
         reason: all().find_map(reason),
         exact: cut.and_then(|cut| Some(Point { tick: cut.tick, value: cut.value? })),

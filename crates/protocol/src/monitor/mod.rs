@@ -40,7 +40,7 @@ use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::status::Gist;
 use crate::store::AlertState;
-use crate::timing::{BEAT_TICKS, PATIENCE_MS, READ_LEASE_MS};
+use crate::timing::{BEAT_TICKS, CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
 use crate::{AlertId, BlindSpot, Caveat, Cut, Now, Reason, SiteId, Status, TICK_MS, Tick};
 
 /// The statuses wait no longer than this for a cut that is not void: the longest beat, and a query.
@@ -105,6 +105,8 @@ pub(crate) struct Validity {
 pub(crate) struct Monitor<P: ?Sized> {
     subject: Subject,
     keys: Keys,
+    /// When it last started, on the steady clock.
+    started_ms: u64,
     cover: Option<Cover>,
     /// The latest cut.
     latest: Option<Basis>,
@@ -141,6 +143,7 @@ impl<P: Prover> Monitor<P> {
         let mut monitor = Self {
             subject,
             keys,
+            started_ms: now.steady_ms,
             cover,
             latest,
             doubt,
@@ -166,7 +169,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// piled up unread, or its clock was wrong and has been set back.
     pub fn restart(&mut self, now: Now, scope: &Scope) {
         let ended = now.tick() - 1;
-        (self.cover, self.validity) = (None, None);
+        (self.started_ms, self.cover, self.validity) = (now.steady_ms, None, None);
         self.needs = self.find_needs(scope);
         self.latest.take_if(|latest| latest.tick > ended);
         self.keys.watches_mut().for_each(|(_, watch)| watch.judged = watch.judged.min(ended));
@@ -226,7 +229,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         // A read lease is granted ahead, so a key is given up while there is still time to store that.
         let soon = Tick::at((now.unix_ms + READ_LEASE_MS).saturating_sub(self.subject.cadence.deadline_ms));
-        has_news |= self.keys.give_up(soon, |slot| self.prover.origin(slot));
+        // A slow rule's keys are all long overdue when it starts, and it can afford the time for a few queries.
+        let is_starting = self.subject.cadence.is_slow && now.steady_ms < self.started_ms + CUT_DEADLINE_MS;
+        has_news |= !is_starting && self.keys.give_up(soon, |slot| self.prover.origin(slot));
         if has_news {
             self.publish(now, scope, changes);
             self.needs = self.find_needs(scope);

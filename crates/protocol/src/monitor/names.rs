@@ -24,6 +24,10 @@ impl Names {
         &self.rule
     }
 
+    pub fn labels(&self) -> &Group {
+        &self.labels
+    }
+
     /// Whether another monitor's alerts have the same names, although its rule may have been edited since.
     pub fn are_same(&self, other: &Self) -> bool {
         (&self.rule.name, &self.rule.by_names, &self.labels)

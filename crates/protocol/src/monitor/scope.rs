@@ -38,8 +38,10 @@ impl Scope {
         let has_leave = |site: &SiteId| self.fleet.sites[site.index()].maintenance_at(now.unix_ms).is_some();
         let (present, away): (Vec<SiteId>, Vec<SiteId>) =
             self.members.iter().partition(|site| sites.is_present(**site));
-        self.away_since = away.iter().map(|site| sites.away_since(*site)).max().unwrap_or_default();
-        let (excluded, missing): (Vec<SiteId>, Vec<SiteId>) = away.into_iter().partition(has_leave);
+        let (excluded, missing): (Vec<SiteId>, Vec<SiteId>) = away.iter().copied().partition(has_leave);
+        let excused = excluded.iter().map(|site| self.fleet.sites[site.index()].excused_since);
+        self.away_since =
+            away.iter().map(|site| sites.away_since(*site)).chain(excused).max().unwrap_or_default();
         self.doubts = sites.doubts(now, present.iter().chain(&missing).copied());
         sites.update_blindness(now, &mut self.blindness, &present);
         let has_changed = present != self.present;

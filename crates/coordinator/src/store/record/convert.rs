@@ -221,17 +221,20 @@ impl From<schema::Reason> for Reason {
 
 impl From<&Fleet> for schema::Fleet {
     fn from(fleet: &Fleet) -> Self {
-        let member = |Member { name, retired, labels, maintenance }: &Member| schema::Member {
+        let member = |Member { name, retired, labels, maintenance, excused_since }: &Member| schema::Member {
             name: name.clone(),
             retired: *retired,
             labels: labels.iter().map(label).collect(),
             maintenance_until_unix_ms: maintenance.as_ref().map(|it| it.until_unix_ms),
             maintenance_reason: maintenance.as_ref().map(|it| it.reason.clone()).unwrap_or_default(),
+            excused_since_tick: excused_since.0,
         };
         Self {
             version: fleet.version,
             sites: fleet.sites.iter().map(member).collect(),
             regrouped_tick: fleet.regrouped.0,
+            former: fleet.former.iter().map(|(site, old)| (site.0, member(old))).collect(),
+            regrouped_before_tick: fleet.regrouped_before.0,
         }
     }
 }
@@ -245,11 +248,14 @@ impl From<schema::Fleet> for Fleet {
             maintenance: stored
                 .maintenance_until_unix_ms
                 .map(|until_unix_ms| Maintenance { until_unix_ms, reason: stored.maintenance_reason }),
+            excused_since: Tick(stored.excused_since_tick),
         };
         Self {
             version: stored.version,
             sites: stored.sites.into_iter().map(member).collect(),
             regrouped: Tick(stored.regrouped_tick),
+            former: stored.former.into_iter().map(|(site, old)| (SiteId(site), member(old))).collect(),
+            regrouped_before: Tick(stored.regrouped_before_tick),
         }
     }
 }

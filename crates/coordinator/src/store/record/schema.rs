@@ -151,6 +151,10 @@ pub struct Fleet {
     pub sites: Vec<Member>,
     #[prost(uint64, tag = "3")]
     pub regrouped_tick: u64,
+    #[prost(btree_map = "uint32, message", tag = "4")]
+    pub former: std::collections::BTreeMap<u32, Member>,
+    #[prost(uint64, tag = "5")]
+    pub regrouped_before_tick: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -165,6 +169,8 @@ pub struct Member {
     pub maintenance_until_unix_ms: Option<u64>,
     #[prost(string, tag = "5")]
     pub maintenance_reason: String,
+    #[prost(uint64, tag = "6")]
+    pub excused_since_tick: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

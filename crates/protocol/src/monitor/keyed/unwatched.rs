@@ -16,9 +16,7 @@ impl KeyedProver {
         findings: &[(Slot, Finding)],
         keys: &Keys,
     ) -> Vec<(Slot, SiteId)> {
-        // If a flood is going on, any key may have lacked room before the first round.
-        let unknown = if left_out == KeySet::empty() { KeySet::empty() } else { KeySet::ALL };
-        let before = self.left_out.take().unwrap_or(unknown);
+        let before = self.left_out.take().unwrap_or_else(KeySet::empty);
         // A site that is missing says nothing of the keys that it had no room for.
         self.left_out =
             Some(if is_whole { left_out } else { self.and_unwatched(&[&before, &left_out], keys) });
@@ -50,10 +48,14 @@ impl KeyedMonitor {
         self.prover.left_out = keys;
     }
 
-    /// The keys that are not watched, apart from those that are too long. `None` if the other keys are in doubt too.
+    /// The keys that are not watched, if they are known, apart from those that are too long.
     pub fn unwatched_keys(&self) -> Option<KeySet> {
+        Some(self.prover.and_unwatched(&[self.prover.left_out.as_ref()?], &self.keys))
+    }
+
+    /// Whether all other keys are watched, and nothing else is in doubt.
+    pub fn doubts_only_some_keys(&self) -> bool {
         let is_whole = self.summary.as_ref().is_some_and(|summary| summary.is_whole) && self.flaw().is_none();
-        let left_out = self.prover.left_out.as_ref().filter(|_| is_whole && self.blindness.is_none())?;
-        Some(self.prover.and_unwatched(&[left_out], &self.keys))
+        is_whole && self.blindness.is_none() && self.prover.left_out.is_some()
     }
 }
