@@ -32,7 +32,12 @@ impl Blindness {
             let may_be_out = |kind: &FaultKind| {
                 matches!(kind, FaultKind::NotInFleet(site) | FaultKind::Moving(site) if Some(*site) == fault.kind.site())
             };
-            let is_certain = !case.has_fault(fault.from_ms, fault.until_ms, may_be_out);
+            // A duplicate passes for a site that cannot be heard, and has nothing of this to tell.
+            let has = |test: fn(&FaultKind) -> bool| {
+                case.has_fault(fault.from_ms, fault.until_ms, |kind| test(kind) && kind.site() == fault.kind.site())
+            };
+            let is_replaced = has(|kind| matches!(kind, FaultKind::Duplicate { .. })) && has(|kind| matches!(kind, FaultKind::Impaired(_)));
+            let is_certain = !is_replaced && !case.has_fault(fault.from_ms, fault.until_ms, may_be_out);
             (Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0, is_certain, "a site turns its records away as late")
         });
         for (ticks, is_certain, cause) in refusals {

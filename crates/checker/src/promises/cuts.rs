@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use safezone_coordinator::json::{Cut, CutSite, State};
-use safezone_protocol::Tick;
+use safezone_protocol::{TICK_MS, Tick};
 
 use super::leases::SLACK_MS;
 use super::{Case, DEADLINE_MS, FaultKind, FaultSpan, Promise, Record, Sighting, Verdict};
@@ -60,7 +60,7 @@ impl<'a> Evidence<'a> {
                     return Err((Promise::ConsistentCut, "its cut is of another alert or tick".into()));
                 }
                 let gaps = gaps_of(case, seen, cut)?;
-                if gaps.iter().any(|gap| splits_a_tick(case, cut, gap)) {
+                if gaps.iter().any(|gap| splits_a_tick(case, cut, gap) || has_forked(case, seen, cut, gap)) {
                     return Ok(None);
                 }
                 // A group whose last site has left the fleet resolves with no value, although a count of nothing is 0.
@@ -140,14 +140,12 @@ fn gaps_at_site(
     let is_unheard =
         || record.faults.iter().any(|fault| muffles(&fault.kind) && fault.touches(since_ms, seen.at_ms));
     let of_duplicate = || {
-        let was_running = |fault: &&FaultSpan| fault.touches(since_ms, seen.at_ms);
-        let mut duplicates =
-            record.faults.iter().filter(was_running).filter(|fault| fault.kind == FaultKind::Duplicate(site));
-        let gaps = duplicates.find_map(|duplicate| gaps_of_duplicate(case, site, inputs, duplicate))?;
+        let mut faults = record.faults.iter().filter(|fault| fault.touches(since_ms, seen.at_ms));
+        let gaps = faults.find_map(|fault| gaps_of_duplicate(case, site, inputs, fault))?;
         (!is_whole || is_unheard()).then_some(gaps)
     };
     let given = |losses: Vec<(Gap, bool)>| {
-        check_inputs(case, site, inputs, tick, &losses, is_whole)
+        check_inputs(case, seen, site, inputs, tick, &losses)
             .map(|()| losses.into_iter().map(|loss| loss.0).collect())
     };
     // A tick from just before a loss may have been answered for by any process that ran until the cut was seen.
@@ -159,29 +157,27 @@ fn gaps_at_site(
     })
 }
 
-/// The input that a duplicate lacks, if this part of a cut can be a duplicate's: one with no batch, or with the site's
-/// own up to when its disk was copied.
-fn gaps_of_duplicate(case: &Case, site: usize, inputs: &CutSite, duplicate: &FaultSpan) -> Option<Vec<Gap>> {
-    let (record, copied_ms) = (case.record, duplicate.from_ms);
+/// The input that a duplicate lacks, if `fault` is one and this part of a cut can be its own: one with no batch, or with
+/// the site's up to where its disk was copied.
+fn gaps_of_duplicate(case: &Case, site: usize, inputs: &CutSite, fault: &FaultSpan) -> Option<Vec<Gap>> {
+    let record = case.record;
+    let lacks_from = match fault.kind {
+        FaultKind::Duplicate { site: other, lacks_from } if other == site => lacks_from,
+        _ => return None,
+    };
     // This is not `Gap::whole`, which stands for a site that the cut does not name.
     let Some(last) = inputs.last else {
         return Some(vec![Gap { site, ticks: Tick(0)..=Tick::at(record.until_ms) }]);
     };
-    let rows = record.ledger.rows(site);
-    let place =
-        rows.iter().rposition(|row| row.position == last && row.tick <= Tick::at(copied_ms + SLACK_MS))?;
+    let (rows, slack) = (record.ledger.rows(site), SLACK_MS / TICK_MS);
+    let place = rows.iter().rposition(|row| row.position == last && row.tick <= lacks_from + slack)?;
     // A copy lacks what the site had lost before it was made, and keeps what the site lost afterward.
-    let mut gaps: Vec<Gap> = losses(record, site, copied_ms).into_iter().map(|loss| loss.0).collect();
+    let mut gaps: Vec<Gap> = losses(record, site, fault.from_ms).into_iter().map(|loss| loss.0).collect();
     gaps.retain(|gap| !gap.ticks.contains(&rows[place].tick));
-    // It also lacks the batches that were waiting for a disk that hung.
-    let hangs = record.faults.iter().filter(|fault| fault.kind == FaultKind::SlowDisk(site));
-    let durable_ms = hangs
-        .filter(|hang| hang.covers(copied_ms, copied_ms))
-        .fold(copied_ms, |ms, hang| ms.min(hang.from_ms));
     let next = rows[place + 1..].iter().find(|row| !gaps.iter().any(|gap| gap.ticks.contains(&row.tick)));
-    let lacks_from = next.map_or(Tick(u64::MAX), |next| next.tick);
-    gaps.push(Gap { site, ticks: lacks_from..=Tick(u64::MAX) });
-    (lacks_from >= Tick::at(durable_ms - SLACK_MS)).then_some(gaps)
+    let next = next.map_or(Tick(u64::MAX), |next| next.tick);
+    gaps.push(Gap { site, ticks: next..=Tick(u64::MAX) });
+    (next >= lacks_from - slack).then_some(gaps)
 }
 
 /// Whether a disk was copied between two batches of one tick. The ledger can leave out only whole ticks.
@@ -193,14 +189,30 @@ fn splits_a_tick(case: &Case, cut: &Cut, gap: &Gap) -> bool {
         && case.oracle.rows(gap.site, &(first..=first)).iter().any(|row| is_in_cut(row.position))
 }
 
+/// Whether a cut's last batch of some site is ambiguous: the site lost that batch and gave its position to another,
+/// while a clone that still has it was running under the same log id.
+fn has_forked(case: &Case, seen: &Sighting, cut: &Cut, gap: &Gap) -> bool {
+    let Some(inputs) = cut.sites.iter().find(|inputs| inputs.site == format!("site-{}", gap.site)) else {
+        return false;
+    };
+    let rows = case.record.ledger.rows(gap.site).iter();
+    let named = rows.filter(|row| Some(row.position) == inputs.last && row.log.to_string() == inputs.log);
+    let named: Vec<Tick> = named.map(|row| row.tick).collect();
+    let [lost, _] = named[..] else { return false };
+    case.has_fault(Tick(cut.tick).end_ms() - DEADLINE_MS, seen.at_ms, |kind| {
+        matches!(*kind, FaultKind::Duplicate { site, lacks_from } if site == gap.site && lost < lacks_from)
+    })
+}
+
 fn check_inputs(
     case: &Case,
+    seen: &Sighting,
     site: usize,
     inputs: &CutSite,
     tick: Tick,
     losses: &[(Gap, bool)],
-    is_whole: bool,
 ) -> Result<(), Failure> {
+    let is_whole = seen.status.status != State::Uncertain;
     let rows = case.oracle.rows(site, &case.oracle.window(tick));
     let hides =
         |(gap, noticeable): &(Gap, bool)| *noticeable && rows.iter().any(|row| gap.ticks.contains(&row.tick));
@@ -213,7 +225,9 @@ fn check_inputs(
     // A log that was rolled back, or copied, gets a new id, under which it goes on holding its older batches.
     let was_copied = || {
         !is_whole
-            && case.has_fault(0, tick.end_ms() + DEADLINE_MS, |kind| *kind == FaultKind::Duplicate(site))
+            && case.has_fault(0, seen.at_ms, |kind| {
+                matches!(kind, FaultKind::Duplicate { .. }) && kind.site() == Some(site)
+            })
     };
     let is_same_log =
         !losses.is_empty() || was_copied() || last.is_none_or(|row| row.log.to_string() == inputs.log);

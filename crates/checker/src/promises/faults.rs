@@ -138,10 +138,10 @@ impl Health {
             FaultKind::InputLost { site, ticks, .. } => {
                 return self.doubt([Gap { site: *site, ticks: ticks.clone() }]);
             }
-            // The second process has an empty disk, or a copy of the site's.
-            FaultKind::Duplicate(site) => {
-                let since = Gap { site: *site, ticks: Tick::at(fault.from_ms)..=Tick(u64::MAX) };
-                return self.doubt([Gap::whole(*site), since]);
+            // The site is missing while neither process is believed.
+            FaultKind::Duplicate { site, lacks_from } => {
+                return self
+                    .doubt([Gap::whole(*site), Gap { site: *site, ticks: *lacks_from..=Tick(u64::MAX) }]);
             }
             FaultKind::NewLog(_) | FaultKind::Suspected(_) => return self.doubt([]),
             kind if kind.site().is_some_and(|site| self.missing.contains(&site)) => return,

@@ -229,9 +229,13 @@ pub enum FaultKind {
         /// By how much, at most.
         by_ms: u64,
     },
-    /// A second process, with no input, uses this site's name. Its disk is empty, or a copy. A partial finding may rest
-    /// on either process.
-    Duplicate(usize),
+    /// A second process, with no input, uses this site's name. A partial finding may rest on either process.
+    Duplicate {
+        /// The site.
+        site: usize,
+        /// Its disk is a copy of the site's that lacks the batches from this tick on. With 0 it is empty.
+        lacks_from: Tick,
+    },
     /// The second process of a [`Self::Duplicate`] has stopped, and the site can be heard. A leader may not trust that yet,
     /// but its findings rest on the site itself again.
     Suspected(usize),
@@ -274,7 +278,7 @@ impl FaultKind {
             Self::Unreachable(site)
             | Self::Impaired(site)
             | Self::SlowDisk(site)
-            | Self::Duplicate(site)
+            | Self::Duplicate { site, .. }
             | Self::Suspected(site)
             | Self::NewLog(site)
             | Self::Filling(site)
@@ -314,7 +318,7 @@ impl FaultKind {
 
     /// Whether cuts may cover other input once it has begun.
     pub(super) fn changes_input(&self) -> bool {
-        matches!(self, Self::Moving(_) | Self::InputLost { .. } | Self::Duplicate(_))
+        matches!(self, Self::Moving(_) | Self::InputLost { .. } | Self::Duplicate { .. })
     }
 
     /// Whether it may keep a leader from making whole findings, and so break a wait.

@@ -264,7 +264,7 @@ impl World<'_> {
     }
 
     fn start_duplicate(&mut self, host: SiteHost, when: Range<u64>) -> Node {
-        let (node, site) = (Node::Site(self.sites.len()), host.site);
+        let (node, site, lacks_from) = (Node::Site(self.sites.len()), host.site, host.end_of_log());
         self.sites.push(host);
         self.outside.site_of_host.push(site);
         self.start(node);
@@ -272,7 +272,7 @@ impl World<'_> {
         let doubt_ms = self.outside.configs.longest_lease_ms();
         self.healed_ms = self.healed_ms.max(when.end + self.longest_window_ms());
         self.doubts.push((self.outside.record.faults.len(), when.end));
-        self.note_fault(when.start..when.end + doubt_ms, FaultKind::Duplicate(site));
+        self.note_fault(when.start..when.end + doubt_ms, FaultKind::Duplicate { site, lacks_from });
         node
     }
 

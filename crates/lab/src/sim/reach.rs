@@ -137,7 +137,7 @@ impl World<'_> {
     pub fn prolong_believed_duplicates(&mut self) {
         let (faults, window_ms) = (self.outside.record.faults.clone(), self.longest_window_ms());
         for (index, ended_ms) in self.doubts.clone() {
-            let FaultSpan { kind: FaultKind::Duplicate(site), from_ms, until_ms } =
+            let FaultSpan { kind: FaultKind::Duplicate { site, .. }, from_ms, until_ms } =
                 &mut self.outside.record.faults[index]
             else {
                 continue;
@@ -169,7 +169,7 @@ impl World<'_> {
             });
             *until_ms += heard_ms - ended_ms;
             // Once the site itself has been heard again, only the doubt is left of a duplicate.
-            if let FaultKind::Duplicate(site) = *kind {
+            if let FaultKind::Duplicate { site, .. } = *kind {
                 let until_ms = std::mem::replace(until_ms, heard_ms);
                 let kind = FaultKind::Suspected(site);
                 self.outside.record.faults.push(FaultSpan { from_ms: heard_ms, until_ms, kind });

@@ -118,6 +118,11 @@ impl SiteHost {
         Self { log: self.log.clone(), ..Self::new(outside, node, self.site) }
     }
 
+    /// The tick after that of the last batch on its disk, or 0 if it has none.
+    pub fn end_of_log(&self) -> Tick {
+        self.log.entries.last().map_or(Tick(0), |entry| entry.tick + 1)
+    }
+
     /// Before the run: puts a batch into the log, as if the site had taken it at `tick`.
     pub fn backdate(&mut self, outside: &mut Outside, tick: Tick, batch: Batch) {
         let entry =

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use safezone_protocol::Tick;
 use serde::Deserialize;
 
 use super::Plan;
@@ -30,7 +31,7 @@ pub struct Duplicate {
 impl Duplicate {
     /// Only a lease of silence shows that it is gone.
     pub fn fault(&self, lease_ms: u64) -> FaultSpan {
-        let kind = FaultKind::Duplicate(self.site);
+        let kind = FaultKind::Duplicate { site: self.site, lacks_from: Tick::at(ms(self.from)) };
         FaultSpan { from_ms: ms(self.from), until_ms: ms(self.until) + lease_ms, kind }
     }
 }

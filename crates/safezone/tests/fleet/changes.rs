@@ -80,7 +80,10 @@ async fn two_processes_with_one_name_make_the_status_uncertain() {
 
     // Only a lease of silence shows that it is gone.
     let doubted_ms = traffic.rules().lease_ms();
-    trial.note_fault(FaultKind::Duplicate(1), from_ms..clock::unix_ms() + doubted_ms);
+    trial.note_fault(
+        FaultKind::Duplicate { site: 1, lacks_from: Default::default() },
+        from_ms..clock::unix_ms() + doubted_ms,
+    );
     next_cut(&trial, "the status is certain again", is_certain).await;
     judge(trial).await;
 }

@@ -163,7 +163,7 @@ fn a_duplicate_of_every_site_excuses_a_finding_only_until_it_has_stopped() {
         (0..3).for_each(|site| add_fault(&mut record, from_ms - 9000..from_ms + 9000, kind(site)));
         promises::check(&record)
     };
-    assert_eq!(judge(FaultKind::Duplicate).broken, []);
+    assert_eq!(judge(|site| FaultKind::Duplicate { site, lacks_from: Tick(0) }).broken, []);
     find(&judge(FaultKind::Suspected), Promise::PartialInTime, Late);
 }
 
