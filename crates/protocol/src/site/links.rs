@@ -6,7 +6,7 @@
 //! in turn. That costs no message, and a dead link fails and is dialed again.
 //! See `sites_find_the_new_leader_when_their_idle_links_died_and_the_old_one_is_paused`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::route::Route;
 use crate::timing::{PATIENCE_MS, Schedule};
@@ -18,8 +18,8 @@ const MAX_WAIT_MS: u64 = 16 * PATIENCE_MS;
 /// A report that a standby does not pass on is asked for again within this long. A short lease has no room for that.
 const PROBE_WITHIN_MS: u64 = 1_000;
 
-/// Such a standby is left out of this many turns, since each report that it loses costs several messages.
-const TURNS_LEFT_OUT: u32 = 20;
+/// For this many of such a standby's turns the report goes to the leader as well, since a lost one costs several messages.
+const SUSPECT_TURNS: u32 = 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Links {
@@ -28,8 +28,8 @@ pub(super) struct Links {
     route: Route,
     unacked: Option<Unacked>,
     last_test: Option<LinkTest>,
-    /// The standby that last lost a report, and for how many more turns it is left out.
-    suspect: Option<(CoordinatorId, u32)>,
+    /// The standbys that have lost a report or the lead, as a paused one does, and for how many more of their turns.
+    suspects: BTreeMap<CoordinatorId, u32>,
 }
 
 /// A report that was sent through a standby in order to test that link.
@@ -54,10 +54,16 @@ impl Links {
             return;
         }
         self.links.insert(coordinator);
-        self.suspect.take_if(|(suspect, _)| *suspect == coordinator);
+        self.suspects.remove(&coordinator);
         if self.leader == Some(coordinator) {
             self.route.heard(now, None);
         }
+    }
+
+    /// This coordinator leads. The last leader may be paused: see the plan `heartbeat-to-a-deposed-leader`.
+    pub fn follow(&mut self, leader: CoordinatorId) {
+        let deposed = self.leader.replace(leader).filter(|old| *old != leader);
+        self.suspects.extend(deposed.map(|old| (old, SUSPECT_TURNS)));
     }
 
     /// The leader's message has come on this link.
@@ -90,19 +96,21 @@ impl Links {
         let is_due = self.last_test.is_none_or(|test| beat >= test.beat + schedule.heartbeat_ticks);
         let has_room = schedule.heartbeat_ticks * TICK_MS + PROBE_WITHIN_MS <= lease_ms;
         let last = self.last_test.map(|test| test.standby);
-        let suspect = self.suspect.map(|(suspect, _)| suspect);
         let standbys = self.links.iter().copied().filter(|link| Some(*link) != self.leader);
-        let next = standbys.min_by_key(|link| (Some(*link) == suspect, Some(*link) <= last));
+        let next = standbys.min_by_key(|link| Some(*link) <= last);
         let Some(standby) = next.filter(|_| is_direct && is_due && has_room) else { return usual };
         self.last_test = Some(LinkTest { standby, beat, sent_ms: now.steady_ms });
-        self.suspect = self.suspect.and_then(|(suspect, turns)| Some((suspect, turns.checked_sub(1)?)));
-        vec![standby]
+        let Some(turns) = self.suspects.get_mut(&standby).filter(|turns| **turns > 0) else {
+            return vec![standby];
+        };
+        *turns -= 1;
+        [usual, vec![standby]].concat()
     }
 
     /// The leader has asked where this site stands, perhaps because a standby has lost a report.
     pub fn probed(&mut self, now: Now) {
         if let Some(test) = self.last_test.filter(|test| now.steady_ms < test.sent_ms + PROBE_WITHIN_MS) {
-            self.suspect = Some((test.standby, TURNS_LEFT_OUT));
+            self.suspects.insert(test.standby, SUSPECT_TURNS);
         }
     }
 

@@ -280,7 +280,7 @@ impl Site {
             self.start_over(self.plan.rules.clone(), order.distance);
             self.keyed.follow(order.leader);
         }
-        self.links.leader = Some(order.leader);
+        self.links.follow(order.leader);
         self.links.heard(now, from);
         if order.rules_digest != self.plan.rules.digest() && order.version > self.plan.version {
             self.install(order);
