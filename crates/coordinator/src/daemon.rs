@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::api::Api;
 use crate::charts::Charts;
 use crate::driver::{self, Driver, Mailbox};
-use crate::links::{Acceptor, Peer, Peers, SiteUrls};
+use crate::links::{Acceptor, Peer, Peers, SiteLinks, SiteUrls};
 use crate::metrics::{Metrics, Scrape};
 use crate::replica::Replica;
 use crate::site_views::SiteViews;
@@ -168,7 +168,9 @@ impl Protocol {
             Dialer::new(&security, &peer.link, hello.clone(), &traffic).up_to(listener.newest())
         };
         let peers = Peers::dial(replica.others().map(|(id, peer)| (id, dialer(peer))), &replica.linked);
-        runtimes.sites.spawn(Acceptor::new(&replica, site_urls, runtimes.core.clone()).run(listener));
-        Driver::new(replica.id, peers, &replica.store, mailbox, metrics).run().await;
+        runtimes.sites.spawn(Acceptor::new(&replica, runtimes.core.clone()).run(listener));
+        Driver::new(replica.id, peers, SiteLinks::new(site_urls), &replica.store, mailbox, metrics)
+            .run()
+            .await;
     }
 }

@@ -96,7 +96,14 @@ pub struct Driver {
 
 impl Driver {
     /// A driver for a store whose copy is up to date. Call it inside the runtime that is to write the store.
-    pub fn new(id: CoordinatorId, peers: Peers, store: &Store, mailbox: Mailbox, metrics: Metrics) -> Self {
+    pub fn new(
+        id: CoordinatorId,
+        peers: Peers,
+        links: SiteLinks,
+        store: &Store,
+        mailbox: Mailbox,
+        metrics: Metrics,
+    ) -> Self {
         let mut stored = store.watch_stored();
         let first = stored.borrow_and_update().clone();
         let fleet = first.fleet.clone();
@@ -106,7 +113,6 @@ impl Driver {
         tokio::spawn(write(writer, pending, mailbox.handle.inputs.clone(), metrics.clone()));
         let (events, unlogged) = mpsc::channel(EVENTS_MAX);
         tokio::spawn(log(unlogged));
-        let links = SiteLinks::default();
         Self { machine, mailbox, links, peers, fleet, stored, requests, events, metrics }
     }
 

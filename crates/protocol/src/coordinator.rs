@@ -18,17 +18,11 @@ pub use crate::outbox::Output;
 use crate::publish::HeldLease;
 use crate::sites::{Arrival, Screen};
 use crate::store::{self, Fleet, Reply, Request, Stored};
-use crate::timing::{Distance, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
+use crate::timing::{Distance, MAX_SKEW_MS};
 use crate::{Bounds, CoordinatorId, Event, GroupView, Now, SiteId, SiteView, Term, Tick, View};
 
 /// How often to call [`Coordinator::handle_step`].
 pub const STEP_MS: u64 = 10;
-
-/// How long it takes to make a link: TCP, TLS and the greeting take a round trip each.
-const DIAL_MS: u64 = 3 * MAX_ROUND_TRIP_MS;
-
-/// How long a site may pause between two attempts, and then take to be heard.
-const REDIAL_MS: u64 = 500 + MAX_ROUND_TRIP_MS;
 
 /// Why a request that only a leader can serve was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -358,23 +352,14 @@ impl Coordinator {
         let term = if is_believed { report.term } else { Term(0) };
         let appeals = report.standing.as_ref().is_some_and(|standing| standing.wants_ack);
         self.elect(now, Input::Report { term, appeals });
-        let is_alone = self.is_alone(now, site, via, &report);
+        let links = self.outbox.links.get(&site).copied().unwrap_or(0);
+        let arrival =
+            Arrival { links, uptime_ms: now.steady_ms - self.started_ms, is_direct: via.is_none(), sent };
         if let Some(leader) = &mut self.leader
-            && leader.sites_mut().admit(now, site, &report, Arrival { is_alone, sent })
+            && leader.sites_mut().admit(now, site, &report, arrival)
         {
             leader.handle_report(now, site, via, report, &mut self.outbox);
         }
-    }
-
-    /// Whether the links show no process with a site's name but the one that sent this report.
-    fn is_alone(&self, now: Now, site: SiteId, via: Option<CoordinatorId>, report: &Report) -> bool {
-        // The process that the store names may still be dialing a coordinator that has just started.
-        let all_have_dialed =
-            now.steady_ms >= self.started_ms + REDIAL_MS + DIAL_MS || !self.stored.marks.contains_key(&site);
-        // A process that has just started may reach a standby first. Later, a single link is its own, or the way to the site is cut.
-        let has_dialed =
-            via.is_none() || now.unix_ms >= report.process.boot_tick.end_ms().saturating_add(DIAL_MS);
-        all_have_dialed && self.outbox.links.get(&site).is_none_or(|open| *open == 1 && has_dialed)
     }
 
     /// Gives the election an input, and does what it asks for.

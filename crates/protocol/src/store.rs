@@ -151,7 +151,7 @@ pub struct HighWaterMark {
     pub lost_through: Option<Tick>,
     /// The process that said so. A new leader believes no other until this one is gone.
     pub incarnation: u64,
-    /// A second process with the site's name was running at this tick, and had not yet been silent for a lease.
+    /// A second process with the site's name may have been running until this tick.
     #[serde(default)]
     pub duplicate_through: Option<Tick>,
     /// Whether the leader was going without the site. The next one then does not wait as long for it.

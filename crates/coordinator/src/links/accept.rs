@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use super::allowance::{Allowance, SizeLimit};
-use super::{LinkId, SiteUrls, peers, site};
+use super::{LinkId, peers, site};
 use crate::driver::Input;
 use crate::refused_sites::RefusedSites;
 use crate::replica::Replica;
@@ -20,7 +20,6 @@ use crate::store::Store;
 pub struct Acceptor {
     store: Store,
     inputs: mpsc::Sender<Input>,
-    urls: SiteUrls,
     refused: RefusedSites,
     peers_runtime: Handle,
     peer_ids: HashMap<String, CoordinatorId>,
@@ -34,14 +33,13 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    pub fn new(replica: &Replica, urls: SiteUrls, peers_runtime: Handle) -> Self {
+    pub fn new(replica: &Replica, peers_runtime: Handle) -> Self {
         let (store, inputs) = (replica.store.clone(), replica.driver.inputs.clone());
         let peer_ids = replica.others().map(|(id, peer)| (peer.name.clone(), id)).collect();
         let (peer_links, fleet, site_ids) = Default::default();
         Self {
             store,
             inputs,
-            urls,
             refused: replica.refused_sites.clone(),
             peers_runtime,
             peer_ids,
@@ -84,9 +82,6 @@ impl Acceptor {
             tokio::spawn(incoming.refuse(why));
             return;
         };
-        if let Some(url) = &incoming.hello.url {
-            self.urls.lock().expect("nothing panics with the URLs locked").insert(site, url.clone());
-        }
         self.links_made += 1;
         let allowance =
             self.allowances.entry(site).or_insert_with(|| Allowance::new(self.size_limit.clone()));

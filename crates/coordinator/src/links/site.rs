@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use safezone_net::link::{Incoming, Link, LinkError};
+use safezone_net::link::{Hello, Incoming, Link, LinkError};
 use safezone_protocol::SiteId;
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::store::Fleet;
@@ -23,13 +23,13 @@ const MAX_LINKS_PER_SITE: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkId(pub u64);
 
-/// Where each site last said that it serves HTTP.
+/// Where each site serves HTTP, as its oldest link says or its last one said. A second process does not change that.
 pub type SiteUrls = Arc<Mutex<HashMap<SiteId, String>>>;
 
 /// The driver's end of a link. Dropping it closes the connection.
 pub struct SiteLink {
     pub id: LinkId,
-    name: String,
+    hello: Hello,
     outbox: mpsc::Sender<ToSite>,
     _open: DropGuard,
 }
@@ -42,49 +42,68 @@ impl SiteLink {
 
     /// Whether the name that it greeted with is still that of a member with this id.
     pub fn belongs_to(&self, site: SiteId, fleet: &Fleet) -> bool {
-        fleet.sites.get(site.0 as usize).is_some_and(|member| !member.retired && member.name == self.name)
+        fleet
+            .sites
+            .get(site.0 as usize)
+            .is_some_and(|member| !member.retired && member.name == self.hello.name)
     }
 }
 
-/// The open links, by site. No list is empty.
-#[derive(Default)]
-pub struct SiteLinks(HashMap<SiteId, Vec<SiteLink>>);
+/// The open links to sites.
+pub struct SiteLinks {
+    /// Each site's, oldest first. No list is empty.
+    links: HashMap<SiteId, Vec<SiteLink>>,
+    urls: SiteUrls,
+}
 
 impl SiteLinks {
+    /// No links. It will keep `urls` up to date.
+    pub fn new(urls: SiteUrls) -> Self {
+        Self { links: HashMap::new(), urls }
+    }
+
     /// Adds a link beside any that the site has, and says how many it then has. `None` if there is no room for it.
     pub fn add(&mut self, site: SiteId, link: SiteLink) -> Option<usize> {
-        let links = self.0.entry(site).or_default();
-        (links.len() < MAX_LINKS_PER_SITE).then(|| {
-            links.push(link);
-            links.len()
-        })
+        let links = self.links.entry(site).or_default();
+        if links.len() == MAX_LINKS_PER_SITE {
+            return None;
+        }
+        links.push(link);
+        Some(self.note_change(site))
     }
 
     /// Closes the links to a site for which `keeps` is false. If there were any, says how many are left.
     pub fn retain(&mut self, site: SiteId, keeps: impl FnMut(&SiteLink) -> bool) -> Option<usize> {
-        let links = self.0.get_mut(&site)?;
+        let links = self.links.get_mut(&site)?;
         let before = links.len();
         links.retain(keeps);
-        let left = links.len();
-        if left == 0 {
-            self.0.remove(&site);
-        }
-        (left < before).then_some(left)
+        (links.len() < before).then(|| self.note_change(site))
     }
 
     pub fn has(&self, site: SiteId, id: LinkId) -> bool {
-        self.0.get(&site).is_some_and(|links| links.iter().any(|link| link.id == id))
+        self.links.get(&site).is_some_and(|links| links.iter().any(|link| link.id == id))
     }
 
     /// The sites that are linked under a name which the fleet no longer has.
     pub fn strangers(&self, fleet: &Fleet) -> Vec<SiteId> {
-        let strangers = self.0.iter().filter(|(site, links)| !links[0].belongs_to(**site, fleet));
+        let strangers = self.links.iter().filter(|(site, links)| !links[0].belongs_to(**site, fleet));
         strangers.map(|(site, _)| *site).collect()
     }
 
     /// How many sites have a link.
     pub fn sites(&self) -> usize {
-        self.0.len()
+        self.links.len()
+    }
+
+    /// A site has gained or lost a link. Says how many it has.
+    fn note_change(&mut self, site: SiteId) -> usize {
+        let Some(oldest) = self.links[&site].first() else {
+            self.links.remove(&site);
+            return 0;
+        };
+        let url = oldest.hello.url.clone().map(|url| (site, url));
+        self.urls.lock().expect("nothing panics with the URLs locked").extend(url);
+        self.links[&site].len()
     }
 }
 
@@ -100,9 +119,9 @@ pub async fn serve(
     allowance.charge(allowance.max_bytes());
     let (outbox, queued) = mpsc::channel(OUTBOX_MAX);
     let closed = CancellationToken::new();
-    let name = incoming.hello.name.clone();
+    let hello = incoming.hello.clone();
     let Ok(link) = incoming.admit().await else { return };
-    let handle = SiteLink { id, name, outbox, _open: closed.clone().drop_guard() };
+    let handle = SiteLink { id, hello, outbox, _open: closed.clone().drop_guard() };
     let _ = inputs.send(Input::LinkUp(site, handle)).await;
     let running = carry(link, queued, &allowance, &inputs, |message| Input::Site(site, id, message));
     if let Some(error) = closed.run_until_cancelled(running).await {

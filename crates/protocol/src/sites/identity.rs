@@ -2,8 +2,8 @@
 //!
 //! Every process keeps links of its own, and whatever is sent to a site goes to all of them. Three rules follow.
 //!
-//! 1. The process that is believed keeps the name for as long as it lives. It is gone once it has left a probe on every
-//!    route unanswered, unless the leader has two links in its name: then it is only frozen, or its answer is on its way.
+//! 1. The process that is believed keeps the name for as long as it lives. It is gone once it has no link to the leader,
+//!    and has left a probe on every route unanswered.
 //! 2. Two processes that ran at the same tick are duplicates. That is a doubt until one has been silent for a lease.
 //! 3. Input that either of them took is lost if the other is believed.
 //!
@@ -13,17 +13,27 @@ use super::integrity::LogIntegrity;
 use super::{MAX_LEAD_MS, is_timely};
 use crate::message::{Process, Report};
 use crate::store::HighWaterMark;
-use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
-use crate::{Now, Tick};
+use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PATIENCE_MS};
+use crate::{Now, TICK_MS, Tick};
 
 /// Two processes ran at once if one was running this long after the other started. Their clocks may differ a little.
 const OVERLAP_TICKS: u64 = 5;
 
+/// How long it takes to make a link: TCP, TLS and the greeting take a round trip each.
+const DIAL_MS: u64 = 3 * MAX_ROUND_TRIP_MS;
+
+/// How long a site may pause between two attempts, and then take to be heard.
+const REDIAL_MS: u64 = 500 + MAX_ROUND_TRIP_MS;
+
 /// What a coordinator knows of a report from the way that it came.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Arrival {
-    /// Whether this coordinator's links show no other process with the site's name.
-    pub is_alone: bool,
+    /// How many links this coordinator has in the site's name.
+    pub links: usize,
+    /// For how long it has been taking links.
+    pub uptime_ms: u64,
+    /// Whether the report came on one of them, and not through a standby.
+    pub is_direct: bool,
     /// When it was sent, if it came with a reading of the site's clock, as the answer to a probe does. That shows a
     /// process to be running even if its disk hangs, so that it seals no tick.
     pub sent: Option<Tick>,
@@ -35,6 +45,8 @@ struct Speaker {
     incarnation: u64,
     boot_tick: Tick,
     through: Tick,
+    /// Whether it has spoken on a link of its own to this coordinator.
+    has_linked: bool,
 }
 
 impl Speaker {
@@ -44,6 +56,14 @@ impl Speaker {
         let ran_at_once =
             self.incarnation != other.incarnation && older.through >= newer.boot_tick + OVERLAP_TICKS;
         ran_at_once.then_some(self.through.min(other.through))
+    }
+
+    /// Whether the links show no other process with its name.
+    fn is_alone(self, now: Now, arrival: Arrival) -> bool {
+        // If a process has had the time to dial and is heard only through standbys, the way from the site to this
+        // coordinator is cut. A link that is left then only waits for its timeout.
+        let is_cut_off = !self.has_linked && now.unix_ms >= self.boot_tick.end_ms().saturating_add(DIAL_MS);
+        arrival.links == 0 || (arrival.links == 1 && (arrival.is_direct || is_cut_off))
     }
 }
 
@@ -55,23 +75,20 @@ pub(super) struct Identity {
     rival: Option<Speaker>,
     /// Since when the believed process has owed the answer to a probe.
     asked_ms: Option<u64>,
-    /// The last tick at which two processes were running, until a lease has passed since.
+    /// The last tick at which two processes were running.
     duplicate_through: Option<Tick>,
 }
 
 impl Identity {
     /// Carries on from the last leader's mark.
-    ///
-    /// Marks are stored only every few seconds, so a duplicate may have run on since. Its doubt lasts at least until
-    /// it has had the time to answer this leader too. See `a_new_leader_knows_of_a_duplicate_before_it_hears_it`.
-    pub fn new(now: Now, mark: Option<HighWaterMark>, lease_ms: u64) -> Self {
+    pub fn new(mark: Option<HighWaterMark>) -> Self {
         let speaker = |mark: HighWaterMark| Speaker {
             incarnation: mark.incarnation,
             boot_tick: Tick(0),
             through: mark.tick,
+            has_linked: false,
         };
-        let earliest = Tick::at((now.unix_ms + CUT_DEADLINE_MS).saturating_sub(lease_ms));
-        let duplicate_through = mark.and_then(|mark| mark.duplicate_through).map(|tick| tick.max(earliest));
+        let duplicate_through = mark.and_then(|mark| mark.duplicate_through);
         Self { believed: mark.map(speaker), duplicate_through, ..Self::default() }
     }
 
@@ -82,22 +99,15 @@ impl Identity {
 
     /// Takes a report, and says whether it comes from the process that speaks for the site. Any loss of input that
     /// shows is noted in `log`.
-    pub fn admit(
-        &mut self,
-        now: Now,
-        report: &Report,
-        arrival: Arrival,
-        lease_ms: u64,
-        log: &mut LogIntegrity,
-    ) -> bool {
+    pub fn admit(&mut self, now: Now, report: &Report, arrival: Arrival, log: &mut LogIntegrity) -> bool {
         let Process { incarnation, boot_tick, boot_position, .. } = report.process;
         let has_come = |tick: &Tick| *tick <= Tick::at(now.unix_ms + MAX_LEAD_MS.unsigned_abs());
         let through = arrival.sent.max(Some(report.through)).filter(has_come).unwrap_or_default();
-        let speaker = Speaker { incarnation, boot_tick, through };
+        let has_linked =
+            arrival.is_direct || self.rival.is_some_and(|it| it.incarnation == incarnation && it.has_linked);
+        let speaker = Speaker { incarnation, boot_tick, through, has_linked };
         let overlap = |other: Option<Speaker>| other?.overlap(speaker);
-        let both_ran = overlap(self.believed).max(overlap(self.rival));
-        self.duplicate_through =
-            self.duplicate_through.max(both_ran.filter(|tick| now.unix_ms < tick.end_ms() + lease_ms));
+        self.duplicate_through = self.duplicate_through.max(overlap(self.believed)).max(overlap(self.rival));
         if let Some(believed) = self.believed.as_mut().filter(|it| it.incarnation == incarnation) {
             (*believed, self.asked_ms) =
                 (Speaker { through: through.max(believed.through), ..speaker }, None);
@@ -108,18 +118,33 @@ impl Identity {
         if !is_duplicate && self.believed.is_some_and(|believed| boot_tick < believed.boot_tick) {
             return false;
         }
-        let has_left =
-            self.believed.is_none() || self.asked_ms.is_some_and(|ms| now.steady_ms >= ms + PATIENCE_MS);
-        let takes_over = arrival.is_alone && has_left && is_timely(now, report);
-        if is_duplicate && (takes_over || report.position > boot_position) {
-            log.note_loss(through);
-        }
+        let takes_over =
+            is_timely(now, report) && speaker.is_alone(now, arrival) && self.has_left(now, speaker, arrival);
         if takes_over {
+            // The old process took input until it stopped answering, at the latest.
+            let silent_ms = self.asked_ms.map_or(0, |ms| now.steady_ms - ms);
+            if is_duplicate {
+                log.note_loss(through - silent_ms.saturating_sub(PATIENCE_MS) / TICK_MS);
+            }
             (self.believed, self.rival, self.asked_ms) = (Some(speaker), None, None);
         } else {
+            if is_duplicate && report.position > boot_position {
+                log.note_loss(round_up(through));
+            }
             self.rival = Some(speaker);
         }
         takes_over
+    }
+
+    /// Whether the believed process has been silent for long enough to give way to `rival`.
+    fn has_left(&self, now: Now, rival: Speaker, arrival: Arrival) -> bool {
+        let Some(believed) = self.believed else { return true };
+        // A duplicate may wait for hours, and in that time some answer is bound to be lost or slow.
+        let is_waiting = believed.overlap(rival).is_some() && rival.boot_tick > believed.boot_tick;
+        let patience_ms = if is_waiting { CUT_DEADLINE_MS } else { PATIENCE_MS };
+        // It may still be dialing a coordinator that has just started.
+        arrival.uptime_ms >= REDIAL_MS + DIAL_MS
+            && self.asked_ms.is_some_and(|ms| now.steady_ms >= ms + patience_ms)
     }
 
     /// Whether a process that is not believed has been heard lately. Probes reach both, and show which of them live.
@@ -127,13 +152,18 @@ impl Identity {
         self.rival.is_some_and(|rival| now.unix_ms < rival.through.end_ms() + 2 * CUT_DEADLINE_MS)
     }
 
-    /// The last tick at which two processes were running, while that is a doubt.
-    pub fn duplicate_through(&self) -> Option<Tick> {
-        self.duplicate_through
+    /// Whether two processes have been running at once within the last lease.
+    pub fn has_duplicate(&self, now: Now, lease_ms: u64) -> bool {
+        self.duplicate_through.is_some_and(|tick| now.unix_ms < tick.end_ms() + lease_ms)
     }
 
-    /// Ends the doubt about a duplicate if a lease has passed. True if it has just ended.
-    pub fn expire(&mut self, now: Now, lease_ms: u64) -> bool {
-        self.duplicate_through.take_if(|tick| now.unix_ms >= tick.end_ms() + lease_ms).is_some()
+    /// The last tick at which two processes were running, as it is stored.
+    pub fn duplicate_through(&self) -> Option<Tick> {
+        self.duplicate_through.map(round_up)
     }
+}
+
+/// A duplicate moves its doubts on with every report. In whole seconds, they need to be stored only once a second.
+fn round_up(tick: Tick) -> Tick {
+    Tick(tick.0.next_multiple_of(1000 / TICK_MS))
 }

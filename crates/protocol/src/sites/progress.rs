@@ -77,7 +77,13 @@ pub(super) struct SiteProgress {
 
 impl SiteProgress {
     pub fn new(presence: Presence, mark: Option<HighWaterMark>, expected_until_ms: u64) -> Self {
-        Self { presence, expected_until_ms, log: LogIntegrity::new(mark), ..Self::default() }
+        let (identity, log) = (Identity::new(mark), LogIntegrity::new(mark));
+        Self { presence, expected_until_ms, identity, log, ..Self::default() }
+    }
+
+    /// What the next leader must know of its log and its processes.
+    pub fn mark(&self) -> Option<HighWaterMark> {
+        Some(HighWaterMark { duplicate_through: self.identity.duplicate_through(), ..self.log.mark()? })
     }
 
     /// A process that has just started counts its reports from 1, and follows no plan.

@@ -35,6 +35,7 @@ struct Coordinator {
     reports: u64,
     /// How many processes have a link in the site's name.
     links: usize,
+    is_direct: bool,
 }
 
 impl Coordinator {
@@ -42,7 +43,8 @@ impl Coordinator {
         let fleet = Fleet::of((0..3).map(|site| format!("site-{site}")));
         let stored = Stored::new(Rules { version: 1, set: rules("10s") }, Arc::new(fleet));
         let tracker = SiteTracker::new(at(0), &stored, &[]);
-        let mut coordinator = Self { stored, screen: Screen::default(), tracker, reports: 0, links: 1 };
+        let mut coordinator =
+            Self { stored, screen: Screen::default(), tracker, reports: 0, links: 1, is_direct: true };
         coordinator.take_over(0);
         coordinator
     }
@@ -75,7 +77,12 @@ impl Coordinator {
 
     /// Whether the report's sums may go into a cut.
     fn takes(&mut self, ms: u64, report: &Report) -> bool {
-        let arrival = Arrival { is_alone: self.links == 1, sent: Some(at(ms).tick() - 1) };
+        let arrival = Arrival {
+            links: self.links,
+            uptime_ms: ms,
+            is_direct: self.is_direct,
+            sent: Some(at(ms).tick() - 1),
+        };
         Screen::is_well_formed(at(ms), report)
             && self.tracker.admit(at(ms), SITE, report, arrival)
             && self.tracker.handle_report(at(ms), SITE, None, report).is_some_and(|taken| taken.samples)
@@ -145,6 +152,18 @@ fn a_process_that_is_silent_keeps_its_name_for_as_long_as_its_link_is_open() {
     assert!(coordinator.hears(60_100, new, 5));
 }
 
+/// Seed 40001761.
+#[test]
+fn a_clone_that_has_stopped_is_not_believed_for_a_last_report_through_a_standby() {
+    let (mut coordinator, clone) = (Coordinator::new(), process(2, 2000, 5));
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    coordinator.links = 2;
+    assert!(!coordinator.hears(2100, clone, 5));
+    coordinator.probe(2100);
+    (coordinator.links, coordinator.is_direct) = (1, false);
+    assert!(!coordinator.hears(4000, clone, 5));
+}
+
 /// Seed 30001778.
 #[test]
 fn a_process_whose_disk_hangs_is_a_duplicate_all_the_same() {
@@ -162,13 +181,10 @@ fn a_new_leader_knows_of_a_duplicate_before_it_hears_it() {
     assert!(coordinator.hears(3000, real, 5));
     assert!(!coordinator.hears(3000, process(2, 2000, 5), 5));
     assert!(coordinator.tracker.take_urgent_marks());
-    // By then the stored tick is more than a lease old, as it may be while the duplicate runs on.
-    coordinator.take_over(14_000);
-    assert!(coordinator.hears(14_100, real, 5));
-    assert_eq!(coordinator.doubt(14_100), Some(Reason::DuplicateSite(SITE)));
-    assert_eq!(coordinator.doubt(15_600), None);
-    assert!(coordinator.tracker.take_urgent_marks());
-    assert_eq!(coordinator.tracker.marks(at(15_600))[&SITE].duplicate_through, None);
+    coordinator.take_over(4000);
+    assert!(coordinator.hears(4100, real, 5));
+    assert_eq!(coordinator.doubt(12_900), Some(Reason::DuplicateSite(SITE)));
+    assert_eq!(coordinator.doubt(13_900), None);
 }
 
 #[test]
@@ -278,11 +294,12 @@ fn ten_thousand_late_sites_are_probed_a_thousand_at_a_time_and_in_turn() {
 
 /// Seed 3017623. The first process went on taking input long after the second had started.
 #[test]
-fn input_is_lost_up_to_the_moment_that_a_duplicate_is_believed() {
+fn input_is_lost_up_to_the_moment_that_a_duplicate_is_left_alone() {
     let (mut coordinator, real, clone) = (Coordinator::new(), process(1, 0, 0), process(2, 2000, 5));
     assert!(coordinator.hears(5000, real, 5));
     assert!(!coordinator.hears(6000, clone, 5));
     coordinator.probe(6000);
-    assert!(coordinator.hears(7000, clone, 5));
-    assert_eq!(coordinator.tracker.marks(at(7000))[&SITE].lost_through, Some(at(7000).tick() - 1));
+    assert!(!coordinator.hears(7000, clone, 5), "one answer of the first may have been lost");
+    assert!(coordinator.hears(7400, clone, 5));
+    assert_eq!(coordinator.tracker.marks(at(7400))[&SITE].lost_through, Some(at(6300).tick()));
 }

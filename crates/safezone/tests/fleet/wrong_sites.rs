@@ -82,6 +82,7 @@ async fn a_clone_that_answers_a_new_leader_first_gives_no_false_safe_and_leaves_
 
     cluster[clone].kill();
     until(&cluster, "the rule fires again", |status| status.status == State::Firing).await;
+    assert_eq!(fleet(&cluster).await.sites[0].url, Some(cluster.url(real).to_string()));
     assert_eq!(
         fleet(&cluster).await.sites[0].log,
         log,

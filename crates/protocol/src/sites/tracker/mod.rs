@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use safezone_rules::{Rule, RuleSet};
 
-use super::identity::Identity;
 use super::progress::{Presence, SiteProgress};
 use super::{Blindness, Doubts};
 use crate::message::LogRepair;
@@ -84,7 +83,6 @@ impl SiteTracker {
             let away_since = lease_ended.map_or(now.tick(), |tick| tick.min(now.tick())) - 1;
             let mut progress = SiteProgress::new(presence, mark, now.steady_ms + wait_ms);
             progress.away_since = away_since;
-            progress.identity = Identity::new(now, mark, stored.rules.set.lease_ms());
             (!member.retired).then_some(progress)
         };
         Self {
@@ -181,9 +179,6 @@ impl SiteTracker {
 
     /// Makes missing the sites whose lease is about to end, and returns them.
     pub fn expire_leases(&mut self, now: Now) -> Vec<SiteId> {
-        for progress in self.sites.iter_mut().flatten() {
-            self.has_urgent_marks |= progress.identity.expire(now, self.rules.lease_ms());
-        }
         let has_ended = |progress: &SiteProgress| match progress.heard_ms {
             Some(_) => now.steady_ms + COMMIT_MS >= progress.lease_end_ms,
             None => now.steady_ms >= progress.expected_until_ms,
@@ -306,7 +301,9 @@ impl SiteTracker {
         let mut doubts = Doubts::default();
         for (site, progress) in sites.into_iter().filter_map(|site| Some((site, self.get(site)?))) {
             doubts.loss = doubts.loss.max(progress.log.lost_through().map(|tick| (tick, site)));
-            doubts.duplicate = doubts.duplicate.or(progress.identity.duplicate_through().map(|_| site));
+            doubts.duplicate = doubts
+                .duplicate
+                .or(progress.identity.has_duplicate(now, self.rules.lease_ms()).then_some(site));
             doubts.flapping = doubts.flapping.or(is_flapping(now, &progress.losses_ms).then_some(site));
             if progress.presence == Presence::Present {
                 progress.caveats.iter().for_each(|(rule, caveat)| doubts.add_caveat(site, *rule, caveat));
@@ -324,13 +321,10 @@ impl SiteTracker {
 
     pub fn marks(&self, now: Now) -> BTreeMap<SiteId, HighWaterMark> {
         let mark = |site| {
-            let SiteProgress { identity, log, .. } = self.get(site)?;
+            let progress = self.get(site)?;
             // A process that is not believed yet does speak, and the next leader must have the time to believe it.
-            let is_silent = !self.is_present(site) || !(self.has_heard(site) || identity.is_contested(now));
-            Some((
-                site,
-                HighWaterMark { is_silent, duplicate_through: identity.duplicate_through(), ..log.mark()? },
-            ))
+            let speaks = self.has_heard(site) || progress.identity.is_contested(now);
+            Some((site, HighWaterMark { is_silent: !self.is_present(site) || !speaks, ..progress.mark()? }))
         };
         self.members().filter_map(mark).collect()
     }
@@ -343,7 +337,7 @@ impl SiteTracker {
             Some(SiteView {
                 site,
                 present: progress.presence == Presence::Present,
-                duplicate: progress.identity.duplicate_through().is_some(),
+                duplicate: progress.identity.has_duplicate(now, self.rules.lease_ms()),
                 fault: caveats.find(|it| matches!(it, Caveat::LostInput | Caveat::InputBlocked)).cloned(),
                 is_mostly_late: progress.reported.uncounted.is_mostly_late,
                 silent_ms: progress.heard_ms.map(|ms| now.steady_ms.saturating_sub(ms)),

@@ -3,9 +3,9 @@
 use super::{Addressee, SiteTracker};
 use crate::message::{Report, ToSite};
 use crate::sites::blindness::Reported;
-use crate::sites::progress::{Floors, Presence, SiteProgress};
+use crate::sites::progress::{Floors, Presence};
 use crate::sites::{Arrival, MAX_LEAD_MS, is_timely, lag_ms};
-use crate::{CoordinatorId, Now, SiteId, TICK_MS};
+use crate::{CoordinatorId, Now, SiteId};
 
 /// What the leader is to do with a report.
 #[derive(Clone, Debug)]
@@ -31,13 +31,10 @@ impl SiteTracker {
 
     /// Whether a report comes from the process that speaks for its site.
     pub fn admit(&mut self, now: Now, site: SiteId, report: &Report, arrival: Arrival) -> bool {
-        let lease_ms = self.rules.lease_ms();
-        let Some(SiteProgress { identity, log, .. }) = self.get_mut(site) else { return false };
-        let (was_duplicate, lost_through) = (identity.duplicate_through().is_some(), log.lost_through());
-        let is_admitted = identity.admit(now, report, arrival, lease_ms, log);
-        // A duplicate that takes input moves the loss on with every report. That can wait for the next marks.
-        let is_new_loss = log.lost_through() > lost_through.map(|tick| tick + 1000 / TICK_MS);
-        if is_new_loss || identity.duplicate_through().is_some() != was_duplicate {
+        let Some(progress) = self.get_mut(site) else { return false };
+        let stored = progress.mark();
+        let is_admitted = progress.identity.admit(now, report, arrival, &mut progress.log);
+        if progress.mark() != stored {
             (self.has_changed, self.has_urgent_marks) = (true, true);
         }
         is_admitted
@@ -76,6 +73,7 @@ impl SiteTracker {
             progress.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
         }
         if progress.log.check(report) {
+            progress.probed_ms = None; // The last probe did not say what the log needs.
             (self.has_changed, self.has_urgent_marks) = (true, true);
         }
 
