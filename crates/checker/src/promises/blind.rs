@@ -33,10 +33,7 @@ impl Blindness {
                 matches!(kind, FaultKind::NotInFleet(site) | FaultKind::Moving(site) if Some(*site) == fault.kind.site())
             };
             // A duplicate passes for a site that cannot be heard, and has nothing of this to tell.
-            let has = |test: fn(&FaultKind) -> bool| {
-                case.has_fault(fault.from_ms, fault.until_ms, |kind| test(kind) && kind.site() == fault.kind.site())
-            };
-            let is_replaced = has(|kind| matches!(kind, FaultKind::Duplicate { .. })) && has(|kind| matches!(kind, FaultKind::Impaired(_)));
+            let is_replaced = fault.kind.site().is_some_and(|site| case.may_be_replaced(site, fault.from_ms, fault.until_ms));
             let is_certain = !is_replaced && !case.has_fault(fault.from_ms, fault.until_ms, may_be_out);
             (Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0, is_certain, "a site turns its records away as late")
         });

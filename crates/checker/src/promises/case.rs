@@ -122,6 +122,14 @@ impl<'a> Case<'a> {
         })
     }
 
+    /// Whether a duplicate ran at some time in a span, in which the site itself could not always be heard.
+    pub fn may_be_replaced(&self, site: usize, from_ms: u64, until_ms: u64) -> bool {
+        let is_duplicate =
+            |kind: &FaultKind| matches!(*kind, FaultKind::Duplicate { site: it, .. } if it == site);
+        self.has_fault(from_ms, until_ms, is_duplicate)
+            && self.has_fault(from_ms, until_ms, |kind| *kind == FaultKind::Impaired(site))
+    }
+
     /// Whether none of its sites is in the fleet.
     pub fn has_no_site(&self, health: &Health) -> bool {
         let is_away = |site| health.outsiders.contains(&site) || self.scope.others.contains(&site);

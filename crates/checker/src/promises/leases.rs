@@ -17,9 +17,16 @@ pub fn check(case: &Case, answers: &[&Sighting], verdict: &mut Verdict) {
         let expired_ms = fault.from_ms + case.definition.lease_ms_since(fault.from_ms) + SLACK_MS;
         let is_membership =
             |kind: &FaultKind| matches!(kind, FaultKind::NotInFleet(s) | FaultKind::Moving(s) if *s == site);
+        // A duplicate passes for a site that cannot be heard, and its log shows no loss, or an earlier one.
+        let is_replaced = |seen: &Sighting| {
+            matches!(fault.kind, FaultKind::InputLost { .. })
+                && case.may_be_replaced(site, seen.at_ms - DEADLINE_MS, seen.at_ms)
+        };
         let after = &certain[certain.partition_point(|seen| seen.at_ms <= expired_ms)..];
         let mut wrong = after[..after.partition_point(|seen| seen.at_ms < until_ms)].iter().filter(|seen| {
-            seen.asked_ms() > Some(expired_ms) && !case.has_fault(fault.from_ms, seen.at_ms, is_membership)
+            seen.asked_ms() > Some(expired_ms)
+                && !is_replaced(seen)
+                && !case.has_fault(fault.from_ms, seen.at_ms, is_membership)
         });
         if let Some(seen) = wrong.next() {
             let (status, after_ms) = (&seen.status, seen.at_ms - fault.from_ms);

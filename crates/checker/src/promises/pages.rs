@@ -94,9 +94,12 @@ pub fn check(
         }
         // Changes that are stored together are paged together, under the epoch of the last.
         was_paged |= pages.peek().is_some_and(|page| page.is_firing && page.at_ms <= seen.at_ms + TICK_MS);
+        // While the store is down no poll is answered, and a rollback can take a change back before anyone has paged it.
+        let later = &case.sightings[case.sightings.partition_point(|it| it.at_ms <= seen.at_ms)..];
+        let read_ms = later.iter().find(|it| it.is_current()).map_or(until_ms, |it| it.at_ms.max(until_ms));
         if !case.definition.made(status)
             || until_ms > polled_ms.min(period_ms.end)
-            || case.has_rollback(seen.at_ms, until_ms)
+            || case.has_rollback(seen.at_ms, read_ms)
         {
             continue;
         }

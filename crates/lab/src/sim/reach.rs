@@ -135,8 +135,10 @@ impl World<'_> {
 
     /// A duplicate is believed only if the real site cannot be heard. Its empty log then looks like a loss of input.
     pub fn prolong_believed_duplicates(&mut self) {
-        let (faults, window_ms) = (self.outside.record.faults.clone(), self.longest_window_ms());
+        let window_ms = self.longest_window_ms();
         for (index, ended_ms) in self.doubts.clone() {
+            // While an earlier duplicate is believed, a later one keeps the site from taking its name back.
+            let faults = self.outside.record.faults.clone();
             let FaultSpan { kind: FaultKind::Duplicate { site, .. }, from_ms, until_ms } =
                 &mut self.outside.record.faults[index]
             else {
