@@ -102,7 +102,7 @@ impl<'a> Past<'a> {
         // A duplicate passes for a site that is not heard, and nothing but a cut shows where its copy of the log ends.
         let has_fault = |test: &dyn Fn(&FaultKind) -> bool| self.case.has_fault(at_ms, at_ms + soon_ms, test);
         let is_replaced = |site| {
-            has_fault(&|kind| *kind == FaultKind::Duplicate(site))
+            has_fault(&|kind| matches!(*kind, FaultKind::Duplicate { site: it, .. } if it == site))
                 && has_fault(&|kind| *kind == FaultKind::Impaired(site))
         };
         let is_unknown = is_either || has_fault(&|kind| kind.site().is_some_and(is_replaced));

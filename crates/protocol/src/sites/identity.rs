@@ -118,33 +118,25 @@ impl Identity {
         if !is_duplicate && self.believed.is_some_and(|believed| boot_tick < believed.boot_tick) {
             return false;
         }
-        let takes_over =
-            is_timely(now, report) && speaker.is_alone(now, arrival) && self.has_left(now, speaker, arrival);
-        if takes_over {
-            // The old process took input until it stopped answering, at the latest.
-            let silent_ms = self.asked_ms.map_or(0, |ms| now.steady_ms - ms);
-            if is_duplicate {
-                log.note_loss(through - silent_ms.saturating_sub(PATIENCE_MS) / TICK_MS);
-            }
-            (self.believed, self.rival, self.asked_ms) = (Some(speaker), None, None);
-        } else {
-            if is_duplicate && report.position > boot_position {
+        let has_input = report.position > boot_position;
+        // An idle duplicate may wait for hours, and in that time some answer of the site's is bound to be lost or slow.
+        let patience_ms = if is_duplicate && !has_input { CUT_DEADLINE_MS } else { PATIENCE_MS };
+        let is_overdue = self.asked_ms.is_some_and(|ms| now.steady_ms >= ms + patience_ms);
+        // The believed process may also still be dialing a coordinator that has just started.
+        let has_left = self.believed.is_none() || (is_overdue && arrival.uptime_ms >= REDIAL_MS + DIAL_MS);
+        if !(has_left && speaker.is_alone(now, arrival) && is_timely(now, report)) {
+            if is_duplicate && has_input {
                 log.note_loss(round_up(through));
             }
             self.rival = Some(speaker);
+            return false;
         }
-        takes_over
-    }
-
-    /// Whether the believed process has been silent for long enough to give way to `rival`.
-    fn has_left(&self, now: Now, rival: Speaker, arrival: Arrival) -> bool {
-        let Some(believed) = self.believed else { return true };
-        // A duplicate may wait for hours, and in that time some answer is bound to be lost or slow.
-        let is_waiting = believed.overlap(rival).is_some() && rival.boot_tick > believed.boot_tick;
-        let patience_ms = if is_waiting { CUT_DEADLINE_MS } else { PATIENCE_MS };
-        // It may still be dialing a coordinator that has just started.
-        arrival.uptime_ms >= REDIAL_MS + DIAL_MS
-            && self.asked_ms.is_some_and(|ms| now.steady_ms >= ms + patience_ms)
+        if let Some(asked_ms) = self.asked_ms.filter(|_| is_duplicate) {
+            // The old process may have taken input until its answer was due.
+            log.note_loss(Tick::at((asked_ms + PATIENCE_MS).saturating_add_signed(now.offset_ms())));
+        }
+        (self.believed, self.rival, self.asked_ms) = (Some(speaker), None, None);
+        true
     }
 
     /// Whether a process that is not believed has been heard lately. Probes reach both, and show which of them live.
