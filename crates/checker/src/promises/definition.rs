@@ -169,6 +169,12 @@ impl<'a> Definition<'a> {
         let longer_ticks =
             earlier.map(|earlier| rule.span_ticks().saturating_sub(earlier.span_ticks())).max();
         let since = Tick::at(since_ms.max(self.record.from_ms)).0 + longer_ticks.unwrap_or(0);
+        // Nor does it bring back those that the rule had forgotten.
+        let edits = self.namesakes[..self.configs.start].iter().zip(&self.record.configs[1..]);
+        let forgotten = edits.filter_map(|((_, earlier), edit)| {
+            Some((Tick::at(edit.settled_ms) + rule.span_ticks() - (*earlier)?.reach_ticks()).0)
+        });
+        let since = forgotten.fold(since, u64::max);
         // A site that is away at the edit learns of the rule when it is back, and its first window ends then.
         let mut silences: Vec<_> = self.record.faults.iter().filter(|it| it.kind.is_silence()).collect();
         silences.sort_by_key(|fault| fault.from_ms);
