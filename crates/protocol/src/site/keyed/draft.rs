@@ -93,19 +93,16 @@ pub(super) struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    /// Puts off the sums of new keys once `room` keys have theirs stated. Those that the leader has asked for, and the
-    /// oldest `room` keys, may take that to twice as many, which is all that it accepts.
+    /// States the sums of the oldest `room` keys, and puts off those of other new ones. Keys that the leader holds or has
+    /// asked for may take that to twice as many, which is all that it accepts.
     pub fn limit_sums(&mut self, room: usize) {
-        let has_sums = |place: &usize| self.statements[*place].floor.is_none();
-        let mut places: Vec<usize> = (0..self.statements.len()).filter(has_sums).collect();
-        if places.len() > room {
-            let seniority = |place: &usize| self.statements[*place].seniority;
-            let first_junior = seniority(places.select_nth_unstable_by_key(room, seniority).1);
-            places.sort_by_key(|place| self.statements[*place].priority());
-            for (nth, place) in places.into_iter().enumerate().skip(room) {
-                let statement = &mut self.statements[place];
-                let is_junior = statement.occasion == Occasion::New && statement.seniority >= first_junior;
-                statement.is_put_off = is_junior || nth >= 2 * room;
+        let mut with_sums: Vec<_> = self.statements.iter_mut().filter(|it| it.floor.is_none()).collect();
+        if with_sums.len() > room {
+            with_sums.select_nth_unstable_by_key(room, |it| (it.seniority, it.number));
+            let juniors = &mut with_sums[room..];
+            juniors.sort_by_key(|it| (it.priority(), it.number));
+            for (nth, statement) in juniors.iter_mut().enumerate() {
+                statement.is_put_off = statement.occasion == Occasion::New || nth >= room;
             }
         }
     }
