@@ -46,6 +46,7 @@ function App() {
     </header>
     <main ref=${main} tabindex="-1">
       ${problem && html`<${LostContact} problem=${problem} lastMs=${data?.now_unix_ms} />`}
+      ${!problem && data?.too_far_apart && html`<${TooFarApart} warning=${data.too_far_apart} />`}
       ${data && html`<${View} route=${route} rules=${rules} answer=${data} inContact=${!problem} />`}
     </main>
     <footer>
@@ -75,6 +76,12 @@ const LostContact = ({ problem, lastMs }) => html`
       ${lastMs && `Its last good answer was at ${moment(lastMs)}. `}This page keeps trying. If there are other
       coordinators, any of them serves it too.
     </p>
+  <//>
+`;
+
+const TooFarApart = ({ warning }) => html`
+  <${Notice} look="NOTE" title="The coordinators are too far apart">
+    <p>${warning}. Every status is still right.</p>
   <//>
 `;
 

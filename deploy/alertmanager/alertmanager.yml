@@ -14,7 +14,7 @@ route:
     - matchers: [paged_as = SafezonePartialFinding]
       receiver: nobody
     # In a large fleet some site is often away. That is work for the morning, with one ticket for each site.
-    - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain)"]
+    - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain|CoordinatorsTooFarApart)"]
       receiver: tickets
       group_by: [alertname, site, rule]
     # safezone gives this label to the groups that join a storm which has paged already. Without this route, each second

@@ -16,11 +16,6 @@ groups:
         expr: safezone_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days: run `safezone certs renew`."
-      - alert: SafezoneCoordinatorsTooFarApart
-        expr: safezone_worst_case_alert_seconds > 3
-        for: 5m
-        annotations:
-          summary: "The coordinators are too far apart for alerts to arrive within 3 s of a crossing during a failover."
       - alert: SafezoneLogDamaged
         # A site looks for damage once, as it starts. The count may never be seen to rise, so it is its level that matters.
         expr: safezone_site_damaged_segments_total > 0

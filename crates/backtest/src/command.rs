@@ -72,7 +72,7 @@ pub struct Replay {
     /// How many coordinators there are [default: 1, or 3 with --coordinators-apart]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     coordinators: Option<u8>,
-    /// The round trip between any two coordinators, such as 70ms [default: they are side by side]
+    /// The round trip between any two coordinators, such as 70ms. It sets `coordinators_apart` too [default: they are side by side]
     #[arg(long, value_name = "DURATION", value_parser = parse_round_trip)]
     coordinators_apart: Option<u64>,
     /// The part of the packets that is lost, each way, on every path, such as 1%

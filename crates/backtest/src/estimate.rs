@@ -117,7 +117,7 @@ impl Load {
 
     /// The messages while the rule is calm, and while it is busy.
     fn flows(self, rules: &RuleSet, rule: &Rule) -> [Flow; 2] {
-        let Schedule { beat_ticks, heartbeat_ticks, .. } = Schedule::for_lease(rules.lease_ms());
+        let Schedule { beat_ticks, heartbeat_ticks, .. } = Schedule::set_by(rules);
         let (keys, sizes) =
             (self.keys_of(rules, rule), if rule.is_keyed() { KEYED_ON_WIRE } else { PLAIN_ON_WIRE });
         let all_sums_every = |ticks: u64| {

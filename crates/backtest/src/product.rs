@@ -129,11 +129,10 @@ struct Replica {
 }
 
 impl Replica {
-    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored, paths: &Paths) -> Self {
+    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored) -> Self {
         Self {
             coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone())
-                .trusting_its_clock()
-                .assuming_round_trip(paths.peer_round_trip_ms),
+                .trusting_its_clock(),
             ends: stored.fleet.sites.iter().map(|_| End::new()).collect(),
             peers: (0..coordinators).map(|_| End::new()).collect(),
             request: None,
@@ -158,13 +157,15 @@ pub(super) struct ProductHub {
 impl ProductHub {
     pub fn new(now: Now, rules: Arc<RuleSet>, sites: usize, options: &Options) -> Self {
         let paths = options.paths();
+        let rules = match paths.peer_round_trip_ms {
+            0 => rules,
+            apart_ms => Arc::new(rules.placed_apart(apart_ms)),
+        };
         let fleet = Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}"))));
         let (stored, coordinators) =
             (Stored::new(Rules { version: 1, set: rules }, fleet), options.coordinators);
         Self {
-            replicas: (0..coordinators)
-                .map(|id| Replica::new(now, id, coordinators, &stored, &paths))
-                .collect(),
+            replicas: (0..coordinators).map(|id| Replica::new(now, id, coordinators, &stored)).collect(),
             stored,
             writes: 0,
             store_resumes_ms: 0,
@@ -332,7 +333,7 @@ impl Replicas for ProductHub {
         let coordinators = self.coordinators();
         let replica = &mut self.replicas[usize::from(id.0)];
         match stop {
-            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.stored, &self.paths),
+            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.stored),
             Stop::Pause => replica.is_stopped = false,
         }
     }

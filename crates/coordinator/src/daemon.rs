@@ -101,6 +101,7 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     tracing::info!(name = options.name, url = server.url(), link = %listener.local_addr(), "listening");
 
     tokio::spawn(replica.clone().keep_in_touch());
+    tokio::spawn(replica.clone().watch_distance());
     tokio::spawn(replica.site_views.clone().keep_fresh(replica.driver.clone(), replica.store.clone()));
     tokio::spawn(replica.group_values.clone().keep_sampling(replica.clone()));
     tokio::spawn(charts.run(replica.clone()));

@@ -9,7 +9,6 @@ use safezone_net::{machine_now, share_fleet_time};
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage};
 use safezone_protocol::store::{Fleet, Reply, Request, Stored};
-use safezone_protocol::timing::Distance;
 use safezone_protocol::{CoordinatorId, Event, Now, SiteId, View};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
@@ -43,9 +42,8 @@ pub enum Input {
 pub struct LastStep {
     pub leader: Option<CoordinatorId>,
     pub view: Option<Arc<View>>,
-    /// The longest round trip between two coordinators, and its class.
+    /// The longest round trip that has been measured between two coordinators.
     pub round_trip_ms: u64,
-    pub distance: Distance,
 }
 
 /// How others reach the driver.
@@ -145,12 +143,10 @@ impl Driver {
         share_fleet_time(self.machine.now(machine_now()));
         self.carry_out();
         self.metrics.links.set(i64::try_from(self.links.sites()).unwrap_or(i64::MAX));
-        let (round_trip_ms, distance) = self.machine.distance();
         let last_step = LastStep {
             leader: self.machine.leader(),
             view: self.machine.view(machine_now()),
-            round_trip_ms,
-            distance,
+            round_trip_ms: self.machine.round_trip_ms(),
         };
         self.mailbox.last_step.send_if_modified(|last| {
             let changed = *last != last_step;
@@ -220,10 +216,7 @@ impl Driver {
 /// Logs events on a thread that may block.
 async fn log(mut events: mpsc::Receiver<Event>) {
     while let Some(event) = events.recv().await {
-        let _ = tokio::task::spawn_blocking(move || {
-            if event.is_warning() { tracing::warn!("{event}") } else { tracing::info!("{event}") }
-        })
-        .await;
+        let _ = tokio::task::spawn_blocking(move || tracing::info!("{event}")).await;
     }
 }
 

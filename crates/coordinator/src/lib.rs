@@ -8,6 +8,7 @@ mod api;
 mod charts;
 pub mod client;
 mod daemon;
+mod distance;
 mod driver;
 mod group_values;
 mod housekeeping;

@@ -24,7 +24,7 @@ impl Source for Replica {
     }
 
     fn extra_round_trip_ms(&self) -> u64 {
-        self.driver.last_step.borrow().distance.extra_ms()
+        self.apart().extra_ms()
     }
 
     fn news(&self, after: Epoch) -> News {
@@ -45,7 +45,11 @@ impl Source for Replica {
 
     fn health(&self) -> Option<Health> {
         let view = self.driver.last_step.borrow().view.clone()?;
-        Some(Health { sites: self.site_views.of_term(view.term)?, view })
+        Some(Health {
+            sites: self.site_views.of_term(view.term)?,
+            view,
+            too_far_apart: self.apart().warning(),
+        })
     }
 
     fn explain(&self, reason: &Reason, missing: &[SiteId]) -> String {

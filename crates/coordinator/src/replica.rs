@@ -12,6 +12,7 @@ use safezone_protocol::{CoordinatorId, View};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use crate::distance::Apart;
 use crate::driver::Handle;
 use crate::group_values::GroupValues;
 use crate::links::{Linked, Peer};
@@ -138,8 +139,27 @@ impl Replica {
     }
 
     fn patience(&self) -> Duration {
-        let extra_ms = self.driver.last_step.borrow().distance.extra_ms();
-        PATIENCE + Duration::from_millis(PATIENCE_ROUND_TRIPS * extra_ms)
+        PATIENCE + Duration::from_millis(PATIENCE_ROUND_TRIPS * self.apart().extra_ms())
+    }
+
+    /// How far apart the coordinators are said to be, and are.
+    pub fn apart(&self) -> Apart {
+        let set_ms = self.store.copy().stored.rules.set.coordinators_apart_ms();
+        Apart { set_ms, measured_ms: self.driver.last_step.borrow().round_trip_ms }
+    }
+
+    /// Logs when the coordinators turn out to be too far apart, and when they no longer are. Runs for ever.
+    pub async fn watch_distance(self) {
+        let mut has_warned = false;
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let warning = self.apart().warning();
+            match (std::mem::replace(&mut has_warned, warning.is_some()), warning) {
+                (false, Some(warning)) => tracing::warn!("{warning}"),
+                (true, None) => tracing::info!("the coordinators are no longer too far apart for the beat"),
+                _ => {}
+            }
+        }
     }
 
     /// Keeps `in_touch` right.

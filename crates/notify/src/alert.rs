@@ -27,6 +27,8 @@ pub enum Kind {
     InputStopped,
     /// A site is turning records away, as malformed or as late.
     RecordsRejected,
+    /// The coordinators are further apart than the beat allows for.
+    TooFarApart,
 }
 
 impl Kind {
@@ -50,6 +52,7 @@ impl Kind {
             Self::SiteFaulty => Some("SafezoneSiteFaulty"),
             Self::InputStopped => Some("SafezoneInputStopped"),
             Self::RecordsRejected => Some("SafezoneRecordsRejected"),
+            Self::TooFarApart => Some("SafezoneCoordinatorsTooFarApart"),
         }
     }
 }
@@ -78,7 +81,7 @@ impl Subject {
 pub struct Alert {
     /// What it is about.
     pub kind: Kind,
-    /// Its identity: `alertname`, and either `site`, or `rule` with the labels of the rule and of the group.
+    /// Its identity: `alertname`, and perhaps `site`, or `rule` with the labels of the rule and of the group.
     pub labels: BTreeMap<String, String>,
     /// Its group, by the names in the rule's `by`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -130,7 +133,7 @@ impl Alert {
         self.ends_at_unix_ms.is_none()
     }
 
-    /// The name of its rule, which is empty if it is about a site.
+    /// The name of its rule, which is empty if it is about a site or the coordinators.
     pub(crate) fn rule(&self) -> &str {
         self.labels.get("rule").map_or("", String::as_str)
     }

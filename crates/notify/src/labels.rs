@@ -42,11 +42,14 @@ pub(crate) fn group_in(labels: &Labels, rule: &Rule) -> Group {
     Group(rule.by_names.iter().cloned().zip(values).collect())
 }
 
+pub(crate) fn of_kind(kind: Kind) -> Labels {
+    [("alertname".into(), kind.alertname().unwrap_or_default().into())].into()
+}
+
 /// A site's own labels come along as `site_region` and so on, so that its tickets can be routed.
 pub(crate) fn of_site(kind: Kind, site: &Member) -> Labels {
-    let mut labels: Labels =
-        site.labels.iter().map(|(name, value)| (format!("site_{name}"), value.clone())).collect();
-    labels.insert("alertname".into(), kind.alertname().unwrap_or_default().into());
+    let mut labels = of_kind(kind);
+    labels.extend(site.labels.iter().map(|(name, value)| (format!("site_{name}"), value.clone())));
     labels.insert("site".into(), site.name.clone());
     labels
 }

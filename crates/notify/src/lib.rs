@@ -85,4 +85,6 @@ pub struct Health {
     pub view: Arc<View>,
     /// Its view of the sites, which may be a second old.
     pub sites: Arc<[SiteView]>,
+    /// A warning, if the coordinators are further apart than the beat allows for.
+    pub too_far_apart: Option<String>,
 }

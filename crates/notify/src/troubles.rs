@@ -1,4 +1,4 @@
-//! What is wrong with the monitoring itself: with a site, its input, or a rule.
+//! What is wrong with the monitoring itself: with a site, its input, a rule, or the coordinators.
 //!
 //! One missing site makes every rule UNCERTAIN. It is still one trouble, of that site, and none of any rule.
 
@@ -20,6 +20,9 @@ const REJECTED_SHARE_MIN: f64 = 0.001;
 /// A rise in a site's counts happened since its last report, which is at most about this long ago.
 const REPORT_GAP_MS: u64 = 10_000;
 
+/// A coordinator that has just started takes a few seconds to measure its round trips, and its first measure may be high.
+const MEASURING_MS: u64 = 10_000;
+
 /// Something that is wrong now. Its alert fires if it stays wrong for `delay_ms`.
 #[derive(Clone, Debug)]
 pub(crate) struct Trouble {
@@ -33,6 +36,7 @@ impl Kind {
         match self {
             Self::Crossing | Self::PartialFinding | Self::Uncertain => 0,
             Self::SiteMissing | Self::SiteFaulty | Self::InputStopped => 3000,
+            Self::TooFarApart => MEASURING_MS,
             Self::RecordsRejected => 300_000,
         }
     }
@@ -119,6 +123,13 @@ impl Inspector {
             let delay_ms = if kind == Kind::SiteMissing { self.site_missing_after_ms } else { 0 };
             troubles.push(Trouble { alert, delay_ms });
         }
+        troubles.extend(health.too_far_apart.clone().map(|summary| {
+            let (kind, evidence) = (Kind::TooFarApart, Evidence { summary, ..Evidence::default() });
+            Trouble {
+                alert: Alert::new(kind, labels::of_kind(kind), now_ms, evidence),
+                delay_ms: MEASURING_MS,
+            }
+        }));
         troubles.into_iter().map(|trouble| (trouble.alert.labels.clone(), trouble)).collect()
     }
 

@@ -54,7 +54,13 @@ impl Coordinator {
     pub fn new(now: Now, id: CoordinatorId, coordinators: u8, stored: Stored) -> Self {
         Self {
             outbox: Outbox { me: id, coordinators, links: BTreeMap::new(), outputs: VecDeque::new() },
-            election: Election::new(now, id, coordinators, (stored.term, stored.leader)),
+            election: Election::new(
+                now,
+                id,
+                coordinators,
+                (stored.term, stored.leader),
+                Distance::set_by(&stored.rules.set),
+            ),
             stored,
             leader: None,
             lease: None,
@@ -72,13 +78,6 @@ impl Coordinator {
     #[must_use]
     pub fn trusting_its_clock(mut self) -> Self {
         self.clock.trust();
-        self
-    }
-
-    /// Takes the coordinators to be at least this far apart, from the start. For a driver that knows the distance.
-    #[must_use]
-    pub fn assuming_round_trip(mut self, round_trip_ms: u64) -> Self {
-        self.election.assume_round_trip(round_trip_ms);
         self
     }
 
@@ -270,9 +269,9 @@ impl Coordinator {
         }
     }
 
-    /// The longest round trip that has been measured between two coordinators, in ms, and its class.
-    pub fn distance(&self) -> (u64, Distance) {
-        self.election.distance()
+    /// The longest round trip that has been measured between two coordinators. No decision rests on it.
+    pub fn round_trip_ms(&self) -> u64 {
+        self.election.round_trip_ms()
     }
 
     /// The fleet, site by site.
@@ -364,22 +363,16 @@ impl Coordinator {
 
     /// Gives the election an input, and does what it asks for.
     fn elect(&mut self, now: Now, input: Input) {
+        self.election.set_distance(Distance::set_by(&self.stored.rules.set));
         self.election.handle(now, input);
         while let Some(action) = self.election.poll_action() {
             match (action, self.leader.as_deref_mut().filter(|leader| leader.is_claimed())) {
-                (Action::Stand(term, distance), _) => {
+                (Action::Stand(term), _) => {
                     let earlier = self.leader.take().inspect(|_| self.outbox.store(Request::Abandon));
                     let own_view = earlier.as_ref().and_then(|leader| leader.view(now));
                     let last_view = own_view.as_deref().or_else(|| self.lease.as_ref()?.recent(now));
-                    let mut leader = Leader::new(
-                        now,
-                        self.outbox.me,
-                        term,
-                        distance,
-                        self.bounds,
-                        &self.stored,
-                        last_view,
-                    );
+                    let mut leader =
+                        Leader::new(now, self.outbox.me, term, self.bounds, &self.stored, last_view);
                     if let Some(mut earlier) = earlier.filter(|earlier| earlier.is_claimed()) {
                         leader.sites_mut().keep_waiting(earlier.sites_mut());
                     }

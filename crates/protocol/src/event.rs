@@ -3,8 +3,7 @@
 use std::fmt;
 
 use crate::advice::Why;
-use crate::timing::{Distance, PROMISE_MS};
-use crate::{AlertId, CoordinatorId, TICK_MS, Term, Tick};
+use crate::{AlertId, CoordinatorId, Term, Tick};
 
 /// Something that an operator may want explained. It displays as one sentence.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,13 +22,6 @@ pub enum Event {
     },
     /// This coordinator has given up its candidacy or its term.
     SteppedDown(Departure),
-    /// The coordinators have turned out to be in another class of distance.
-    Measured {
-        /// The longest round trip between two of them.
-        round_trip_ms: u64,
-        /// Its class.
-        distance: Distance,
-    },
     /// All of an alert's sites were asked for their sums, and given a new reference.
     Resync(AlertId, Why),
     /// All of an alert's sites were told to send their sums at every judged tick.
@@ -55,13 +47,6 @@ pub struct CutTimes {
     pub(crate) all_ms: u64,
 }
 
-impl Event {
-    /// Whether an operator should act on it.
-    pub fn is_warning(&self) -> bool {
-        matches!(self, Self::Measured { distance: Distance::Global, .. })
-    }
-}
-
 /// Why a coordinator claims a term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each displays as its own description")]
@@ -84,8 +69,6 @@ pub enum Cause {
     WithdrawnClaimLanded,
     #[error("the last term has used up its epochs")]
     OutOfEpochs,
-    #[error("the distance between the coordinators has changed, and a term has one beat")]
-    DistanceChanged,
 }
 
 /// Why a candidate or a leader returns to standby.
@@ -109,23 +92,6 @@ impl fmt::Display for Event {
         match self {
             Self::Claiming { term, cause } => write!(f, "claiming term {term} because {cause}"),
             Self::SteppedDown(why) => write!(f, "returning to standby because {why}"),
-            Self::Measured { round_trip_ms, distance } => {
-                let (beat_ms, worst_ms) =
-                    (distance.beat_ticks() * TICK_MS, distance.worst_case_ms(distance.beat_ticks()));
-                write!(
-                    f,
-                    "round trips between coordinators take up to {round_trip_ms} ms, so the beat is {beat_ms} ms"
-                )?;
-                if worst_ms > PROMISE_MS {
-                    let most_ms = Distance::Overseas.round_trip_ms();
-                    write!(
-                        f,
-                        "; no beat can keep alerts within 3 s at this distance, and a failover may delay one to \
-                         {worst_ms} ms; place the coordinators within {most_ms} ms of each other"
-                    )?;
-                }
-                Ok(())
-            }
             Self::ClockCorrected { by_ms } => {
                 write!(f, "this coordinator's time was not the fleet's, and has been moved by {by_ms} ms")
             }

@@ -51,7 +51,8 @@ pub struct Order {
     pub term: Term,
     /// False from a candidate, whose asks are answered but who is not yet followed.
     pub claimed: bool,
-    /// How far apart the coordinators are, which sets the beat for the whole term.
+    /// How far apart the coordinators are, which sets the beat. A leader of an earlier release measures it, so a site
+    /// goes by this and not by its rules.
     pub distance: Distance,
     /// The digest of the running rules.
     pub rules_digest: u64,

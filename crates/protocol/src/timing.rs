@@ -1,5 +1,6 @@
 //! The 3 s of the first promise, and the timings that follow from them. docs/guarantees.md has the table.
 
+use safezone_rules::{MAX_COORDINATORS_APART_MS, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{TICK_MS, Tick};
@@ -40,9 +41,9 @@ pub const BEAT_TICKS: u64 = 15;
 /// Beats shorten by this much at a time. Sites keep keyed sums in panes of this length.
 pub const BEAT_STEP_TICKS: u64 = 5;
 
-/// How far apart the coordinators are: a class of the longest round trip between two of them.
+/// How far apart the coordinators are: a class of the setting `coordinators_apart`.
 ///
-/// Each runs beside a member of etcd, so this also stands for the store's round trips. It is fixed for a term.
+/// Each runs beside a member of etcd, so this also stands for the store's round trips.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Distance {
     /// Up to 10 ms: one building, or the zones of one cloud region.
@@ -67,6 +68,11 @@ impl Distance {
         classes.into_iter().find(|class| round_trip_ms <= class.round_trip_ms()).unwrap_or(Self::Global)
     }
 
+    /// The class that a rule file sets.
+    pub fn set_by(rules: &RuleSet) -> Self {
+        Self::of(rules.coordinators_apart_ms())
+    }
+
     /// The longest round trip of the class.
     pub const fn round_trip_ms(self) -> u64 {
         match self {
@@ -75,7 +81,7 @@ impl Distance {
             Self::Regional => 50,
             Self::Continental => 80,
             Self::Overseas => 120,
-            Self::Global => 200,
+            Self::Global => MAX_COORDINATORS_APART_MS,
         }
     }
 
@@ -131,6 +137,11 @@ impl Schedule {
         let silence_ticks = (lease_ticks - (lease_ticks / 2).min(10)).max(1);
         let beat_ticks = silence_ticks.min(distance.beat_ticks());
         Self { beat_ticks, heartbeat_ticks: silence_ticks - silence_ticks % beat_ticks, distance }
+    }
+
+    /// The schedule that a rule file sets.
+    pub fn set_by(rules: &RuleSet) -> Self {
+        Self::new(rules.lease_ms(), Distance::set_by(rules))
     }
 
     /// The schedule under coordinators that are close to each other.

@@ -30,7 +30,7 @@ pub use crate::diff::{Difference, Edit, Subject};
 pub use crate::error::ConfigError;
 pub use crate::explain::Explanation;
 pub use crate::field::{Batch, Dictionary, Field, FieldKind};
-pub use crate::file::Freshness;
+pub use crate::file::{Freshness, MAX_COORDINATORS_APART_MS, with_coordinators_apart};
 pub use crate::group::{GroupBy, GroupKey, KeyLimits, KeyRef};
 pub use crate::rule::Rule;
 pub use crate::selector::SiteSelector;
@@ -43,6 +43,7 @@ pub struct RuleSet {
     source: Arc<str>,
     digest: u64,
     lease_ms: u64,
+    coordinators_apart_ms: u64,
     freshness: Option<Freshness>,
     fields: Vec<Field>,
     max_magnitudes: Vec<i64>,
@@ -72,9 +73,16 @@ impl RuleSet {
         let rules = self.rules.iter().enumerate().filter(|(index, _)| wanted.contains(index));
         let rules = rules.map(|(_, rule)| rule.clone()).collect();
         Self {
+            coordinators_apart_ms: self.coordinators_apart_ms,
             freshness: self.freshness.clone(),
             ..Self::new(self.source.clone(), self.lease_ms, self.fields.clone(), rules)
         }
+    }
+
+    /// The same rules under another `coordinators_apart`, for replaying one set of sums in several ways.
+    /// Its source and digest are still those of the file.
+    pub fn placed_apart(&self, coordinators_apart_ms: u64) -> Self {
+        Self { coordinators_apart_ms, ..self.only(&Vec::from_iter(0..self.rules.len())) }
     }
 
     /// Gives each rule its place in the pane.
@@ -96,6 +104,7 @@ impl RuleSet {
             digest: xxh3_64(source.as_bytes()),
             source,
             lease_ms,
+            coordinators_apart_ms: file::DEFAULT_COORDINATORS_APART_MS,
             freshness: None,
             fields,
             max_magnitudes,
@@ -117,6 +126,11 @@ impl RuleSet {
     /// How long a site may be silent.
     pub fn lease_ms(&self) -> u64 {
         self.lease_ms
+    }
+
+    /// The longest round trip between two coordinators, by the operator's word. It sets the beat.
+    pub fn coordinators_apart_ms(&self) -> u64 {
+        self.coordinators_apart_ms
     }
 
     /// How old a record may be, if the file says.

@@ -13,7 +13,7 @@ use crate::{Agenda, Node, PACKET_OVERHEAD_BYTES, Paths, Segment, Socket};
 /// These are the daemons' settings.
 const CONNECT_TIMEOUT_MS: u64 = 1000;
 const GREETING_TIMEOUT_MS: u64 = 5000;
-const PEER_ROUND_TRIP_MS: RangeInclusive<u64> = 2..=10;
+pub(crate) const PEER_ROUND_TRIP_MS: RangeInclusive<u64> = 2..=10;
 
 /// One of the network's own timers.
 #[derive(Debug)]

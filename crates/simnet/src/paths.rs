@@ -129,6 +129,11 @@ impl Paths {
         self.peer_loss.max(self.links.site_loss) != Loss::NONE
     }
 
+    /// The longest round trip that a connection between two coordinators can get.
+    pub fn longest_peer_round_trip_ms(&self) -> u64 {
+        self.peer_round_trip_ms + crate::network::PEER_ROUND_TRIP_MS.end()
+    }
+
     /// What distance and loss add until a write takes effect: it goes to the store's leader, which is beside another
     /// coordinator, and from there to a majority and back.
     pub fn store_write_ms(&self, rng: &mut SmallRng) -> u64 {

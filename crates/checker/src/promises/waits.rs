@@ -248,7 +248,7 @@ impl<'a> Past<'a> {
 
     fn had_to_be_judged(&self, tick: u64) -> bool {
         let (case, end_ms) = (self.case, Tick(tick).end_ms());
-        // Coordinators that find themselves far apart shorten the beat, and no client is told.
+        // `coordinators_apart` shortens the beat, and a backtest sets it without a change to the file.
         let longest_round_trip_ms =
             if case.record.coordinators == 1 { 0 } else { Distance::Global.round_trip_ms() };
         let is_due = |round_trip_ms| {

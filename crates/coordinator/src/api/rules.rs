@@ -28,6 +28,7 @@ const SPARKLINE_POINTS: usize = 40;
     (status = 200, body = json::Rules), (status = 503, description = "This replica has no read lease"),
 ))]
 pub async fn list(State(api): Shared) -> Answer<json::Rules> {
+    let too_far_apart = api.replica.apart().warning();
     let list = |leased: &Leased| {
         let running = &leased.copy.stored.rules;
         let served: HashMap<_, _> = leased.rules().map(|served| (&served.rule.name, served)).collect();
@@ -35,6 +36,7 @@ pub async fn list(State(api): Shared) -> Answer<json::Rules> {
         Some(json::Rules {
             version: running.version,
             lease_ms: running.set.lease_ms(),
+            too_far_apart: too_far_apart.clone(),
             now_unix_ms: now().unix_ms,
             rules: running
                 .set

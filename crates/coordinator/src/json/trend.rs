@@ -14,6 +14,9 @@ pub struct Rules {
     pub version: u64,
     /// How long a site may be silent.
     pub lease_ms: u64,
+    /// A warning, if the coordinators are further apart than `coordinators_apart` allows for.
+    #[serde(default)]
+    pub too_far_apart: Option<String>,
     /// This replica's clock, to measure the age of the evidence against.
     pub now_unix_ms: u64,
     /// The rules, in the file's order.

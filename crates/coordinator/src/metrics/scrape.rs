@@ -15,6 +15,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use safezone_net::now;
 use safezone_protocol::store::Member;
+use safezone_protocol::timing::{Distance, Schedule};
 use safezone_protocol::{Now, SiteView, TICK_MS, Tick};
 
 use crate::charts::FRESH_TICKS;
@@ -50,19 +51,18 @@ impl Collector for Scrape {
             "Questions that it has put to the sites for viewers",
             replica.group_values.lookups() as f64,
         );
-        let last_step = replica.driver.last_step.borrow().clone();
-        let beat_ticks = last_step.distance.beat_ticks();
+        let (apart, schedule) = (replica.apart(), Schedule::set_by(&stored.rules.set));
         let mut add_ms = |name, help, ms| add(name, help, Duration::from_millis(ms).as_secs_f64());
         add_ms(
             "safezone_coordinator_round_trip_seconds",
             "The longest round trip between two coordinators",
-            last_step.round_trip_ms,
+            apart.measured_ms,
         );
-        add_ms("safezone_beat_seconds", "The longest beat that this distance allows", beat_ticks * TICK_MS);
+        add_ms("safezone_beat_seconds", "The beat that the rule file sets", schedule.beat_ticks * TICK_MS);
         add_ms(
             "safezone_worst_case_alert_seconds",
             "How long an alert can take at this distance if the leader is lost",
-            last_step.distance.worst_case_ms(beat_ticks),
+            schedule.distance.max(Distance::of(apart.measured_ms)).worst_case_ms(schedule.beat_ticks),
         );
         families.encode(&mut encoder)
     }

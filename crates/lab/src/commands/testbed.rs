@@ -34,6 +34,9 @@ struct PlanArgs {
     /// The coordinators' hosts; several need `etcd` on their PATH
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
     coordinators: Vec<String>,
+    /// The longest round trip between two of those hosts, which the plan's rules get as `coordinators_apart`
+    #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration, value_name = "DURATION")]
+    coordinators_apart: Duration,
     /// The hosts whose clients watch. They must stay healthy
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
     observers: Vec<String>,
@@ -130,7 +133,7 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
     let sites = Plan::place(&traffic, &args.hosts)?;
     let PlanArgs { coordinators, observers, first_port, .. } = args;
     let plan = Plan { story, coordinators, observers, sites, first_port };
-    plan.write(&traffic, &args.dir)?;
+    plan.write(&traffic, args.coordinators_apart, &args.dir)?;
     print!("{}", plan.describe(&traffic));
     Ok(())
 }

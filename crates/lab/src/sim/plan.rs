@@ -93,15 +93,21 @@ impl Plan {
     }
 
     /// The configurations of the run, in the order in which they come into force.
+    ///
+    /// Each has the true `coordinators_apart`, unless it sets its own.
     pub(super) fn configs(&self) -> Configs {
         let mut episodes: Vec<&Episode> = self.episodes.iter().collect();
         episodes.sort_by_key(|episode| episode.at_ms);
         let applied = episodes.into_iter().filter_map(|episode| match episode.fault {
-            Fault::ApplyRules(index) => Some(RuleSet::parse(&self.next_configs[index])),
+            Fault::ApplyRules(index) => Some(self.next_configs[index].as_str()),
             _ => None,
         });
-        let applied = applied.map(|rules| Arc::new(rules.expect("a plan's configurations are valid")));
-        Configs([self.rules.clone()].into_iter().chain(applied).collect())
+        let compile = |source| {
+            let source =
+                safezone_rules::with_coordinators_apart(source, self.paths().longest_peer_round_trip_ms());
+            Arc::new(RuleSet::parse(&source).expect("a plan's configurations are valid"))
+        };
+        Configs([self.rules.source()].into_iter().chain(applied).map(compile).collect())
     }
 
     /// A site as it joins the fleet.

@@ -460,7 +460,7 @@ impl Process {
 
 impl Log {
     fn new(outside: &mut Outside) -> Self {
-        let (id, rules) = (LogId(outside.agenda.rng.random()), outside.plan.rules.clone());
+        let (id, rules) = (LogId(outside.agenda.rng.random()), outside.configs.0[0].clone());
         Self { id, entries: Vec::new(), sealed: Tick(0), lost_through: None, term: Term(0), rules }
     }
 

@@ -146,7 +146,7 @@ impl<'a> World<'a> {
             sites: (0..plan.members).map(|site| plan.member(site)).collect(),
             ..Fleet::default()
         };
-        let store = Store::new(State::empty(Rules { version: 1, set: plan.rules.clone() }, fleet));
+        let store = Store::new(State::empty(Rules { version: 1, set: configs.0[0].clone() }, fleet));
         let (network, site_of_host) = (Network::new(plan.paths()), (0..sites).collect());
         let mut outside = Outside {
             plan,

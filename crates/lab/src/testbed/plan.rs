@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use safezone_net::authority::{Authority, Kind};
@@ -60,7 +61,7 @@ impl Plan {
     }
 
     /// Writes the plan, the configuration and every node's credentials into a new directory.
-    pub fn write(&self, traffic: &Traffic, dir: &Path) -> anyhow::Result<()> {
+    pub fn write(&self, traffic: &Traffic, coordinators_apart: Duration, dir: &Path) -> anyhow::Result<()> {
         ensure!(
             !self.coordinators.is_empty() && !self.observers.is_empty(),
             "name a coordinator and an observer"
@@ -78,7 +79,11 @@ impl Plan {
                 authority.issue(kind, &[name(index)], std::slice::from_ref(host), CERTIFICATE_DAYS)?;
             }
         }
-        fs::write(dir.join(CONFIG_FILE), traffic.rules().source())?;
+        let apart_ms = coordinators_apart.as_millis().try_into()?;
+        fs::write(
+            dir.join(CONFIG_FILE),
+            safezone_rules::with_coordinators_apart(traffic.rules().source(), apart_ms),
+        )?;
         Ok(fs::write(dir.join(PLAN_FILE), serde_json::to_vec_pretty(self)?)?)
     }
 

@@ -86,7 +86,9 @@ impl Cluster {
         ensure!(claim.try_lock().is_ok(), "another cluster is running in {}", dir.display());
         let _ = fs::remove_file(dir.join(MANIFEST));
         let config = dir.join("safezone.toml");
-        fs::write(&config, &spec.config).with_context(|| format!("cannot write {}", config.display()))?;
+        let apart_ms = spec.coordinator_round_trip.as_millis().try_into()?;
+        fs::write(&config, safezone_rules::with_coordinators_apart(&spec.config, apart_ms))
+            .with_context(|| format!("cannot write {}", config.display()))?;
         let launcher = Launcher { binary: std::path::absolute(&spec.binary)?, config, dir };
         let mut cluster = Self {
             processes: BTreeMap::new(),

@@ -20,6 +20,7 @@ pub struct Spec {
     /// through a [`Network`](super::Network) that can be partitioned.
     pub round_trips: Vec<Duration>,
     /// The round trip between any two coordinators, each with its member of etcd. It needs `round_trips`.
+    /// It also sets `coordinators_apart`, unless `config` does.
     pub coordinator_round_trip: Duration,
     /// Each site's region, where that is not `site % round_trips.len()`.
     pub regions: Vec<usize>,

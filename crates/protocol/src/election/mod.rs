@@ -33,12 +33,10 @@ enum Role {
     /// Asks the sites for a first cut, so that it is ready when the store answers.
     Candidate {
         term: Term,
-        distance: Distance,
         has_claimed: bool,
     },
     /// `confirmed_ms` is the last instant at which a standby, or the store, was seen to know no later term.
     Leader {
-        distance: Distance,
         peer_confirmed_ms: Option<u64>,
         confirmed_ms: u64,
     },
@@ -71,7 +69,7 @@ pub(crate) enum Input {
 #[derive(Clone, Debug)]
 pub(crate) enum Action {
     /// Start to collect the first cut of a term, in place of any other term.
-    Stand(Term, Distance),
+    Stand(Term),
     Claim {
         expected: Term,
         term: Term,
@@ -113,7 +111,13 @@ pub(crate) struct Election {
 
 impl Election {
     /// Coordinator `me` of `coordinators`, which has read the store.
-    pub fn new(now: Now, me: CoordinatorId, coordinators: u8, (term, leader): Leadership) -> Self {
+    pub fn new(
+        now: Now,
+        me: CoordinatorId,
+        coordinators: u8,
+        (term, leader): Leadership,
+        distance: Distance,
+    ) -> Self {
         let mut election = Self {
             me,
             coordinators,
@@ -122,7 +126,7 @@ impl Election {
             leader,
             leader_heard_ms: None,
             highest_term: term,
-            peers: Peers::default(),
+            peers: Peers::new(distance),
             timers: Timers::new(now),
             actions: VecDeque::new(),
         };
@@ -179,14 +183,14 @@ impl Election {
         self.leader.filter(|leader| *leader != self.me || matches!(self.role, Role::Leader { .. }))
     }
 
-    /// Sets the least that the round trip between two coordinators is taken to be.
-    pub fn assume_round_trip(&mut self, round_trip_ms: u64) {
-        self.peers.assume_round_trip(round_trip_ms);
+    /// Follows the setting in the stored rules. Timers that are running keep their deadlines.
+    pub fn set_distance(&mut self, distance: Distance) {
+        self.peers.distance = distance;
     }
 
-    /// The longest round trip between two coordinators, and its class.
-    pub fn distance(&self) -> (u64, Distance) {
-        (self.peers.longest_round_trip_ms(), self.peers.distance())
+    /// The longest round trip that has been measured between two coordinators.
+    pub fn round_trip_ms(&self) -> u64 {
+        self.peers.longest_round_trip_ms()
     }
 
     /// The table of transitions. Before it, [`Self::learn`] has made a follower of anyone who met a later term.
@@ -221,7 +225,7 @@ impl Election {
                 self.become_follower(Departure::CutOff);
             }
             (Candidate { has_claimed: false, .. }, Input::Step(reach)) => self.claim(self.cause(now, reach)),
-            (Candidate { term, distance, .. }, Input::Claimed) => self.become_leader(now, term, distance),
+            (Candidate { term, .. }, Input::Claimed) => self.become_leader(now, term),
             (Candidate { .. }, Input::Refused(_)) => self.become_follower(Departure::ClaimRefused),
             (Candidate { term, .. }, Input::Report { term: seen, .. }) if seen > term => {
                 self.become_follower(Departure::LaterTerm(seen));
@@ -235,9 +239,6 @@ impl Election {
             (Leader { confirmed_ms, .. }, _) if self.has_lapsed(now, confirmed_ms, ABANDONED) => {
                 self.become_follower(Departure::Unconfirmed);
                 self.leader_is_alive(0);
-            }
-            (Leader { distance, .. }, Input::Step(_)) if distance != self.peers.distance() => {
-                self.become_candidate(now, Some(Cause::DistanceChanged));
             }
             (Leader { .. }, Input::Step(reach)) => self.lead(now, reach),
             (Leader { .. }, Input::Committed) => self.confirm(now.steady_ms, false),
@@ -287,10 +288,10 @@ impl Election {
             self.actions.push_back(Action::ShowLife);
         }
         // The standbys may have taken over by now. The store would say so, unless it has gone backward since.
-        if let Role::Leader { distance, peer_confirmed_ms: Some(ms), confirmed_ms } = self.role
+        if let Role::Leader { peer_confirmed_ms: Some(ms), confirmed_ms } = self.role
             && self.has_lapsed(now, ms, Timer::Takeover)
         {
-            self.role = Role::Leader { distance, peer_confirmed_ms: None, confirmed_ms };
+            self.role = Role::Leader { peer_confirmed_ms: None, confirmed_ms };
             self.actions.push_back(Action::SeekWitness);
         }
     }
@@ -306,19 +307,18 @@ impl Election {
         let (least, count) =
             ((self.highest_term.0 + 1).max(now.unix_ms / 1_000), u64::from(self.coordinators));
         let term = Term(least + (u64::from(self.me.0) + count - least % count) % count);
-        let distance = self.peers.distance();
-        (self.highest_term, self.role) = (term, Role::Candidate { term, distance, has_claimed: false });
+        (self.highest_term, self.role) = (term, Role::Candidate { term, has_claimed: false });
         self.start(Timer::Candidacy);
-        self.actions.push_back(Action::Stand(term, distance));
+        self.actions.push_back(Action::Stand(term));
         self.claim(cause);
     }
 
-    fn become_leader(&mut self, now: Now, term: Term, distance: Distance) {
+    fn become_leader(&mut self, now: Now, term: Term) {
         assert!(term > self.term, "a candidate that learns of its own term or a later one steps down");
         let confirmed_ms = now.steady_ms;
         let peer_confirmed_ms = (self.count_peers(now, false) > 0).then_some(confirmed_ms);
         (self.term, self.leader, self.leader_heard_ms) = (term, Some(self.me), None);
-        self.role = Role::Leader { distance, peer_confirmed_ms, confirmed_ms };
+        self.role = Role::Leader { peer_confirmed_ms, confirmed_ms };
         self.actions.push_back(Action::Log(Event::Leading { term }));
     }
 
@@ -381,16 +381,12 @@ impl Election {
     }
 
     fn note_ping(&mut self, now: Now, from: CoordinatorId, ping: Ping) {
-        let (followers, distance) = (self.count_peers(now, true), self.peers.distance());
+        let followers = self.count_peers(now, true);
         if self.peers.handle_ping(now, from, ping) {
             self.actions.push_back(Action::PeerFound);
         }
         if self.count_peers(now, true) > followers {
             self.actions.push_back(Action::FollowerJoined);
-        }
-        if self.peers.distance() != distance {
-            let (round_trip_ms, distance) = self.distance();
-            self.actions.push_back(Action::Log(Event::Measured { round_trip_ms, distance }));
         }
     }
 
@@ -420,7 +416,7 @@ impl Election {
     }
 
     fn duration_ms(&self, timer: Timer) -> u64 {
-        timer.duration_ms(self.peers.distance())
+        timer.duration_ms(self.peers.distance)
     }
 
     fn start(&mut self, timer: Timer) {

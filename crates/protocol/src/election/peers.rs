@@ -12,15 +12,14 @@ const SILENCE_MS: u64 = 2 * LEADER_HEARTBEAT_MS;
 /// A round trip is the least of the samples over this long, which leaves out queues, pauses and retransmissions.
 const MEASURE_MS: u64 = 3_000;
 
-/// Once it is known, it rises only after this long without a faster sample. An overloaded machine looks distant, and
-/// a new term is the last thing that it needs. See `a_passing_delay_between_coordinators_costs_no_term`.
+/// Once it is known, it rises only after this long without a faster sample. An overloaded machine looks distant.
 const REMEASURE_MS: u64 = 30_000;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Peers {
     peers: BTreeMap<CoordinatorId, Peer>,
-    distance: Distance,
-    assumed_round_trip_ms: u64,
+    /// The setting. What is measured here only warns that it is wrong.
+    pub distance: Distance,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -38,8 +37,8 @@ struct Peer {
 }
 
 impl Peers {
-    pub fn assume_round_trip(&mut self, round_trip_ms: u64) {
-        (self.assumed_round_trip_ms, self.distance) = (round_trip_ms, Distance::of(round_trip_ms));
+    pub fn new(distance: Distance) -> Self {
+        Self { peers: BTreeMap::new(), distance }
     }
 
     /// Takes in a ping. True if that peer was new or lost.
@@ -49,13 +48,7 @@ impl Peers {
         if let Some(sample_ms) = ping.delay_ms(now) {
             peer.sample(now, sample_ms);
         }
-        let was_lost = std::mem::take(&mut peer.is_lost);
-        // Each change of class costs a new term, so the class falls only once a fifth of the lower one is to spare.
-        let longest_ms = self.longest_round_trip_ms();
-        self.distance = self
-            .distance
-            .clamp(Distance::of(longest_ms), Distance::of(longest_ms.saturating_add(longest_ms / 4)));
-        was_lost
+        std::mem::take(&mut peer.is_lost)
     }
 
     /// Completes a ping with what the peer needs in order to measure.
@@ -92,14 +85,7 @@ impl Peers {
 
     /// The longest round trip that any coordinator has measured.
     pub fn longest_round_trip_ms(&self) -> u64 {
-        self.peers
-            .values()
-            .map(|peer| peer.round_trip_ms.max(peer.ping.round_trip_ms))
-            .fold(self.assumed_round_trip_ms, u64::max)
-    }
-
-    pub fn distance(&self) -> Distance {
-        self.distance
+        self.peers.values().map(|peer| peer.round_trip_ms.max(peer.ping.round_trip_ms)).max().unwrap_or(0)
     }
 }
 

@@ -27,7 +27,7 @@ use crate::policy::Policy;
 use crate::publish::Publisher;
 use crate::sites::SiteTracker;
 use crate::store::{AlertState, Fleet, Rules, Stored};
-use crate::timing::{CUT_DEADLINE_MS, Distance, PATIENCE_MS, Schedule};
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS, Schedule};
 use crate::{AlertId, Bounds, Caveat, CoordinatorId, Epoch, Now, Reason, SiteId, Term, Tick, View};
 
 /// How often the site tracker is gone through for leases and late sites.
@@ -78,7 +78,6 @@ impl Leader {
         now: Now,
         me: CoordinatorId,
         term: Term,
-        distance: Distance,
         bounds: Bounds,
         stored: &Stored,
         last_view: Option<&View>,
@@ -94,7 +93,7 @@ impl Leader {
             assumed: (Stored { epoch, ..stored.clone() }, now.steady_ms),
             rules: stored.rules.clone(),
             fleet: stored.fleet.clone(),
-            schedule: Schedule::new(stored.rules.set.lease_ms(), distance),
+            schedule: Schedule::set_by(&stored.rules.set),
             bounds,
             sites: SiteTracker::new(now, stored, missing),
             liveness_check_ms: 0,
@@ -106,7 +105,7 @@ impl Leader {
             orders: Orders::after(0, stored.rules.set.source()),
             session: 0,
             transfers: Transfers::default(),
-            publisher: Publisher::new(now, me, term, distance, stored),
+            publisher: Publisher::new(now, me, term, stored),
             stepped_ms: now.steady_ms,
         };
         // Nobody watched anything before the first leader.
@@ -151,8 +150,7 @@ impl Leader {
             && (&assumed.marks, &assumed.alerts) == (&stored.marks, &stored.alerts);
         let standing_ms = now.steady_ms - self.assumed.1;
         if !unchanged || standing_ms > STALE_CLAIM_MS {
-            let mut fresh =
-                Self::new(now, self.me, self.term, self.schedule.distance, self.bounds, stored, last_view);
+            let mut fresh = Self::new(now, self.me, self.term, self.bounds, stored, last_view);
             if standing_ms < CUT_DEADLINE_MS {
                 fresh.sites.keep_waiting(&self.sites);
             }
@@ -266,7 +264,7 @@ impl Leader {
         }
         if let Some(rules) = rules {
             self.sites.set_rules(now, &rules.set);
-            self.schedule = Schedule::new(rules.set.lease_ms(), self.schedule.distance);
+            self.schedule = Schedule::set_by(&rules.set);
             self.rules = rules;
         }
         let (old_rules, old_scopes) = (std::mem::take(&mut self.running), std::mem::take(&mut self.scopes));

@@ -33,7 +33,7 @@ pub(super) struct Commits {
     progressed_ms: u64,
     /// The last epoch that the store is known to hold.
     stored_epoch: Epoch,
-    stall_ms: u64,
+    distance: Distance,
     /// Whether a commit is wanted even if it is empty.
     owes_sign: bool,
     rules_version: u64,
@@ -43,14 +43,13 @@ pub(super) struct Commits {
 }
 
 impl Commits {
-    pub fn new(now: Now, term: Term, distance: Distance, stored: &Stored) -> Self {
+    pub fn new(now: Now, term: Term, stored: &Stored) -> Self {
         Self {
             epoch: Epoch::start_of(term),
             next: Commit { term, ..Commit::default() },
             in_flight: None,
             progressed_ms: now.steady_ms,
-            // A write takes two round trips, and a third if a packet is lost.
-            stall_ms: STALL_MS + 3 * distance.extra_ms(),
+            distance: Distance::set_by(&stored.rules.set),
             stored_epoch: stored.epoch,
             owes_sign: false,
             rules_version: stored.rules.version,
@@ -85,6 +84,7 @@ impl Commits {
     /// Returns the version that the rules will have.
     pub fn set_rules(&mut self, set: Arc<safezone_rules::RuleSet>) -> u64 {
         self.rules_version += 1;
+        self.distance = Distance::set_by(&set);
         self.next.rules = Some(Rules { version: self.rules_version, set });
         self.rules_version
     }
@@ -162,7 +162,9 @@ impl Commits {
     /// Whether something that matters waits for a store that is slow.
     pub fn is_stalled(&self, now: Now) -> bool {
         let matters = |commit: &Commit| !is_empty(commit) || !is_empty(&self.next);
-        self.in_flight.as_ref().is_some_and(matters) && now.steady_ms > self.progressed_ms + self.stall_ms
+        // A write takes two round trips, and a third if a packet is lost.
+        let stall_ms = STALL_MS + 3 * self.distance.extra_ms();
+        self.in_flight.as_ref().is_some_and(matters) && now.steady_ms > self.progressed_ms + stall_ms
     }
 
     pub fn is_exhausted(&self, now: Now) -> bool {
@@ -188,7 +190,7 @@ mod tests {
         let at = |ms| Now { unix_ms: ms, steady_ms: ms };
         let set = Arc::new(RuleSet::parse("[[rule]]\nname = 'r'\nvalue = 'count()'\nabove = 1").unwrap());
         let stored = Stored::new(Rules { version: 1, set }, Arc::default());
-        let mut commits = Commits::new(at(0), Term(1), Distance::default(), &stored);
+        let mut commits = Commits::new(at(0), Term(1), &stored);
         (0..SPARE_EPOCHS)
             .for_each(|_| commits.push(at(0), AlertId::of_rule("r"), 1, Status::Firing(Decision::default())));
         assert!(!commits.is_exhausted(at(0)));

@@ -17,7 +17,7 @@ pub(crate) use self::held::HeldLease;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::store::{AlertState, Commit, Fleet, HighWaterMark, Request, Stored};
-use crate::timing::{Distance, LEADER_HEARTBEAT_MS, READ_LEASE_MS};
+use crate::timing::{LEADER_HEARTBEAT_MS, READ_LEASE_MS};
 use crate::{AlertId, CoordinatorId, Epoch, Now, RuleView, SiteId, Status, Term, View};
 
 /// What the leader knows beside the changes that it has pushed.
@@ -51,8 +51,8 @@ pub(crate) struct Publisher {
 }
 
 impl Publisher {
-    pub fn new(now: Now, me: CoordinatorId, term: Term, distance: Distance, stored: &Stored) -> Self {
-        let commits = Commits::new(now, term, distance, stored);
+    pub fn new(now: Now, me: CoordinatorId, term: Term, stored: &Stored) -> Self {
+        let commits = Commits::new(now, term, stored);
         Self { me, term, commits, lease: None, next_lease: None, lacks_witness: false, heartbeat_due_ms: 0 }
     }
 

@@ -116,7 +116,7 @@ impl Site {
                 lost_through: boot.lost_through.unwrap_or_default(),
             },
             term: boot.term,
-            plan: SitePlan::none(boot.rules, Distance::default()),
+            plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
             history: History::default(),
             keyed: KeyedRules::default(),
             links: Links::default(),
@@ -273,8 +273,10 @@ impl Site {
     }
 
     fn follow(&mut self, now: Now, from: CoordinatorId, order: &Order) {
-        // A process that started within the term has yet to learn its beat.
-        if order.term > self.term || order.distance != self.plan.schedule.distance {
+        // A process that started within the term has yet to learn its beat. A late order for other rules must not set it.
+        let has_other_beat =
+            order.rules_digest == self.plan.rules.digest() && order.distance != self.plan.schedule.distance;
+        if order.term > self.term || has_other_beat {
             self.term = order.term;
             self.outputs.push_back(Output::SaveTerm(order.term));
             self.start_over(self.plan.rules.clone(), order.distance);

@@ -21,6 +21,9 @@ const DEFAULT_WINDOW_TICKS: u64 = 6000;
 const DEFAULT_LEASE_MS: u64 = 10_000;
 /// A shorter lease could end while a healthy site's heartbeat is on its way.
 const MIN_LEASE_MS: u64 = 1000;
+pub(crate) const DEFAULT_COORDINATORS_APART_MS: u64 = 10;
+/// The longest round trip between two coordinators that the election's timers can allow for.
+pub const MAX_COORDINATORS_APART_MS: u64 = 200;
 const MAX_FILE_BYTES: usize = 512 << 10;
 /// Each rule has its own status, cut and part in every report. Groups share theirs.
 const MAX_RULES: usize = 2500;
@@ -33,6 +36,7 @@ type Text = Spanned<String>;
 struct File {
     window: Option<Text>,
     lease: Option<Text>,
+    coordinators_apart: Option<Text>,
     time_field: Option<Text>,
     max_age: Option<Text>,
     #[serde(default)]
@@ -56,11 +60,24 @@ pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
     let window_ticks =
         file.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks).map_err(|m| vec![m])?;
     let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
+    let coordinators_apart_ms = (file.coordinators_apart.as_ref())
+        .map_or(Ok(DEFAULT_COORDINATORS_APART_MS), coordinators_apart_ms)
+        .map_err(|m| vec![m])?;
     let freshness = freshness::check(file.time_field.as_ref(), file.max_age.as_ref()).map_err(|m| vec![m])?;
 
     let mut compiled = Rules::new(source, &fields, window_ticks);
     let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
-    Ok(RuleSet { freshness, ..RuleSet::new(source.into(), lease_ms, fields, rules) })
+    Ok(RuleSet { coordinators_apart_ms, freshness, ..RuleSet::new(source.into(), lease_ms, fields, rules) })
+}
+
+/// A file's text for coordinators that a test has placed this far apart. A file with a setting of its own keeps that.
+pub fn with_coordinators_apart(source: &str, round_trip_ms: u64) -> String {
+    let is_unset = toml::from_str::<File>(source).is_ok_and(|file| file.coordinators_apart.is_none());
+    if is_unset && round_trip_ms > DEFAULT_COORDINATORS_APART_MS {
+        format!("coordinators_apart = \"{}ms\"\n{source}", round_trip_ms.min(MAX_COORDINATORS_APART_MS))
+    } else {
+        source.to_owned()
+    }
 }
 
 /// The source of `set`, with the entries of each `by` in the order that the same rule has in `running`, if they are the same.
@@ -108,6 +125,17 @@ fn duration_ms(text: &Text) -> Result<u64, Mistake> {
 
 fn window_ticks(text: &Text) -> Result<u64, Mistake> {
     duration::whole_ticks(text.get_ref(), &text.span())
+}
+
+fn coordinators_apart_ms(text: &Text) -> Result<u64, Mistake> {
+    match duration_ms(text)? {
+        ms @ ..=MAX_COORDINATORS_APART_MS => Ok(ms),
+        _ => Err(Mistake::new(
+            &text.span(),
+            format!("the election's timers allow for a round trip of at most {MAX_COORDINATORS_APART_MS} ms"),
+            r#"give the longest round trip between two coordinators, such as "70ms", or place them closer together"#,
+        )),
+    }
 }
 
 fn lease_ms(text: &Text) -> Result<u64, Mistake> {

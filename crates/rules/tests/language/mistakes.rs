@@ -57,6 +57,7 @@ fn a_mistake_in_a_setting_is_underlined_with_a_suggestion() {
     .map(|setting| told(parse(&[&format!("value = 'mean(x)'\n{setting}")])));
     let of_files = [
         "lease = '500ms'",
+        "coordinators_apart = '201ms'",
         "window = ",
         "[fields]\nx = { type = 'numbr' }",
         "[fields]\nx = { type = 'category', values = ['a', 'a'] }",
@@ -89,6 +90,12 @@ fn a_file_with_too_many_rules_is_refused_with_a_pointer_to_by() {
     for rules in [3000, 20_000] {
         assert!(told(parse(&vec![rule.as_str(); rules])).contains("with `by`"));
     }
+}
+
+#[test]
+fn a_diff_shows_a_change_of_coordinators_apart() {
+    let [close, apart] = ["", "coordinators_apart = '70ms'"].map(|file| RuleSet::parse(file).unwrap());
+    assert_eq!(close.diff(&apart)[0].to_string(), "~ fleet\n    coordinators_apart: 10ms -> 70ms");
 }
 
 #[test]

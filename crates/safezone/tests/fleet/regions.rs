@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use safezone_coordinator::json::State;
 use safezone_lab::bench::{Fault, Signal};
-use safezone_lab::cluster::{Role, Spec};
+use safezone_lab::cluster::{Node, Role, Spec, wait_until};
 use safezone_lab::promises::DEADLINE_MS;
+use safezone_protocol::Epoch;
 
 use crate::harness::{
-    RULE, crossing_ms, crossing_traffic, judge, lasting_crossings, replicated, start, state,
+    RULE, any_coordinator, crossing_ms, crossing_traffic, judge, lasting_crossings, replicated, safezone,
+    start, state,
 };
+use crate::pages::chain::{PATIENCE, start_receiver};
 
 #[tokio::test]
 async fn every_replica_answers_when_they_are_150_ms_apart_and_says_that_the_3_s_are_at_risk() {
@@ -28,6 +31,49 @@ async fn every_replica_answers_when_they_are_150_ms_apart_and_says_that_the_3_s_
         assert!(worst.unwrap().parse::<f64>().unwrap() > 3.0, "{metrics}");
     };
     futures::future::join_all(trial.cluster.urls(Role::Coordinator).into_iter().map(ask)).await;
+}
+
+#[tokio::test]
+async fn at_70_ms_apart_the_default_setting_warns_and_answers_rightly_until_it_is_corrected() {
+    let (traffic, (receiver, received)) = (lasting_crossings(4), start_receiver().await.unwrap());
+    let rules = |apart| format!("coordinators_apart = '{apart}'\n{}", traffic.rules().source());
+    let mut spec = Spec {
+        coordinator_round_trip: Duration::from_millis(70),
+        config: rules("10ms"),
+        ..replicated(&traffic)
+    };
+    spec.coordinator_flags.extend(["--webhook".into(), receiver]);
+    let mut trial = start(spec, &traffic).await;
+    let first = state(&trial, State::Safe).await;
+    trial.run_until(crossing_ms(&trial, &traffic, 1) + DEADLINE_MS).await.unwrap();
+    state(&trial, State::Firing).await;
+
+    let cluster = &trial.cluster;
+    let ask = async |node| {
+        for _ in 0..20 {
+            let answer = cluster.get(node, "/v1/rules").await.expect("every request is answered");
+            assert!(answer["too_far_apart"].as_str().unwrap().contains("`coordinators_apart` is 10ms"));
+        }
+    };
+    futures::future::join_all((0..3).map(Node::Coordinator).map(ask)).await;
+    let ticket = async |status: &str| {
+        let is_it = |page: &serde_json::Value| {
+            page["alert"]["labels"]["alertname"] == "SafezoneCoordinatorsTooFarApart"
+                && page["state"] == status
+        };
+        received.lock().unwrap().iter().any(|(_, page)| is_it(page)).then_some(())
+    };
+    wait_until("a ticket is raised", PATIENCE, async || ticket("firing").await).await.unwrap();
+    trial.run_until(crossing_ms(&trial, &traffic, 2) + DEADLINE_MS).await.unwrap();
+    let cluster = &trial.cluster;
+    let file = cluster.dir().join("corrected.toml");
+    std::fs::write(&file, rules("80ms")).unwrap();
+    let printed = safezone(&["rules", "apply", file.to_str().unwrap(), "--url", &any_coordinator(cluster)]);
+    assert!(printed.contains("coordinators_apart: 10ms -> 80ms"), "{printed}");
+    wait_until("the ticket is resolved", PATIENCE, async || ticket("resolved").await).await.unwrap();
+    let last = cluster.get(Node::Coordinator(0), &format!("/v1/rules/{RULE}")).await.unwrap();
+    assert_eq!(Epoch(last["epoch"].as_u64().unwrap()).term(), Epoch(first.status.epoch).term());
+    judge(trial).await;
 }
 
 #[tokio::test]

@@ -65,8 +65,39 @@ fn coordinators_150_ms_apart_that_lose_packets_keep_one_leader() {
     for seed in 0..10 {
         let regions = Regions { round_trip_ms: 150, loss_percent: 2 };
         let outcome = run_kept(&Plan { regions, ..plan(seed, 5, FLOOD).0 });
-        assert_eq!(terms_seen(&outcome, 40_000, 80_000), 1, "seed {seed}");
+        assert_eq!(terms_seen(&outcome, 0, 80_000), 1, "seed {seed}");
     }
+}
+
+fn with_setting(plan: &Plan, apart: &str) -> String {
+    format!("coordinators_apart = '{apart}'\n{}", plan.rules.source())
+}
+
+#[test]
+fn coordinators_70_ms_apart_under_the_default_setting_keep_one_leader_and_every_promise() {
+    (0..10).into_par_iter().for_each(|seed| {
+        let (mut plan, _) = plan(seed, 5, FLOOD);
+        plan.rules = safezone_rules::RuleSet::parse(&with_setting(&plan, "10ms")).unwrap().into();
+        let outcome = run_kept(&Plan { regions: Regions { round_trip_ms: 70, loss_percent: 0 }, ..plan });
+        assert_eq!(terms_seen(&outcome, 0, 80_000), 1, "seed {seed}");
+    });
+}
+
+/// A jam lets orders for the old beat arrive after those for the new one.
+#[test]
+fn a_change_of_coordinators_apart_costs_no_term_and_no_uncertainty() {
+    (0..15).into_par_iter().for_each(|seed| {
+        let (mut plan, crossing_ms) = plan(seed, 5, FLOOD);
+        plan.next_configs = ["70ms", "40ms", "10ms"].map(|apart| with_setting(&plan, apart)).into();
+        let edit = |nth: usize| {
+            episode(crossing_ms - 6_000 + 100 * seed + 5_000 * nth as u64, 1, Fault::ApplyRules(nth))
+        };
+        plan.episodes = (0..3).map(edit).collect();
+        plan.episodes.push(episode(crossing_ms - 6_000, 15_000, Fault::Jam(Target::Standby(1), 300)));
+        let outcome = run_kept(&plan);
+        assert_eq!((outcome.record.configs.len(), terms_seen(&outcome, 0, 80_000)), (4, 1), "seed {seed}");
+        assert_eq!(first_seen_ms(&outcome, State::Uncertain, 30_000), u64::MAX, "seed {seed}");
+    });
 }
 
 #[test]

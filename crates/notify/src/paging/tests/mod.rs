@@ -67,6 +67,7 @@ struct Story {
     /// How the leader sees the one site, and why it finds the rules UNCERTAIN.
     oslo: SiteView,
     reason: Option<Reason>,
+    too_far_apart: Option<String>,
 }
 
 impl Story {
@@ -97,6 +98,7 @@ impl Story {
             inspector: Inspector::new(&args),
             oslo,
             reason: None,
+            too_far_apart: None,
         }
     }
 
@@ -162,7 +164,11 @@ impl Story {
             missing: Vec::new(),
             rules: self.news.stored.rules.set.rules().iter().map(live).collect(),
         };
-        let health = Health { view: Arc::new(view), sites: [self.oslo.clone()].into() };
+        let health = Health {
+            view: Arc::new(view),
+            sites: [self.oslo.clone()].into(),
+            too_far_apart: self.too_far_apart.clone(),
+        };
         let troubles = self.inspector.inspect(now_s * 1000, &self.news.stored, &health, explain);
         self.paging.see_troubles(now_s * 1000, troubles);
     }
@@ -351,6 +357,18 @@ fn applying_a_rule_pages_only_if_its_window_is_slow_to_fill() {
         story.expect(at_s, "", &[]);
     }
     story.expect(30, "", &["+SafezoneUncertain"]);
+}
+
+#[test]
+fn coordinators_that_stay_too_far_apart_raise_one_ticket() {
+    let mut story = Story::new("");
+    story.too_far_apart = Some("they are up to 80 ms apart".into());
+    story.expect(0, "", &[]);
+    story.expect(10, "", &["+SafezoneCoordinatorsTooFarApart"]);
+    story.expect(20, "", &[]);
+    story.too_far_apart = None;
+    story.expect(29, "", &[]);
+    story.expect(30, "", &["-SafezoneCoordinatorsTooFarApart"]);
 }
 
 #[test]

@@ -251,7 +251,7 @@ impl SiteTracker {
     /// The sites to probe now, on every route: those that owe a heartbeat or a confirmation, and those that are
     /// `late` for a cut, unless they have only just been probed.
     pub fn due_probes(&self, now: Now, late: impl IntoIterator<Item = SiteId>) -> Vec<SiteId> {
-        let patience_ms = Schedule::for_lease(self.rules.lease_ms()).heartbeat_ticks * TICK_MS;
+        let patience_ms = Schedule::set_by(&self.rules).heartbeat_ticks * TICK_MS;
         let overdue = self.matching(|progress| self.term.is_some() && progress.is_overdue(now, patience_ms));
         let may_be_probed = |site: &SiteId| self.get(*site).is_some_and(|site| site.may_be_probed(now));
         let mut due: Vec<SiteId> = overdue.chain(late).filter(may_be_probed).collect();

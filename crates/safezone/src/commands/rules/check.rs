@@ -4,6 +4,9 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use safezone_backtest::estimate::{Estimate, Load};
+use safezone_protocol::TICK_MS;
+use safezone_protocol::timing::{PROMISE_MS, Schedule};
+use safezone_rules::RuleSet;
 use serde_json::json;
 
 use crate::print;
@@ -45,6 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         writeln!(out, "  memory   about {} at each site", size(estimate.memory_bytes))?;
         writeln!(out, "  traffic  {}\n", traffic(estimate))?;
     }
+    writeln!(out, "{}\n", beat(&rules))?;
     let (count, total) = (rules.rules().len(), load.of_file(&rules));
     let rule_or_rules = if count == 1 { "rule" } else { "rules" };
     writeln!(
@@ -59,6 +63,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         write!(out, " and {} keys (--keys)", args.keys)?;
     }
     Ok(writeln!(out, ".\n`safezone backtest` measures the traffic on your own logs.")?)
+}
+
+/// What `coordinators_apart` and the lease come to.
+fn beat(rules: &RuleSet) -> String {
+    let Schedule { beat_ticks, distance, .. } = Schedule::set_by(rules);
+    let (apart_ms, beat_ms) = (rules.coordinators_apart_ms(), beat_ticks * TICK_MS);
+    let text =
+        format!("With coordinators_apart = \"{apart_ms}ms\", sites check their rules every {beat_ms} ms.");
+    match distance.worst_case_ms(beat_ticks) {
+        ..=PROMISE_MS => text,
+        worst_ms => format!(
+            "{text} No beat keeps the 3 s at that distance: a failover may delay an alert to {worst_ms} ms."
+        ),
+    }
 }
 
 fn traffic(estimate: Estimate) -> String {
