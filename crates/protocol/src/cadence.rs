@@ -90,13 +90,13 @@ impl Cadence {
         if self.is_slow { self.judged_at(tick + (self.interval - 1)) } else { tick }
     }
 
-    /// The last few judged ticks of a slow rule from `seen` on that lie before `ended`.
+    /// The last few judged ticks from `seen` on that lie before `ended`.
     ///
     /// `seen` is among them because it may only have been proved, with the report that says otherwise still on its way.
     /// See `a_dip_that_the_last_leader_had_no_time_to_cut_ends_the_wait`.
     pub fn missed(self, seen: Tick, ended: Tick) -> impl Iterator<Item = Tick> {
         let ticks = (0..MISSED_TICKS).rev().map(move |back| self.judged_at(ended) - back * self.interval);
-        ticks.filter(move |tick| self.is_slow && seen <= *tick && *tick < ended)
+        ticks.filter(move |tick| seen <= *tick && *tick < ended)
     }
 }
 
