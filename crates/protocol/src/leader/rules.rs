@@ -123,7 +123,7 @@ impl RunningRule {
         if is_same {
             self.own.clone_from(&old.own);
         }
-        let mut ended = Vec::new();
+        let (mut ended, was_ready) = (Vec::new(), old.is_ready());
         for old in &old.monitored {
             let is_heir = |new: &&mut Monitored| new.monitor().names().are_same(old.monitor().names());
             let Some(heir) = self.monitored.iter_mut().find(is_heir) else {
@@ -131,7 +131,8 @@ impl RunningRule {
                 continue;
             };
             let has_same_sites = scopes[heir.scope].members == old_scopes[old.scope].members;
-            heir.monitor_mut().succeed(old.monitor(), has_same_sites);
+            // A site that this leader has yet to hear may have moved here, from a region that had no status for that reason.
+            heir.monitor_mut().succeed(old.monitor(), has_same_sites, was_ready || has_same_sites);
             if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
                 heir.monitor.keep_baseline(&old.monitor);
             }

@@ -177,8 +177,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     /// Goes on from the monitor of the same groups from before a change of rules or fleet. If its rule is the same,
-    /// its statuses stand for as long as they would have.
-    pub fn succeed(&mut self, old: &Monitor<dyn Prover + '_>, has_same_sites: bool) {
+    /// and they `may_stand`, its statuses do for as long as they would have.
+    pub fn succeed(&mut self, old: &Monitor<dyn Prover + '_>, has_same_sites: bool, may_stand: bool) {
         let is_same = old.rule().fingerprint == self.rule().fingerprint;
         for (slot, old_watch) in old.keys.alerts() {
             let watch = self.keys.watch(self.prover.slot_for(old.prover.key(slot)), None);
@@ -192,7 +192,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if has_same_sites && old.rule().wait_fingerprints[0] == self.rule().wait_fingerprints[0] {
             self.subject.watched_since = old.subject.watched_since;
         }
-        if is_same {
+        if is_same && may_stand {
             (self.summary, self.validity) = (old.summary.clone(), old.validity);
             self.unwatched = old.unwatched;
         }
