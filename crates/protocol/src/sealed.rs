@@ -114,7 +114,7 @@ pub struct SealedTick {
     pub groups: Vec<(usize, Arc<GroupSums>)>,
     /// For each rule, the batches in its window.
     pub spans: Vec<Option<Span>>,
-    /// The rules, by index, whose sums are incomplete.
+    /// The rules, by index, whose sums are incomplete. A rule may have [`Caveat::TooManyGroups`] after another.
     pub caveats: Vec<(usize, Caveat)>,
     /// What has reached the site and is not counted.
     pub uncounted: Uncounted,
@@ -124,4 +124,11 @@ pub struct SealedTick {
     pub position: u64,
     /// How the site's input is faring.
     pub input: InputHealth,
+}
+
+impl SealedTick {
+    /// How many rules have a caveat.
+    pub fn incomplete_rules(&self) -> usize {
+        self.caveats.chunk_by(|a, b| a.0 == b.0).count()
+    }
 }

@@ -43,9 +43,11 @@ impl Intake {
         if self.blocked {
             let mut caveats = vec![Caveat::InputBlocked; sealed.rules.rules().len()];
             // The leader must know of a window that is still filling: its sums mean nothing at all.
-            let filling = sealed.caveats.drain(..).filter(|(_, caveat)| *caveat == Caveat::Filling);
-            filling.for_each(|(rule, caveat)| caveats[rule] = caveat);
-            sealed.caveats.extend(caveats.into_iter().enumerate());
+            let filling = sealed.caveats.iter().filter(|(_, caveat)| *caveat == Caveat::Filling);
+            filling.for_each(|(rule, _)| caveats[*rule] = Caveat::Filling);
+            sealed.caveats.retain(|(_, caveat)| *caveat == Caveat::TooManyGroups);
+            sealed.caveats.splice(..0, caveats.into_iter().enumerate());
+            sealed.caveats.sort_by_key(|(rule, _)| *rule);
         }
     }
 

@@ -116,7 +116,7 @@ impl Uplink {
         drop(intake);
         metrics.sealed_tick.set(gauge_value(sealed.tick.0));
         metrics.seal_delay_seconds.observe(now.unix_ms.saturating_sub(sealed.tick.end_ms()) as f64 / 1000.0);
-        metrics.incomplete_rules.set(gauge_value(sealed.caveats.len()));
+        metrics.incomplete_rules.set(gauge_value(sealed.incomplete_rules()));
         if !sealed.caveats.is_empty() {
             self.start_fill();
         }

@@ -41,7 +41,7 @@ fn write_sums(text: &mut String, sealed: &SealedTick) -> fmt::Result {
     write_gauge_head(text, "safezone_window_tick", "The last tick of these windows.")?;
     writeln!(text, "safezone_window_tick {}", sealed.tick)?;
     write_gauge_head(text, "safezone_window_incomplete_rules", "Rules whose sums lack some input.")?;
-    writeln!(text, "safezone_window_incomplete_rules {}", sealed.caveats.len())?;
+    writeln!(text, "safezone_window_incomplete_rules {}", sealed.incomplete_rules())?;
     write_gauge_head(
         text,
         "safezone_window_value",

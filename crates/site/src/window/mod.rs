@@ -143,7 +143,9 @@ impl Window {
         let mut caveats = Vec::new();
         for (index, (rule, sources)) in rules.rules().iter().zip(&self.sources).enumerate() {
             spans.push(self.add_up(sources, &mut sums[rule.range.clone()]));
-            caveats.extend(self.caveat(index).map(|caveat| (index, caveat)));
+            // This one says which groups the table lacks, which matters beside any other. It comes last, as the mildest.
+            let crowded = self.tables.is_overflowing(index, tick).then_some(Caveat::TooManyGroups);
+            caveats.extend(self.caveat(index).into_iter().chain(crowded).map(|caveat| (index, caveat)));
         }
         let groups = self.tables.seal(tick, |rule| wants_groups(&rules.rules()[rule], tick));
         // A window that is still filling may have keys in its older part.
@@ -219,7 +221,7 @@ impl Window {
         self.find_sources();
     }
 
-    /// Why the sums of the running rule at this index are incomplete, if they are.
+    /// Why the sums of the running rule at this index are incomplete, if they are for another reason than a full table.
     fn caveat(&self, index: usize) -> Option<Caveat> {
         let (rule, tick) = (&self.rules().rules()[index], self.tick);
         let own = self.sources[index].gaps.within(rule, tick);
@@ -227,11 +229,8 @@ impl Window {
         // Sums that are still filling are no use even for a partial finding, so nothing may hide that.
         let filling = own.into_iter().chain(of_table).find(|caveat| **caveat == Caveat::Filling);
         let gap = filling.or(self.gaps.within(rule, tick)).or(own).or(of_table).cloned();
-        let gap = gap
-            .or_else(|| self.gaps.has_lost_keys(rule, tick).then_some(Caveat::LostInput))
-            .or_else(|| self.tables.lacks_silent_keys(index, tick).then_some(Caveat::ShortLog));
-        // This one says that the groups in the table are exact, so it must not hide any other.
-        gap.or_else(|| self.tables.is_overflowing(index, tick).then_some(Caveat::TooManyGroups))
+        gap.or_else(|| self.gaps.has_lost_keys(rule, tick).then_some(Caveat::LostInput))
+            .or_else(|| self.tables.lacks_silent_keys(index, tick).then_some(Caveat::ShortLog))
     }
 
     fn running(&self) -> &Generation {
