@@ -2,6 +2,7 @@
 //! for a site that it need not.
 
 use safezone_coordinator::json::State;
+use safezone_protocol::Tick;
 
 use super::{Case, DEADLINE_MS, FaultKind, FaultSpan, Promise, Sighting, Verdict};
 
@@ -49,7 +50,8 @@ fn missing_until(case: &Case, fault: &FaultSpan) -> Option<(usize, u64)> {
     match &fault.kind {
         FaultKind::Unreachable(site) => Some((*site, fault.until_ms)),
         FaultKind::InputLost { site, ticks, noticeable: true } => {
-            let last = case.oracle.rows(*site, ticks).last()?.tick;
+            // Input cannot be younger than its loss, though its ticks are if the whole fleet's time has jumped ahead.
+            let last = case.oracle.rows(*site, ticks).last()?.tick.min(Tick::at(fault.from_ms + SLACK_MS));
             Some((*site, (last + case.oracle.rule.span_ticks()).end_ms() - SLACK_MS))
         }
         _ => None,
