@@ -309,7 +309,7 @@ promise that was changed on purpose. Those that were looser without good cause a
 ## Grouped rules, attacked after the kernels were merged
 
 A checker who had written none of the product attacked groups on real processes for 70 minutes, with an oracle of their own that shares nothing with `checks/`.
-Its scripts were not kept. **One wrong answer is open (T), and `checks/` does not pass at 5c04668** (AB, AD, AF).
+Its scripts were not kept. At 5c04668 one wrong answer was open (T), and `checks/` did not pass (AB, AD, AF). The table says what has been fixed since.
 
 ### What was checked
 
@@ -344,7 +344,7 @@ Not checked: Alertmanager, lost disks, partitions and clocks (`checks/` has thos
 | | Kind | Found | Then |
 |---|---|---|---|
 | S | wrong | With `keep_firing_for`, a silent key was never forgotten, so its page stayed open for good. It needed no fault | Fixed in 9729ff3 |
-| T | wrong | An edit that only changes the order of `by` resolves the open pages, and starts `for` again | **Open** |
+| T | wrong | An edit that only changes the order of `by` resolves the open pages, and starts `for` again | Fixed in 1271307 |
 | U | wrong | An edit of `where` starts a pending wait again | Not changed. `where` now counts as part of the value |
 | V | wrong | A shorter lease dropped the waits of a rule with a long `for`. A page that was due in 50 s took 74 | Fixed in dbf1e1c |
 | W | wrong | After a flood of 2 s, a customer who began to fail 8 s later was unwatched for two minutes | Gone at c88d6ef, probably through de8ccc1 |
@@ -352,9 +352,9 @@ Not checked: Alertmanager, lost disks, partitions and clocks (`checks/` has thos
 | Y | wrong | When a blind spell ended during an incident, the page resolved and fired again: after `for`, or at once in a race | Fixed in 33dd650 |
 | Z | wrong | api.md told a streaming client to forget its groups at `filling`. One that did so lost five firing groups for up to 30 s | The document is mended (5372611) |
 | AA | wrong | The partial finding of a key that a site had turned away names that site in its cut, and leaves out its records | Not changed. It is a stated exception now (5372611) |
-| AB | wrong age | A keyed rule's `checked_through_tick` ran up to 0.9 s past the loss of one of its sites | dbf1e1c did not end it. **Open**: at 5c04668 it shows in rules that are keyed *and* grouped by region |
-| AC | late | When a site returned within its maintenance, keyed rules with a short `for` were UNCERTAIN for 0.8 s | **Open.** It came once, at 9729ff3 |
-| AD | late | About 3 s after a site's restart, a keyed rule with a long `for` is UNCERTAIN (`filling`) again for about a second. In the random trial, another rule was edited at that moment | **Open** |
+| AB | wrong age | A keyed rule's `checked_through_tick` ran up to 0.9 s past the loss of one of its sites | dbf1e1c did not end it. It came just after an edit of the fleet, and is fixed in 24b6244 |
+| AC | late | When a site returned within its maintenance, keyed rules with a short `for` were UNCERTAIN for 0.8 s | It came once, at 9729ff3. Fixed in 24b6244 |
+| AD | late | About 3 s after a site's restart, a keyed rule with a long `for` is UNCERTAIN (`filling`) again for about a second. In the random trial, another rule was edited at that moment | Fixed in 24b6244 |
 | AE | late | Made-up keys that fire fill the webhook's queue. Other rules' pages then waited 8 s and more, behind a receiver that took 80 to 180 pages a second | **Open**. pages.md says that pages come one at a time |
 
 One storm at 5c04668 also failed: its pages took 69 s and came twice, and most resolutions had not come 50 s later. It shared two cores with seven other clusters and a judge.

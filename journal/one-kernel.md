@@ -51,6 +51,40 @@ The clock then protects epochs less well, should the store and every node lose t
 - **That a checker's complaint about an empty cut was noise.** A cut of no sites is a finding while sites are missing, and must be none once they are back.
 - **That a flooded seed which passes is mended.** See below.
 
+## What the sweeps and the outside check still found
+
+These were open at 5c04668, or came out of later sweeps. Each has a story or a [saved plan](../crates/lab/plans).
+
+| What happened | Found by | The rule that was missing |
+|---|---|---|
+| `checked_through_tick` ran past a lost site, or was 0 | the outside check | A monitor that replaces another inherits the age of its statuses with them. It had none, so the other regions' was shown |
+| A keyed rule was UNCERTAIN when a site returned within its maintenance | the outside check | A query that is under way asks a site that returns too |
+| It was UNCERTAIN at an edit or a takeover, soon after a site's restart | the outside check | A void cut with nothing in doubt changes no status until the old ones are about to run out. That replaced the skipping of blank rounds |
+| A silent key's page resolved | seeds 30015830, 9600354 | Only streams that can speak for a key may forget it |
+| A key that had been unwatched was SAFE while it waited anew | seed 9001671 | It is *unconfirmed* until it fires or is back. So is an alert that stopped firing while its rule was blind, and the store holds both |
+| A wait went on over a dip | seeds 30008334, 30016363, 40130492 | No judged tick is skipped: not when a rule sees again, not for a later cut, and not in an edit |
+| A fleet whose cuts all took over a beat had no read lease | seed 30142591 | A late cut still settles its key through its own tick |
+| A rule fired after its last region had recovered | seed 30115774 | A rule with no keys has no open key to wait for |
+| A key was SAFE for one more `for` after a takeover | seed 30004877 | A change of labels limits the waits only of the regions that it moves a site between |
+| A wait was dated back to before a missing site had leave | seed 40016693 | The fleet stores when each leave began |
+| A region that lacked a site was SAFE for a moment | seed 30012063 | The read lease names a region by a site, so a replica allows for that site's former labels |
+
+**Putting `by` in another order** resolved a rule's pages. To compare the names as sets would not have been enough: keys, stored alerts, waits and a site's memory of silent keys are all laid out
+in that order. To sort the names would change those for running rules, and two releases would disagree during an upgrade. So an edit keeps the running order, in the stored file itself, and nothing else needs to know.
+
+**A site that is back from maintenance** counts at the past ticks that are cut from then on (seed 30019044). The checker took that for an early wait. To refuse those ticks would put off a true alert by all of its `for`, so the checker was changed.
+
+**One gap is left.** A new leader learns which keys were unwatched from the last read lease. After a cold start it has none, and a key that finds room just then is SAFE while it waits. To assume that all keys had been
+unwatched was tried. It made old customers UNCERTAIN for a whole `for` at every start during a flood.
+
+More wrong guesses:
+
+- **That `checked_through_tick` was wrong because a round closes on silence.** dbf1e1c mended that, which was real. But the failures that remained all came within a second of an edit of the fleet.
+- **That a key needs marking only when its wait starts.** A site can be lost between the round that has the key again and its cut. The mark has to outlast partial findings, an edit and a takeover, and each of those took a seed to find.
+- **That the read lease needed a new field** to say which labels it speaks of. A replica that disagreed could then only answer UNCERTAIN for every region, and a saved plan became late.
+
+`Cut::digest` now serves the pager too. `AlertState::paged_over` still has 0 as a special value, since that is what stores hold.
+
 ## What it costs
 
 `safezone-lab backtest --scenario NAME --seed 41` at 800 sites, on the suite's cases, 1206719 against the kernel shortly before d586c88. That is **before** the
@@ -108,11 +142,3 @@ For comparison, the old kernel had a wrong answer in 253 of 2,000 seeds, with `-
 |---|---|---|
 | A second process with a site's name is believed | 30001030, 30000022, 30000345 | Of 24 failures with an untrue or empty cut, 23 draw a clone or a duplicate. Only a few were read |
 | The line into a coordinator is full | 44 of the shipped 154, such as 30000369 | The flood above |
-| An alert is owed and is not given | 30015830, 30018848; none: 30100148 | Not traced, so they may be the kernel's |
-| A wait ends too soon | 30019044; random: 30202194 | Not traced |
-| A page stays open, or resolves early | none: 30142591; random: 30239218 | Not traced |
-| A silent key's page resolves after an edit | 9600354 | Probably its name was put off for lack of bytes, and it was taken to be forgotten |
-| A key that was put off is SAFE while it waits anew | none: 9001671 | It should stay UNCERTAIN until that wait ends |
-| A key with a short `for` is UNCERTAIN for 0.8 s after a site returns inside its maintenance | the outside check | Late, not wrong. A query that was under way lacks that site |
-| Putting `by` in another order resolves its pages | the outside check | Groups are compared name by name, in order |
-| `checked_through_tick` of a keyed rule by region runs up to 0.9 s past a lost site | `checks/promises.py --short` | Not traced. **It fails that check in some runs**, and so `./test.sh` |

@@ -219,7 +219,7 @@ pub enum Status {
 
 impl Cut {
     /// A digest of its sites and their logs, which is never 0.
-    pub(crate) fn digest(&self) -> u64 {
+    pub fn digest(&self) -> u64 {
         let add = |sum: u64, number: u64| sum.wrapping_mul(1_000_003).wrapping_add(number);
         self.inputs.iter().fold(1, |sum, it| add(add(sum, it.site.0.into()), it.log.0)).max(1)
     }

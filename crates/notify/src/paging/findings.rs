@@ -15,7 +15,7 @@ use safezone_protocol::store::Stored;
 use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status};
 use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::book::Book;
 use crate::alert::Subject;
@@ -287,17 +287,11 @@ fn put_worst_first(storm: &mut [&Arc<Change>], rule: &Rule) {
 /// A site that has gone missing, is refilling its window or has lost its disk may take the failures with it. The
 /// finding then comes back although nothing has recovered.
 fn coverage(reason: &Reason, cut: &Cut) -> u64 {
-    let mut digest = Xxh3::new();
     let kind = match reason {
         Reason::Incomplete(_, caveat) => format!("{caveat:?}"),
         other => format!("{other:?}"),
     };
-    digest.update(kind.as_bytes());
-    for inputs in &cut.inputs {
-        digest.update(&inputs.site.0.to_le_bytes());
-        digest.update(&inputs.log.0.to_le_bytes());
-    }
-    digest.digest()
+    xxh3_64_with_seed(kind.as_bytes(), cut.digest())
 }
 
 /// The group with these values, unless the rule is now grouped by something else.

@@ -216,8 +216,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if self.cover.as_ref().map(|it| it.tick).max(self.latest.as_ref().map(|it| it.tick)) > Some(ended) {
             self.restart(now, scope);
         }
-        let mut has_news = self.note_doubts(ended, scope);
-        has_news |= self.held_since_ms.is_some() && !self.can_wait(now);
+        let mut is_unpublished = self.note_doubts(ended, scope);
+        is_unpublished |= self.held_since_ms.is_some() && !self.can_wait(now);
+        let mut has_rounds = false;
         while let Some(round) = self.prover.round(now, scope, &self.keys) {
             assert!(round.tick <= ended, "a tick that has not ended is judged");
             let is_past = matches!(round.source, Source::Past);
@@ -225,15 +226,17 @@ impl<P: Prover + ?Sized> Monitor<P> {
             if !is_past {
                 self.publish(now, scope, changes);
             }
-            has_news = true;
+            (has_rounds, is_unpublished) = (true, is_past);
         }
         // A read lease is granted ahead, so a key is given up while there is still time to store that.
         let soon = Tick::at((now.unix_ms + READ_LEASE_MS).saturating_sub(self.subject.cadence.deadline_ms));
         // A slow rule's keys are all long overdue when it starts, and it can afford the time for a few queries.
         let is_starting = self.subject.cadence.is_slow && now.steady_ms < self.started_ms + CUT_DEADLINE_MS;
-        has_news |= !is_starting && self.keys.give_up(soon, |slot| self.prover.origin(slot));
-        if has_news {
+        is_unpublished |= !is_starting && self.keys.give_up(soon, |slot| self.prover.origin(slot));
+        if is_unpublished {
             self.publish(now, scope, changes);
+        }
+        if is_unpublished || has_rounds {
             self.needs = self.find_needs(scope);
         }
         self.ask_for_needs(now, scope);

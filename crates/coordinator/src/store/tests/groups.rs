@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use safezone_protocol::store::{AlertState, Maintenance, Track, Wait};
-use safezone_protocol::{AlertId, Caveat, Group, Mover, Reason, RegionMover};
+use safezone_protocol::{AlertId, BlindSpot, Caveat, Group, Mover, Reason, RegionMover};
 
 use super::embedded::open;
 use super::*;
@@ -164,7 +164,7 @@ fn specimen() -> Commit {
         whole: Track { firing: true, wait: None },
         partial: waiting,
         paged_over: None,
-        unconfirmed: Some(safezone_protocol::BlindSpot::NoKeys(SiteId(1))),
+        unconfirmed: None,
     };
     commit.alerts[0].1 = Some(state);
     let mut fleet = Fleet::of(["oslo".to_owned()]);
@@ -181,6 +181,19 @@ fn a_record_of_an_earlier_release_still_reads_the_same() {
         let read = packed.unpack().unwrap();
         assert_eq!((&read.changes[0].0, read.alerts), (&commit.changes[0], commit.alerts.clone()));
         assert_eq!(read.fleet, commit.fleet);
+    }
+}
+
+#[test]
+fn why_an_alert_is_not_safe_and_how_the_fleet_last_changed_are_stored() {
+    for blind_spot in [BlindSpot::LateRecords, BlindSpot::NoKeys, BlindSpot::Unwatched] {
+        let mut commit = specimen();
+        commit.alerts[0].1.as_mut().unwrap().unconfirmed = Some(blind_spot(SiteId(1)));
+        let fleet = Arc::make_mut(commit.fleet.as_mut().unwrap());
+        (fleet.regrouped_before, fleet.sites[0].excused_since) = (Tick(3), Tick(4));
+        fleet.former.insert(SiteId(0), fleet.sites[0].clone());
+        let read = record(Stamp::default(), &commit).unpack().unwrap();
+        assert_eq!((read.alerts, read.fleet), (commit.alerts, commit.fleet));
     }
 }
 
