@@ -24,6 +24,7 @@ mod replica;
 mod served_rule;
 mod site_views;
 mod store;
+mod stream_grace;
 mod traffic_meter;
 mod unmatched;
 
@@ -31,3 +32,4 @@ pub use daemon::run;
 pub use links::Peer;
 pub use options::Options;
 pub use served_rule::{HeldChanges, ServedRule};
+pub use stream_grace::StreamGrace;

@@ -19,6 +19,7 @@ use crate::links::{Linked, Peer};
 use crate::refused_sites::RefusedSites;
 use crate::site_views::SiteViews;
 use crate::store::{LocalCopy, Store};
+use crate::stream_grace::StreamGrace;
 
 /// How long a request waits for a read lease, before it gets a 503.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -26,9 +27,6 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// It waits this many round trips longer where coordinators are far apart. A linearizable read takes two, it may
 /// queue behind another, the copy may then have to catch up, and a lost packet is sent again.
 const PATIENCE_ROUND_TRIPS: u64 = 8;
-
-/// How long event streams outlive the read lease. A failover within its budget ends none.
-const STREAM_GRACE: Duration = Duration::from_secs(2);
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
@@ -43,7 +41,7 @@ pub struct Replica {
     pub refused_sites: RefusedSites,
     pub site_views: SiteViews,
     pub group_values: GroupValues,
-    /// Whether this replica had a read lease at some time in the last [`STREAM_GRACE`].
+    /// Whether this replica's event streams go on: see [`StreamGrace`].
     pub in_touch: watch::Sender<bool>,
 }
 
@@ -164,14 +162,15 @@ impl Replica {
 
     /// Keeps `in_touch` right.
     pub async fn keep_in_touch(self) {
-        let mut last_leased_ms = None;
+        let mut grace = StreamGrace::default();
         let mut checks = tokio::time::interval(CHECK_EVERY);
         checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
         loop {
             checks.tick().await;
             let now_ms = now().steady_ms;
-            last_leased_ms = self.read_local(|_| now_ms).or(last_leased_ms);
-            let in_touch = last_leased_ms.is_some_and(|ms| Duration::from_millis(now_ms - ms) < STREAM_GRACE);
+            let has_view = self.driver.last_step.borrow().view.is_some();
+            grace.note(now_ms, has_view, self.read_local(|_| ()).is_some());
+            let in_touch = grace.is_running(now_ms);
             self.in_touch.send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
         }
     }

@@ -17,8 +17,6 @@ use crate::promises::{Channel, Sighting};
 /// Clients 0 and 1 stream, and the next two poll.
 pub const STREAMS: usize = 2;
 pub const CLIENTS: usize = STREAMS + 2;
-/// A replica ends its streams when it has been without a read lease for this long.
-const STREAM_GRACE_MS: u64 = 2000;
 /// A client leaves a stream that has been silent for this long, although it should have a comment every 500 ms.
 const STREAM_SILENCE_MS: u64 = 1000;
 /// Now and then a client moves for no reason: once in this many looks.
@@ -133,7 +131,7 @@ impl World<'_> {
         let is_silent = self.paused.contains_key(&node) || self.outside.network.unpowered.contains(&node);
         let process = self.replicas[index].process.as_ref();
         let copy = process
-            .filter(|process| now_ms < process.leased_ms + STREAM_GRACE_MS)
+            .filter(|process| process.stream_grace.is_running(now_ms))
             .map(|process| process.copy.clone());
         let stays = match copy {
             _ if is_silent => now_ms < stream.heard_ms + STREAM_SILENCE_MS,

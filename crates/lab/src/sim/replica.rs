@@ -48,8 +48,7 @@ pub struct Process {
     pub copy: Arc<State>,
     /// The leader's read lease at the last step.
     pub view: Option<Arc<View>>,
-    /// When it last held a read lease.
-    pub leased_ms: u64,
+    pub stream_grace: safezone_coordinator::StreamGrace,
     /// The last of the store's elections that it has noticed, and when it did on the steady clock.
     election: (u64, u64),
     /// The copy as the state machine last heard of it.
@@ -92,14 +91,14 @@ impl Replica {
         if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {
             machine.set_adviser(adviser);
         }
-        let (view, leased_ms, request, sent, claimed, sites, dialed, accepted) = Default::default();
+        let (view, stream_grace, request, sent, claimed, sites, dialed, accepted) = Default::default();
         let told = copy.stamp;
         self.process = Some(Process {
             machine,
             max_report_bytes: max_report_bytes(&copy.stored.rules.set, outside.plan.bounds),
             copy,
             view,
-            leased_ms,
+            stream_grace,
             election: (outside.store.elections, now.steady_ms),
             told,
             request,
@@ -290,9 +289,8 @@ impl Process {
         }
         self.machine.handle_step(now);
         self.view = self.machine.view(now);
-        if self.read_lease(now).is_some() {
-            self.leased_ms = outside.agenda.now_ms;
-        }
+        let is_leased = self.read_lease(now).is_some();
+        self.stream_grace.note(outside.agenda.now_ms, self.view.is_some(), is_leased);
     }
 
     fn is_member(&self, site: SiteId) -> bool {

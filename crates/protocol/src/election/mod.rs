@@ -56,11 +56,8 @@ pub(crate) enum Input {
     Claimed,
     Committed,
     Refused(Leadership),
-    /// A site follows this term. It appeals if it wants an acknowledgement, which only the leader can give.
-    Report {
-        term: Term,
-        appeals: bool,
-    },
+    /// A site follows this term.
+    Report(Term),
     /// The term is close to its last epoch.
     OutOfEpochs,
 }
@@ -156,7 +153,7 @@ impl Election {
         match input {
             Input::Step(_) => self.ping(now),
             Input::Ping(from, ping) => self.note_ping(now, from, ping),
-            Input::Report { term, .. } => self.highest_term = self.highest_term.max(term),
+            Input::Report(term) => self.highest_term = self.highest_term.max(term),
             Input::Stored(_) | Input::Refused(_) => self.store_was_active(0),
             Input::Claimed | Input::Committed => {
                 Reach::EVERY.into_iter().for_each(|reach| self.start(Timer::SignOfLife(reach)));
@@ -211,9 +208,6 @@ impl Election {
                 silent_ms.into_iter().for_each(|silent_ms| self.leader_is_alive(silent_ms));
             }
 
-            (Follower | Candidate { has_claimed: false, .. }, Input::Report { appeals: true, .. }) => {
-                self.start(Timer::Appeal);
-            }
             // It would have cause if the sites answered, so it asks them.
             (Follower, Input::Step(_)) if self.cause(now, Reach::All).is_some() => {
                 self.become_candidate(now, self.cause(now, Reach::None));
@@ -226,14 +220,19 @@ impl Election {
             }
             (Candidate { has_claimed: false, .. }, Input::Step(reach)) => self.claim(self.cause(now, reach)),
             (Candidate { term, .. }, Input::Claimed) => self.become_leader(now, term),
-            (Candidate { .. }, Input::Refused(_)) => self.become_follower(Departure::ClaimRefused),
-            (Candidate { term, .. }, Input::Report { term: seen, .. }) if seen > term => {
+            // The write that came first may have been the last of a leader that has died. So the candidate asks the sites
+            // again while it waits for the store to fall idle once more, and does not lose a round trip afterward.
+            (Candidate { .. }, Input::Refused(_)) => {
+                self.actions.push_back(Action::Log(Event::SteppedDown(Departure::ClaimRefused)));
+                self.become_candidate(now, None);
+            }
+            (Candidate { term, .. }, Input::Report(seen)) if seen > term => {
                 self.become_follower(Departure::LaterTerm(seen));
             }
 
             (Leader { .. }, Input::Refused(_)) => self.become_candidate(now, Some(Cause::CommitRefused)),
             (Leader { .. }, Input::OutOfEpochs) => self.become_candidate(now, Some(Cause::OutOfEpochs)),
-            (Leader { .. }, Input::Report { term, .. }) if term > self.term => {
+            (Leader { .. }, Input::Report(term)) if term > self.term => {
                 self.become_candidate(now, Some(Cause::SiteKnowsLaterTerm));
             }
             (Leader { confirmed_ms, .. }, _) if self.has_lapsed(now, confirmed_ms, ABANDONED) => {
@@ -263,10 +262,8 @@ impl Election {
             // It could only call every site missing, perhaps in place of a leader that hears them all.
             // See `a_standby_that_hears_nobody_leaves_an_idle_store_alone`.
             None
-        } else if !is_running(Timer::StoreIdle(reach)) {
-            Some(Cause::StoreIdle)
         } else {
-            (is_running(Timer::Appeal) && reach >= Reach::Most).then_some(Cause::SiteAppeals)
+            (!is_running(Timer::StoreIdle(reach))).then_some(Cause::StoreIdle)
         }
     }
 

@@ -20,6 +20,12 @@ impl Leader {
     pub(super) fn check_sites(&mut self, now: Now, liveness_check: bool) {
         if liveness_check {
             self.sites.expire_leases(now);
+        }
+        // A leader that hears nobody cannot blame the sites. Once it is heard again, their answers still wait for TCP to retry.
+        if self.publisher.lacks_witness() {
+            self.alone_ms = now.steady_ms;
+        }
+        if liveness_check && now.steady_ms >= self.alone_ms + CUT_DEADLINE_MS {
             self.late_sites(now, CUT_DEADLINE_MS).into_iter().for_each(|site| self.sites.lose(now, site));
         }
         if !self.sites.take_changed() && !liveness_check {

@@ -139,6 +139,11 @@ impl Publisher {
         self.lacks_witness = true;
     }
 
+    /// Whether nobody has been heard since the standbys fell silent.
+    pub fn lacks_witness(&self) -> bool {
+        self.lacks_witness
+    }
+
     /// A site or a standby has just said which term it follows.
     pub fn witness(&mut self, term: Term) {
         self.lacks_witness &= term != self.term;

@@ -179,7 +179,9 @@ impl Streams {
             return;
         };
         if update.start.is_some() {
-            stream.queue.clear();
+            // A leader that is behind still needs the old stream's updates, for the rounds before this one.
+            let has_room = stream.has_room_for(&update);
+            stream.queue.retain(|(earlier, ..)| has_room && *earlier < tick);
             stream.tried = tick;
         }
         stream.early.retain(|number, _| *number > update.number);

@@ -1,0 +1,47 @@
+//! For how long a replica that has no read lease keeps its event streams open.
+
+/// A failover within its budget ends no stream.
+const WITHOUT_LEADER_MS: u64 = 2_000;
+
+/// A replica that hears the leader, and whose copy of the store does not catch up, is the only one that is behind.
+/// Its clients must go to another replica while there is still time to get an alert there.
+const BEHIND_LEADER_MS: u64 = 1_000;
+
+/// Whether a replica's event streams go on. Times are on the steady clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StreamGrace {
+    leased_ms: Option<u64>,
+    behind_since_ms: Option<u64>,
+}
+
+impl StreamGrace {
+    /// Notes whether the replica holds the leader's view, and whether its copy of the store is new enough for that.
+    pub fn note(&mut self, now_ms: u64, has_view: bool, is_leased: bool) {
+        self.leased_ms = is_leased.then_some(now_ms).or(self.leased_ms);
+        self.behind_since_ms = (has_view && !is_leased).then(|| self.behind_since_ms.unwrap_or(now_ms));
+    }
+
+    /// Whether the streams stay open.
+    pub fn is_running(&self, now_ms: u64) -> bool {
+        self.leased_ms.is_some_and(|ms| now_ms < ms + WITHOUT_LEADER_MS)
+            && self.behind_since_ms.is_none_or(|ms| now_ms < ms + BEHIND_LEADER_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn streams_outlive_a_failover_but_not_a_copy_that_stays_behind_the_leader() {
+        for (has_view, last_ms) in [(false, 1_900), (true, 1_000)] {
+            let mut grace = StreamGrace::default();
+            grace.note(0, true, true);
+            let running = (100..3_000).step_by(100).filter(|ms| {
+                grace.note(*ms, has_view, false);
+                grace.is_running(*ms)
+            });
+            assert_eq!(running.max(), Some(last_ms));
+        }
+    }
+}
