@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use safezone_coordinator::json::State;
-use safezone_lab::bench::{Fault, Signal};
-use safezone_lab::cluster::{Node, Role, Spec, wait_until};
-use safezone_lab::promises::DEADLINE_MS;
+use safezone_lab::bench::{Fault, Signal, Trial};
+use safezone_lab::clock::unix_ms;
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
+use safezone_lab::load::Format;
+use safezone_lab::promises::{Applied, DEADLINE_MS};
 use safezone_protocol::Epoch;
 
 use crate::harness::{
@@ -43,7 +45,8 @@ async fn at_70_ms_apart_the_default_setting_warns_and_answers_rightly_until_it_i
         ..replicated(&traffic)
     };
     spec.coordinator_flags.extend(["--webhook".into(), receiver]);
-    let mut trial = start(spec, &traffic).await;
+    let cluster = Cluster::start(spec).await.unwrap();
+    let mut trial = Trial::over(cluster, traffic.clone(), Format::Ndjson, &[&rules("80ms")]).unwrap();
     let first = state(&trial, State::Safe).await;
     trial.run_until(crossing_ms(&trial, &traffic, 1) + DEADLINE_MS).await.unwrap();
     state(&trial, State::Firing).await;
@@ -68,11 +71,14 @@ async fn at_70_ms_apart_the_default_setting_warns_and_answers_rightly_until_it_i
     let cluster = &trial.cluster;
     let file = cluster.dir().join("corrected.toml");
     std::fs::write(&file, rules("80ms")).unwrap();
+    let asked_ms = unix_ms();
     let printed = safezone(&["rules", "apply", file.to_str().unwrap(), "--url", &any_coordinator(cluster)]);
+    let settled_ms = unix_ms();
     assert!(printed.contains("coordinators_apart: 10ms -> 80ms"), "{printed}");
     wait_until("the ticket is resolved", PATIENCE, async || ticket("resolved").await).await.unwrap();
     let last = cluster.get(Node::Coordinator(0), &format!("/v1/rules/{RULE}")).await.unwrap();
     assert_eq!(Epoch(last["epoch"].as_u64().unwrap()).term(), Epoch(first.status.epoch).term());
+    trial.note_config(Applied { version: 2, asked_ms, settled_ms });
     judge(trial).await;
 }
 
