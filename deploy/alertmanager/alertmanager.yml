@@ -17,10 +17,6 @@ route:
     - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain|CoordinatorsTooFarApart)"]
       receiver: tickets
       group_by: [alertname, site, rule]
-    # safezone gives this label to the groups that join a storm which has paged already. Without this route, each second
-    # in which some of them fired or resolved would be a notification.
-    - matchers: [updates = every-minute]
-      group_interval: 1m
 
 # SafezonePartialFinding goes to on-call with its rule's labels, as the rule would. It fires only for a new incident,
 # so do not let the rule's own alert inhibit it: that one may be open from an earlier incident, waiting for a site.

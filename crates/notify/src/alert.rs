@@ -62,15 +62,6 @@ impl Kind {
 pub(crate) struct Subject(String, BTreeMap<String, String>);
 
 impl Subject {
-    /// A rule itself, which sorts just before its groups.
-    pub fn of_rule(rule: &str) -> Self {
-        Self(rule.into(), BTreeMap::new())
-    }
-
-    pub fn rule(&self) -> &str {
-        &self.0
-    }
-
     pub fn of(change: &Change) -> Self {
         Self(change.rule.clone(), change.group.0.iter().cloned().collect())
     }

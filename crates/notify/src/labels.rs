@@ -13,17 +13,6 @@ pub(crate) type Labels = BTreeMap<String, String>;
 /// Marks a rule's own alert if its incident has already paged, as the alert that this label names.
 pub(crate) const PAGED_AS: &str = "paged_as";
 
-/// The example routes notify once a minute of the alerts that have this label and value. The leader gives it to those
-/// that join a storm, unless their rule has a label of this name.
-pub(crate) const UPDATES: &str = "updates";
-pub(crate) const EVERY_MINUTE: &str = "every-minute";
-
-/// The same labels, for an alert that joins a storm.
-pub(crate) fn in_storm(mut labels: Labels) -> Labels {
-    labels.entry(UPDATES.into()).or_insert_with(|| EVERY_MINUTE.into());
-    labels
-}
-
 pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group) -> Labels {
     let mut labels = rule.labels.clone();
     labels.insert("alertname".into(), kind.alertname().unwrap_or(&rule.name).into());

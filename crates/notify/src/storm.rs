@@ -1,4 +1,4 @@
-//! Many groups of a rule that fire at once: one sentence about them, and when a group counts as one more of them.
+//! Many groups of a rule that fire at once, and one sentence about them.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -12,29 +12,12 @@ const GROUPS_MIN: usize = 5;
 
 const NAMED_GROUPS_MAX: usize = 5;
 
-/// How often on-call hears of a storm that grows or ebbs. The example routes have the same number.
-pub(crate) const UPDATE_MS: u64 = 60_000;
+/// A rule's name and a kind of finding. The example routes put the alerts that share these in one notification.
+pub(crate) type Key = (String, Kind);
 
-/// Groups that cross together may take a few commits to fire.
-const TOGETHER_MS: u64 = 2_000;
-
-/// A storm that no group has joined for this long has stopped growing. With a long `for`, groups fire in batches that
-/// are up to a lease apart.
-const LULL_MS: u64 = 15_000;
-
-/// Whether a group that fires now is one more of a storm that on-call has been told of, and that is still growing.
-/// `starts_ms` has the beginning of each of its rule's open incidents.
-pub(crate) fn is_growing(starts_ms: impl Iterator<Item = u64>, now_ms: u64) -> bool {
-    let ages_ms = starts_ms.map(|start_ms| now_ms.saturating_sub(start_ms));
-    let ages_ms: Vec<_> = ages_ms.filter(|age_ms| *age_ms < UPDATE_MS).collect();
-    ages_ms.len() >= GROUPS_MIN
-        && ages_ms.iter().any(|age_ms| *age_ms >= TOGETHER_MS)
-        && ages_ms.iter().any(|age_ms| *age_ms < LULL_MS)
-}
-
-/// The storms under way. Each is of the alerts that the example routes put in one notification.
+/// The storms under way.
 #[derive(Default)]
-pub(crate) struct Storms(HashMap<(String, Kind), Arc<str>>);
+pub(crate) struct Storms(HashMap<Key, Arc<str>>);
 
 impl Storms {
     pub fn among<'a>(alerts: impl Iterator<Item = &'a Arc<Alert>>) -> Self {
@@ -52,7 +35,8 @@ impl Storms {
     }
 }
 
-fn key(alert: &Alert) -> Option<(String, Kind)> {
+/// None if the alert can be part of no storm.
+pub(crate) fn key(alert: &Alert) -> Option<Key> {
     let rule =
         alert.labels.get("rule").filter(|_| !alert.group.is_empty() && !alert.labels.contains_key(PAGED_AS));
     Some((rule?.clone(), alert.kind))

@@ -3,6 +3,7 @@
 //! An alert that fires is sent again and again, which notifies nobody. One that has resolved would notify again, so it is
 //! sent once, and after that only if Alertmanager lists it as firing.
 
+mod pace;
 mod sent;
 
 use std::collections::BTreeMap;
@@ -90,6 +91,7 @@ async fn keep_sending(
         let storms = Storms::among(paging.borrow_and_update().alerts());
         let (alerts, has_more_news) = sent.most_urgent(Instant::now(), paging.borrow().alerts(), &storms);
         let mut resend = Instant::now() + RESEND;
+        resend = sent.next_release().map_or(resend, |release| release.min(resend));
         let body = body(&alerts, &std::mem::take(&mut forgotten), &storms, &session.links());
         if to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence).await {
             sent.note(Instant::now(), alerts, &storms);

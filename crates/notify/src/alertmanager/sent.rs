@@ -3,93 +3,103 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::ALERTS_PER_REQUEST;
+use super::pace::Pace;
 use crate::Alert;
-use crate::labels::UPDATES;
-use crate::storm::{Storms, UPDATE_MS};
+use crate::labels::Labels;
+use crate::storm::{self, Storms};
 
 #[derive(Default)]
 pub(super) struct Sent {
-    /// An alert that changes is a new `Arc`, so they go by address.
-    alerts: HashMap<usize, LastSent>,
-    /// When each rule last had a paced resolution sent.
-    paced: HashMap<String, Instant>,
-    /// Whether the last request had no room for some news, which may then follow it at once.
-    has_news_left: bool,
+    alerts: HashMap<Labels, LastSent>,
+    paces: HashMap<storm::Key, Pace>,
+    next_release: Option<Instant>,
 }
 
 struct LastSent {
     at: Instant,
     storm: Option<Arc<str>>,
-    /// Keeps the address from being reused.
-    _alert: Arc<Alert>,
+    /// An alert that changes is a new `Arc`.
+    alert: Arc<Alert>,
 }
 
 impl Sent {
-    /// What to send next: the news; then the alerts whose storm has changed; and then whatever has gone longest without
-    /// being repeated. In the news the rules take turns, each with its worst first. It also says whether more is out of
-    /// date than fits.
+    /// What to send next: the news that is not held back; then the alerts whose storm has changed; and then whatever has
+    /// gone longest without being repeated. In the news the rules take turns, each with its worst first and its recoveries
+    /// last. It also says whether more is out of date than fits.
     pub fn most_urgent<'a>(
         &mut self,
         now: Instant,
         alerts: impl Iterator<Item = &'a Arc<Alert>>,
         storms: &Storms,
     ) -> (Vec<Arc<Alert>>, bool) {
-        self.paced.retain(|_, at| now < *at + Duration::from_millis(UPDATE_MS));
         let mut known = std::mem::take(&mut self.alerts);
         let mut queue = Vec::new();
+        let mut paced: HashMap<_, (Vec<&Alert>, usize)> = HashMap::new();
         for alert in alerts {
-            let entry = known.remove_entry(&Arc::as_ptr(alert).addr());
-            let last = entry.as_ref().map(|(_, last)| (last.storm.as_ref() == storms.of(alert), last.at));
-            let must_wait = || is_paced(alert, storms) && self.paced.contains_key(alert.rule());
-            queue.extend((alert.is_firing() || (last.is_none() && !must_wait())).then_some((last, 0, alert)));
+            let entry = known.remove_entry(&alert.labels);
+            let last = entry.as_ref().map(|(_, last)| last);
+            let is_open = alert.is_firing() && last.is_some_and(|last| last.alert.is_firing());
+            let last = last.filter(|last| Arc::ptr_eq(&last.alert, alert));
+            let last = last.map(|last| (last.storm.as_ref() == storms.of(alert), last.at));
+            queue.extend((alert.is_firing() || last.is_none()).then_some((last, 0, alert)));
+            if let Some((changes, open)) = storm::key(alert).map(|key| paced.entry(key).or_default()) {
+                changes.extend((last.is_none() && !is_open).then_some(&**alert));
+                *open += usize::from(is_open);
+            }
             self.alerts.extend(entry);
         }
+        self.paces.retain(|key, _| paced.contains_key(key));
+        let update = |(key, (changes, open)): (_, (Vec<_>, _))| {
+            self.paces.entry(key).or_default().update(now, &changes, open)
+        };
+        self.next_release = paced.into_iter().filter_map(update).min();
+        queue
+            .retain(|(last, _, alert)| last.is_some() || !self.pace(alert).is_some_and(|it| it.holds(alert)));
         queue.sort_by_key(|(last, _, alert)| (*last, Reverse((alert.is_firing(), alert.damage()))));
         let mut turns = HashMap::new();
         for (_, turn, alert) in queue.iter_mut().take_while(|(last, ..)| last.is_none()) {
             *turn = *turns.entry(alert.rule()).and_modify(|turn| *turn += 1).or_insert(0_usize);
         }
         queue.sort_by_key(|(last, turn, _)| (*last, *turn));
-        self.has_news_left = queue.get(ALERTS_PER_REQUEST).is_some_and(|(last, ..)| last.is_none());
         let has_more =
             queue.get(ALERTS_PER_REQUEST).is_some_and(|(last, ..)| !matches!(last, Some((true, _))));
         (queue.into_iter().take(ALERTS_PER_REQUEST).map(|(.., alert)| alert.clone()).collect(), has_more)
     }
 
+    /// When some of the news that was last held back is due.
+    pub fn next_release(&self) -> Option<Instant> {
+        self.next_release
+    }
+
+    fn pace(&mut self, alert: &Alert) -> Option<&mut Pace> {
+        self.paces.get_mut(&storm::key(alert)?)
+    }
+
     /// Alertmanager has taken these.
     pub fn note(&mut self, at: Instant, alerts: Vec<Arc<Alert>>, storms: &Storms) {
         for alert in alerts {
-            if is_paced(&alert, storms) && !self.has_news_left {
-                self.paced.insert(alert.rule().to_owned(), at);
-            }
+            self.pace(&alert).into_iter().for_each(|pace| pace.forget(&alert));
             let storm = storms.of(&alert).cloned();
-            self.alerts.insert(Arc::as_ptr(&alert).addr(), LastSent { at, storm, _alert: alert });
+            self.alerts.insert(alert.labels.clone(), LastSent { at, storm, alert });
         }
     }
 
     /// Makes an alert news again, unless it was sent after the listing that disagrees was `asked` for. True if it did.
     pub fn take_back(&mut self, alert: &Arc<Alert>, asked: Instant) -> bool {
-        let address = Arc::as_ptr(alert).addr();
-        self.alerts.get(&address).is_some_and(|last| last.at <= asked)
-            && self.alerts.remove(&address).is_some()
+        self.alerts.get(&alert.labels).is_some_and(|last| Arc::ptr_eq(&last.alert, alert) && last.at <= asked)
+            && self.alerts.remove(&alert.labels).is_some()
     }
-}
-
-/// Whether this is a resolution of the kind that is sent only once a minute.
-///
-/// The groups that began a storm are on the prompt route, and an alert cannot change its route. If they recovered one
-/// after another, each would notify.
-fn is_paced(alert: &Alert, storms: &Storms) -> bool {
-    !alert.is_firing() && !alert.labels.contains_key(UPDATES) && storms.of(alert).is_some()
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+    use std::time::Duration;
+
     use super::*;
     use crate::{Evidence, Kind};
 
@@ -107,22 +117,83 @@ mod tests {
         assert!(request.iter().any(|alert| alert.rule() == "other"));
     }
 
+    /// One rule's alerts, and the keys that its Alertmanager takes to be firing.
+    struct Storm {
+        start: Instant,
+        sent: Sent,
+        alerts: HashMap<usize, Arc<Alert>>,
+        open: HashMap<Labels, bool>,
+    }
+
+    impl Storm {
+        fn of(keys: Range<usize>) -> Self {
+            let (sent, alerts, open) = Default::default();
+            let mut storm = Self { start: Instant::now(), sent, alerts, open };
+            assert_eq!(storm.step(0, keys.clone(), 0..0), keys.len());
+            storm
+        }
+
+        /// Fires some keys and resolves others. Gives how many Alertmanager then takes to be firing.
+        fn step(&mut self, at_s: u64, fire: Range<usize>, resolve: Range<usize>) -> usize {
+            self.alerts.extend(fire.map(|key| (key, firing("r", key))));
+            let resolved = |key| (key, Arc::new(firing("r", key).resolved(0, Evidence::default())));
+            self.alerts.extend(resolve.map(resolved));
+            let (now, storms) = (self.start + Duration::from_secs(at_s), Storms::default());
+            loop {
+                let (request, has_more) = self.sent.most_urgent(now, self.alerts.values(), &storms);
+                self.open.extend(request.iter().map(|alert| (alert.labels.clone(), alert.is_firing())));
+                self.sent.note(now, request, &storms);
+                let open = self.open.values().filter(|is_open| **is_open).count();
+                assert!(open > 0 || !self.alerts.values().any(|alert| alert.is_firing()), "a false resolved");
+                if !has_more {
+                    return open;
+                }
+            }
+        }
+
+        /// The seconds at which Alertmanager is told of something, if this change is made `every_s` for 130 s.
+        fn updates(mut self, every_s: usize, change: impl Fn(usize) -> [Range<usize>; 2]) -> Vec<u64> {
+            let mut open = self.step(0, 0..0, 0..0);
+            let is_update = |at_s: &u64| {
+                let at = usize::try_from(*at_s).unwrap();
+                let [fire, resolve] = if at % every_s == 0 && at <= 130 { change(at) } else { [0..0, 0..0] };
+                let now_open = self.step(*at_s, fire, resolve);
+                std::mem::replace(&mut open, now_open) != now_open
+            };
+            (1..200).filter(is_update).collect()
+        }
+    }
+
     #[test]
-    fn the_groups_that_began_a_storm_resolve_once_a_minute_until_it_is_over() {
-        let (mut alerts, mut sent) = (Vec::from_iter((0..600).map(|key| firing("r", key))), Sent::default());
-        let start = Instant::now();
-        let mut resolve = |at_s, keys: &[usize]| {
-            keys.iter().for_each(|&key| alerts[key] = Arc::new(alerts[key].resolved(0, Evidence::default())));
-            let (now, storms) = (start + Duration::from_secs(at_s), Storms::among(alerts.iter()));
-            let (request, _) = sent.most_urgent(now, alerts.iter(), &storms);
-            sent.note(now, request.clone(), &storms);
-            request.iter().filter(|alert| !alert.is_firing()).count()
-        };
-        // The alerts that still fire do not fit into one request.
-        (0..2).for_each(|_| _ = resolve(0, &[]));
-        let counts =
-            [resolve(0, &[0]), resolve(1, &[1]), resolve(59, &[2]), resolve(60, &[]), resolve(61, &[3, 4])];
-        assert_eq!(counts, [1, 0, 0, 2, 0]);
-        assert_eq!(resolve(62, &Vec::from_iter(5..596)) + resolve(62, &[]), 593, "four groups are no storm");
+    fn a_storm_that_keeps_growing_or_ebbing_is_updated_once_a_minute_and_when_it_stops() {
+        let join = |at| [600 + at..601 + at, 0..0];
+        assert_eq!(Storm::of(0..600).updates(1, join), [1, 61, 121, 132]);
+        assert_eq!(Storm::of(0..600).updates(5, join), [7, 12, 17, 77, 137]);
+        assert_eq!(Storm::of(0..600).updates(1, |at| [0..0, at..at + 1]), [1, 61, 121, 145]);
+    }
+
+    #[test]
+    fn nothing_is_held_back_from_a_small_storm_or_after_a_lull() {
+        let mut storm = Storm::of(0..10);
+        assert_eq!(
+            [storm.step(5, 10..18, 0..0), storm.step(6, 0..0, 0..1), storm.step(7, 0..0, 1..2)],
+            [18, 17, 16]
+        );
+        assert_eq!(Storm::of(0..600).step(15, 600..601, 0..0), 601);
+    }
+
+    #[test]
+    fn what_is_held_back_is_sent_before_the_last_open_group_resolves() {
+        let mut storm = Storm::of(0..7);
+        assert_eq!([storm.step(9, 0..0, 0..1), storm.step(10, 7..1007, 0..0)], [6, 6]);
+        assert_eq!(storm.step(11, 1007..1008, 1..7), 1001);
+    }
+
+    #[test]
+    fn a_group_that_relapses_while_its_recovery_is_held_back_is_never_resolved() {
+        let mut storm = Storm::of(0..600);
+        assert_eq!([storm.step(20, 0..0, 0..1), storm.step(21, 0..0, 1..2)], [599, 599]);
+        assert_eq!([storm.step(22, 1..2, 0..0), storm.step(100, 0..0, 0..0)], [599, 599]);
+        assert_eq!(storm.step(101, 0..0, 1..2), 598);
     }
 }

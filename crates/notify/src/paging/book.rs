@@ -8,8 +8,7 @@ use safezone_protocol::Epoch;
 
 use super::outbox::{Outbox, Page};
 use crate::alert::Subject;
-use crate::labels::{self, Labels};
-use crate::storm::UPDATE_MS;
+use crate::labels::Labels;
 use crate::{Alert, Evidence, Kind};
 
 #[derive(Clone, Debug, Default)]
@@ -42,25 +41,6 @@ impl Book {
     /// A subject's own alert and its partial finding, each if it fires.
     pub fn open(&self, subject: &Subject) -> [Option<Arc<Alert>>; 2] {
         Kind::FINDINGS.map(|kind| self.firing_with(self.findings.get(subject)?.get(&kind)?))
-    }
-
-    /// When each of a rule's open incidents first paged.
-    pub fn starts_ms(&self, rule: &str) -> impl Iterator<Item = u64> {
-        let own = self.findings.range(Subject::of_rule(rule)..).take_while(move |(it, _)| it.rule() == rule);
-        own.filter_map(|(_, open)| open.values().map(|labels| self.alerts[labels].starts_at_unix_ms).min())
-    }
-
-    /// Fires an alert that is not open, with the label of a storm's slower route if it `joins_storm`.
-    ///
-    /// If it has only just resolved, it gets the labels that it had. On-call may not have been told of that yet, and
-    /// would otherwise hear "resolved" in the new incident. See `a_group_that_fires_again_at_once_keeps_its_labels`.
-    pub fn begin(&mut self, alert: Alert, joins_storm: bool) {
-        let choices = [alert.labels.clone(), labels::in_storm(alert.labels.clone())];
-        let ended_ms = |labels: &Labels| self.alerts.get(labels)?.ends_at_unix_ms;
-        let last = choices.iter().filter_map(|labels| Some((ended_ms(labels)?, labels))).max();
-        let recent = last.filter(|(ended_ms, _)| alert.starts_at_unix_ms < ended_ms + UPDATE_MS);
-        let labels = recent.map_or(&choices[usize::from(joins_storm)], |(_, labels)| labels).clone();
-        self.fire(Alert { labels, ..alert });
     }
 
     pub fn firing(&self) -> impl Iterator<Item = &Arc<Alert>> {

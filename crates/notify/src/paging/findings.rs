@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::book::Book;
 use crate::alert::Subject;
 use crate::labels::{self, Labels, PAGED_AS};
-use crate::{Alert, Counts, Evidence, Kind, News, storm};
+use crate::{Alert, Counts, Evidence, Kind, News};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Findings {
@@ -34,9 +34,6 @@ pub(super) struct Findings {
     pub partials: BTreeMap<Subject, Partial>,
     /// What receivers were told before this epoch is not known for sure.
     pub doubted_before: Epoch,
-    /// Whether a rule had a growing storm at the time of a commit. That takes a look at all its open alerts, so the last
-    /// answer is kept.
-    last_storm: Option<((String, u64), bool)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +55,7 @@ impl Findings {
     pub fn is_at_rest(&self, rule: &Rule, labels: &Labels, stored: &Stored) -> bool {
         let (group, mut labels) = (labels::group_in(labels, rule), labels.clone());
         labels.remove(PAGED_AS);
-        let own = Kind::FINDINGS.map(|kind| labels::of_rule(kind, rule, &group));
-        own.into_iter().any(|own| labels == own || labels == labels::in_storm(own))
+        Kind::FINDINGS.into_iter().any(|kind| labels == labels::of_rule(kind, rule, &group))
             && self.found_safe_by(rule, group, stored).is_some()
     }
 
@@ -168,7 +164,7 @@ impl Findings {
     }
 
     /// Takes in a finding that is across. `is_new` says that an alert which is still open is of an earlier incident.
-    fn page(&mut self, book: &mut Book, change: &Change, rule: &Rule, evidence: &Evidence, is_new: bool) {
+    fn page(&self, book: &mut Book, change: &Change, rule: &Rule, evidence: &Evidence, is_new: bool) {
         let [crossing, partial] = book.open(&Subject::of(change));
         let is_whole = matches!(change.status, Status::Firing(_));
         let alert = |kind| Alert::of_rule(kind, rule, &change.group, change.at_unix_ms, evidence.clone());
@@ -187,19 +183,10 @@ impl Findings {
         if is_whole && crossing.is_none() {
             let mut own = alert(Kind::Crossing);
             own.labels.extend(partial.map(|partial| (PAGED_AS.into(), partial.labels["alertname"].clone())));
-            self.begin(book, own);
+            book.fire(own);
         } else if partial.is_none() && (crossing.is_none() || is_new) {
-            self.begin(book, alert(Kind::PartialFinding));
+            book.fire(alert(Kind::PartialFinding));
         }
-    }
-
-    fn begin(&mut self, book: &mut Book, alert: Alert) {
-        let (rule, now_ms) = (alert.rule(), alert.starts_at_unix_ms);
-        let commit = (rule.to_owned(), now_ms);
-        self.last_storm.take_if(|(known, _)| *known != commit);
-        let find = || (commit, storm::is_growing(book.starts_ms(rule), now_ms));
-        let joins_storm = self.last_storm.get_or_insert_with(find).1;
-        book.begin(alert, joins_storm);
     }
 
     /// A leader speaks only of the groups that it has a state for. When the store comes back old, a group can lose its

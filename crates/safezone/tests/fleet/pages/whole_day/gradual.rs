@@ -1,4 +1,4 @@
-//! Storms whose customers cross one after another, as real ones do. The rule has no label to choose a route.
+//! Storms whose customers cross one after another, as real ones do.
 
 use super::*;
 use crate::pages::PROMISE;
@@ -7,7 +7,7 @@ use crate::pages::PROMISE;
 const RAMP: [usize; 24] =
     [1, 1, 1, 1, 1, 2, 3, 10, 30, 50, 90, 110, 110, 90, 50, 30, 10, 3, 2, 1, 1, 1, 1, 1];
 
-/// The shipped routes' interval for a storm, and some more.
+/// The longest that a storm's changes are held back, and some more.
 const NEXT_UPDATE: Duration = Duration::from_secs(70);
 
 const OTHER_RULE: &str = "[[rule]]\nname = 'teapots'\nvalue = 'sum(status == 418)'\nabove = 0.5\n";
@@ -93,5 +93,21 @@ async fn a_sudden_storm_that_ebbs_slowly_does_not_notify_at_each_recovery() -> R
     // One for the first recovery, and four for the groups that outlast the storm. Its end is 595 alerts, and
     // Alertmanager may notify twice while it is taking those in.
     assert!(day.fleet.count("/on-call") - day.read <= 8);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_storm_is_not_resolved_when_its_first_customers_recover() -> Result<()> {
+    let mut day = Day::start_calm(CONFIG).await?;
+    let first: BTreeSet<_> = storm().into_iter().take(6).collect();
+    day.send(&[0], &first, 502, 7).await?;
+    day.is_told("firing", &first).await?;
+    day.send(&[0], &(&storm() - &first), 502, 7).await?;
+    day.fleet.until("/v1/rules/errors/groups", |groups| groups["total"] == 600).await?;
+    day.send(&[0], &first, 200, 200).await?;
+    day.hears_of_the_whole_storm("firing").await?;
+    let have_recovered = async || (day.told("resolved", "customer") == first).then_some(());
+    wait_until("on-call is told of the recoveries", NEXT_UPDATE, have_recovered).await?;
+    assert!(day.fleet.received("/on-call").iter().all(|notification| notification["status"] == "firing"));
     Ok(())
 }
