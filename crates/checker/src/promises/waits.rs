@@ -99,14 +99,7 @@ impl<'a> Past<'a> {
             (self.back_in_time(tick), |sides: &Rc<Sides>| sides.at(alert.key, tick) != side);
         let is_either = !back.is_empty()
             && self.timeline.with_some_of(&back, tick).is_none_or(|all| all.iter().any(differs));
-        // A duplicate passes for a site that is not heard, and nothing but a cut shows where its copy of the log ends.
-        let has_fault = |test: &dyn Fn(&FaultKind) -> bool| self.case.has_fault(at_ms, at_ms + soon_ms, test);
-        let is_replaced = |site| {
-            has_fault(&|kind| matches!(*kind, FaultKind::Duplicate { site: it, .. } if it == site))
-                && has_fault(&|kind| *kind == FaultKind::Impaired(site))
-        };
-        let is_unknown = is_either || has_fault(&|kind| kind.site().is_some_and(is_replaced));
-        if is_unknown || coming.any(|fault| fault.kind.changes_input()) { Side::UNKNOWN } else { side }
+        if is_either || coming.any(|fault| fault.kind.changes_input()) { Side::UNKNOWN } else { side }
     }
 
     /// The sites that were away on maintenance at a tick, and came back before a key had to be cut at it. A calm key of
