@@ -131,9 +131,11 @@ fn gaps_at_site(
     tick: Tick,
 ) -> Result<Vec<Gap>, Failure> {
     let (record, is_whole) = (case.record, seen.status.status != State::Uncertain);
-    // A duplicate passes for the site itself, on a new disk or an old one, until both have been heard.
+    // A duplicate passes for the site itself, on a new disk or an old one, until both have been heard. A site whose
+    // disk hangs can be heard.
     let muffles = |kind: &FaultKind| {
-        let is_hidden = kind.muffles(site) && *kind != FaultKind::Unreachable(site);
+        let is_hidden =
+            kind.muffles(site) && ![FaultKind::Unreachable(site), FaultKind::SlowDisk(site)].contains(kind);
         is_hidden || [FaultKind::Moving(site), FaultKind::NewLog(site)].contains(kind)
     };
     let since_ms = tick.end_ms() - DEADLINE_MS;

@@ -145,7 +145,7 @@ impl World<'_> {
                 continue;
             };
             let hides_site = |other: &FaultSpan| {
-                let concerns = other.kind.muffles(*site)
+                let concerns = other.kind.muffles(*site) && other.kind != FaultKind::SlowDisk(*site)
                     || [FaultKind::Moving(*site), FaultKind::NewLog(*site)].contains(&other.kind);
                 concerns && other.from_ms <= ended_ms + RELINK_MS && *from_ms <= other.until_ms + RELINK_MS
             };

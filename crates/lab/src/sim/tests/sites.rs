@@ -172,7 +172,7 @@ fn an_empty_disk_is_doubted_for_one_window_even_if_the_old_one_was_empty_too() {
 
 /// Seed 3003939. What a site acknowledges under its old log id is in no whole cut, so it must not do that for long.
 #[test]
-fn an_old_disk_is_renamed_without_waiting_for_a_probation() {
+fn an_old_disk_is_renamed_before_its_doubt_grows() {
     let (plan, _) = distant_fleet(14);
     for phase_ms in (0..1500).step_by(300) {
         let outage = episode(36_000, 2000 + phase_ms, Fault::PowerLoss(Target::Site(0), Disk::Old(20_000)));

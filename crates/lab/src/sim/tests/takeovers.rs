@@ -316,9 +316,9 @@ fn a_step_of_a_sites_clock_does_not_put_off_the_heartbeat_that_finds_a_dead_link
     assert!(first_seen_ms(&run_kept(&plan), State::Firing, 48_000) <= 48_000 + LEASE_MS + 2_000);
 }
 
-/// Seed 3010130, among many. Nobody saw the old process end, so the new one is on probation when the leader dies.
+/// Seed 3010130, among many. Nobody saw the old process end, so the new one is not yet believed when the leader dies.
 #[test]
-fn a_site_that_lost_power_just_before_a_failover_serves_one_probation() {
+fn a_site_that_lost_power_just_before_a_failover_is_believed_in_time() {
     let (mut plan, _) = plan(16, 4, FLOOD);
     plan.episodes = vec![
         episode(40_000, 300, Fault::PowerLoss(Target::Site(2), Disk::Intact)),
