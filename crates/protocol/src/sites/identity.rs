@@ -73,6 +73,8 @@ pub(super) struct Identity {
     believed: Option<Speaker>,
     /// The last other process that was heard.
     rival: Option<Speaker>,
+    /// Until then it is waited for. That holds for one whose reports are late too, since it may be the site.
+    contested_until_ms: u64,
     /// Since when the believed process has owed the answer to a probe.
     asked_ms: Option<u64>,
     /// The last tick at which two processes were running.
@@ -128,7 +130,7 @@ impl Identity {
             if is_duplicate && has_input {
                 log.note_loss(round_up(through));
             }
-            self.rival = Some(speaker);
+            (self.rival, self.contested_until_ms) = (Some(speaker), now.steady_ms + 2 * CUT_DEADLINE_MS);
             return false;
         }
         if let Some(asked_ms) = self.asked_ms.filter(|_| is_duplicate) {
@@ -141,7 +143,7 @@ impl Identity {
 
     /// Whether a process that is not believed has been heard lately. Probes reach both, and show which of them live.
     pub fn is_contested(&self, now: Now) -> bool {
-        self.rival.is_some_and(|rival| now.unix_ms < rival.through.end_ms() + 2 * CUT_DEADLINE_MS)
+        self.rival.is_some() && now.steady_ms < self.contested_until_ms
     }
 
     /// Whether two processes have been running at once within the last lease.
