@@ -225,8 +225,12 @@ fn check_inputs(
     let (first, last) = (kept().next(), kept().next_back());
     let span = (first.map(|row| row.position), last.map(|row| row.position));
     // A log that was rolled back, or copied, gets a new id, under which it goes on holding its older batches.
+    // A whole cut has that id only if it is of a past tick, and was taken after the site had been given it.
+    let is_later_id = || {
+        case.record.ledger.rows(site).iter().any(|row| row.tick > tick && row.log.to_string() == inputs.log)
+    };
     let was_copied = || {
-        !is_whole
+        (!is_whole || is_later_id())
             && case.has_fault(0, seen.at_ms, |kind| {
                 matches!(kind, FaultKind::Duplicate { .. }) && kind.site() == Some(site)
             })
