@@ -5,6 +5,8 @@ heard, and took any later one for a restart until it had heard both. A clone tha
 (seed 417269). Worse, the clone's shorter log was held against the site's high-water mark, so the real site was told that it had
 been rolled back, and the fleet stayed UNCERTAIN for a window after the clone had gone.
 
+The first answer was a probation, which this page describes first. [A link for each process](#a-link-for-each-process) has replaced it.
+
 ## What we considered
 
 | Way | Why not |
@@ -39,6 +41,61 @@ Each of these seeds failed on an early version.
 
 **What is left.** If the real site cannot be heard for 1.4 s while a clone can, the clone is believed. Nobody can tell that from a
 restart on an old disk, and it is treated as one: if its log is shorter than the mark, rules are UNCERTAIN for a window.
+
+## A link for each process
+
+**The problem.** The probation inferred from timers what the links could have said. A new link closed the old one, so two processes fought
+over every link, and each coordinator kept a record of the fight: eleven fields, and five ways for a newcomer to be believed. Every seed
+in the table above added one. At 1fcd747, 32 of the 45 wrong answers in seeds 30000000..30020000 (`--policy none`) were about a site's input
+in a cut, nearly all of them in runs with a duplicate.
+
+**The rules now**, in [`identity.rs`](../crates/protocol/src/sites/identity.rs):
+
+1. A link closes no other, and what is sent to a site goes on all of its links. The believed process is gone once it has no link to the leader
+   and has left a probe on every route unanswered. A rebooted machine resets its old link when it is probed.
+2. Two processes that ran at the same tick are duplicates, until one has been silent for a lease.
+3. Input that either of them took is lost if the other is believed. That is new: what a duplicate acknowledged used to be forgotten a lease after it stopped.
+
+Only the leader decides. The store's mark names the process and holds both doubts, so standbys keep nothing. The protocol sees only how many
+links a site has, so no message changed, and the mark has one new tagged field. `crates/protocol/src` lost about 100 lines besides its tests.
+
+| We considered | Why not |
+|---|---|
+| Believe a newcomer as soon as the old link closes | A link also times out when only the leader is cut off. The probe through the standbys costs a restart 350 ms, and nothing if the site was already overdue |
+| Have each standby say which links it has | Exact, but it needs a new wire version, and a dead standby still needs a timeout |
+| Believe a newcomer only on a direct link, or with no link left | Tried. If the leader is cut off from a site that restarts, the dead link takes 2 s to time out. Plan 90119120 was late under 3 of 40 timings, against 1 before and none now |
+| Count silence only while some standby is in touch | Tried, and it mended its seed, but not one in which the only standby lost a packet. Waiting 1.4 s for the site where an idle duplicate stands by mends both, in one line |
+| Store a duplicate once, and let a new leader doubt for 1.4 s more | Tried. The doubt outlasted its lease after a failover. Now it is stored once a second while the duplicate runs |
+
+**What it gained.** Less than the count of seeds promised, and the count was our wrong guess. Most of the 32 were errors of the checker:
+it took a duplicate's empty window for a cut with no site, and did not know where a clone's disk ended if the site's own had hung or was swapped later.
+
+| Of those 32 seeds, wrong | |
+|---|--:|
+| The old product, and the old checker | 32 |
+| The old product, and the mended checker | 1 |
+| The same, once a disk that hangs no longer excuses a believed clone | 3 |
+| The new product, and that stricter checker | 0 |
+
+SWEEPS
+
+**What the simulator taught this time.**
+
+| Seed | What happened | The rule that was missing |
+|---|---|---|
+| 30001030 | A site whose disk hangs seals no tick, so it seemed dead beside its clone | Any answer is a sign of life, and the clock reading on it says when it was sent |
+| 40001761 | A clone stopped, and its last report came through a standby when only the site's own link was left | A process that has had a link is believed only on that link, or when none is left |
+| 30208088 | A restarted site whose disk hung was not believed, and nobody asked it again | A process that is not believed is probed for as long as it answers |
+| 40229690, 40237075 | Not identity: every heartbeat went through a paused standby, so a site never found its other links dead | A standby that has lost a report or the lead is not left out. Its turns go to the leader too |
+
+**What is left.**
+
+- A clone that starts while the site is cut off from every coordinator is believed, as before.
+- A frozen process keeps its name for as long as its links are open, and the site is missing until someone stops it. `/v1/sites` says so. The
+  probation had been chosen to avoid this. But a replacement lacks whatever the frozen process had acknowledged, and nobody can ask what that is.
+- A site that restarts while a duplicate is linked stays missing until the duplicate stops, since the leader cannot tell which of them to believe.
+- If a clone is believed, takes input and stops, and the site then *restarts* with a log that is at least as long, the fork is not noticed. The site's
+  disk would have to name the process that wrote it last.
 
 ## A log that is shorter than a stored cut
 
