@@ -77,8 +77,6 @@ it took a duplicate's empty window for a cut with no site, and did not know wher
 | The same, once a disk that hangs no longer excuses a believed clone | 3 |
 | The new product, and that stricter checker | 0 |
 
-SWEEPS
-
 **What the simulator taught this time.**
 
 | Seed | What happened | The rule that was missing |
