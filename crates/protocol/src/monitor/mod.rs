@@ -266,7 +266,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
             (false, true) => self.cover.as_ref().and_then(|cover| cover.flaw.clone()),
             (false, false) => self.latest.as_ref().and_then(|latest| latest.flaw.clone()),
         };
-        let is_void = matches!(round.source, Source::Void) || is_filling(&round.flaw);
+        let is_void = matches!(round.source, Source::Void)
+            || matches!(round.flaw, Some(Reason::Incomplete(_, Caveat::Filling)))
+            // A partial finding must not page while the statuses wait for a whole one.
+            || (lacks_sums(&round.flaw) && self.can_wait(now));
         let basis = Basis {
             tick,
             cut: if let (Source::Cut(cut), false) = (&round.source, is_void) {
@@ -323,7 +326,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         });
     }
 
-    /// Whether the statuses can wait for the next cut, if the last was void although nothing is in doubt.
+    /// Whether the statuses can wait for the next cut, if the last lacked a site's sums although nothing is in doubt.
     ///
     /// A site that has just returned may have no sums for the last judged tick, and that is no reason to be UNCERTAIN.
     /// The old statuses stand meanwhile, for no longer than they would have.
@@ -337,9 +340,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     fn publish(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
         let can_wait = self.can_wait(now);
-        let is_held = |flaw: &Option<Reason>| can_wait && is_filling(flaw);
+        let is_held = |watch: &Watch| can_wait && lacks_sums(&watch.flaw) && watch.last_cut().is_none();
         let (names, mut statuses) = (&self.subject.names, Vec::new());
-        for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| !is_held(&watch.flaw)) {
+        for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| !is_held(watch)) {
             if let Some(status) = watch.publish(names.rule(), self.blindness, &scope.missing) {
                 let is_certain = !matches!(status, Status::Uncertain { .. });
                 assert!(
@@ -359,7 +362,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             .into_iter()
             .filter_map(|(slot, status)| Some((names.id_of(self.prover.key(slot))?, status)));
         changes.statuses.extend(named);
-        let is_held = is_held(&self.flaw());
+        let is_held = can_wait && lacks_sums(&self.flaw());
         self.held_since_ms = self.held_since_ms.or(Some(now.steady_ms)).filter(|_| is_held);
         self.summarize(scope);
     }
@@ -467,9 +470,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 }
 
-/// Whether a flaw is that some site had no sums for the tick.
-fn is_filling(flaw: &Option<Reason>) -> bool {
-    matches!(flaw, Some(Reason::Incomplete(_, Caveat::Filling)))
+/// Whether a flaw is that some site gave no sums for the tick.
+fn lacks_sums(flaw: &Option<Reason>) -> bool {
+    matches!(flaw, Some(Reason::MissingSites | Reason::Incomplete(_, Caveat::Filling)))
 }
 
 /// What the leader and the policy may look at.
