@@ -67,7 +67,7 @@ These were open at 5c04668, or came out of later sweeps. Each has a story or a [
 | A rule fired after its last region had recovered | seed 30115774 | A rule with no keys has no open key to wait for |
 | A key was SAFE for one more `for` after a takeover | seed 30004877 | A change of labels limits the waits only of the regions that it moves a site between |
 | A wait was dated back to before a missing site had leave | seed 40016693 | The fleet stores when each leave began |
-| A region that lacked a site was SAFE for a moment | seed 30012063 | The read lease names a region by a site, so a replica allows for that site's former labels |
+| A region that lacked a site was SAFE for a moment | seeds 30012063, 41218753 | The read lease names a region by a site, so a replica allows for that site's former labels |
 
 **Putting `by` in another order** resolved a rule's pages. To compare the names as sets would not have been enough: keys, stored alerts, waits and a site's memory of silent keys are all laid out
 in that order. To sort the names would change those for running rules, and two releases would disagree during an upgrade. So an edit keeps the running order, in the stored file itself, and nothing else needs to know.

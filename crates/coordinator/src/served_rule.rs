@@ -134,8 +134,9 @@ impl<'a> ServedRule<'a> {
 
     /// Why no record could count for a group, whatever the sites receive.
     fn why_never_watched(&self, group: &Group) -> Option<Reason> {
-        let (fleet, (key, labels)) = (&self.copy.stored.fleet, group.split(self.rule));
-        let mut sites = fleet.members().filter(|(site, _)| render::is_in_group(*site, &labels, fleet));
+        let (fleet, key) = (&self.copy.stored.fleet, group.split(self.rule).0);
+        // The view says nothing of a region that a change of labels has made since.
+        let mut sites = fleet.members().filter(|(site, _)| self.names_region_of(*site, group) == Some(true));
         if !sites.any(|(site, _)| fleet.sites[site.index()].group_in(self.rule).is_some()) {
             return Some(Reason::NoSites);
         }
