@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use safezone_net::http::ApiError;
-use safezone_protocol::store::{Fleet, Stored};
-use safezone_protocol::{SiteId, SiteView, Status, TICK_MS};
+use safezone_protocol::store::{Fleet, Member, Stored};
+use safezone_protocol::{SiteId, SiteView, Status, TICK_MS, Tick};
 use safezone_rules::Rule;
 
 use super::{Answer, Api, Shared};
@@ -116,8 +116,11 @@ async fn replace(
         api.announce(Subject::Fleet, fleet.version, author, clauses.collect());
         let wanted = fleet.clone();
         api.lead(|machine, now| machine.apply_fleet(now, wanted)).await?;
+        // The leader dates a site's leave as it stores the fleet, so that field differs from what was asked for.
+        let undated = |member: &Member| Member { excused_since: Tick(0), ..member.clone() };
         api.stored(&before, |stored| {
-            (stored.fleet.version, &stored.fleet.sites) == (fleet.version, &fleet.sites)
+            stored.fleet.version == fleet.version
+                && stored.fleet.sites.iter().map(undated).eq(fleet.sites.iter().map(undated))
         })
         .await?;
     }
