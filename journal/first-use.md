@@ -83,8 +83,8 @@ A longer window spreads the crossings further, so it should be worse. That was n
 | Option | |
 |---|---|
 | A `group_interval` of a minute for every rule | A rule without groups has no storms, and its resolution would wait for nothing |
-| The leader holds back a storm's news | Alertmanager would no longer know what fires within 3 s, and it can do the waiting itself |
-| The leader labels the alerts that begin in a storm, for a slower route | Needs no setting, and leaves a lone customer's page prompt. But a storm's first few alerts would be notified apart from the rest, and labels are an alert's identity. [Built later](one-incident-one-page.md#a-storm-that-grows-slowly) |
+| The leader holds back a storm's news | Alertmanager would no longer know what fires within 3 s, and it can do the waiting itself. [Chosen in the end](one-incident-one-page.md#a-storm-that-grows-slowly) |
+| The leader labels the alerts that begin in a storm, for a slower route | Needs no setting, and leaves a lone customer's page prompt. But a storm's first few alerts would be notified apart from the rest, and labels are an alert's identity. Built later, and withdrawn |
 | **A label on the rule chooses a slower route** | Chosen then. A rule that lacked it was as loud as before |
 
 The label has a price. The first notification said that 7 groups fired, and the next, with 542, came a minute later. The customer that failed just after the storm waited about 24 s
@@ -105,9 +105,34 @@ for that route's next turn.
 Left as they are:
 
 - The count in `storm` can disagree with its notification, as 600 did with 274 firing alerts. Alertmanager can notify while it is taking in a storm's changes.
-- A storm's customers are ranked as of when each fired. The dashboard and `status` listed them by name, which has since been mended.
+- A storm's customers are ranked as of when each fired. The dashboard and `status` listed them by name. Both have since been mended.
 - A failover empties a group's chart, but for the values at its changes of status.
 - A group's page now says that it is silenced, but the list of groups does not.
+
+## A second day on call
+
+A fourth newcomer played such a day from the documents, after 5c4e146, with 12 sites and two rules over a minute's window: one with no `for`, and one with `for = "1m"`. The same 600 customers
+failed under both, and on-call had 25 and 22 notifications, which is over the 20 that we aim for. None came while nothing changed. The API showed a change after 0.7 s at the median.
+The newcomer would not yet have paged from it.
+
+| What happened | What was changed |
+|---|---|
+| Six customers failed for 20 s, and 200 more began 10 s in. When the six recovered, on-call got "resolved" for the rule | [A storm is one notification again](one-incident-one-page.md#a-storm-that-grows-slowly) |
+| A site was excused for a restart, as the runbook advised. A customer that failed only there was resolved, and paged again | That is what maintenance means, so it stays. The runbook says when not to use it, the command warns if alerts are open, and a page says which sites it leaves out |
+| The five "worst" customers of a page ranked 55th to 189th, since each was counted when it crossed | A page ranks by the latest counts |
+| The overview said CALM and "none firing", and `status` listed nothing, while a page was open and waited for a site | Both list it, and the rule is not shown as CALM |
+| `status RULE customer=…` showed SAFE beside 0.2222 and a limit of 0.08. The value was 8 s old | It says so when the two disagree, and gives the newer value that the status rests on |
+| An edit of the limit restarted the pending waits without a word | `rules apply` warns of it |
+| The README promised 3 s with no word of storms | It has the exception |
+
+Left as they are, and now in the documents:
+
+- An edit of the limit empties a group's chart, but for the values at its changes of status.
+- A group with fewer than `min_records` is SAFE, and the count of watched keys does not say how many such there are.
+- One state has four names: ACROSS, a partial finding, "FIRING on incomplete data" and UNCERTAIN. The glossary ties them together.
+- The lists of the dashboard and `status` rank a storm as of each group's last change.
+
+That day has not been played again since these changes, so its count of notifications now is not known.
 
 ## The tests on two cores
 

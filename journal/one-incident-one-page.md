@@ -46,23 +46,29 @@ That day's 600 customers cross in one batch. [A newcomer's](first-use.md#a-day-o
 which any did: 22 times in the day. A label on the rule, for a slower route, made that 6. But a rule without it was as loud as before, and with it a lone
 customer waited for up to a minute.
 
+**Our first answer gave a false "resolved".** At 5c4e146 the leader labelled the groups that joined a growing storm, for a route that notified once a minute, and it held back the
+recoveries of the rest. That kept Alertmanager informed of what fires within 3 s. But Alertmanager keeps a group of alerts for each route, so a storm was two groups with the same
+`groupLabels`. [The next newcomer](first-use.md#a-second-day-on-call) let the first 6 customers recover while 200 went on failing, and the notification that had woken on-call resolved.
+Our tests had judged each alert's status, and never the notification's. The held recoveries also failed `checks/promises.py --short` in 4 runs of 4, since five groups counted as a storm.
+
 | Option | |
 |---|---|
-| The leader holds back all of a storm's news | One mechanism, and it needs no route. But Alertmanager would not know within 3 s what fires, and a route for one customer's own team would wait too |
-| Label every group after the first four | A storm that comes and goes in one batch, which cost 3 notifications, would be told of a minute late |
-| A label for each tenfold of growth | On-call would learn the size sooner. Each label is a group of Alertmanager's, with three or four notifications of its own |
-| **Label the groups that join a storm which has paged and is still growing, and send the recoveries of the others once a minute** | Chosen |
+| Keep both routes, and hold one alert of each open while the other has any | It says that a customer fires who has recovered, for as long as the storm lasts |
+| An alert about the storm, which inhibits its groups | An inhibited alert's resolution is never notified, and everyone's routes need the inhibition |
+| Go back to a label on the rule | Sound, but loud by default, and with the label a lone customer waits for a minute |
+| **One route and fixed labels. The leader holds back a large storm's changes, and sends them together** | Chosen. Alertmanager itself can now be a minute behind in a storm, and so can a route for one customer's own team. Whoever can make up failing keys can keep a storm going. The label `updates = "at-once"` on a rule turns it off |
 
-The others were weighed only on paper. The rule for recoveries is needed because labels are an alert's identity: the groups that began a storm stay on the prompt
-route, and when a failure is sudden that is all of them. For the same reason a group that fires again at once keeps its labels. Otherwise the slow route would say
-"resolved" of it during its new incident.
+The others were weighed only on paper. What is sent takes along all that is held back, with the firing groups first, and nothing is held back once Alertmanager would have no group open.
+So it never sees the rule without a firing alert while one fires (`a_storm_is_not_resolved_when_its_first_customers_recover`, which fails with the labels).
 
-With 600 customers that cross over 24 s and recover over 24 s, and two unrelated incidents more than the first day has, on-call gets 13 notifications
-(`cargo test --test fleet whole_day::gradual -- --show-output`). Both of those incidents paged at once.
-A day played by hand at 5c4e146, on six sites where 600 of 3,000 customers failed 30% of their requests at random, took 9. An earlier run of it took 12, and showed that the recoveries were not held back
-while a storm's alerts filled more than one request. The count is not bounded: each further minute in which a storm grows or ebbs
-adds one, and two if many of its first groups are among those that recover. A customer of the same rule that fails while a storm grows waits with it. The 15 s after which
-a storm has stopped growing is a judgment, and was not tuned.
+| Notifications to on-call, one run each (`cargo test --test fleet whole_day -- --show-output`) | With the label | 77c3fb4 |
+|---|--:|--:|
+| The day whose 600 customers cross in one batch | 5 | 5 |
+| The day on which they cross over 24 s and recover over 24 s, with two more incidents | 13 | 12 |
+
+The thresholds are judgments, and were not tuned. Below 20 groups every change reaches Alertmanager within the 3 s, which the black-box check holds its rules of up to 18 groups to.
+That check therefore says nothing of larger storms. Their first 19 groups can cost a notification each, and each further minute of growth or ebb costs one.
+A storm's first three pauses of 2 s send an update, so that on-call learns its size without waiting a minute. With no limit on those, a group that joined every 3 s would notify every time.
 
 **Ranking a storm swapped two changes of one group.** A commit can hold several findings of a group, and the sort by damage kept them apart only if they were neighbours. The
 pager then took the older for the last, and a finding over other sites passed for a turn: a false "resolved", which three seeds of the simulator found. A group's changes are now ranked as one.
@@ -125,3 +131,4 @@ Storing the value of the other sites with each mover took a storm's commit from 
 how far the site moved the value, so it is left out, and a group takes 124.
 
 Alertmanager sorts a notification's alerts by their labels, and its templates cannot sort. So the order by damage is one annotation, `storm`, on every alert of the storm.
+It goes by the leader's latest counts, since in a gradual failure every group is just over the limit when it fires. New counts go with the ordinary repeats, and notify nobody.

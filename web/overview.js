@@ -102,7 +102,8 @@ function Row({ rule, covered, points, nowMs }) {
       <span class="state">
         <${Badge} look=${rule.look} />
         ${rule.was && html`<small>was ${rule.was.toLowerCase()}</small>`}
-        ${isPartial && rule.look !== "CALM" && html`<small>on incomplete data</small>`}
+        ${current?.unresolved && html`<small>page still open</small>`}
+        ${isPartial && !current.unresolved && rule.look !== "CALM" && html`<small>on incomplete data</small>`}
       </span>
       <span class="name">
         <strong>${rule.name}</strong>
@@ -139,8 +140,9 @@ function Detail({ rule, nowMs }) {
   return html`<small class="brief"><${Formula} rule=${rule} /></small>`;
 }
 
-function GroupCount({ counts: { firing, partial, pending } }) {
+function GroupCount({ counts: { firing, partial, pending, unresolved } }) {
   const across = firing + partial;
+  if (across === 0 && unresolved > 0) return html`<b>${count(unresolved, "group")}</b><small>page still open</small>`;
   if (across + pending === 0) return html`<small>none firing</small>`;
   const note = across ? `firing${pending ? `, ${plain(pending)} pending` : ""}` : "pending";
   return html`<b>${count(across || pending, "group")}</b><small>${note}</small>`;

@@ -23,7 +23,7 @@ export function lookOf(status, rule) {
   if (status.status === "SAFE") return "SAFE";
   const lacksOnlyAFew =
     status.reason_code === "missing_sites" && status.missing_sites.length <= mayLack(rule);
-  return status.partial && lacksOnlyAFew ? "CALM" : "UNCERTAIN";
+  return status.partial && lacksOnlyAFew && !status.unresolved ? "CALM" : "UNCERTAIN";
 }
 
 const isSiteLabel = (name) => name.startsWith("site.");
@@ -36,7 +36,7 @@ function mayLack(rule) {
 
 /** A grouped rule is UNCERTAIN if one region is, and that must not hide another region that fires. */
 function lookOfRule(rule) {
-  const own = lookOf(rule.current, rule);
+  const own = lookOf(rule.current && { unresolved: rule.groups?.unresolved > 0, ...rule.current }, rule);
   if (rule.groups?.firing) return "FIRING";
   return rule.groups?.pending && LOOKS.indexOf(own) > LOOKS.indexOf("PENDING") ? "PENDING" : own;
 }

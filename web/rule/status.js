@@ -47,13 +47,13 @@ export function Notices({ status, look, rule, nowMs }) {
   `;
 }
 
-function WhyUncertain({ status: { reason, reason_code, partial, missing_sites }, look }) {
+function WhyUncertain({ status: { reason, reason_code, partial, missing_sites, unresolved }, look }) {
   const finding = partial?.across
     ? "The data that is available is across the limit, so on-call is paged just as if it were FIRING."
     : partial && "It is not firing on the data that is available.";
   return html`
     <${Notice} look=${partial?.across ? "ACROSS" : look === "CALM" ? look : "UNCERTAIN"} title="Uncertain: ${reason}">
-      <p>${finding}</p>
+      <p>${finding}${unresolved && " Its page stays open until it is SAFE."}</p>
       <p>${missing_sites.length > 0 && html`Check <${SiteNames} names=${missing_sites} />. `}${ADVICE[reason_code]}</p>
     <//>
   `;

@@ -211,6 +211,7 @@ fn sighting(change: &Change, client: usize, channel: Channel, at_ms: u64) -> Sig
         missing_sites: Vec::new(),
         excluded_sites: Vec::new(),
         pending_since_tick: None,
+        unresolved: false,
     };
     Sighting { client, channel, at_ms, status }
 }

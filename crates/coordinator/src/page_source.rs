@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use safezone_notify::{Health, News, Source};
-use safezone_protocol::{Change, Cut, Epoch, Reason, SiteId, Status, Term};
+use safezone_notify::{Counts, Health, News, Source};
+use safezone_protocol::{Change, Cut, Epoch, Group, Reason, SiteId, Status, Term, Tick};
+use safezone_rules::Rule;
 
 use crate::render;
 use crate::replica::Replica;
@@ -34,6 +35,11 @@ impl Source for Replica {
         };
         let mut cuts = HashMap::new();
         News { stored, changes: published.iter().map(|it| with_partial_inputs(it, &mut cuts)).collect() }
+    }
+
+    fn latest_counts(&self, rule: &Rule, group: &Group) -> Option<(Tick, Counts)> {
+        self.group_values
+            .read(rule, group, |line| Some((line.latest().tick, line.latest().counts.clone()?)))?
     }
 
     fn urls(&self) -> Vec<String> {

@@ -35,6 +35,7 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
         missing_sites: names(missing, fleet),
         excluded_sites: decision.map(|decision| names(&decision.cut.excluded, fleet)).unwrap_or_default(),
         pending_since_tick: None,
+        unresolved: false,
         partial: partial.map(|decision| json::Partial {
             across: decision.across,
             value: decision.value,

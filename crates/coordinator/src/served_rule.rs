@@ -166,14 +166,32 @@ impl<'a> ServedRule<'a> {
         pending.map(|(group, _)| group).collect()
     }
 
+    /// The groups whose page is still open, although the data at hand are not across.
+    pub fn groups_unresolved(&self) -> BTreeSet<&'a Group> {
+        let is_unresolved =
+            |group, state| self.last_of(group).is_some_and(|last| self.is_unresolved(last, &state));
+        self.states().filter(|&(group, state)| is_unresolved(group, state)).map(|(group, _)| group).collect()
+    }
+
+    fn is_unresolved(&self, last: &Change, state: &AlertState) -> bool {
+        let has_paged = state.whole.firing || state.paged_over.is_some();
+        let pages_itself = last.group.is_empty() != self.rule.is_grouped();
+        matches!(last.status, Status::Uncertain { .. })
+            && !last.status.decision().is_some_and(|found| found.across)
+            && has_paged
+            && pages_itself
+            && !self.rule.resolve_on_partial
+    }
+
     /// The groups that have a status of their own: those that are across, and every group of site labels alone.
     pub fn groups_with_a_status(&self) -> BTreeSet<&'a Group> {
         self.group_changes().map(|last| &last.group).collect()
     }
 
-    /// How many groups fire, have a partial finding that is across, and are pending.
+    /// How many groups fire, have a partial finding that is across, are pending, and are unresolved.
     pub fn group_counts(&self) -> GroupCounts {
-        let mut counts = GroupCounts { pending: self.groups_pending().len(), ..GroupCounts::default() };
+        let (pending, unresolved) = (self.groups_pending().len(), self.groups_unresolved().len());
+        let mut counts = GroupCounts { pending, unresolved, ..GroupCounts::default() };
         for last in self.group_changes() {
             match &last.status {
                 Status::Firing(_) => counts.firing += 1,
@@ -294,6 +312,7 @@ impl<'a> ServedRule<'a> {
         let state = self.copy.stored.alerts.get(&last.alert());
         if let Some(state) = state.map(|state| state.under(self.rule)) {
             render::add_waits(&mut status, &state);
+            status.unresolved = self.is_unresolved(last, &state);
         }
         status
     }

@@ -20,7 +20,12 @@ pub struct Counts {
 
 impl Counts {
     /// None if the decision does not have this rule's sums.
-    pub(crate) fn of(rule: &Rule, Decision { sums, .. }: &Decision) -> Option<Self> {
+    pub(crate) fn of(rule: &Rule, decision: &Decision) -> Option<Self> {
+        Self::of_sums(rule, &decision.sums)
+    }
+
+    /// None if these are not this rule's sums.
+    pub fn of_sums(rule: &Rule, sums: &[i128]) -> Option<Self> {
         let records = (sums.len() == rule.condition.dims()).then(|| rule.condition.count(sums))?;
         let (failures, failures_are) = (rule.counted_test())
             .map(|test| match rule.condition.limit {

@@ -103,6 +103,11 @@ impl Evidence {
             evidence.counts = Some(counts);
         }
         evidence.summary += &caveat;
+        if !evidence.excluded_sites.is_empty() {
+            let others = if decision.cut.excluded.len() > NAMED_SITES_MAX { " and others" } else { "" };
+            let sites = evidence.excluded_sites.join(", ");
+            evidence.summary += &format!(". This leaves out {sites}{others}, away for maintenance");
+        }
         evidence
     }
 

@@ -32,7 +32,8 @@ pub use notifier::Notifier;
 pub use options::NotifyArgs;
 pub use paging::{Page, PagingState};
 use safezone_protocol::store::Stored;
-use safezone_protocol::{Change, Epoch, Reason, SiteId, SiteView, Term, View};
+use safezone_protocol::{Change, Epoch, Group, Reason, SiteId, SiteView, Term, Tick, View};
+use safezone_rules::Rule;
 pub use silences::Silences;
 
 /// What a [`Notifier`] needs of its coordinator.
@@ -54,6 +55,11 @@ pub trait Source: Send + Sync + 'static {
 
     /// How the sites and the rules are faring now, if it knows.
     fn health(&self) -> Option<Health>;
+
+    /// The newest counts that it has of a group that fires, and their tick. It is called for every group of a storm.
+    fn latest_counts(&self, _rule: &Rule, _group: &Group) -> Option<(Tick, Counts)> {
+        None
+    }
 
     /// The coordinators' URLs, for links: the standbys that it can reach, its own, and the rest. It is never empty.
     fn urls(&self) -> Vec<String>;

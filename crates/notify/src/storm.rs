@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use crate::labels::PAGED_AS;
-use crate::{Alert, Kind, OwnValue};
+use crate::{Alert, Counts, Kind, OwnValue};
 
 /// Fewer groups than this are read one by one.
 const GROUPS_MIN: usize = 5;
@@ -17,21 +17,30 @@ pub(crate) type Key = (String, Kind);
 
 /// The storms under way.
 #[derive(Default)]
-pub(crate) struct Storms(HashMap<Key, Arc<str>>);
+pub(crate) struct Storms(HashMap<Key, (usize, Arc<str>)>);
 
 impl Storms {
-    pub fn among<'a>(alerts: impl Iterator<Item = &'a Arc<Alert>>) -> Self {
+    /// `latest` gives an alert's counts if some are known that are newer than its evidence.
+    pub fn among<'a>(
+        alerts: impl Iterator<Item = &'a Arc<Alert>>,
+        latest: impl Fn(&Alert) -> Option<Counts>,
+    ) -> Self {
         let mut storms: HashMap<_, Vec<&Alert>> = HashMap::new();
         for alert in alerts.filter(|alert| alert.is_firing()) {
             key(alert).into_iter().for_each(|key| storms.entry(key).or_default().push(alert));
         }
         let large = storms.into_iter().filter(|(_, alerts)| alerts.len() >= GROUPS_MIN);
-        Self(large.map(|(key, alerts)| (key, describe(alerts).into())).collect())
+        Self(large.map(|(key, alerts)| (key, (alerts.len(), describe(&alerts, &latest).into()))).collect())
     }
 
     /// The storm that an alert is, or was, part of.
     pub fn of(&self, alert: &Alert) -> Option<&Arc<str>> {
-        self.0.get(&key(alert)?)
+        self.0.get(&key(alert)?).map(|(_, words)| words)
+    }
+
+    /// How many groups fire in it.
+    pub fn size(&self, alert: &Alert) -> Option<usize> {
+        self.0.get(&key(alert)?).map(|(size, _)| *size)
     }
 }
 
@@ -43,21 +52,24 @@ pub(crate) fn key(alert: &Alert) -> Option<Key> {
 }
 
 /// `In region eu: 600 groups fire. The worst are acme (1204 of 15000), …`
-fn describe(mut alerts: Vec<&Alert>) -> String {
-    alerts.sort_by_key(|alert| Reverse(alert.damage()));
+///
+/// In a gradual failure every group is just over the limit when it fires, so the ranking is by the `latest` counts.
+fn describe(alerts: &[&Alert], latest: impl Fn(&Alert) -> Option<Counts>) -> String {
+    let counts = |alert: &Alert| latest(alert).or_else(|| alert.evidence.counts.clone());
+    let mut ranked: Vec<_> = alerts.iter().map(|&alert| (alert, counts(alert))).collect();
+    ranked.sort_by_key(|(_, counts)| Reverse(counts.as_ref().map(Counts::damage)));
     let is_shared =
         |(name, value): &(&String, &String)| alerts.iter().all(|it| it.group.get(*name) == Some(value));
     let labels: Vec<_> = alerts[0].group.iter().filter(is_shared).collect();
-    let shared =
-        labels.iter().map(|(name, value)| format!("All with {name}={value:?}")).chain(place(&alerts));
+    let shared = labels.iter().map(|(name, value)| format!("All with {name}={value:?}")).chain(place(alerts));
     let shared = shared.collect::<Vec<_>>().join(". ");
-    let name = |alert: &&Alert| {
+    let name = |(alert, counts): &(&Alert, Option<Counts>)| {
         let own = alert.group.iter().filter(|label| !labels.contains(label));
         let values: Vec<_> = own.map(|(_, value)| value.escape_debug().to_string()).collect();
-        let counts = alert.evidence.counts.as_ref().map(|counts| format!(" ({})", counts.in_brief()));
+        let counts = counts.as_ref().map(|counts| format!(" ({})", counts.in_brief()));
         values.join("/") + &counts.unwrap_or_default()
     };
-    let worst: Vec<_> = alerts.iter().take(NAMED_GROUPS_MAX).map(name).collect();
+    let worst: Vec<_> = ranked.iter().take(NAMED_GROUPS_MAX).map(name).collect();
     let colon = if shared.is_empty() { "" } else { ": " };
     format!("{shared}{colon}{} groups fire. The worst are {}", alerts.len(), worst.join(", "))
 }

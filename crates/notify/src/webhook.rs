@@ -99,7 +99,8 @@ impl Webhook {
             let _ = recorded.wait_for(may_leave).await.map(drop);
             if page.number > storms_page {
                 storms_page = *session.saved_page.borrow();
-                storms = Storms::among(session.paging.borrow().alerts());
+                storms =
+                    session.paging.borrow().storms(|rule, group| session.source.latest_counts(rule, group));
             }
             if !self.post(&page, &storms, session).await {
                 tokio::time::sleep(pause).await;

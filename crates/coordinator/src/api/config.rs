@@ -5,8 +5,9 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
-use safezone_protocol::store::Stored;
-use safezone_rules::{Difference, RuleSet};
+use safezone_protocol::AlertId;
+use safezone_protocol::store::{AlertState, Stored};
+use safezone_rules::{Difference, Rule, RuleSet};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -95,8 +96,30 @@ async fn replace(
         version,
         already_running,
         differences,
-        warnings: unmatched::warnings(&rules, &before.fleet),
+        warnings: [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules)].concat(),
     })
+}
+
+/// A warning for each rule whose edit makes some alert wait out its `for` from the start again.
+fn restarted_waits(before: &Stored, rules: &RuleSet) -> Vec<String> {
+    let warning = |edited: &Rule| {
+        let running = before.rules.set.rules().iter().find(|rule| rule.name == edited.name)?;
+        let is_pending =
+            |state: AlertState| state.pending_since().or(state.partial.pending_since()).is_some();
+        let own = before
+            .alerts
+            .range(AlertId::of_rule(&edited.name)..)
+            .take_while(|(id, _)| id.rule == edited.name);
+        let restarts = |(_, state): &(_, &AlertState)| {
+            is_pending(state.under(running)) && !is_pending(state.under(edited))
+        };
+        let count = own.filter(restarts).count();
+        let alerts = if count == 1 { "alert" } else { "alerts" };
+        (count > 0).then(|| {
+            format!("{}: this edit starts the wait of `for` again, for {count} pending {alerts}", edited.name)
+        })
+    };
+    rules.rules().iter().filter_map(warning).collect()
 }
 
 fn describe(difference: &Difference) -> String {

@@ -39,7 +39,7 @@ enum Show {
     Firing,
     /// Those that are waiting out `for`.
     Pending,
-    /// Both, those that fire first.
+    /// Those that fire, those that are pending, and then those that are unresolved.
     Active,
     /// Those too, and then the calm groups of site labels. A calm key is never listed: the leader does not know it.
     All,
@@ -73,14 +73,16 @@ pub async fn list(
 
 fn select<'a>(served: &ServedRule<'a>, show: Show) -> Vec<&'a Group> {
     let (across, pending) = (served.groups_across(), served.groups_pending());
-    let calm = || &(&served.groups_with_a_status() - &across) - &pending;
+    let unresolved = &served.groups_unresolved() - &pending;
+    let calm = || &(&(&served.groups_with_a_status() - &across) - &pending) - &unresolved;
+    let others = pending.iter().chain(&unresolved).copied();
     let mut worst_first = Vec::from_iter(across.iter().copied());
     worst_first.sort_by_cached_key(|group| Reverse(served.damage(group)));
     match show {
         Show::Firing => worst_first,
-        Show::Pending => pending.into_iter().collect(),
-        Show::Active => worst_first.into_iter().chain(pending).collect(),
-        Show::All => worst_first.into_iter().chain(pending.iter().copied()).chain(calm()).collect(),
+        Show::Pending => pending.iter().copied().collect(),
+        Show::Active => worst_first.into_iter().chain(others).collect(),
+        Show::All => worst_first.into_iter().chain(others).chain(calm()).collect(),
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
+use safezone_notify::Counts;
 use safezone_protocol::{Group, TICK_MS, Tick};
 use safezone_rules::Rule;
 use safezone_zones::Finding;
@@ -17,6 +18,8 @@ pub struct Reading {
     pub tick: Tick,
     pub finding: Finding,
     pub records: u64,
+    /// What pages rank it by.
+    pub counts: Option<Counts>,
     /// Whether any site knows the key.
     pub is_seen: bool,
     /// Whether it covers all of the group's records.
@@ -33,6 +36,7 @@ impl Reading {
             tick,
             finding: rule.condition.judge(sums),
             records,
+            counts: Counts::of_sums(rule, sums),
             is_seen: true,
             is_whole: true,
             lacking: Vec::new(),

@@ -32,7 +32,7 @@ pub struct Applied {
     /// How the file's meaning differs from what ran before.
     #[schema(value_type = Vec<Object>)]
     pub differences: Vec<Difference>,
-    /// For people, each label or selector in the file that matches no site.
+    /// For people, each label or selector in the file that matches no site, and each rule whose pending waits it restarts.
     #[serde(default)]
     pub warnings: Vec<String>,
 }

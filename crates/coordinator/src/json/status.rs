@@ -97,6 +97,10 @@ pub struct RuleStatus {
     /// Since when the value has been seen across the limit, while it waits out `for`. For a grouped rule, it is the
     /// earliest among its groups. A wait is not a change, so this is null in events.
     pub pending_since_tick: Option<u64>,
+    /// Whether its page is still open, although it is UNCERTAIN and the data at hand are not across. It is left out if
+    /// false, in events, for a grouped rule itself, and for a rule with `resolve_on_partial`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unresolved: bool,
     /// While UNCERTAIN, the finding over the data at hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,

@@ -76,6 +76,9 @@ pub struct GroupCounts {
     pub partial: usize,
     /// Those that are waiting out `for`.
     pub pending: usize,
+    /// Those that are not across on the data at hand, and whose page stays open until they are SAFE.
+    #[serde(default)]
+    pub unresolved: usize,
 }
 
 /// How a rule is being watched.

@@ -88,7 +88,8 @@ async fn keep_sending(
     let (mut paging, mut sent, mut forgotten) = (session.paging.subscribe(), Sent::default(), Vec::new());
     sent.note(Instant::now(), session.resolved_earlier.clone(), &Storms::default());
     loop {
-        let storms = Storms::among(paging.borrow_and_update().alerts());
+        let storms =
+            paging.borrow_and_update().storms(|rule, group| session.source.latest_counts(rule, group));
         let (alerts, has_more_news) = sent.most_urgent(Instant::now(), paging.borrow().alerts(), &storms);
         let mut resend = Instant::now() + RESEND;
         resend = sent.next_release().map_or(resend, |release| release.min(resend));

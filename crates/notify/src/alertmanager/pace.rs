@@ -14,6 +14,9 @@ use crate::labels::Labels;
 /// Nothing is held back from a rule with fewer groups than this that fire or have just recovered.
 const LARGE: usize = 20;
 
+/// Nor from a rule with this label.
+const AT_ONCE: (&str, &str) = ("updates", "at-once");
+
 /// Nothing is held back for longer.
 const UPDATE: Duration = Duration::from_secs(60);
 
@@ -60,6 +63,7 @@ impl Pace {
         let mut is_due = !self.is_large || open == 0;
         let mut known = std::mem::take(&mut self.changes);
         for alert in changes {
+            is_due |= alert.labels.get(AT_ONCE.0).is_some_and(|value| value == AT_ONCE.1);
             let fires = alert.is_firing();
             let entry = known.remove_entry(&alert.labels).filter(|(_, (fired, _))| *fired == fires);
             let (labels, change) = entry.unwrap_or_else(|| {

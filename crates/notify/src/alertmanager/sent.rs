@@ -21,13 +21,14 @@ pub(super) struct Sent {
 
 struct LastSent {
     at: Instant,
-    storm: Option<Arc<str>>,
+    /// A storm's counts change all the time, and can wait for the next repeat. Its size cannot.
+    storm_size: Option<usize>,
     /// An alert that changes is a new `Arc`.
     alert: Arc<Alert>,
 }
 
 impl Sent {
-    /// What to send next: the news that is not held back; then the alerts whose storm has changed; and then whatever has
+    /// What to send next: the news that is not held back; then the alerts whose storm has changed in size; and then whatever has
     /// gone longest without being repeated. In the news the rules take turns, each with its worst first and its recoveries
     /// last. It also says whether more is out of date than fits.
     pub fn most_urgent<'a>(
@@ -44,7 +45,7 @@ impl Sent {
             let last = entry.as_ref().map(|(_, last)| last);
             let is_open = alert.is_firing() && last.is_some_and(|last| last.alert.is_firing());
             let last = last.filter(|last| Arc::ptr_eq(&last.alert, alert));
-            let last = last.map(|last| (last.storm.as_ref() == storms.of(alert), last.at));
+            let last = last.map(|last| (last.storm_size == storms.size(alert), last.at));
             queue.extend((alert.is_firing() || last.is_none()).then_some((last, 0, alert)));
             if let Some((changes, open)) = storm::key(alert).map(|key| paced.entry(key).or_default()) {
                 changes.extend((last.is_none() && !is_open).then_some(&**alert));
@@ -83,8 +84,8 @@ impl Sent {
     pub fn note(&mut self, at: Instant, alerts: Vec<Arc<Alert>>, storms: &Storms) {
         for alert in alerts {
             self.pace(&alert).into_iter().for_each(|pace| pace.forget(&alert));
-            let storm = storms.of(&alert).cloned();
-            self.alerts.insert(alert.labels.clone(), LastSent { at, storm, alert });
+            let storm_size = storms.size(&alert);
+            self.alerts.insert(alert.labels.clone(), LastSent { at, storm_size, alert });
         }
     }
 
@@ -180,6 +181,16 @@ mod tests {
             [18, 17, 16]
         );
         assert_eq!(Storm::of(0..600).step(15, 600..601, 0..0), 601);
+    }
+
+    #[test]
+    fn a_rule_can_ask_for_every_change_at_once() {
+        let mut storm = Storm::of(0..600);
+        assert_eq!(storm.step(5, 600..601, 0..0), 600);
+        let mut alert = Alert::clone(&firing("r", 601));
+        alert.labels.insert("updates".into(), "at-once".into());
+        storm.alerts.insert(601, Arc::new(alert));
+        assert_eq!(storm.step(6, 0..0, 0..0), 602);
     }
 
     #[test]

@@ -282,7 +282,7 @@ fn coverage(reason: &Reason, cut: &Cut) -> u64 {
 }
 
 /// The group with these values, unless the rule is now grouped by something else.
-fn group_of(rule: &Rule, values: &BTreeMap<String, String>) -> Option<Group> {
+pub(super) fn group_of(rule: &Rule, values: &BTreeMap<String, String>) -> Option<Group> {
     let labels = rule.by_names.iter().map(|name| Some((name.clone(), values.get(name)?.clone())));
     labels.collect::<Option<Vec<_>>>().filter(|labels| labels.len() == values.len()).map(Group)
 }

@@ -12,7 +12,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use safezone_protocol::store::Stored;
-use safezone_protocol::{Epoch, Group, Reason, SiteId};
+use safezone_protocol::{Epoch, Group, Reason, SiteId, Tick};
+use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
 use self::book::Book;
@@ -22,8 +23,9 @@ pub use self::outbox::Page;
 pub(crate) use self::outbox::UNRECORDED_MAX;
 use crate::alert::Subject;
 use crate::labels::{self, Labels};
+use crate::storm::Storms;
 use crate::troubles::Trouble;
-use crate::{Alert, Evidence, Kind, News};
+use crate::{Alert, Counts, Evidence, Kind, News};
 
 /// How long Alertmanager is told to believe in a firing alert, and so how long a resolved one is worth remembering.
 pub(crate) const ALERT_LIFETIME_MS: u64 = 15 * 60 * 1000;
@@ -92,6 +94,15 @@ impl PagingState {
     /// The alerts that fire, and those that resolved lately.
     pub fn alerts(&self) -> impl Iterator<Item = &Arc<Alert>> {
         self.book.alerts.values()
+    }
+
+    /// `latest` gives a group's newest counts, and their tick.
+    pub(crate) fn storms(&self, latest: impl Fn(&Rule, &Group) -> Option<(Tick, Counts)>) -> Storms {
+        Storms::among(self.alerts(), |alert| {
+            let rule = self.findings.rule(alert.rule())?;
+            let (tick, counts) = latest(rule, &findings::group_of(rule, &alert.group)?)?;
+            (Some(tick) > alert.evidence.cut_tick).then_some(counts)
+        })
     }
 
     pub(crate) fn alert(&self, labels: &Labels) -> Option<&Arc<Alert>> {

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{FleetChange, InputState, Leave, Site, Sites};
+use safezone_coordinator::json::{FleetChange, InputState, Leave, Rule, Rules, Site, Sites, State};
 use safezone_net::ClientArgs;
 
 use crate::print::{self, or_dash};
@@ -101,10 +101,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                     reason: reason.unwrap_or_default(),
                 });
                 let maintenance = sites.names.into_iter().map(|name| (name, leave.clone())).collect();
+                // Excusing a site that is away already may resolve alerts at once, so they are looked at first.
+                if leave.is_some() {
+                    warn_of_open_alerts(&sites.common).await?;
+                }
                 change(&sites.common, FleetChange { maintenance, ..FleetChange::default() }).await
             }
         }
     })
+}
+
+async fn warn_of_open_alerts(common: &Common) -> anyhow::Result<()> {
+    let is_open = |rule: &&Rule| match (rule.groups, &rule.current) {
+        (Some(groups), _) => groups.firing + groups.partial + groups.unresolved > 0,
+        (None, Some(it)) => {
+            it.status == State::Firing || it.unresolved || it.partial.is_some_and(|it| it.across)
+        }
+        (None, None) => false,
+    };
+    // The warning must not keep a site from being excused.
+    let Ok(running) = Client::new(&common.client)?.get::<Rules>("/v1/rules").await else { return Ok(()) };
+    let open: Vec<_> = running.rules.iter().filter(is_open).map(|rule| rule.name.as_str()).collect();
+    if !open.is_empty() {
+        eprintln!(
+            "warning: alerts are open for {}. While an excused site is away, those that are across only with its records \
+             resolve, and they page again when it is back. A short restart needs no maintenance; --end takes it back",
+            open.join(", ")
+        );
+    }
+    Ok(())
 }
 
 async fn list(common: &Common) -> anyhow::Result<()> {

@@ -146,8 +146,13 @@ fn limit(rule: &Rule) -> Option<String> {
     rule.above.map(|limit| format!("above {limit}")).or(rule.below.map(|limit| format!("below {limit}")))
 }
 
-fn count_groups(GroupCounts { firing, partial, pending }: GroupCounts) -> Option<String> {
-    let counts = [(firing, "firing"), (partial, "firing on incomplete data"), (pending, "pending")];
+fn count_groups(GroupCounts { firing, partial, pending, unresolved }: GroupCounts) -> Option<String> {
+    let counts = [
+        (firing, "firing"),
+        (partial, "firing on incomplete data"),
+        (pending, "pending"),
+        (unresolved, "with a page still open"),
+    ];
     let counts: Vec<_> = counts
         .iter()
         .filter(|(count, _)| *count > 0)
@@ -199,7 +204,9 @@ pub fn remarks(status: &RuleStatus, now_unix_ms: u64) -> Option<String> {
     });
     let excluded = &status.excluded_sites;
     let excluded = (!excluded.is_empty()).then(|| format!("away for maintenance: {}", excluded.join(", ")));
-    Some(join([pending, status.reason.clone(), partial, excluded])).filter(|remarks| !remarks.is_empty())
+    let unresolved = status.unresolved.then(|| "its page stays open until it is SAFE".to_owned());
+    Some(join([unresolved, pending, status.reason.clone(), partial, excluded]))
+        .filter(|remarks| !remarks.is_empty())
 }
 
 /// The parts that there are, with semicolons between.

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{GroupReading, GroupValue, Rule, RuleStatus};
+use safezone_coordinator::json::{GroupReading, GroupValue, Rule, RuleStatus, State};
 use safezone_net::now;
 use safezone_protocol::Tick;
 use serde_json::json;
@@ -37,7 +37,13 @@ pub async fn show(
         return print::json(&json!({"status": status, "value": value}));
     }
     let (latest, now_ms) = (value.latest.as_ref(), now().unix_ms);
-    let age_ms = latest.map(|latest| now_ms.saturating_sub(Tick(latest.tick).end_ms()));
+    let age = |tick| format!("{:.1} s", now_ms.saturating_sub(Tick(tick).end_ms()) as f64 / 1000.0);
+    let at_odds = latest.filter(|latest| is_at_odds(rule, &status, latest)).map(|latest| {
+        let newer = status.value.zip(status.cut_tick).filter(|(_, tick)| *tick > latest.tick);
+        let newer = newer
+            .map(|(value, tick)| format!(", and the status rests on {value:.4}, from {} ago", age(tick)));
+        format!("this value is from {} ago{}", age(latest.tick), newer.unwrap_or_default())
+    });
     let stale = (!value.fresh).then(|| "the sites could not be asked just now".to_owned());
     let row = [
         format!("{}{}", rule.name, group(&status)),
@@ -45,10 +51,18 @@ pub async fn show(
         print::or_dash(latest.and_then(|latest| latest.value).map(|value| format!("{value:.4}"))),
         print::or_dash(limit(rule)),
         print::or_dash(latest.map(|latest| latest.records.to_string())),
-        print::or_dash(age_ms.map(|ms| format!("{:.1} s", ms as f64 / 1000.0))),
-        join([remarks(&status, now_ms), latest.and_then(caveat), stale]),
+        print::or_dash(latest.map(|latest| age(latest.tick))),
+        join([at_odds, remarks(&status, now_ms), latest.and_then(caveat), stale]),
     ];
     print::table(["GROUP", "STATUS", "VALUE", "LIMIT", "RECORDS", "AGE", ""], [row].into_iter())
+}
+
+/// Whether the value is on the other side of the limit than the status, as one from before a change is.
+fn is_at_odds(rule: &Rule, status: &RuleStatus, reading: &GroupReading) -> bool {
+    let is_across =
+        |value| rule.above.is_some_and(|it| value > it) || rule.below.is_some_and(|it| value < it);
+    status.status != State::Uncertain
+        && reading.value.is_some_and(|value| is_across(value) != (status.status == State::Firing))
 }
 
 /// Why a value is absent, or is not the whole story.

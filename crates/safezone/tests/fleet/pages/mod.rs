@@ -3,6 +3,7 @@
 mod bad_day;
 pub mod chain;
 mod hover;
+mod open_pages;
 mod whole_day;
 
 use std::time::{Duration, Instant};

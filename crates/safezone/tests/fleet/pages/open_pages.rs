@@ -1,0 +1,86 @@
+//! What on-call is shown, and warned of, while pages are open or about to be.
+
+use std::process::Command;
+
+use anyhow::Result;
+use safezone_lab::cluster::{Node, Spec, wait_until};
+use serde_json::json;
+
+use super::chain::PATIENCE;
+use crate::harness::{BINARY, any_coordinator};
+use crate::small_fleet::SmallFleet;
+
+const CONFIG: &str = "lease = '2s'
+fields = { status.type = 'number', customer.type = 'string' }
+rule = [{ name = 'errors', value = 'mean(status >= 500)', by = ['customer'], above = 0.05 }]";
+
+fn requests(customer: &str, status: u32, count: usize) -> String {
+    format!("{}\n", json!({"status": status, "customer": customer})).repeat(count)
+}
+
+fn warnings(fleet: &SmallFleet, arguments: &[&str]) -> Result<String> {
+    let output =
+        Command::new(BINARY).args(arguments).args(["--url", &any_coordinator(&fleet.cluster)]).output()?;
+    assert!(output.status.success(), "{output:?}");
+    Ok(String::from_utf8(output.stderr)?)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_page_that_waits_for_a_site_is_listed_and_excusing_that_site_says_what_it_does() -> Result<()> {
+    let mut fleet = SmallFleet::start(Spec::new(BINARY, CONFIG, 2), &[]).await?;
+    assert_eq!(warnings(&fleet, &["sites", "maintenance", "site-0", "--for", "1s"])?, "");
+    fleet.send(0, requests("acme", 200, 100)).await?;
+    fleet.send(1, requests("acme", 502, 100)).await?;
+    fleet.until("/v1/rules/errors/group?customer=acme", |acme| acme["status"] == "FIRING").await?;
+
+    fleet.cluster[Node::Site(1)].kill();
+    let is_waiting = |list: &serde_json::Value| list["groups"][0]["unresolved"] == true;
+    fleet.until("/v1/rules/errors/groups?show=active", is_waiting).await?;
+    let shown = fleet.command(&["status"]);
+    assert!(shown.contains("1 with a page still open") && shown.contains("acme"), "{shown}");
+
+    let warned = warnings(&fleet, &["sites", "maintenance", "site-1", "--for", "1h"])?;
+    assert!(warned.contains("alerts are open for errors"), "{warned}");
+    let resolved = async || fleet.received("/on-call").into_iter().find(|it| it["status"] == "resolved");
+    let resolved = wait_until("the page resolves", PATIENCE, resolved).await?;
+    let summary = resolved["alerts"][0]["annotations"]["summary"].as_str().unwrap();
+    assert!(summary.ends_with("This leaves out site-1, away for maintenance"), "{summary}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_storm_names_the_customer_that_is_worst_now_and_that_notifies_nobody() -> Result<()> {
+    let fleet = SmallFleet::start(Spec::new(BINARY, CONFIG, 1), &[]).await?;
+    fleet.send(0, (1..=6).map(|nth| requests(&format!("c{nth}"), 502, nth)).collect::<String>()).await?;
+    let has_all = async || fleet.received("/on-call").pop().filter(|it| it["alerts"][5].is_object());
+    wait_until("on-call is told of all", PATIENCE, has_all).await?;
+    let notifications = fleet.count("/on-call");
+
+    fleet.send(0, requests("c1", 502, 99)).await?;
+    let names_it = |alert: &serde_json::Value| {
+        alert["annotations"]["storm"]
+            .as_str()
+            .is_some_and(|it| it.contains("The worst are c1 (100 of 100), c6"))
+    };
+    wait_until("the storm names it", PATIENCE, async || fleet.alerts().await?.into_iter().find(names_it))
+        .await?;
+    crate::small_fleet::let_alertmanager_settle().await;
+    assert_eq!(fleet.count("/on-call"), notifications);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_edit_warns_if_it_restarts_a_wait() -> Result<()> {
+    let config = CONFIG.replace("above", "for = '1m', above");
+    let fleet = SmallFleet::start(Spec::new(BINARY, &config, 1), &[]).await?;
+    fleet.send(0, requests("acme", 502, 100)).await?;
+    fleet.until("/v1/rules/errors/groups?show=pending", |list| list["total"] == 1).await?;
+    let file = fleet.cluster.dir().join("edited.toml");
+    let warned = |old, new| {
+        std::fs::write(&file, config.replace(old, new))?;
+        warnings(&fleet, &["rules", "apply", "--dry-run", file.to_str().unwrap()])
+    };
+    assert_eq!(warned("1m", "2m")?, "");
+    assert!(warned("0.05", "0.08")?.contains("starts the wait of `for` again, for 1 pending alert"));
+    Ok(())
+}
