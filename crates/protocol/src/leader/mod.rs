@@ -70,8 +70,8 @@ pub(crate) struct Leader {
     transfers: Transfers,
     publisher: Publisher,
     stepped_ms: u64,
-    /// The last time that it heard neither a standby nor a site, and so may itself have been cut off.
-    alone_ms: u64,
+    /// The last time that its own link may have held up the sites' answers.
+    impaired_ms: u64,
 }
 
 impl Leader {
@@ -109,7 +109,7 @@ impl Leader {
             transfers: Transfers::default(),
             publisher: Publisher::new(now, me, term, stored),
             stepped_ms: now.steady_ms,
-            alone_ms: 0,
+            impaired_ms: 0,
         };
         // Nobody watched anything before the first leader.
         leader.lay_out(now, if epoch == Epoch::default() { now.tick() - 1 } else { Tick(0) });

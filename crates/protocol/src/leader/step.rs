@@ -21,11 +21,12 @@ impl Leader {
         if liveness_check {
             self.sites.expire_leases(now);
         }
-        // A leader that hears nobody cannot blame the sites. Once it is heard again, their answers still wait for TCP to retry.
-        if self.publisher.lacks_witness() {
-            self.alone_ms = now.steady_ms;
+        // A leader that hears nobody, or whose line is full, cannot blame the sites. Afterward their answers still wait
+        // for TCP to retry. Their leases run on meanwhile.
+        if self.publisher.lacks_witness() || self.transfers.is_full() {
+            self.impaired_ms = now.steady_ms;
         }
-        if liveness_check && now.steady_ms >= self.alone_ms + CUT_DEADLINE_MS {
+        if liveness_check && now.steady_ms >= self.impaired_ms + CUT_DEADLINE_MS {
             self.late_sites(now, CUT_DEADLINE_MS).into_iter().for_each(|site| self.sites.lose(now, site));
         }
         if !self.sites.take_changed() && !liveness_check {

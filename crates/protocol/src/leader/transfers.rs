@@ -62,6 +62,8 @@ pub(super) struct Transfers {
     delivered: VecDeque<(u64, usize)>,
     /// The most bytes that the line has carried promptly.
     proven: usize,
+    /// Whether the window was too small for all that could have been asked for.
+    is_full: bool,
 }
 
 impl Transfers {
@@ -72,6 +74,11 @@ impl Transfers {
 
     pub fn proven(&self) -> usize {
         self.proven
+    }
+
+    /// Whether the line may be so busy with parts that other messages are lost on it.
+    pub fn is_full(&self) -> bool {
+        self.is_full
     }
 
     /// How many bytes of each keyed rule a site may send unasked, in a fleet of this many.
@@ -138,6 +145,7 @@ impl Transfers {
                 fetches.push((source.site, fetch));
             }
         }
+        self.is_full = self.by_source.values().any(|parts| on_its_way(parts) == 0);
         fetches
     }
 

@@ -10,7 +10,7 @@ use super::KeyedReport;
 use crate::message::RuleIndex;
 use crate::wire::{Codec, Version};
 
-/// This many bytes of a rule take about one packet. A site may always send them, and send them again on every link.
+/// This many bytes of a rule take about one packet. A site may always send them unasked.
 pub(crate) const PACKET_BYTES: usize = 1_400;
 
 /// Names a part of a stream. An answer sorts first, since the leader's rounds wait for it.

@@ -26,6 +26,9 @@ const ABANDONED_TICKS: u64 = 30;
 /// A piece has at most this many bytes, which TCP sends without waiting for an acknowledgement.
 const PIECE_BYTES: usize = 9 * PACKET_BYTES;
 
+/// No more than this of a part is sent twice. A probe goes on every route, and to all late sites at once.
+const COPY_BYTES: usize = PACKET_BYTES / 4;
+
 /// The leader expects the sums that it has a site push, so each that has moved adds this much to the allowance.
 const MOVED_SUM_BYTES: usize = 4;
 
@@ -261,7 +264,7 @@ impl Stream {
         self.updates.len() > if is_small { KEPT_SMALL_UPDATES } else { KEPT_UPDATES + 1 }
     }
 
-    /// What has not been sent. A part that is over the allowance is only announced, and so is any of more than a packet
+    /// What has not been sent. A part that is over the allowance is only announced, and so is any of more than [`COPY_BYTES`]
     /// that has been offered before or `is_copied` to several links. Asking again thus never multiplies the load.
     ///
     /// With `repeat` it has the last update in any case, which shows the leader any that it lacks.
@@ -277,8 +280,7 @@ impl Stream {
         let answer = answer.map(|kept| (Part::Answer(kept.answer.id), kept.bytes, kept.was_offered, 0));
         let mut used = 0;
         for (part, most_bytes, was_offered, expected) in updates.chain(answer) {
-            let limit =
-                |allowance| if was_offered || is_copied { PACKET_BYTES } else { allowance + expected };
+            let limit = |allowance| if was_offered || is_copied { COPY_BYTES } else { allowance + expected };
             let is_small = |limit: usize| most_bytes <= limit || self.bytes_of(part).len() <= limit;
             if self
                 .allowance
