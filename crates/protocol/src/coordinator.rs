@@ -349,7 +349,8 @@ impl Coordinator {
         let own = self.leader.as_ref().map(|leader| leader.term());
         let is_believed = self.screen.believes_term(now, site, report.term, own, &self.stored);
         let term = if is_believed { report.term } else { Term(0) };
-        self.elect(now, Input::Report(term));
+        let is_retry = report.standing.as_ref().is_some_and(|standing| standing.wants_ack);
+        self.elect(now, Input::Report { term, is_retry });
         let links = self.outbox.links.get(&site).copied().unwrap_or(0);
         let arrival =
             Arrival { links, uptime_ms: now.steady_ms - self.started_ms, is_direct: via.is_none(), sent };

@@ -55,6 +55,8 @@ pub enum Cause {
     Vacant,
     #[error("a majority of the coordinators has stopped hearing the leader")]
     MajorityAgrees,
+    #[error("the leader is silent and has left a site unanswered, and most sites answer this coordinator")]
+    SiteUnanswered,
     #[error("the leader is silent, and has stopped writing to the store")]
     StoreIdle,
     #[error("a site follows a later term, which the store may have forgotten")]

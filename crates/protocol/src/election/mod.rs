@@ -56,8 +56,11 @@ pub(crate) enum Input {
     Claimed,
     Committed,
     Refused(Leadership),
-    /// A site follows this term.
-    Report(Term),
+    /// A site follows this term. It is retrying if it wants an acknowledgement, which only the leader can give.
+    Report {
+        term: Term,
+        is_retry: bool,
+    },
     /// The term is close to its last epoch.
     OutOfEpochs,
 }
@@ -153,7 +156,7 @@ impl Election {
         match input {
             Input::Step(_) => self.ping(now),
             Input::Ping(from, ping) => self.note_ping(now, from, ping),
-            Input::Report(term) => self.highest_term = self.highest_term.max(term),
+            Input::Report { term, .. } => self.highest_term = self.highest_term.max(term),
             Input::Stored(_) | Input::Refused(_) => self.store_was_active(0),
             Input::Claimed | Input::Committed => {
                 Reach::EVERY.into_iter().for_each(|reach| self.start(Timer::SignOfLife(reach)));
@@ -208,6 +211,11 @@ impl Election {
                 silent_ms.into_iter().for_each(|silent_ms| self.leader_is_alive(silent_ms));
             }
 
+            // A leader that reaches only the store takes the sites' silence for calm. Only a site can show that it is not.
+            // See `the_last_standby_takes_over_from_a_leader_that_reaches_only_the_store`.
+            (Follower | Candidate { has_claimed: false, .. }, Input::Report { is_retry: true, .. }) => {
+                self.start(Timer::SiteRetry);
+            }
             // It would have cause if the sites answered, so it asks them.
             (Follower, Input::Step(_)) if self.cause(now, Reach::All).is_some() => {
                 self.become_candidate(now, self.cause(now, Reach::None));
@@ -226,13 +234,13 @@ impl Election {
                 self.actions.push_back(Action::Log(Event::SteppedDown(Departure::ClaimRefused)));
                 self.become_candidate(now, None);
             }
-            (Candidate { term, .. }, Input::Report(seen)) if seen > term => {
+            (Candidate { term, .. }, Input::Report { term: seen, .. }) if seen > term => {
                 self.become_follower(Departure::LaterTerm(seen));
             }
 
             (Leader { .. }, Input::Refused(_)) => self.become_candidate(now, Some(Cause::CommitRefused)),
             (Leader { .. }, Input::OutOfEpochs) => self.become_candidate(now, Some(Cause::OutOfEpochs)),
-            (Leader { .. }, Input::Report(term)) if term > self.term => {
+            (Leader { .. }, Input::Report { term, .. }) if term > self.term => {
                 self.become_candidate(now, Some(Cause::SiteKnowsLaterTerm));
             }
             (Leader { confirmed_ms, .. }, _) if self.has_lapsed(now, confirmed_ms, ABANDONED) => {
@@ -262,8 +270,10 @@ impl Election {
             // It could only call every site missing, perhaps in place of a leader that hears them all.
             // See `a_standby_that_hears_nobody_leaves_an_idle_store_alone`.
             None
+        } else if !is_running(Timer::StoreIdle(reach)) {
+            Some(Cause::StoreIdle)
         } else {
-            (!is_running(Timer::StoreIdle(reach))).then_some(Cause::StoreIdle)
+            (is_running(Timer::SiteRetry) && reach >= Reach::Most).then_some(Cause::SiteUnanswered)
         }
     }
 

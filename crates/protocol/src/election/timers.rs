@@ -31,6 +31,8 @@ pub(super) enum Timer {
     Takeover,
     /// From the leader's last heartbeat or write, until a standby that hears no other may claim.
     StoreIdle(Reach),
+    /// From a report that a site sent here because the leader had not acknowledged it.
+    SiteRetry,
     /// From the start of a candidacy, which is given up if it has sent no claim by then.
     Candidacy,
     /// From the leader's last write to its next, while some standby does not hear it. It is shorter than `StoreIdle`
@@ -45,6 +47,7 @@ impl Timer {
             Self::Startup => (1_000, 0),
             Self::Ping => (LEADER_HEARTBEAT_MS, 0),
             Self::Takeover => (TAKEOVER_MS, 1),
+            Self::SiteRetry => (700, 0),
             Self::Candidacy => (CUT_DEADLINE_MS, 4),
             Self::SignOfLife(Reach::All) => (200, 0),
             Self::StoreIdle(Reach::All) => (TAKEOVER_MS, 4),

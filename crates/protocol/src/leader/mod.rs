@@ -127,7 +127,7 @@ impl Leader {
 
     /// How many sites answer, and of how many. A candidate is not held to those that the last leader missed.
     pub fn sites_reached(&self, now: Now) -> (usize, usize) {
-        let heard = self.sites.present().filter(|site| self.sites.has_heard(*site)).count();
+        let heard = self.sites.present().filter(|site| self.sites.is_reached(now, *site)).count();
         if !self.claimed {
             return (heard, self.sites.present().count());
         }

@@ -168,7 +168,7 @@ impl Site {
                 return;
             }
             let usual = self.links.usual_links();
-            // A standby only needs to hear which process is at this end.
+            // A standby takes a report that wants an acknowledgement for a sign that the leader is not answering.
             if !usual.contains(&coordinator) {
                 self.aside(coordinator);
             }
