@@ -27,30 +27,37 @@ impl Blindness {
             possible.push(ticks.start.saturating_sub(DEADLINE_TICKS)..ticks.end + DEADLINE_TICKS);
             certain.push((ticks, "it has no site"));
         }
+        let replaced = replaced_ticks(case);
         let refusals = case.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::RefusingLate(_)));
         let refusals = refusals.map(|fault| {
             let may_be_out = |kind: &FaultKind| {
                 matches!(kind, FaultKind::NotInFleet(site) | FaultKind::Moving(site) if Some(*site) == fault.kind.site())
             };
-            // A duplicate passes for a site that cannot be heard, and has nothing of this to tell.
-            let is_replaced = fault.kind.site().is_some_and(|site| case.may_be_replaced(site, fault.from_ms, fault.until_ms));
-            let is_certain = !is_replaced && !case.has_fault(fault.from_ms, fault.until_ms, may_be_out);
+            let is_certain = !case.has_fault(fault.from_ms, fault.until_ms, may_be_out);
             (Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0, is_certain, "a site turns its records away as late")
         });
         for (ticks, is_certain, cause) in refusals {
             possible.push(doubted(case, ticks.clone()));
-            certain.extend(is_certain.then_some((ticks.start + news_ticks(case)..ticks.end, cause)));
+            let known = ranges::merged(is_certain.then_some(ticks.start + news_ticks(case)..ticks.end));
+            certain.extend(ranges::without(known, &replaced).into_iter().map(|ticks| (ticks, cause)));
         }
         // A rule with several windows, or with one that moves in steps, counts a record for somewhere between these times.
         let (least_ticks, most_ticks) = (shortest_window_ticks(case), case.oracle.rule.span_ticks());
         let maybe = keyless(case, [&BTreeSet::new(), &leavers(case)], most_ticks, least_ticks);
         possible.extend(maybe.into_iter().map(|ticks| doubted(case, ticks)));
         if case.scope.others.is_empty() {
-            let known = known_keyless(case, least_ticks, most_ticks);
+            let known = ranges::without(known_keyless(case, least_ticks, most_ticks), &replaced);
             certain.extend(known.into_iter().map(|ticks| (ticks, "no record has its `by` fields")));
         }
         Self { certain, possible: ranges::merged(possible) }
     }
+}
+
+/// The ticks at which a duplicate may pass for a site that cannot be heard. It knows nothing of what that site cannot count.
+fn replaced_ticks(case: &Case) -> Ranges {
+    let passes = |fault: &&FaultSpan| matches!(fault.kind, FaultKind::Duplicate { site, .. } if case.may_be_replaced(site, fault.from_ms, fault.until_ms));
+    let spans = case.faults.iter().filter(passes);
+    ranges::merged(spans.map(|fault| Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0 + DEADLINE_TICKS))
 }
 
 /// The ticks at which a blind spell may keep an alert from being SAFE.
