@@ -74,7 +74,7 @@ in that order. To sort the names would change those for running rules, and two r
 
 **A site that is back from maintenance** counts at the past ticks that are cut from then on (seed 30019044). The checker took that for an early wait. To refuse those ticks would put off a true alert by all of its `for`, so the checker was changed.
 
-**One gap is left.** A new leader learns which keys were unwatched from the last read lease. After a cold start it has none, and a key that finds room just then is SAFE while it waits. To assume that all keys had been
+**Two gaps are left.** Under loss, a wait can start on a proof whose broken floor is still being sent again. The status is right, but `pending_since_tick` is untrue until that report comes (seed 41203567). And a new leader learns which keys were unwatched from the last read lease. After a cold start it has none, and a key that finds room just then is SAFE while it waits. To assume that all keys had been
 unwatched was tried. It made old customers UNCERTAIN for a whole `for` at every start during a flood.
 
 More wrong guesses:
@@ -82,8 +82,9 @@ More wrong guesses:
 - **That `checked_through_tick` was wrong because a round closes on silence.** dbf1e1c mended that, which was real. But the failures that remained all came within a second of an edit of the fleet.
 - **That a key needs marking only when its wait starts.** A site can be lost between the round that has the key again and its cut. The mark has to outlast partial findings, an edit and a takeover, and each of those took a seed to find.
 - **That the read lease needed a new field** to say which labels it speaks of. A replica that disagreed could then only answer UNCERTAIN for every region, and a saved plan became late.
+- **That nothing compared the stored fleet with the one that was asked for.** The API did, so every call for maintenance hung from b66e4a8 to bd2db0f. The simulator does not go through the API, and the tests on real processes had not been run.
 
-`Cut::digest` now serves the pager too. `AlertState::paged_over` still has 0 as a special value, since that is what stores hold.
+The kernel's six files **grew** from 1,379 lines to 1,503. `Cut::digest` now serves the pager too. `AlertState::paged_over` still has 0 as a special value, since that is what stores hold.
 
 ## What it costs
 
