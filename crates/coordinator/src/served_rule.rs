@@ -100,6 +100,10 @@ fn covered<'a>(last: &'a Published, view: &View) -> Option<&'a Change> {
     (last.stamp.term == view.term).then_some(&last.change)
 }
 
+fn has_paged(state: &AlertState) -> bool {
+    state.whole.firing || state.paged_over.is_some()
+}
+
 impl<'a> ServedRule<'a> {
     /// The rule's own status.
     pub fn status(&self) -> RuleStatus {
@@ -168,17 +172,23 @@ impl<'a> ServedRule<'a> {
 
     /// The groups whose page is still open, although the data at hand are not across.
     pub fn groups_unresolved(&self) -> BTreeSet<&'a Group> {
-        let is_unresolved =
-            |group, state| self.last_of(group).is_some_and(|last| self.is_unresolved(last, &state));
-        self.states().filter(|&(group, state)| is_unresolved(group, state)).map(|(group, _)| group).collect()
+        let is_unresolved = |(group, state): &(&Group, AlertState)| match self.last_of(group) {
+            Some(last) => self.is_unresolved(last, state),
+            // A key that is not across has no change of its own in force.
+            None => {
+                !group.is_empty()
+                    && has_paged(state)
+                    && self.is_unresolved(&self.implied_change(group), state)
+            }
+        };
+        self.states().filter(is_unresolved).map(|(group, _)| group).collect()
     }
 
     fn is_unresolved(&self, last: &Change, state: &AlertState) -> bool {
-        let has_paged = state.whole.firing || state.paged_over.is_some();
         let pages_itself = last.group.is_empty() != self.rule.is_grouped();
         matches!(last.status, Status::Uncertain { .. })
             && !last.status.decision().is_some_and(|found| found.across)
-            && has_paged
+            && has_paged(state)
             && pages_itself
             && !self.rule.resolve_on_partial
     }
