@@ -1,7 +1,8 @@
 //! When a large storm's changes go to Alertmanager, which notifies at each second in which any arrive.
 //!
-//! They are held back here and sent together. A slower route for some of them would split the storm in two, and each half
-//! would say "resolved" without regard to the other. See `a_storm_is_not_resolved_when_its_first_customers_recover`.
+//! If their rule asks, they are held back here and sent together. A slower route for some of them would split the storm
+//! in two, and each half would say "resolved" without regard to the other.
+//! See `a_storm_is_not_resolved_when_its_first_customers_recover`.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -11,11 +12,11 @@ use tokio::time::Instant;
 use crate::Alert;
 use crate::labels::Labels;
 
+/// Holding changes back narrows the promise of 3 s, so a rule must ask for it with this label.
+const EVERY_MINUTE: (&str, &str) = ("updates", "every-minute");
+
 /// Nothing is held back from a rule with fewer groups than this that fire or have just recovered.
 const LARGE: usize = 20;
-
-/// Nor from a rule with this label.
-const AT_ONCE: (&str, &str) = ("updates", "at-once");
 
 /// Nothing is held back for longer.
 const UPDATE: Duration = Duration::from_secs(60);
@@ -63,7 +64,7 @@ impl Pace {
         let mut is_due = !self.is_large || open == 0;
         let mut known = std::mem::take(&mut self.changes);
         for alert in changes {
-            is_due |= alert.labels.get(AT_ONCE.0).is_some_and(|value| value == AT_ONCE.1);
+            is_due |= alert.labels.get(EVERY_MINUTE.0).is_none_or(|value| value != EVERY_MINUTE.1);
             let fires = alert.is_firing();
             let entry = known.remove_entry(&alert.labels).filter(|(_, (fired, _))| *fired == fires);
             let (labels, change) = entry.unwrap_or_else(|| {

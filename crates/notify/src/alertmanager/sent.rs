@@ -105,7 +105,8 @@ mod tests {
     use crate::{Evidence, Kind};
 
     fn firing(rule: &str, key: usize) -> Arc<Alert> {
-        let labels = [("rule".into(), rule.into()), ("key".into(), key.to_string())].into();
+        let labels = [("rule", rule), ("key", &key.to_string()), ("updates", "every-minute")];
+        let labels = labels.map(|(name, value)| (name.into(), value.into())).into();
         let group = [("key".into(), key.to_string())].into();
         Arc::new(Alert { group, ..Alert::new(Kind::Crossing, labels, 0, Evidence::default()) })
     }
@@ -184,11 +185,11 @@ mod tests {
     }
 
     #[test]
-    fn a_rule_can_ask_for_every_change_at_once() {
+    fn nothing_is_held_back_from_a_rule_that_has_not_asked() {
         let mut storm = Storm::of(0..600);
         assert_eq!(storm.step(5, 600..601, 0..0), 600);
         let mut alert = Alert::clone(&firing("r", 601));
-        alert.labels.insert("updates".into(), "at-once".into());
+        alert.labels.remove("updates");
         storm.alerts.insert(601, Arc::new(alert));
         assert_eq!(storm.step(6, 0..0, 0..0), 602);
     }

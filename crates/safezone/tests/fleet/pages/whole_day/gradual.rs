@@ -10,6 +10,9 @@ const RAMP: [usize; 24] =
 /// The longest that a storm's changes are held back, and some more.
 const NEXT_UPDATE: Duration = Duration::from_secs(70);
 
+/// Has the leader hold back the changes of a storm.
+const PACED: &str = "labels = { updates = 'every-minute' }\n";
+
 const OTHER_RULE: &str = "[[rule]]\nname = 'teapots'\nvalue = 'sum(status == 418)'\nabove = 0.5\n";
 
 fn storm() -> BTreeSet<String> {
@@ -61,7 +64,7 @@ impl Day {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_day_with_a_gradual_storm_keeps_to_20_notifications_and_delays_no_other_incident() -> Result<()> {
-    let config = format!("{CONFIG}{OTHER_RULE}");
+    let config = format!("{CONFIG}{PACED}{OTHER_RULE}");
     let mut day = Day::start_calm(&config).await?;
 
     day.ramp(502, 7).await?;
@@ -85,7 +88,7 @@ async fn a_day_with_a_gradual_storm_keeps_to_20_notifications_and_delays_no_othe
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_sudden_storm_that_ebbs_slowly_does_not_notify_at_each_recovery() -> Result<()> {
-    let mut day = Day::start_calm(CONFIG).await?;
+    let mut day = Day::start_calm(&format!("{CONFIG}{PACED}")).await?;
     day.send(&[0], &storm(), 502, 7).await?;
     day.is_told("firing", &storm()).await?;
     day.ramp(200, 200).await?;
@@ -98,7 +101,12 @@ async fn a_sudden_storm_that_ebbs_slowly_does_not_notify_at_each_recovery() -> R
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_storm_is_not_resolved_when_its_first_customers_recover() -> Result<()> {
-    let mut day = Day::start_calm(CONFIG).await?;
+    let paced = format!("{CONFIG}{PACED}");
+    tokio::try_join!(recover_the_first_customers(CONFIG), recover_the_first_customers(&paced)).map(drop)
+}
+
+async fn recover_the_first_customers(config: &str) -> Result<()> {
+    let mut day = Day::start_calm(config).await?;
     let first: BTreeSet<_> = storm().into_iter().take(6).collect();
     day.send(&[0], &first, 502, 7).await?;
     day.is_told("firing", &first).await?;
@@ -109,5 +117,22 @@ async fn a_storm_is_not_resolved_when_its_first_customers_recover() -> Result<()
     let have_recovered = async || (day.told("resolved", "customer") == first).then_some(());
     wait_until("on-call is told of the recoveries", NEXT_UPDATE, have_recovered).await?;
     assert!(day.fleet.received("/on-call").iter().all(|notification| notification["status"] == "firing"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn by_default_alertmanager_is_told_at_once_of_each_customer_of_a_large_storm() -> Result<()> {
+    let day = Day::start_calm(CONFIG).await?;
+    day.send(&[0], &storm(), 502, 7).await?;
+    day.hears_of_the_whole_storm("firing").await?;
+    for customer in (0..6).map(|nth| format!("straggler-{nth}")) {
+        day.send(&[0], &only(&customer), 502, 7).await?;
+        day.is_paged_at_once("customer", &customer).await?;
+    }
+    for customer in storm().into_iter().take(3) {
+        day.send(&[0], &only(&customer), 200, 200).await?;
+        let is_told = async || day.told("resolved", "customer").contains(&customer).then_some(());
+        wait_until("it resolves", PROMISE + Duration::from_secs(1), is_told).await?;
+    }
     Ok(())
 }
