@@ -55,9 +55,8 @@ impl Blindness {
 
 /// The ticks at which a duplicate may pass for a site that cannot be heard. It knows nothing of what that site cannot count.
 fn replaced_ticks(case: &Case) -> Ranges {
-    let passes = |fault: &&FaultSpan| matches!(fault.kind, FaultKind::Duplicate { site, .. } if case.may_be_replaced(site, fault.from_ms, fault.until_ms));
-    let spans = case.faults.iter().filter(passes);
-    ranges::merged(spans.map(|fault| Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0 + DEADLINE_TICKS))
+    let spells = (0..case.record.sites).flat_map(|site| case.replacements(site));
+    ranges::merged(spells.map(|(_, ms)| Tick::at(ms.start).0..Tick::at(ms.end).0 + news_ticks(case)))
 }
 
 /// The ticks at which a blind spell may keep an alert from being SAFE.

@@ -122,12 +122,17 @@ impl<'a> Case<'a> {
         })
     }
 
-    /// Whether a duplicate ran at some time in a span, in which the site itself could not always be heard.
-    pub fn may_be_replaced(&self, site: usize, from_ms: u64, until_ms: u64) -> bool {
+    /// The spans in which a duplicate ran while the site itself could not be heard, each with when that duplicate began.
+    pub fn replacements(&self, site: usize) -> Vec<(u64, Range<u64>)> {
         let is_duplicate =
-            |kind: &FaultKind| matches!(*kind, FaultKind::Duplicate { site: it, .. } if it == site);
-        self.has_fault(from_ms, until_ms, is_duplicate)
-            && self.has_fault(from_ms, until_ms, |kind| *kind == FaultKind::Impaired(site))
+            |it: &&FaultSpan| matches!(it.kind, FaultKind::Duplicate { site: it, .. } if it == site);
+        let silences = || self.faults.iter().filter(|it| it.kind == FaultKind::Impaired(site));
+        let overlaps = self.faults.iter().filter(is_duplicate).flat_map(|it| {
+            silences().map(|silence| {
+                (it.from_ms, it.from_ms.max(silence.from_ms)..it.until_ms.min(silence.until_ms))
+            })
+        });
+        overlaps.filter(|(_, ms)| !ms.is_empty()).collect()
     }
 
     /// Whether none of its sites is in the fleet.

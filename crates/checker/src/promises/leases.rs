@@ -1,7 +1,8 @@
 //! Promise 4: while a site is unreachable past its lease, no replica answers anything but UNCERTAIN. And none waits
 //! for a site that it need not.
 
-use safezone_coordinator::json::State;
+use safezone_coordinator::json::{ReasonCode, State};
+use safezone_protocol::TICK_MS;
 use safezone_protocol::Tick;
 
 use super::{Case, DEADLINE_MS, FaultKind, FaultSpan, Promise, Sighting, Verdict};
@@ -18,15 +19,10 @@ pub fn check(case: &Case, answers: &[&Sighting], verdict: &mut Verdict) {
         let expired_ms = fault.from_ms + case.definition.lease_ms_since(fault.from_ms) + SLACK_MS;
         let is_membership =
             |kind: &FaultKind| matches!(kind, FaultKind::NotInFleet(s) | FaultKind::Moving(s) if *s == site);
-        // A duplicate passes for a site that cannot be heard, and its log shows no loss, or an earlier one.
-        let is_replaced = |seen: &Sighting| {
-            matches!(fault.kind, FaultKind::InputLost { .. })
-                && case.may_be_replaced(site, seen.at_ms - DEADLINE_MS, seen.at_ms)
-        };
         let after = &certain[certain.partition_point(|seen| seen.at_ms <= expired_ms)..];
         let mut wrong = after[..after.partition_point(|seen| seen.at_ms < until_ms)].iter().filter(|seen| {
             seen.asked_ms() > Some(expired_ms)
-                && !is_replaced(seen)
+                && !hides_loss(case, fault, answers, seen)
                 && !case.has_fault(fault.from_ms, seen.at_ms, is_membership)
         });
         if let Some(seen) = wrong.next() {
@@ -43,6 +39,19 @@ pub fn check(case: &Case, answers: &[&Sighting], verdict: &mut Verdict) {
             );
         }
     }
+}
+
+/// Whether a duplicate may have kept a loss of input from the leader, by passing for a site that could not be heard.
+///
+/// If a status has named a loss, the leader knows of it. It may still date it by the start of a duplicate that came first.
+fn hides_loss(case: &Case, fault: &FaultSpan, answers: &[&Sighting], seen: &Sighting) -> bool {
+    let FaultKind::InputLost { site, .. } = fault.kind else { return false };
+    let mut since = answers.iter().filter(|it| (fault.from_ms..seen.at_ms).contains(&it.at_ms));
+    let was_named = since.any(|it| it.status.reason_code == Some(ReasonCode::LostInput));
+    case.replacements(site).into_iter().any(|(began_ms, ms)| {
+        let is_out_of_window = began_ms + case.oracle.rule.span_ticks() * TICK_MS <= seen.at_ms + SLACK_MS;
+        (ms.start..ms.end + DEADLINE_MS).contains(&seen.at_ms) && (!was_named || is_out_of_window)
+    })
 }
 
 /// The site whose input a fault keeps from the coordinators, and until when.
