@@ -77,6 +77,18 @@ it took a duplicate's empty window for a cut with no site, and did not know wher
 | The same, once a disk that hangs no longer excuses a believed clone | 3 |
 | The new product, and that stricter checker | 0 |
 
+These sweeps ran only the seeds that have a duplicate, a clone or a swapped disk, about one in three. That of e119368 also ran those that kill a site.
+Other fixes landed between them, so they do not measure this change alone.
+
+| After | Policy | Seeds | Run | Wrong | Of this class |
+|---|---|---|--:|--:|---|
+| 1fcd747, before the change | none | 30000000..30020000 | all 20,000 | 45 | the 32 above |
+| 7d55398 | shipped | 30012000..30040000 | 8,807 | 16 | 1 needless window of doubt (30013094), and 1 error of the checker |
+| 7d55398 and a first mending | none | 30040000..30080000 | 12,871 | 2 | 1 error of the checker |
+| e119368 | shipped | 30200000..30225000 | 12,182 | 1 | none wrong; 2 late, since mended |
+| about b0f541c | none | 30300000..30330000 | 9,511 | 0 | |
+| b0f541c | random | 30400000..30420000 | 6,412 | 0 | |
+
 **What the simulator taught this time.**
 
 | Seed | What happened | The rule that was missing |
@@ -91,6 +103,7 @@ it took a duplicate's empty window for a cut with no site, and did not know wher
 - A clone that starts while the site is cut off from every coordinator is believed, as before.
 - A frozen process keeps its name for as long as its links are open, and the site is missing until someone stops it. `/v1/sites` says so. The
   probation had been chosen to avoid this. But a replacement lacks whatever the frozen process had acknowledged, and nobody can ask what that is.
+- A restart that no leader has seen yet costs a new leader 350 ms. When a majority of the coordinators is lost as well, that has made a few answers late.
 - A site that restarts while a duplicate is linked stays missing until the duplicate stops, since the leader cannot tell which of them to believe.
 - If a clone is believed, takes input and stops, and the site then *restarts* with a log that is at least as long, the fork is not noticed. The site's
   disk would have to name the process that wrote it last.
