@@ -242,9 +242,10 @@ impl<'a> Past<'a> {
 
     fn had_to_be_judged(&self, tick: u64) -> bool {
         let (case, end_ms) = (self.case, Tick(tick).end_ms());
-        // `coordinators_apart` shortens the beat, and a backtest sets it without a change to the file.
-        let longest_round_trip_ms =
-            if case.record.coordinators == 1 { 0 } else { Distance::Global.round_trip_ms() };
+        // `coordinators_apart` shortens the beat. A test that places coordinators apart sets it outside the record.
+        let set_ms = case.record.ledger.configs().iter().map(|rules| rules.coordinators_apart_ms()).max();
+        let farthest =
+            if case.record.coordinators == 1 { Distance::of(set_ms.unwrap_or(0)) } else { Distance::Global };
         let is_due = |round_trip_ms| {
             let schedule = Schedule::new(case.oracle.lease_ms, Distance::of(round_trip_ms));
             tick.is_multiple_of(if case.is_slow() { schedule.heartbeat_ticks } else { schedule.beat_ticks })
@@ -252,7 +253,7 @@ impl<'a> Past<'a> {
         let is_in_failover = |from_ms: u64| from_ms.abs_diff(end_ms) <= DEADLINE_MS;
         let mut losses =
             case.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)));
-        (0..=longest_round_trip_ms).step_by(10).all(is_due)
+        (0..=farthest.round_trip_ms()).step_by(10).all(is_due)
             && tick >= case.judged_ticks().start + DEADLINE_MS / TICK_MS
             && !losses.any(|fault| is_in_failover(fault.from_ms) || is_in_failover(fault.until_ms))
     }
