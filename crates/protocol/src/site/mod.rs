@@ -26,7 +26,7 @@ use self::links::Links;
 use self::plan::SitePlan;
 use crate::cadence::Cadence;
 use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
-use crate::timing::Distance;
+use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{Bounds, Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick, Uncounted};
 
@@ -142,9 +142,14 @@ impl Site {
     ///
     /// After an edit the window runs the old rule for a few ticks more, and that may serve the new one.
     pub fn wants_groups(&self, running: &Rule, tick: Tick) -> bool {
+        // An edit that lengthens the beat makes the leader ask for the last of the new beats, and the next one would
+        // come after the cut's deadline. See the plan `beat-lengthens`.
+        let schedules = [self.plan.schedule, Schedule::for_lease(self.plan.rules.lease_ms())];
         let mut served = self.plan.rules.rules().iter().filter(|rule| rule.can_use_sums_of(running));
-        served
-            .any(|rule| self.plan.schedule.seals_groups_at(rule, tick) || self.keyed.is_asked_for(rule, tick))
+        served.any(|rule| {
+            schedules.iter().any(|schedule| schedule.seals_groups_at(rule, tick))
+                || self.keyed.is_asked_for(rule, tick)
+        })
     }
 
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.
