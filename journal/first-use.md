@@ -83,7 +83,7 @@ A longer window spreads the crossings further, so it should be worse. That was n
 | Option | |
 |---|---|
 | A `group_interval` of a minute for every rule | A rule without groups has no storms, and its resolution would wait for nothing |
-| The leader holds back a storm's news | Alertmanager would no longer know what fires within 3 s, and it can do the waiting itself. [Chosen in the end](one-incident-one-page.md#a-storm-that-grows-slowly) |
+| The leader holds back a storm's news | Alertmanager would no longer know what fires within 3 s, and it can do the waiting itself. [What the label does now](one-incident-one-page.md#a-storm-that-grows-slowly) |
 | The leader labels the alerts that begin in a storm, for a slower route | Needs no setting, and leaves a lone customer's page prompt. But a storm's first few alerts would be notified apart from the rest, and labels are an alert's identity. Built later, and withdrawn |
 | **A label on the rule chooses a slower route** | Chosen then. A rule that lacked it was as loud as before |
 
@@ -123,7 +123,7 @@ The newcomer would not yet have paged from it.
 | The overview said CALM and "none firing", and `status` listed nothing, while a page was open and waited for a site | Both list it, and the rule is not shown as CALM |
 | `status RULE customer=…` showed SAFE beside 0.2222 and a limit of 0.08. The value was 8 s old | It says so when the two disagree, and gives the newer value that the status rests on |
 | An edit of the limit restarted the pending waits without a word | `rules apply` warns of it |
-| The README promised 3 s with no word of storms | It has the exception |
+| The README promised 3 s, and customers that joined a storm took up to a minute | The default keeps the 3 s, and the README says what the label gives up |
 
 Left as they are, and now in the documents:
 
@@ -132,7 +132,10 @@ Left as they are, and now in the documents:
 - One state has four names: ACROSS, a partial finding, "FIRING on incomplete data" and UNCERTAIN. The glossary ties them together.
 - The lists of the dashboard and `status` rank a storm as of each group's last change.
 
-That day has not been played again since these changes, so its count of notifications now is not known.
+We played that day's script once more, with the storms held back as `updates = "every-minute"` now does. On-call had 34 and 21 notifications, so it is still too loud. The first rule
+had 16 for the large storm and one unrelated customer, and 10 while a second storm of 40 grew. Without the label it would be louder.
+
+A rule's own alerts and its partial findings are separate notifications, with different `alertname`s. So one of them can still resolve while the other has other customers open.
 
 ## The tests on two cores
 

@@ -55,19 +55,24 @@ Our tests had judged each alert's status, and never the notification's. The held
 |---|---|
 | Keep both routes, and hold one alert of each open while the other has any | It says that a customer fires who has recovered, for as long as the storm lasts |
 | An alert about the storm, which inhibits its groups | An inhibited alert's resolution is never notified, and everyone's routes need the inhibition |
-| Go back to a label on the rule | Sound, but loud by default, and with the label a lone customer waits for a minute |
-| **One route and fixed labels. The leader holds back a large storm's changes, and sends them together** | Chosen. Alertmanager itself can now be a minute behind in a storm, and so can a route for one customer's own team. Whoever can make up failing keys can keep a storm going. The label `updates = "at-once"` on a rule turns it off |
+| A label on the rule chooses a slower route, as at first | Sound, but a lone customer of that rule waits for up to a minute |
+| One route and fixed labels. The leader holds back a large storm's changes, and sends them together | Built at 77c3fb4. It narrows the 3 s for everyone unasked, and whoever can make up failing keys can delay real pages by a minute |
+| **The same, only for a rule with the label `updates = "every-minute"`** | Chosen. The default keeps the promise, and is loud |
 
-The others were weighed only on paper. What is sent takes along all that is held back, with the firing groups first, and nothing is held back once Alertmanager would have no group open.
+The first two were weighed only on paper. What is sent takes along all that is held back, with the firing groups first, and nothing is held back once Alertmanager would have no group open.
 So it never sees the rule without a firing alert while one fires (`a_storm_is_not_resolved_when_its_first_customers_recover`, which fails with the labels).
 
-| Notifications to on-call, one run each (`cargo test --test fleet whole_day -- --show-output`) | With the label | 77c3fb4 |
-|---|--:|--:|
-| The day whose 600 customers cross in one batch | 5 | 5 |
-| The day on which they cross over 24 s and recover over 24 s, with two more incidents | 13 | 12 |
+| Notifications to on-call, one run each | The leader's label, 5c4e146 | Held back | The default |
+|---|--:|--:|--:|
+| The day whose 600 customers cross in one batch, without and with `for` | 5 and 5 | 5 and 5 | 5 and 6 |
+| The day on which they cross over 24 s and recover over 24 s, with two more incidents | 13 | 12, and 13 in a second run | **48** |
+| [The newcomer's day](first-use.md#a-second-day-on-call), with a second storm of 40, for each of its two rules | 25 and 22 | **34 and 21** | not run |
 
-The thresholds are judgments, and were not tuned. Below 20 groups every change reaches Alertmanager within the 3 s, which the black-box check holds its rules of up to 18 groups to.
-That check therefore says nothing of larger storms. Their first 19 groups can cost a notification each, and each further minute of growth or ebb costs one.
+**The aim of 20 notifications in a day is missed by default, and on the newcomer's day also with the label.** The first two rows are `cargo test --test fleet whole_day -- --show-output`, and
+the 48 is that test with the label taken off its rule.
+
+The thresholds are judgments, and were not tuned. Below 20 groups every change reaches Alertmanager within the 3 s, so a storm's first 19 groups can cost a notification each.
+Each further minute of growth or ebb costs one. The black-box check has no rule with the label.
 A storm's first three pauses of 2 s send an update, so that on-call learns its size without waiting a minute. With no limit on those, a group that joined every 3 s would notify every time.
 
 **Ranking a storm swapped two changes of one group.** A commit can hold several findings of a group, and the sort by damage kept them apart only if they were neighbours. The
