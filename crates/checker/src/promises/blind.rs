@@ -8,7 +8,8 @@ use std::ops::Range;
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::ranges::{self, Ranges};
-use super::{Case, DEADLINE_TICKS, FaultKind, FaultSpan, SLACK_MS, fires};
+use super::sides::Sides;
+use super::{Alert, Case, DEADLINE_TICKS, FaultKind, FaultSpan, SLACK_MS, fires};
 
 /// What a report takes for one key besides its name.
 const STATEMENT_BYTES: usize = 8;
@@ -51,6 +52,24 @@ impl Blindness {
         }
         Self { certain, possible: ranges::merged(possible) }
     }
+
+    /// The further ticks at which one alert need not be SAFE. If it fired in a blind spell, its page stays open until it is
+    /// seen to be back. So if it is across when the spell ends, it is UNCERTAIN until it is back or its `for` is over.
+    pub fn unconfirmed(&self, case: &Case, whole: &Sides, alert: &Alert) -> Ranges {
+        let (wait_ticks, grace_ticks) = (case.oracle.rule.for_ms / TICK_MS, case.grace_ticks());
+        let mut unconfirmed = Ranges::new();
+        for spell in self.possible.iter().filter(|_| wait_ticks > 0) {
+            let seen_by = |tick: u64| alert.sightings.partition_point(|seen| Tick::at(seen.at_ms).0 < tick);
+            let held = &alert.sightings[seen_by(spell.start).saturating_sub(1)..seen_by(spell.end)];
+            if held.iter().any(|seen| fires(&seen.status)) || ranges::holds(&unconfirmed, spell.start) {
+                let mut across = whole.runs(alert.key, |side| side.across != Some(false)).into_iter();
+                let run = across.rfind(|run| run.start < spell.end);
+                unconfirmed
+                    .extend(run.map(|run| spell.end..run.end.min(spell.end + wait_ticks) + grace_ticks));
+            }
+        }
+        ranges::merged(unconfirmed)
+    }
 }
 
 /// The ticks at which a duplicate may pass for a site that cannot be heard. It knows nothing of what that site cannot count.
@@ -59,15 +78,9 @@ fn replaced_ticks(case: &Case) -> Ranges {
     ranges::merged(spells.map(|(_, ms)| Tick::at(ms.start).0..Tick::at(ms.end).0 + news_ticks(case)))
 }
 
-/// The ticks at which a blind spell may keep an alert from being SAFE.
-///
-/// A site whose clock is ahead reports it early. And an alert that stopped firing meanwhile keeps its page open until it
-/// is seen to be back, so if it is across again it stays UNCERTAIN until its `for` is over.
+/// The ticks at which a blind spell may keep an alert from being SAFE. A site whose clock is ahead reports it early.
 fn doubted(case: &Case, blind: Range<u64>) -> Range<u64> {
-    let (end, wait_ticks) = (blind.end + news_ticks(case), case.oracle.rule.for_ms / TICK_MS);
-    let has_fired = || case.sightings.iter().any(|seen| Tick::at(seen.at_ms).0 < end && fires(&seen.status));
-    let pending_ticks = if wait_ticks > 0 && has_fired() { wait_ticks + case.grace_ticks() } else { 0 };
-    blind.start.saturating_sub(SLACK_MS / TICK_MS)..end + pending_ticks
+    blind.start.saturating_sub(SLACK_MS / TICK_MS)..blind.end + news_ticks(case)
 }
 
 /// How long a site's news may take if it waits for a heartbeat.
@@ -144,12 +157,19 @@ impl Unwatched {
         }
         // A key takes room for as long as it is counted or remembered, and until the leader has heard that it is not.
         let (span_ticks, news_ticks) = (oracle.rule.span_ticks(), news_ticks(case));
-        let held = stays(case, None, span_ticks + limits.forget_after_ticks + news_ticks);
-        let short = held.iter().filter(|(key, _)| !is_long(**key));
-        let short = short.flat_map(|(key, stays)| stays.iter().map(|stay| (stay.clone(), bytes(*key))));
-        let too_many = ranges::shared_by(room + 1, short.clone().map(|(stay, _)| stay));
-        let too_large =
-            ranges::weighing(report_bytes + 1, short.map(|(stay, bytes)| (stay, bytes + STATEMENT_BYTES)));
+        let held_ticks = span_ticks + limits.forget_after_ticks + news_ticks;
+        let held = stays(case, None, held_ticks);
+        let short = |held: &HashMap<usize, Ranges>| {
+            let short = held.iter().filter(|(key, _)| !is_long(**key));
+            let weighed = |(key, stays): (&usize, &Ranges)| {
+                stays.iter().map(|stay| (stay.clone(), bytes(*key) + STATEMENT_BYTES)).collect::<Vec<_>>()
+            };
+            short.flat_map(weighed).collect::<Vec<_>>()
+        };
+        let too_many = ranges::shared_by(room + 1, short(&held).into_iter().map(|(stay, _)| stay));
+        let too_large = (0..case.record.sites)
+            .filter(|site| !case.scope.others.contains(site))
+            .flat_map(|site| ranges::weighing(report_bytes + 1, short(&stays(case, Some(site), held_ticks))));
         // Once there is room again, a key's sums are complete after one more window. One that was turned away and has
         // fallen silent is missed for as long as it would have been remembered.
         let reach_ticks = span_ticks + limits.forget_after_ticks;

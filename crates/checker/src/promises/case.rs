@@ -1,6 +1,6 @@
 //! What is judged at one time: a rule over some of its sites, and the alerts that it has there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use safezone_coordinator::json::RuleStatus;
@@ -133,6 +133,37 @@ impl<'a> Case<'a> {
             })
         });
         overlaps.filter(|(_, ms)| !ms.is_empty()).collect()
+    }
+
+    /// Whether all coordinators were lost together at some instant of a span.
+    pub fn loses_every_coordinator(&self, from_ms: u64, until_ms: u64) -> bool {
+        let is_lost = |ms, index| self.has_fault(ms, ms, |kind| *kind == FaultKind::CoordinatorLost(index));
+        let onsets_ms = self.faults.iter().map(|fault| fault.from_ms.max(from_ms));
+        onsets_ms
+            .filter(|ms| *ms <= until_ms)
+            .any(|ms| (0..self.record.coordinators).all(|it| is_lost(ms, it)))
+    }
+
+    /// The keys that may have had their last records at a site which had yet to learn of the rule, each with the ticks at
+    /// which it would then have fallen silent. A site that is away at an edit counts from the window in which it returns.
+    pub fn unseen_silences(&self) -> HashMap<usize, Ranges> {
+        let (mut unseen, span_ticks) = (HashMap::<usize, Ranges>::new(), self.oracle.rule.span_ticks());
+        let edited_ms = self.definition.counts_since_ms();
+        let is_new = edited_ms > 0 && self.oracle.rule.key_limits.forget_after_ticks > 0;
+        for site in (0..self.record.sites).filter(|site| is_new && !self.scope.others.contains(site)) {
+            let silences =
+                self.faults.iter().filter(|it| it.kind.is_silence() && it.kind.site() == Some(site));
+            let told_ms = silences.fold(edited_ms, |told_ms, fault| {
+                let is_away = fault.touches(edited_ms.saturating_sub(DEADLINE_MS), told_ms);
+                if is_away { told_ms.max(fault.until_ms.saturating_add(DEADLINE_MS)) } else { told_ms }
+            });
+            self.oracle.arrivals(Some(site), |tick, key| {
+                if told_ms > edited_ms && tick + span_ticks <= Tick::at(told_ms).0 {
+                    unseen.entry(key).or_default().push(tick..tick + span_ticks + 1);
+                }
+            });
+        }
+        unseen
     }
 
     /// Whether none of its sites is in the fleet.

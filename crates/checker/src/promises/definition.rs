@@ -6,7 +6,7 @@ use safezone_coordinator::json::RuleStatus;
 use safezone_protocol::Tick;
 use safezone_rules::Rule;
 
-use super::{DEADLINE_MS, FaultSpan, Record, Sighting};
+use super::{FaultSpan, Record, Sighting};
 use crate::oracle::Oracle;
 
 /// One rule, through some configurations that follow each other. An edit of other rules excuses nothing for it.
@@ -158,12 +158,7 @@ impl<'a> Definition<'a> {
 
     /// The tick after which a key that falls silent must be remembered, through any edit that keeps its records.
     pub fn remembers_from(&self) -> u64 {
-        let rule = self.oracle.rule;
-        let since_ms = self.settled_ms_since(|earlier| {
-            self.has_same_sites(earlier)
-                && (&earlier.filter, &earlier.fields) == (&rule.filter, &rule.fields)
-                && earlier.key_limits.forget_after_ticks >= rule.key_limits.forget_after_ticks
-        });
+        let (rule, since_ms) = (self.oracle.rule, self.counts_since_ms());
         // A longer window shows keys that the rule had never seen.
         let earlier = self.namesakes[..self.configs.start].iter().filter_map(|(_, rule)| *rule);
         let longer_ticks =
@@ -174,16 +169,17 @@ impl<'a> Definition<'a> {
         let forgotten = edits.filter_map(|((_, earlier), edit)| {
             Some((Tick::at(edit.settled_ms) + rule.span_ticks() - (*earlier)?.reach_ticks()).0)
         });
-        let since = forgotten.fold(since, u64::max);
-        // A site that is away at the edit learns of the rule when it is back, and its first window ends then.
-        let mut silences: Vec<_> = self.record.faults.iter().filter(|it| it.kind.is_silence()).collect();
-        silences.sort_by_key(|fault| fault.from_ms);
-        let told_ms = silences.into_iter().fold(since_ms, |told_ms, fault| {
-            let is_away = since_ms > 0 && fault.touches(since_ms - DEADLINE_MS, told_ms);
-            if is_away { told_ms.max(fault.until_ms.saturating_add(DEADLINE_MS)) } else { told_ms }
-        });
-        let since = since.min(self.judged_ticks().start);
-        if told_ms > since_ms { since.max(Tick::at(told_ms.min(self.record.until_ms)).0) } else { since }
+        forgotten.fold(since, u64::max).min(self.judged_ticks().start)
+    }
+
+    /// From when every edit has left alone which records count, and has not made its keys be remembered for longer.
+    pub fn counts_since_ms(&self) -> u64 {
+        let rule = self.oracle.rule;
+        self.settled_ms_since(|earlier| {
+            self.has_same_sites(earlier)
+                && (&earlier.filter, &earlier.fields) == (&rule.filter, &rule.fields)
+                && earlier.key_limits.forget_after_ticks >= rule.key_limits.forget_after_ticks
+        })
     }
 
     fn has_same_sites(&self, earlier: &Rule) -> bool {

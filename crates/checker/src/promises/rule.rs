@@ -110,13 +110,16 @@ impl Judge<'_> {
             (Timeline::new(case), Blindness::of(case), case.failovers_ms());
         let past = Past::new(case, &timeline);
         findings::check(case, alerts, &past, self.evidence, &mut self.verdict);
-        let mut looked_up = Vec::new();
+        let (mut looked_up, mut unconfirmed) = (Vec::new(), BTreeMap::new());
         for alert in alerts {
             self.groups.add(alert);
             let (news, mut owed) = (timing::news(alert), [Vec::new(), Vec::new()]);
+            let own = blindness.unconfirmed(case, &timeline.whole, alert);
+            let blind = ranges::merged(blindness.possible.iter().chain(&own).cloned());
+            unconfirmed.insert(alert.key, own);
             for (stretch, sides) in &timeline.stretches {
                 let mut held = Held::new(case, alert, &news, stretch);
-                let more = held.check(sides, &blindness.possible, &failovers_ms, &mut self.verdict);
+                let more = held.check(sides, &blind, &failovers_ms, &mut self.verdict);
                 owed.iter_mut().zip(more).for_each(|(owed, more)| owed.extend(more));
             }
             self.groups.owed.add(owed);
@@ -149,6 +152,7 @@ impl Judge<'_> {
         let is_watched = |alert: &Alert, seen: &Sighting| {
             let (tick, grace_ticks) = (tick_before(seen.at_ms), case.grace_ticks());
             alert.is_key
+                && !ranges::holds(&unconfirmed[&alert.key], tick)
                 && !alert
                     .unwatched
                     .iter()
@@ -161,7 +165,9 @@ impl Judge<'_> {
         let may_have_leave =
             case.record.maintenance.iter().any(|leave| !case.scope.others.contains(&leave.site));
         if may_have_leave || case.ticks_without_sites().is_empty() {
-            self.groups.blind.extend(blindness.possible);
+            self.groups
+                .blind
+                .extend(blindness.possible.into_iter().chain(unconfirmed.into_values().flatten()));
         }
     }
 

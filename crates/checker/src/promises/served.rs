@@ -9,7 +9,7 @@ use safezone_protocol::{TICK_MS, Tick};
 
 use super::case::tick_before;
 use super::leases::SLACK_MS;
-use super::ranges;
+use super::ranges::{self, Ranges};
 use super::sides::Sides;
 use super::timing::Due;
 use super::{Alert, Case, DEADLINE_MS, FaultKind, FaultSpan, Promise, Sighting, Verdict};
@@ -86,37 +86,48 @@ pub fn overdue(case: &Case, whole: &Sides, alert: &Alert, due: Due) -> Vec<Ban> 
     // So does a wait whose end the store has forgotten while no coordinator was there to remember it.
     let is_forgotten = |fault: &FaultSpan| {
         fault.kind == FaultKind::StoreRolledBack
-            && case.has_fault(fault.from_ms, fault.until_ms + DEADLINE_MS, |kind| {
-                *kind == FaultKind::TooFewCoordinators
-            })
+            && case.loses_every_coordinator(fault.from_ms, fault.until_ms + DEADLINE_MS)
     };
     let restarts = |fault: &&FaultSpan| fault.kind.changes_input() || wait_ticks > 0 && is_forgotten(fault);
     let onsets = case.faults.iter().filter(restarts).map(|fault| Tick::at(fault.from_ms).0);
     let onsets = ranges::merged(onsets.map(|tick| tick..tick + 1));
     let runs = ranges::without(whole.runs(alert.key, |side| due.follows_from(side)), &onsets);
-    // The wait of a key that was not watched begins when it finds room. That is not on record, so any later fault may break it.
-    let breaks = case.faults.iter().filter(|fault| fault.kind.interrupts());
-    let breaks = ranges::merged(breaks.map(|it| Tick::at(it.from_ms).0..Tick::at(it.until_ms).0 + 1));
-    let parts = runs.into_iter().flat_map(|run| {
-        let waits_anew = wait_ticks > 0 && alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &run));
-        let parts = ranges::without(vec![run], if waits_anew { &breaks } else { &[] });
-        parts.into_iter().map(move |run| (run, waits_anew))
-    });
-    let overdue = |(run, waits_anew): (Range<u64>, bool)| {
+    let deadline_ticks = wait_ticks + grace_ticks;
+    let overdue = |run: Range<u64>| {
         let mut since = run.start.max(case.judged_ticks().start);
         for fault in case.faults.iter().filter(|fault| wait_ticks > 0 && fault.kind.interrupts()) {
-            if since < run.end
-                && fault.touches(Tick(since).end_ms(), Tick(since + wait_ticks + grace_ticks).end_ms())
-            {
+            if since < run.end && fault.touches(Tick(since).end_ms(), Tick(since + deadline_ticks).end_ms()) {
                 since = Tick::at(fault.until_ms).0.min(run.end);
             }
         }
         // An answer comes during the next tick, and may follow from an edit of the fleet in it.
-        let ban = Ban::overdue(due, known_by(case, since, since + wait_ticks + grace_ticks)..run.end - 1);
-        let is_patient = waits_anew && due == Due::Safe;
-        Ban { patience_ms: if is_patient { (wait_ticks + grace_ticks) * TICK_MS } else { 0 }, ..ban }
+        known_by(case, since, since + deadline_ticks)..run.end - 1
     };
-    parts.map(overdue).filter(|ban| !ban.ticks.is_empty()).collect()
+    let bans = runs.into_iter().flat_map(|run| {
+        let waits_anew = wait_ticks > 0 && alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &run));
+        let breaks = if waits_anew { breaks_of_late_wait(case, alert, deadline_ticks) } else { Vec::new() };
+        let (spells, patience_ms) = match due {
+            Due::Safe if waits_anew => {
+                (ranges::without(vec![overdue(run)], &breaks), deadline_ticks * TICK_MS)
+            }
+            _ => (ranges::without(vec![run], &breaks).into_iter().map(overdue).collect(), 0),
+        };
+        spells.into_iter().map(move |ticks| Ban { patience_ms, ..Ban::overdue(due, ticks) })
+    });
+    bans.filter(|ban| !ban.ticks.is_empty()).collect()
+}
+
+/// The faults that may break a wait which began only when its key found room, or after another such fault.
+fn breaks_of_late_wait(case: &Case, alert: &Alert, deadline_ticks: u64) -> Ranges {
+    let faults = case.faults.iter().filter(|fault| fault.kind.interrupts());
+    let mut breaks = Ranges::new();
+    for fault in ranges::merged(faults.map(|it| Tick::at(it.from_ms).0..Tick::at(it.until_ms).0 + 1)) {
+        let is_waiting = |ticks: &Range<u64>| {
+            ranges::overlap(&fault, &(ticks.start..ticks.end.saturating_add(deadline_ticks)))
+        };
+        breaks.extend(alert.unwatched.iter().chain(breaks.last()).any(is_waiting).then_some(fault));
+    }
+    breaks
 }
 
 /// The deadline for what happened at a tick, given the one that holds if every site is heard.

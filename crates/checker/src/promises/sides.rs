@@ -1,5 +1,6 @@
 //! On which side of its limits each alert of a scope was, at each tick.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -7,7 +8,7 @@ use safezone_protocol::Tick;
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 
-use super::ranges::Ranges;
+use super::ranges::{self, Ranges};
 use crate::oracle::{Gap, Oracle, Truth, is_beyond};
 
 /// Where a value lies. A side is unknown within rounding of its limit, or where the input that counts is in doubt.
@@ -71,12 +72,13 @@ pub type Part = (Range<u64>, Vec<Rc<Sides>>);
 impl Sides {
     /// The sides without some input. `None` if the ledger has not kept the sums that are to be left out.
     ///
-    /// A key that falls silent after the tick `remembered` stays known for the rule's `forget_after`, less `grace_ticks`.
+    /// A key that falls silent after the tick `remembered` stays known for the rule's `forget_after`, less `grace_ticks`,
+    /// unless it does so at one of its `unseen` ticks.
     pub fn sweep(
         oracle: &Oracle,
         gaps: &[Gap],
         ticks: Range<u64>,
-        remembered: u64,
+        (remembered, unseen): (u64, &HashMap<usize, Ranges>),
         grace_ticks: u64,
     ) -> Option<Self> {
         let (rule, keys) = (oracle.rule, oracle.keys().len());
@@ -92,7 +94,9 @@ impl Sides {
                 let is_silent = Side::rests_on_memory(rule, sums);
                 if std::mem::replace(had_records, !is_silent) || !is_silent {
                     sides.turn(key, tick, Side::of(rule, sums));
-                    let memory_ticks = if tick > remembered { rule.key_limits.forget_after_ticks } else { 0 };
+                    let is_unseen = is_silent && unseen.get(&key).is_some_and(|it| ranges::holds(it, tick));
+                    let memory_ticks =
+                        if tick > remembered && !is_unseen { rule.key_limits.forget_after_ticks } else { 0 };
                     if is_silent {
                         sides.turn(key, tick + memory_ticks.saturating_sub(grace_ticks), Side::FADED);
                     }

@@ -143,7 +143,7 @@ impl<'a> Timeline<'a> {
             case.oracle,
             &gaps,
             ticks,
-            case.definition.remembers_from(),
+            (case.definition.remembers_from(), &case.unseen_silences()),
             case.grace_ticks(),
         )?);
         swept.push((gaps, sides.clone()));
