@@ -75,8 +75,29 @@ About a third of the causes were the checker's or the simulated world's. Those m
 - **That a key which is SAFE while it waits anew was only the checker's ignorance of the bound in bytes.** It was that too, but the key should be UNCERTAIN, and now is.
 - **That a wrong partial finding after a lost disk was only the checker's.** Mending the checker hid seed 30004485. The same cause came back as 31710895: lost input hid that the table was full.
 - **That a site learns of a new rule when it fills it.** A table that another rule already has needs no fill.
+- **That an excuse which mends a seed is about as wide as that seed.** A review found that five of them also passed failures that had nothing to do with it, such as any group of a rule that had ever fired. Each is now held to its own sites, keys and faults.
 - **That the plans in the tests would show a change's effect on failovers.** Looking back moved the dice of seed 177, which showed a slow takeover that had been there under 1 timing in 160.
 
 ## What still fails
 
-STILL
+Fresh seeds, 50,016 under each policy, as they first came out. Many changes besides these landed between the rows.
+
+| Seeds with a wrong answer | shipped | none | random |
+|---|--:|--:|--:|
+| 5c04668 | 154 | 97 | 113 |
+| d07fec6 | 38 | 19 | 15 |
+| bbf9f78 | 2 | 1 | 1 |
+
+The last row is from **before** five excuses were narrowed. After that, 6,000 fresh seeds under the shipped policy had three wrong answers, so its first figure is too kind.
+
+| Class | Seeds | What is known |
+|---|---|---|
+| With tiny bounds, a key that is across is SAFE for a moment after a change of the fleet | 42200038, 32502330 | It needs only the start of a maintenance. Probably a key that had been given up loses that state. Not confirmed |
+| A key waits seconds for room in a report, behind long names | 42225772 | No fault is needed. Why the checker takes it to be older than the flood was not traced |
+| `keep_firing_for` ends too soon after a site's disk has hung | 32500702 | Shrunk to a slow disk and a restart. Not traced |
+| Sites go missing behind a full line, which starts a wait again | 42133672 | |
+| Lost input is reported for too long | 32505170 | Not read |
+| An alert is 0.3 s late, with no advice | 42043728 | Not read |
+| An epoch goes backward or is used twice | 31300140, and three known failures | The store, the peers, the sites and the clock are all behind the last term, which promise 3 assumes away. The checker does not excuse it |
+
+Each [known failure](../crates/lab/plans/README.md#known-failures) now says what is known of its cause. All but those three are only late.
