@@ -100,4 +100,4 @@ The last row is from **before** five excuses were narrowed. After that, 6,000 fr
 | An alert is 0.3 s late, with no advice | 42043728 | Not read |
 | An epoch goes backward or is used twice | 31300140, and three known failures | The store, the peers, the sites and the clock are all behind the last term, which promise 3 assumes away. The checker does not excuse it |
 
-Each [known failure](../crates/lab/plans/README.md#known-failures) now says what is known of its cause. All but those three are only late.
+The other [known failures](../crates/lab/plans/README.md#known-failures) are only late, and most now name their cause.
