@@ -123,7 +123,9 @@ async fn any_of_10000_customers_has_a_true_chart_and_value_and_sites_are_asked_o
     let in_prometheus = scraped(&trial.cluster, &series).await;
     let unwatched: Vec<_> = chart(&failing).await.into_iter().filter(|claim| claim.tick > left_at).collect();
     assert_eq!(scraped(&trial.cluster, "safezone_lookups_total").await, lookups, "a firing key is pushed");
-    assert!(unwatched.len() >= 3 && unwatched.iter().any(|claim| claim.value == in_prometheus));
+    let points: Vec<_> = unwatched.iter().map(|claim| (claim.tick.since(left_at), claim.value)).collect();
+    let is_charted = points.iter().any(|(_, value)| *value == in_prometheus);
+    assert!(points.len() >= 3 && is_charted, "the chart has {points:?}, and Prometheus {in_prometheus}");
     claims.extend(unwatched.into_iter().chain(chart(calm).await));
 
     let (evidence, _cluster) = trial.finish().await.unwrap();
