@@ -71,7 +71,9 @@ async fn any_of_10000_customers_has_a_true_chart_and_value_and_sites_are_asked_o
     let standby = cluster.url(Node::Coordinator((cluster.leader().await.unwrap() + 1) % 3)).to_owned();
     let api = client(std::slice::from_ref(&standby));
 
-    let some_fire = async || api.get::<Groups>(&format!("{RULE}/groups")).await.unwrap().groups.pop();
+    // The worst is listed first. The last has barely `min_records`, and may stop firing by chance.
+    let some_fire =
+        async || api.get::<Groups>(&format!("{RULE}/groups")).await.unwrap().groups.into_iter().next();
     let failing =
         wait_until("a customer fires", PATIENCE, some_fire).await.unwrap().group["customer"].clone();
     let series = format!("safezone_group_value{{rule=\"errors\",customer=\"{failing}\"}}");
