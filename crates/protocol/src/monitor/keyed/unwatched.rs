@@ -32,7 +32,19 @@ impl KeyedProver {
                 && !keys.has_alert(*slot)
                 && may_be_across(finding)
         };
-        findings.iter().filter(has_returned).map(|(slot, _)| (*slot, self.origin(*slot))).collect()
+        // The store has a waiting key's alert, but not that it had been given up. After an edit or a takeover it still is.
+        let is_first = self.judged.is_some_and(|judged| judged.count == 1);
+        let was_given_up = |slot: &Slot| {
+            is_first
+                && keys.has_alert(*slot)
+                && !keys.is_firing(*slot)
+                && before.contains(self.table.key(*slot).as_bytes())
+        };
+        let returned = findings.iter().filter(has_returned).map(|(slot, _)| *slot);
+        returned
+            .chain(self.table.slots().filter(was_given_up))
+            .map(|slot| (slot, self.origin(slot)))
+            .collect()
     }
 
     /// The keys in these sets, together with those that the kernel does not watch.
