@@ -75,7 +75,7 @@ impl Blindness {
 /// The ticks at which a duplicate may pass for a site that cannot be heard. It knows nothing of what that site cannot count.
 fn replaced_ticks(case: &Case) -> Ranges {
     let spells = (0..case.record.sites).flat_map(|site| case.replacements(site));
-    ranges::merged(spells.map(|(_, ms)| Tick::at(ms.start).0..Tick::at(ms.end).0 + news_ticks(case)))
+    ranges::merged(spells.map(|ms| Tick::at(ms.start).0..Tick::at(ms.end).0 + news_ticks(case)))
 }
 
 /// The ticks at which a blind spell may keep an alert from being SAFE. A site whose clock is ahead reports it early.

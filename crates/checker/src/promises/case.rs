@@ -122,17 +122,15 @@ impl<'a> Case<'a> {
         })
     }
 
-    /// The spans in which a duplicate ran while the site itself could not be heard, each with when that duplicate began.
-    pub fn replacements(&self, site: usize) -> Vec<(u64, Range<u64>)> {
+    /// The spans in which a duplicate ran while the site itself could not be heard.
+    pub fn replacements(&self, site: usize) -> Vec<Range<u64>> {
         let is_duplicate =
             |it: &&FaultSpan| matches!(it.kind, FaultKind::Duplicate { site: it, .. } if it == site);
         let silences = || self.faults.iter().filter(|it| it.kind == FaultKind::Impaired(site));
         let overlaps = self.faults.iter().filter(is_duplicate).flat_map(|it| {
-            silences().map(|silence| {
-                (it.from_ms, it.from_ms.max(silence.from_ms)..it.until_ms.min(silence.until_ms))
-            })
+            silences().map(|silence| it.from_ms.max(silence.from_ms)..it.until_ms.min(silence.until_ms))
         });
-        overlaps.filter(|(_, ms)| !ms.is_empty()).collect()
+        overlaps.filter(|ms| !ms.is_empty()).collect()
     }
 
     /// Whether all coordinators were lost together at some instant of a span.

@@ -2,7 +2,6 @@
 //! for a site that it need not.
 
 use safezone_coordinator::json::{ReasonCode, State};
-use safezone_protocol::TICK_MS;
 use safezone_protocol::Tick;
 
 use super::{Case, DEADLINE_MS, FaultKind, FaultSpan, Promise, Sighting, Verdict};
@@ -43,15 +42,14 @@ pub fn check(case: &Case, answers: &[&Sighting], verdict: &mut Verdict) {
 
 /// Whether a duplicate may have kept a loss of input from the leader, by passing for a site that could not be heard.
 ///
-/// If a status has named a loss, the leader knows of it. It may still date it by the start of a duplicate that came first.
+/// If a status has named a loss, the leader knows of it.
 fn hides_loss(case: &Case, fault: &FaultSpan, answers: &[&Sighting], seen: &Sighting) -> bool {
     let FaultKind::InputLost { site, .. } = fault.kind else { return false };
     let mut since = answers.iter().filter(|it| (fault.from_ms..seen.at_ms).contains(&it.at_ms));
     let was_named = since.any(|it| it.status.reason_code == Some(ReasonCode::LostInput));
-    case.replacements(site).into_iter().any(|(began_ms, ms)| {
-        let is_out_of_window = began_ms + case.oracle.rule.span_ticks() * TICK_MS <= seen.at_ms + SLACK_MS;
-        (ms.start..ms.end + DEADLINE_MS).contains(&seen.at_ms) && (!was_named || is_out_of_window)
-    })
+    case.replacements(site)
+        .into_iter()
+        .any(|ms| (ms.start..ms.end + DEADLINE_MS).contains(&seen.at_ms) && !was_named)
 }
 
 /// The site whose input a fault keeps from the coordinators, and until when.

@@ -102,15 +102,14 @@ impl<'a> Past<'a> {
         if is_either || coming.any(|fault| fault.kind.changes_input()) { Side::UNKNOWN } else { side }
     }
 
-    /// The sites that were away on maintenance at a tick, and came back before a key had to be cut at it. A leader looks
-    /// back over 3 s or a long `for`, and a site counts whenever it can be reached.
+    /// The sites that were away on maintenance at a tick, and came back before a key had to be cut at it. A calm key of
+    /// a rule with a long `for` may be cut that much later, and a site counts whenever it can be reached.
     fn back_in_time(&self, tick: u64) -> BTreeSet<usize> {
         let (case, at_ms) = (self.case, Tick(tick).end_ms());
-        if !case.oracle.rule.is_keyed() {
+        if !case.is_slow() || !case.oracle.rule.is_keyed() {
             return BTreeSet::new();
         }
-        let back_ms = if case.is_slow() { case.oracle.rule.for_ms } else { DEADLINE_MS };
-        let latest_ms = at_ms + back_ms + case.grace_ticks() * TICK_MS;
+        let latest_ms = at_ms + case.oracle.rule.for_ms + case.grace_ticks() * TICK_MS;
         let away =
             case.faults.iter().filter(|fault| fault.covers(at_ms, at_ms) && fault.until_ms <= latest_ms);
         let sites =
