@@ -27,7 +27,7 @@ use crate::replica::Replica;
 use crate::site_views::SiteViews;
 use crate::store::{Etcd, Store};
 use crate::traffic_meter::TrafficMeter;
-use crate::{Options, housekeeping};
+use crate::{Options, group_sampling, housekeeping};
 
 const THREADS_PER_RUNTIME: usize = 2;
 
@@ -103,7 +103,7 @@ async fn serve(options: &Options, runtimes: Runtimes) -> anyhow::Result<()> {
     tokio::spawn(replica.clone().keep_in_touch());
     tokio::spawn(replica.clone().watch_distance());
     tokio::spawn(replica.site_views.clone().keep_fresh(replica.driver.clone(), replica.store.clone()));
-    tokio::spawn(replica.group_values.clone().keep_sampling(replica.clone()));
+    tokio::spawn(group_sampling::keep_sampling(replica.clone()));
     tokio::spawn(charts.run(replica.clone()));
     tokio::spawn(traffic_meter.keep_reading(traffic.clone()));
     tokio::spawn(housekeeping::run(replica.clone(), seed));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use safezone_net::http::ApiError;
 use safezone_net::now;
-use safezone_protocol::{CoordinatorId, View};
+use safezone_protocol::CoordinatorId;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,8 +17,9 @@ use crate::driver::Handle;
 use crate::group_values::GroupValues;
 use crate::links::{Linked, Peer};
 use crate::refused_sites::RefusedSites;
+use crate::served_rule::Leased;
 use crate::site_views::SiteViews;
-use crate::store::{LocalCopy, Store};
+use crate::store::Store;
 use crate::stream_grace::StreamGrace;
 
 /// How long a request waits for a read lease, before it gets a 503.
@@ -43,12 +44,6 @@ pub struct Replica {
     pub group_values: GroupValues,
     /// Whether this replica's event streams go on: see [`StreamGrace`].
     pub in_touch: watch::Sender<bool>,
-}
-
-/// A copy of the store, and the read lease that covers it.
-pub struct Leased<'a> {
-    pub view: &'a View,
-    pub copy: &'a LocalCopy,
 }
 
 impl Replica {

@@ -12,7 +12,6 @@ use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
 use crate::render;
-use crate::replica::Leased;
 use crate::store::{History, LocalCopy, Published, Statuses, ended_rules};
 
 /// A rule that has a status in the leader's term.
@@ -45,6 +44,12 @@ impl<'a> Contents<'a> {
         let last = covered(self.statuses.of_rule(&rule.name)?, view)?;
         Some(ServedRule { rule, live, last, view, copy: self })
     }
+}
+
+/// A copy of the store, and the read lease that covers it.
+pub struct Leased<'a> {
+    pub view: &'a View,
+    pub copy: &'a LocalCopy,
 }
 
 impl<'a> Leased<'a> {

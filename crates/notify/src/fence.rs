@@ -12,8 +12,7 @@ use reqwest::Body;
 use safezone_net::now;
 use safezone_protocol::Term;
 
-use crate::Source;
-use crate::notifier::STEP;
+use crate::{STEP, Source};
 
 /// An older answer from the store may be from before a pause. No standby takes over this quickly.
 const FRESH_MS: u64 = 250;

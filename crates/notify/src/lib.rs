@@ -17,12 +17,14 @@ mod links;
 mod notifier;
 mod options;
 mod paging;
+mod session;
 mod silences;
 mod storm;
 mod troubles;
 mod webhook;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use alert::{Alert, Kind};
 pub use categories::{CategoryShare, category_shares};
@@ -35,6 +37,9 @@ use safezone_protocol::store::Stored;
 use safezone_protocol::{Change, Epoch, Group, Reason, SiteId, SiteView, Term, Tick, View};
 use safezone_rules::Rule;
 pub use silences::Silences;
+
+/// How often the [`Source`] is looked at for new changes, and for a new leader.
+const STEP: Duration = Duration::from_millis(10);
 
 /// What a [`Notifier`] needs of its coordinator.
 pub trait Source: Send + Sync + 'static {

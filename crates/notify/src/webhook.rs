@@ -17,8 +17,8 @@ use serde_json::json;
 use tokio::sync::watch;
 
 use crate::destination::Destination;
-use crate::notifier::Session;
 use crate::paging::UNRECORDED_MAX;
+use crate::session::Session;
 use crate::storm::Storms;
 use crate::{Page, Source};
 

@@ -18,6 +18,7 @@ mod clock;
 mod daemon;
 mod files;
 mod http;
+mod inbox;
 mod intake;
 mod keys;
 mod known_rules;

@@ -9,12 +9,12 @@ use safezone_protocol::{Caveat, GroupSums, Now, SealedTick, Tick};
 use safezone_rules::{Rule, RuleSet};
 use tokio::sync::Notify;
 
+use crate::inbox::Inbox;
 use crate::intake::Intake;
 use crate::lock;
 use crate::log::Catalog;
 use crate::metrics::Metrics;
 use crate::sequencer::Sequencer;
-use crate::writer::Inbox;
 
 pub struct Shared {
     pub core: Mutex<Core>,

@@ -7,6 +7,7 @@ use safezone_protocol::store::Stored;
 use safezone_rules::Rule;
 
 use super::{Answer, Shared};
+use crate::group_sampling;
 use crate::json::{Coverage, InputState, Keys, RuleCoverage};
 
 /// What each rule watches. It costs the sites nothing, and so gives the keys as they were last counted.
@@ -58,6 +59,6 @@ pub async fn show(State(api): Shared) -> Answer<Coverage> {
     (status = 200, body = Coverage), (status = 503, description = "The leader cannot be asked"),
 ))]
 pub async fn count(State(api): Shared) -> Answer<Coverage> {
-    api.replica.group_values.refresh_keys(&api.replica).await;
+    group_sampling::refresh_keys(&api.replica).await;
     show(State(api)).await
 }

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use utoipa::IntoParams;
 
 use super::{Api, Shared};
-use crate::replica::Leased;
+use crate::served_rule::Leased;
 use crate::store::{Gone, LocalCopy, Published};
 use crate::{json, render};
 

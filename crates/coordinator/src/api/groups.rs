@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Answer, Shared, rules};
+use crate::group_sampling;
 use crate::group_values::Line;
 use crate::json::{GroupReading, GroupValue, Groups, RuleStatus};
 use crate::render;
@@ -151,7 +152,7 @@ pub async fn value(
             "{name} watches no key of over {longest} bytes; see max_key_bytes"
         )));
     }
-    let fresh = api.replica.group_values.refresh_group(&api.replica, rule, &group).await;
+    let fresh = group_sampling::refresh_group(&api.replica, rule, &group).await;
     let describe = |line: &Line| {
         let latest = line.latest();
         let reason = match latest.finding {

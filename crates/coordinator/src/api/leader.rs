@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::{Answer, Api, Shared};
 use crate::json;
-use crate::replica::Leased;
+use crate::served_rule::Leased;
 
 /// Marks a call that has been forwarded, so that two replicas that disagree do not pass it back and forth.
 const FORWARDED: &str = "safezone-forwarded";

@@ -14,8 +14,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{Answer, Api, Shared};
-use crate::replica::Leased;
-use crate::served_rule::ServedRule;
+use crate::served_rule::{Leased, ServedRule};
 use crate::{json, render};
 
 const HISTORY_DEFAULT: usize = 100;

@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 use self::line::{DAY, Line, MINUTE};
 use self::saved::{HOURS, MINUTES};
 use crate::json::Series;
-use crate::replica::{Leased, Replica};
+use crate::replica::Replica;
+use crate::served_rule::Leased;
 use crate::store::Store;
 
 /// An exact value this recent is as good as a new one, and better than any estimate.

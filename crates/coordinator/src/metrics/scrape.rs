@@ -20,8 +20,8 @@ use safezone_protocol::{Now, SiteView, TICK_MS, Tick};
 
 use crate::charts::FRESH_TICKS;
 use crate::json::State;
-use crate::replica::{Leased, Replica};
-use crate::served_rule::ServedRule;
+use crate::replica::Replica;
+use crate::served_rule::{Leased, ServedRule};
 
 /// The most groups of one rule that get a series.
 const GROUP_SERIES_MAX: usize = 1_000;

@@ -11,7 +11,7 @@ use safezone_backtest::{
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{Batch, GroupKey, RuleSet};
 
-use super::narrator::thousands;
+use super::numbers::thousands;
 use super::requests::{CUSTOMERS, Recording, Request, customer_name};
 use super::{CONFIG, SITES};
 use crate::cluster::{Cluster, Node};

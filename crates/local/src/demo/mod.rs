@@ -3,6 +3,7 @@
 
 mod comparison;
 mod narrator;
+mod numbers;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,8 @@ use safezone_coordinator::json::{Cut, FleetChange, State};
 use safezone_net::ClientArgs;
 
 use self::comparison::{Reading, Stretch};
-use self::narrator::{Narrator, thousands};
+use self::narrator::Narrator;
+use self::numbers::thousands;
 use self::requests::{CUSTOMERS, FAILING_CUSTOMER, FAILING_REGION, REQUESTS_PER_S, Requests};
 use crate::cluster::{Cluster, Node, Role, Spec, launch};
 

@@ -10,6 +10,7 @@ use safezone_coordinator::json::{Cut, Groups, ReasonCode, RuleStatus, State};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::comparison::Reading;
+use super::numbers::thousands;
 use super::requests::Requests;
 use super::{RULE, region_of};
 use crate::cluster::{Cluster, launch};
@@ -158,13 +159,5 @@ fn describe(change: &RuleStatus) -> Option<String> {
             Some(format!("{}; the rest give {value:.4}, which is {side}", change.reason.as_ref()?))
         }
         (State::Firing | State::Uncertain, None) => None,
-    }
-}
-
-/// 32000 is `32,000`.
-pub fn thousands(number: u64) -> String {
-    match number / 1000 {
-        0 => number.to_string(),
-        above => format!("{},{:03}", thousands(above), number % 1000),
     }
 }

@@ -23,8 +23,8 @@ use self::sent::Sent;
 use crate::destination::Destination;
 use crate::evidence::short;
 use crate::links::Links;
-use crate::notifier::Session;
 use crate::paging::ALERT_LIFETIME_MS;
+use crate::session::Session;
 use crate::storm::Storms;
 use crate::{Alert, CategoryShare, OwnValue, Source};
 

@@ -16,11 +16,11 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::body::{self, Unread};
 use super::{Api, retries};
+use crate::inbox::{Outcome, Refusal, Submission};
 use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
 use crate::log::columns;
 use crate::window::Pane;
-use crate::writer::{Outcome, Refusal, Submission};
 
 /// How often a body is read afresh because the rules changed under it.
 const ATTEMPTS: usize = 3;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::generation::{Generation, SavedGeneration};
 use super::keyed::Tables;
-use super::saved::{MAX_COUNT, RuleSets};
+use super::saved_parts::{MAX_COUNT, RuleSets};
 use super::{Gaps, Pane};
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and

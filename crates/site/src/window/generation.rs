@@ -8,7 +8,7 @@ use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::Lookback;
-use super::saved::{MAX_COUNT, RuleSets, SavedRules};
+use super::saved_parts::{MAX_COUNT, RuleSets, SavedRules};
 use super::track::{SavedPane, Track};
 
 #[derive(Clone, Debug)]

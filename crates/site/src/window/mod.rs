@@ -16,6 +16,7 @@ mod lookback;
 mod pane;
 mod panes;
 mod saved;
+mod saved_parts;
 #[cfg(test)]
 mod tests;
 mod track;

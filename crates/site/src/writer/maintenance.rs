@@ -13,7 +13,7 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::Writer;
 use super::checkpoints::{Checkpoints, Saved};
-use super::inbox::Requests;
+use crate::inbox::Requests;
 use crate::log::{Log, Place, RECORD_TICKS, scrub};
 use crate::metrics::Metrics;
 use crate::metrics::gauge_value;

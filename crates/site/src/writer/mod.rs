@@ -1,7 +1,6 @@
 //! The thread that writes to the disk: group commit here, and everything else in `maintenance`.
 
 mod checkpoints;
-mod inbox;
 mod maintenance;
 mod rewind;
 #[cfg(test)]
@@ -13,11 +12,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use inbox::{Inbox, Outcome, Refusal, Submission};
 pub use maintenance::{Retention, STATE_FILE};
 use safezone_rules::RuleSet;
 
 use self::checkpoints::Checkpoints;
+use crate::inbox::{Outcome, Refusal, Submission};
 use crate::keys::{Keys, Receipt, Seen};
 use crate::lock;
 use crate::log::format::Logged;

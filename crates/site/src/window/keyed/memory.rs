@@ -8,7 +8,7 @@ use safezone_protocol::Tick;
 use safezone_rules::{Rule, RuleSet};
 
 use super::{Entry, Tables};
-use crate::window::saved::MAX_COUNT;
+use crate::window::saved_parts::MAX_COUNT;
 
 impl Entry {
     /// If some silent keys may be missing from the table at `tick`, the last tick at which those had a record.

@@ -5,9 +5,9 @@ use safezone_protocol::message::ToSite;
 use safezone_protocol::{Caveat, CoordinatorId, Tick};
 
 use super::{MEAN_OF_X, MINUTE_MS, Site};
+use crate::inbox::Requests;
 use crate::lock;
 use crate::log::Segment;
-use crate::writer::inbox::Requests;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 

@@ -1,8 +1,8 @@
 use safezone_protocol::Tick;
 
 use super::{MEAN_OF_X, MINUTE_MS, Site};
+use crate::inbox::{Outcome, Refusal};
 use crate::keys::{FlawCounts, Key};
-use crate::writer::{Outcome, Refusal};
 
 const RECORD: &str = r#"{"x": 4}"#;
 

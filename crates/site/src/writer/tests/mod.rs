@@ -20,8 +20,8 @@ use safezone_rules::RuleSet;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
-use super::inbox::Requests;
-use super::{Outcome, Retention, STATE_FILE, Submission, Writer};
+use super::{Retention, STATE_FILE, Writer};
+use crate::inbox::{Outcome, Requests, Submission};
 use crate::keys::{Key, Receipt};
 use crate::lock;
 use crate::log::{Segment, columns, reread};

@@ -4,8 +4,8 @@ use safezone_protocol::Caveat;
 use safezone_rules::RuleSet;
 
 use super::{MEAN_OF_X, MINUTE_MS, Requests, Site};
+use crate::inbox::Refusal;
 use crate::lock;
-use crate::writer::Refusal;
 
 fn config(field: &str, value: &str) -> String {
     format!("window = '5m'\n[fields]\n{field}\n[[rule]]\nname = 'r'\nvalue = '{value}'\nabove = 0.5\n")

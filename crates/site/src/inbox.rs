@@ -76,7 +76,7 @@ impl Inbox {
         self.ask(|_| ());
     }
 
-    pub(super) fn take(&self, patience: Duration) -> Requests {
+    pub fn take(&self, patience: Duration) -> Requests {
         let waited =
             self.changed.wait_timeout_while(lock(&self.requests), patience, |requests| requests.is_none());
         waited.expect("no thread panics while it holds a lock").0.take().unwrap_or_default()

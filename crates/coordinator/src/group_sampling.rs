@@ -1,0 +1,130 @@
+//! Keeps a replica's [`GroupValues`](crate::group_values::GroupValues) fresh.
+//!
+//! The leader has the sums of a group that fires or is pending anyway, and copies those out once a second. Anything else
+//! it must ask the sites for, which it does only for a viewer, and from one budget that all viewers share.
+
+use std::time::Duration;
+
+use safezone_net::now;
+use safezone_protocol::lookup::{Outcome, Subject};
+use safezone_protocol::message::lookup::MAX_TICKS;
+use safezone_protocol::{Group, GroupView, TICK_MS};
+use safezone_rules::Rule;
+use tokio::time::sleep;
+
+use crate::driver::Handle;
+use crate::group_values::{Line, Reading};
+use crate::json::State;
+use crate::replica::Replica;
+use crate::served_rule::{Leased, ServedRule};
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+
+/// The sites are asked about one group at most this often.
+const GROUP_EVERY_MS: u64 = 10_000;
+
+/// They are asked for their keys at most this often.
+const KEYS_EVERY: Duration = Duration::from_secs(30);
+
+/// From the end of a tick until the leader has copied out its sums.
+const SAMPLE_DELAY_MS: u64 = 2_000;
+
+/// How long a lookup is waited for. It is longer than the deadline of its answers.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
+const LOOKUP_CHECK_EVERY: Duration = Duration::from_millis(25);
+
+/// Asks the sites about a group unless its value is fresh, or the budget is spent. True if it is fresh afterward.
+pub async fn refresh_group(replica: &Replica, rule: &Rule, group: &Group) -> bool {
+    // A keyed rule with a long `for` has new sums only once in each heartbeat.
+    let lease_ms = replica.store.stored().rules.set.lease_ms();
+    let every_ms = GROUP_EVERY_MS.max(if rule.is_keyed() && rule.for_ms >= lease_ms { lease_ms } else { 0 });
+    let is_within = |ms: u64| {
+        replica.group_values.read(rule, group, |line| now().tick().since(line.latest().tick) * TICK_MS <= ms)
+            == Some(true)
+    };
+    // A key may be unknown to the leader until it fires. On-call then comes at once, and the sites still have its past.
+    let subject = Subject::Group(rule.fingerprint, group.clone());
+    let is_first_look = !replica.group_values.has_asked(&subject);
+    let lacks_past = is_first_look && replica.group_values.read(rule, group, Line::points) < Some(MAX_TICKS);
+    if lacks_past || !is_within(every_ms + SAMPLE_DELAY_MS) {
+        look_up(replica, subject, Duration::from_millis(every_ms)).await;
+    }
+    // The latest sums that sites have may be a heartbeat old when they are asked for.
+    is_within(2 * every_ms + SAMPLE_DELAY_MS)
+}
+
+/// Asks the sites for their keys unless they have just been counted, or the budget is spent.
+pub async fn refresh_keys(replica: &Replica) {
+    if replica.store.stored().rules.set.rules().iter().any(Rule::is_keyed) {
+        look_up(replica, Subject::Keys, KEYS_EVERY).await;
+    }
+}
+
+/// Starts a lookup if one is due and affordable. Then waits for any that is under way, whoever started it.
+async fn look_up(replica: &Replica, subject: Subject, every: Duration) {
+    if replica.group_values.begin_lookup(&subject, every) {
+        // It goes on if this viewer leaves, since others may be waiting for it.
+        let (replica, subject) = (replica.clone(), subject.clone());
+        tokio::spawn(async move {
+            let outcome = tokio::time::timeout(LOOKUP_PATIENCE, ask(&replica.driver, subject.clone())).await;
+            replica.group_values.end_lookup(&replica.store.stored(), subject, outcome.ok().flatten());
+        });
+    }
+    replica.group_values.wait_for_lookup(&subject).await;
+}
+
+/// Runs for ever.
+pub async fn keep_sampling(replica: Replica) {
+    let has_values = |served: &ServedRule| {
+        let is_of_labels = served.rule.is_grouped() && !served.rule.is_keyed();
+        is_of_labels || (served.rule.is_keyed() && served.group_counts() != Default::default())
+    };
+    let wanted = |leased: &Leased| -> Vec<_> {
+        let led = leased.rules().filter(|_| leased.view.leader == replica.id);
+        led.filter(has_values).map(|served| served.rule.clone()).collect()
+    };
+    loop {
+        sleep(SAMPLE_EVERY).await;
+        replica.group_values.age(now().tick());
+        for rule in replica.read_local(wanted).unwrap_or_default() {
+            sample(&replica, &rule).await;
+        }
+    }
+}
+
+async fn sample(replica: &Replica, rule: &Rule) {
+    let fingerprint = rule.fingerprint;
+    let views = replica.driver.call(move |machine, _| machine.groups(fingerprint).ok());
+    let mut views = views.await.flatten().unwrap_or_default();
+    let is_known =
+        |view: &GroupView, line: &Line| line.latest().tick >= view.tick && line.estimate == view.estimate;
+    views.retain(|view| {
+        replica.group_values.read(rule, &view.id.group, |line| is_known(view, line)) != Some(true)
+    });
+    let doubts = replica.read_local(|leased| {
+        leased.rule(rule).map(|served| views.iter().map(|view| doubt_of(&served, view)).collect::<Vec<_>>())
+    });
+    let read = |(view, doubt): (GroupView, Option<Vec<String>>)| {
+        let whole = Reading::new(rule, view.tick, &view.sums);
+        (view, Reading { is_whole: doubt.is_none(), lacking: doubt.unwrap_or_default(), ..whole })
+    };
+    let readings: Vec<_> = views.into_iter().zip(doubts.flatten().unwrap_or_default()).map(read).collect();
+    replica.group_values.add_samples(rule, readings);
+}
+
+/// The leader's sums are over the sites at hand. If the group is UNCERTAIN they are not whole, and this gives the
+/// sites that it is missing.
+fn doubt_of(served: &ServedRule, view: &GroupView) -> Option<Vec<String>> {
+    let status = served.live.reason.as_ref().map(|_| served.group_status(&view.id.group))?;
+    (status.status == State::Uncertain).then_some(status.missing_sites)
+}
+
+async fn ask(driver: &Handle, subject: Subject) -> Option<Outcome> {
+    let id = driver.call(move |machine, now| machine.begin_lookup(now, &subject)).await?.ok()??;
+    loop {
+        sleep(LOOKUP_CHECK_EVERY).await;
+        if let Some(outcome) = driver.call(move |machine, now| machine.finish_lookup(now, id)).await? {
+            return Some(outcome);
+        }
+    }
+}
