@@ -49,15 +49,54 @@ The cost, for each site and second: `safezone-lab backtest --scenario S --sites 
 | `customers-bad-day --for 0s` | 0.895 | 0.916 | 559 | 579 |
 | `customers-sparse --for 0s` | 0.754 | 0.757 | 144 | 144 |
 
+## When the line is full
+
+Two details keep the leader's own repairs from making a full line worse.
+
+- **`COPY_BYTES`.** A probe goes on every route, and to all late sites at once, so each answer to one may cross the line three or five times. A site therefore repeats a part
+  only if it is under a quarter of a packet, and otherwise announces it again. The same limit holds for a report that the site itself sends on several links.
+- **`is_full`.** While some announced part has to wait for room in the window, the line may be dropping any site's answer. No site is then called missing for a late answer, nor
+  for a cut's deadline afterward, in which TCP sends it again. Leases run on, so promise 4 is untouched.
+
+## The other direction
+
+Seven seeds still gave wrong answers, each with 70 to 150 kB of names at a site. In nearly all, the trouble was in what the leader sent.
+
+| What happened | Seed | The rule that was missing |
+|---|---|---|
+| A site ignored a large order because a later, small probe had reached it first by another route. So did every copy | 47007711 | Directives and queries have numbers of their own, and are taken from any order of the session |
+| A site that answered every probe was called missing while its order was on its way. The leader dropped its stream, and fetched it again | 41230080 | While anything large is under way in either direction, only silence makes a site late |
+| The probes of a dead site took all the names through the standbys, which then missed the leader's heartbeats | 43205364 | A site that is missing is sent nothing large |
+| That site returned, and spelled out 69 kB of names to lend for keys of which it had no records | 43205364 | A key that has been released is treated as one with no directive |
+| The last of eight sites was called missing for having waited its turn for 10 s | 42133672 | The 10 s do not run while the window is full |
+| A report was cut down by counting statements, so three long names put off an old customer too | 42225772, 47001571 | It is cut down by their bytes, and one that does not fit holds up no shorter one |
+| After a timeout, the model of TCP sent one packet in each round trip until all was repaired | 40042902 | The simulator's own error: RFC 5681 has the window double |
+
+Ten plans (five of those seeds, most both whole and shrunk, and `flooded-leader`), each under 12 timings:
+
+| | Runs with a wrong answer, of 120 |
+|---|--:|
+| f6a0d66 | 48 |
+| Only silence counts, and nothing large goes to a missing site | 20 |
+| … and released keys are not lent for, with the mended model | 14 |
+| … and the 10 s wait for room | 12 |
+| … and reports are cut down by bytes | 1 |
+
+How long to wait before large bytes are sent again mattered less than expected. Of 240 runs, 3 were wrong with 0.7 s, 2 or 3 with a wait that doubled once or twice, and 3 with a fixed 1.4 s.
+With 0.7 s, two more were late. The fixed 1.4 s was kept, since it needs no state, and a new link ends the wait at once.
+
 ## Wrong guesses
 
 - *The flood is what sites send.* Half of it was what the leader sent. Each order repeated every name that the site had not confirmed, and a probe goes through every standby.
   So megabytes lay ahead of the leader's heartbeats, and that is what caused the takeovers.
 - *A fixed 64 KiB at a time is enough for one site.* A flood of 6 MB of names then held back a real customer's alert for longer than 3 s. A site is now asked for as much again as it has delivered.
 - *A site has a lease to deliver.* With a lease of 3 s, sites that were sending as fast as they could were called missing, and began again, for ever. The limit is now 10 s whatever the lease.
+- *Copies of a large order were the trouble, so they should back off.* The copies were only the symptom. The first had arrived, and the site had thrown it away.
 - *The policy should wait for any update that is on its way.* It then missed the moment to skip to the next round, the kernel asked for every open key, and `customers --for 0s` cost 847 bytes. Only a slow rule now waits longer for its lenders.
 
 ## What is left
 
 A line that cannot carry a rule's state within its deadline still makes that rule late at every failover. Only a copy at the standbys can mend that.
+If it cannot carry the state within a lease, a wait of `for` starts again, which is a wrong answer: seed 42133672 with random advice, where the line needs 10 s, under 1 timing of 20.
+`flooded-leader` is late under most timings. Under 1 of 20, a site that returns takes 0.2 s too long over its five round trips, which with a lease of 3 s counts as wrong.
 The window can reach twice what the line carries in 250 ms, which overflows a short queue when the sites are near.

@@ -20,9 +20,6 @@ pub const MAX_ELECTION_TIMEOUT_MS: u64 = 300;
 /// How long an answer may take before the question is put again on every route.
 pub const PATIENCE_MS: u64 = MAX_ROUND_TRIP_MS + MAX_SKEW_MS + 50;
 
-/// How long several packets may take before they are sent again. By then a probe has found a route that works.
-pub(crate) const STALL_MS: u64 = 2 * PATIENCE_MS;
-
 /// How long a cut waits for a site.
 pub const CUT_DEADLINE_MS: u64 = 1_400;
 

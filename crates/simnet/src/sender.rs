@@ -71,7 +71,7 @@ pub(crate) struct Sender {
     transmissions: u64,
     delivered: u64,
     window: Window,
-    /// Whether the window was full when the latest new packet was sent.
+    /// Whether the window was full when the latest packet was sent.
     is_window_full: bool,
     /// Places in the stream: until these are acknowledged, it is repairing a loss, and it keeps its timers.
     recovery_end: u64,
@@ -179,11 +179,12 @@ impl Sender {
                 self.timer_from_ms = now_ms;
             }
             self.kept.push_back(Kept { latest: packet, first_sent_ms: now_ms, fate: Fate::Out });
-            (self.sent, self.is_window_full) = (packet.end(), self.out + 1 >= self.window.packets());
+            self.sent = packet.end();
         } else {
             return None;
         }
         (self.out, self.transmissions, self.last_sent_ms) = (self.out + 1, packet.serial, now_ms);
+        self.is_window_full = self.out >= self.window.packets();
         Some(packet)
     }
 

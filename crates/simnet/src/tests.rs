@@ -152,6 +152,18 @@ fn a_sender_that_hears_nothing_back_gives_up_although_its_data_arrived() {
     assert!(bench.network.is_half_open(bench.socket.other()));
 }
 
+/// RFC 5681, section 3.1.
+#[test]
+fn after_a_timeout_the_window_doubles_from_one_packet_even_if_all_that_is_sent_was_lost() {
+    let mut bench = Bench::new(Links::default());
+    bench.block(SITE, COORDINATOR);
+    bench.send(7 * PACKET_PAYLOAD_BYTES - 2);
+    bench.run_until(200);
+    bench.network.walls.clear();
+    // The probe is lost too, and the timeout follows it. Then come windows of 1, 2 and 4 packets.
+    assert_eq!(bench.arrivals_ms(), [122 + 260 + 2 * 60 + 30]);
+}
+
 #[test]
 fn bulk_starts_slowly_and_under_cubic_does_so_again_after_an_idle_spell() {
     for (congestion, again_ms) in [(Congestion::Cubic, 150), (Congestion::Bbr, 30)] {

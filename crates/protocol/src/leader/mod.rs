@@ -181,6 +181,7 @@ impl Leader {
 
     pub fn handle_link_up(&mut self, now: Now, site: SiteId) {
         self.sites.handle_link_up(now, site);
+        self.transfers.handle_link_up(site);
     }
 
     pub fn sites_mut(&mut self) -> &mut SiteTracker {

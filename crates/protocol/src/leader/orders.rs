@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Leader;
-use super::rules::{Kind, Monitored, Plain};
+use super::rules::{Keyed, Monitored, Plain, RunningRule};
 use crate::message::{Ask, Directive, Order, ToSite};
 use crate::monitor::plain::Method;
 use crate::outbox::Outbox;
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId, Tick};
 
-/// A rule waits this long for a site's large parts. After that, a partial finding without the site is of more use.
+/// A rule waits this long for a site's large parts, once the line has room for them. After that, a partial finding without the site is of more use.
 const MAX_TRANSFER_MS: u64 = 10_000;
 
 /// The version of the plan, and the orders that are being drawn up.
@@ -115,15 +115,15 @@ impl Leader {
         }
     }
 
-    /// The sites that have owed the leader their sums for this long. One that is sending a large part as fast as it is
-    /// asked to is not late, for up to [`MAX_TRANSFER_MS`].
+    /// The sites that have owed the leader their sums for this long. While large parts are under way to a site or from
+    /// it, only its silence counts, for up to [`MAX_TRANSFER_MS`].
     pub(super) fn late_sites(&self, now: Now, late_ms: u64) -> Vec<SiteId> {
         let mut late = Vec::new();
         for monitored in self.monitored() {
             for (site, since_ms) in monitored.monitor().prover().awaited() {
-                let is_in_time = now.steady_ms < since_ms + MAX_TRANSFER_MS;
-                let fetched_ms = self.transfers.owed_since_ms(now, monitored.source(site));
-                let since_ms = since_ms.max(fetched_ms.filter(|_| is_in_time).unwrap_or(0));
+                let is_busy = now.steady_ms < since_ms.max(self.impaired_ms) + MAX_TRANSFER_MS
+                    && self.transfers.is_busy(monitored.source(site), since_ms);
+                let since_ms = if is_busy { since_ms.max(self.sites.spoke_ms(site)) } else { since_ms };
                 late.extend((now.steady_ms >= since_ms + late_ms).then_some(site));
             }
         }
@@ -179,14 +179,14 @@ impl Leader {
                 Some((monitor.index(), Directive::Floors(proof.reference().clone(), proof.share_of(site))))
             }
         };
-        let allowance = self.transfers.allowance(self.fleet.sites.len());
-        let monitored =
-            self.running.iter_mut().filter_map(|running| running.monitored_at(site, &self.scopes));
-        let section = |monitored: &mut Monitored| {
-            let Kind::Keyed(it) = &mut monitored.kind else { return None };
-            Some((it.monitor.index(), it.monitor.order_for(now, site, it.policy.stance_for(site), allowance)))
+        let recipient = (self.sites.is_attending(site), self.fleet.sites.len());
+        let section = |running: &RunningRule| {
+            let monitored = &running.monitored[running.place_of(site, &self.scopes)?];
+            let Keyed { monitor, policy } = monitored.keyed()?;
+            let draw_up = |sent_version| monitor.order_for(site, policy.stance_for(site), sent_version);
+            Some((monitor.index(), self.transfers.order(now, monitored.source(site), recipient, draw_up)))
         };
-        let keyed = monitored.filter_map(section).collect();
+        let keyed = self.running.iter().filter_map(section).collect();
         Order {
             leader: self.me,
             term: self.term,

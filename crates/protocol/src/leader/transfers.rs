@@ -1,4 +1,5 @@
-//! Fetching the large parts of keyed rules' reports, without filling the line into this coordinator.
+//! Fetching the large parts of keyed rules' reports without filling the line into this coordinator, and sending large
+//! orders only once.
 //!
 //! The leader keeps only a window of bytes on their way. The window starts small, and is twice the most that has ever been
 //! asked for and delivered within one slow round trip. So it soon fits a fast line, and never gets far ahead of a slow one.
@@ -6,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::message::RuleIndex;
-use crate::message::keyed::{Fetch, KeyedReport, PACKET_BYTES, Part, Piece};
-use crate::timing::{MAX_ROUND_TRIP_MS, STALL_MS};
+use crate::message::keyed::{Fetch, KeyedOrder, KeyedReport, PACKET_BYTES, Part, Piece};
+use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS};
 use crate::{Now, SiteId};
 
 /// No less than this is asked for at a time, as each request costs two messages.
@@ -19,6 +20,10 @@ const MAX_FETCH_BYTES: usize = 64 << 10;
 
 /// Bytes that come within this long of being asked for show what the line can carry.
 const PROMPT_MS: u64 = MAX_ROUND_TRIP_MS + 50;
+
+/// Large bytes are sent again after this long. TCP loses nothing while its link lasts, so until then they are more likely
+/// slow than lost, and a copy would slow them further. See the plan `41230080-shrunk`.
+const RESEND_MS: u64 = CUT_DEADLINE_MS;
 
 /// A site keeps no more parts of one rule than this.
 const MAX_PARTS: usize = 17;
@@ -32,6 +37,14 @@ pub(super) struct Source {
     pub site: SiteId,
 }
 
+/// The last order of more than a packet that a site was sent, with the version of its directives and the id of its query.
+#[derive(Clone, Copy, Debug, Default)]
+struct LargeOrder {
+    resend_ms: u64,
+    version: u64,
+    query: Option<u64>,
+}
+
 /// One part that a site has announced.
 #[derive(Clone, Debug, Default)]
 struct Transfer {
@@ -40,8 +53,8 @@ struct Transfer {
     /// Up to where it has been asked for, and when that was last done.
     asked: usize,
     asked_ms: u64,
-    /// When the site last sent a piece, or was asked for one while it owed none.
-    owed_since_ms: u64,
+    /// When to ask again for what is owed. Each piece puts it off.
+    resend_ms: u64,
 }
 
 impl Transfer {
@@ -50,7 +63,7 @@ impl Transfer {
     }
 
     fn is_on_its_way(&self, now: Now) -> bool {
-        self.owed() > 0 && now.steady_ms < self.asked_ms.max(self.owed_since_ms) + STALL_MS
+        self.owed() > 0 && now.steady_ms < self.resend_ms
     }
 }
 
@@ -58,6 +71,7 @@ impl Transfer {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Transfers {
     by_source: BTreeMap<Source, BTreeMap<Part, Transfer>>,
+    large_orders: BTreeMap<Source, LargeOrder>,
     /// When each of the latest pieces was asked for, and its bytes.
     delivered: VecDeque<(u64, usize)>,
     /// The most bytes that the line has carried promptly.
@@ -81,9 +95,37 @@ impl Transfers {
         self.is_full
     }
 
-    /// How many bytes of each keyed rule a site may send unasked, in a fleet of this many.
-    pub fn allowance(&self, sites: usize) -> usize {
-        (self.proven / sites.max(1)).clamp(PACKET_BYTES, MAX_FETCH_BYTES)
+    /// The order for a site of a fleet of this many. `draw_up` gives it, without the directives up to some version.
+    ///
+    /// It leaves out what is large and still on its way. A site that is not `attending` gets nothing large at all, since
+    /// its probes go through the standbys, ahead of the leader's heartbeats. See the plan `43205364-shrunk`.
+    pub fn order(
+        &mut self,
+        now: Now,
+        source: Source,
+        (is_attending, sites): (bool, usize),
+        draw_up: impl Fn(u64) -> KeyedOrder,
+    ) -> KeyedOrder {
+        let last = self.large_orders.get(&source).filter(|last| now.steady_ms < last.resend_ms);
+        let on_its_way = last.copied().unwrap_or_default();
+        let mut order = draw_up(on_its_way.version);
+        let (version, query) = (order.directives.version, order.query.as_ref().map(|query| query.id));
+        order.query.take_if(|_| query == on_its_way.query);
+        if order.is_large() && !is_attending {
+            order = KeyedOrder { query: None, ..draw_up(version) };
+        } else if order.is_large() {
+            let resend_ms = now.steady_ms + RESEND_MS;
+            self.large_orders.insert(source, LargeOrder { resend_ms, version, query });
+        }
+        let allowance = (self.proven / sites.max(1)).clamp(PACKET_BYTES, MAX_FETCH_BYTES);
+        KeyedOrder { allowance: Some(allowance), ..order }
+    }
+
+    /// A site has a new link, so whatever was on its way may be lost.
+    pub fn handle_link_up(&mut self, site: SiteId) {
+        self.large_orders.retain(|source, _| source.site != site);
+        let parts = self.by_source.iter_mut().filter(|(source, _)| source.site == site);
+        parts.flat_map(|(_, parts)| parts.values_mut()).for_each(|it| it.resend_ms = 0);
     }
 
     /// Takes a piece of a part of at most `max_bytes`. Gives the part once it is whole, unless it is malformed.
@@ -100,7 +142,7 @@ impl Transfers {
         let new = piece.bytes.get(transfer.received.len().checked_sub(piece.offset)?..)?;
         let new = Some(&new[..new.len().min(transfer.owed())]).filter(|new| !new.is_empty())?;
         transfer.received.extend_from_slice(new);
-        transfer.owed_since_ms = now.steady_ms;
+        transfer.resend_ms = now.steady_ms + RESEND_MS;
         self.delivered.push_back((transfer.asked_ms, new.len()));
         if transfer.received.len() < transfer.length {
             return None;
@@ -127,18 +169,16 @@ impl Transfers {
         };
         let mut room = window.saturating_sub(self.by_source.values().map(on_its_way).sum());
         let mut fetches = Vec::new();
-        for (source, parts) in self.by_source.iter_mut().filter(|(_, parts)| on_its_way(parts) == 0) {
+        for (source, parts) in &mut self.by_source {
             let delivered: usize = parts.values().map(|it| it.received.len()).sum();
-            let mut left = share.min(delivered.max(MAX_FETCH_BYTES));
-            for (part, transfer) in parts {
+            let mut left = share.min(delivered.max(MAX_FETCH_BYTES)).saturating_sub(on_its_way(parts));
+            for (part, transfer) in parts.iter_mut().filter(|(_, it)| !it.is_on_its_way(now)) {
                 let start = transfer.received.len();
                 let bytes = left.min(transfer.length - start);
                 if bytes == 0 || bytes > room {
                     break;
                 }
-                if transfer.owed() == 0 {
-                    transfer.owed_since_ms = now.steady_ms;
-                }
+                transfer.resend_ms = now.steady_ms + RESEND_MS;
                 (transfer.asked, transfer.asked_ms) = (start + bytes, now.steady_ms);
                 (left, room) = (left - bytes, room - bytes);
                 let fetch = Fetch { session, rule: source.rule, part: *part, start, end: start + bytes };
@@ -149,11 +189,10 @@ impl Transfers {
         fetches
     }
 
-    /// Since when a site that has announced a part has kept the leader waiting. That is `now` while it waits its turn.
-    pub fn owed_since_ms(&self, now: Now, source: Source) -> Option<u64> {
-        let parts = self.by_source.get(&source).filter(|parts| !parts.is_empty())?;
-        let owed = parts.values().filter(|it| it.owed() > 0).map(|it| it.owed_since_ms).max();
-        Some(owed.unwrap_or(now.steady_ms))
+    /// Whether anything large has been under way to a site or from it since then.
+    pub fn is_busy(&self, source: Source, since_ms: u64) -> bool {
+        self.by_source.contains_key(&source)
+            || self.large_orders.get(&source).is_some_and(|last| last.resend_ms > since_ms)
     }
 }
 

@@ -299,8 +299,10 @@ impl Site {
         if order.rules_digest == self.plan.rules.digest() {
             if order.version >= self.plan.version {
                 self.keyed.handle_order(None, &self.plan.rules, order);
-                self.keyed.advance(&self.history, &self.plan.rules);
+            } else {
+                self.keyed.handle_overtaken(&self.plan.rules, order);
             }
+            self.keyed.advance(&self.history, &self.plan.rules);
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
         }

@@ -51,6 +51,7 @@ pub(super) struct SiteProgress {
     pub heard_ms: Option<u64>,
     /// When its lease ends. Meaningless until it has been heard.
     pub lease_end_ms: u64,
+    pub spoke_ms: u64,
     pub lag_ms: Option<i64>,
     /// Whether it has spoken since it was last probed, and not in time.
     pub was_late: bool,

@@ -7,20 +7,11 @@ use crate::message::Report;
 use crate::message::keyed::{KeyedOrder, KeyedReport, Mode, Part, Stance};
 use crate::monitor::prover::{Slot, Wanted};
 use crate::monitor::{Keys, Scope};
-use crate::timing::STALL_MS;
 use crate::{Now, SiteId, Tick};
 
 /// A query may name this many keys whose owners have used up their room for names. They are the most urgent, so a
 /// customer that fails at a site is found even while that site is flooded.
 const OVER_QUOTA: usize = 8;
-
-/// When a site was last sent an order of more than a packet, and the directives and the query that it had.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct LargeOrder {
-    ms: u64,
-    version: u64,
-    query: Option<u64>,
-}
 
 impl KeyedProver {
     /// Has every site follow a directive about a key. It is ignored if they would push too many, or be sent too many names.
@@ -144,27 +135,15 @@ impl KeyedMonitor {
         }
     }
 
-    /// What a site is to be told. It is state, so it may be repeated. But many directives or a long query may only be
-    /// slow, and each copy would slow them further, so the orders that follow leave them out for a while.
-    pub fn order_for(
-        &mut self,
-        now: Now,
-        site: SiteId,
-        stance: Option<Stance>,
-        allowance: usize,
-    ) -> KeyedOrder {
-        let prover = &mut self.prover;
-        let on_its_way = prover.large_orders.get(&site).filter(|sent| now.steady_ms < sent.ms + STALL_MS);
-        let (sent_version, sent_query) =
-            on_its_way.map(|sent| (sent.version, sent.query)).unwrap_or_default();
-        let query = prover.queries.pending().and_then(|query| query.for_site(site));
-        let query_id = query.as_ref().map(|query| query.id);
+    /// What a site is to be told, if the directives up to `sent_version` are on their way. It is state, so it may be repeated.
+    pub fn order_for(&self, site: SiteId, stance: Option<Stance>, sent_version: u64) -> KeyedOrder {
+        let prover = &self.prover;
         let stream = prover.streams.get(site);
         let last = stream.and_then(|stream| stream.last());
         // A process that has just replaced another need not speak of a tick that the other has been judged for.
         let is_judged =
             prover.waiting_since_ms.is_none() && stream.is_some_and(|stream| stream.has_statements());
-        let order = KeyedOrder {
+        KeyedOrder {
             session: prover.session,
             share: prover.share,
             room: prover.room.try_into().unwrap_or(u32::MAX),
@@ -177,14 +156,9 @@ impl KeyedMonitor {
             directives: prover
                 .directory
                 .since(last.map_or(0, |last| last.version).max(sent_version), &prover.table),
-            query: query.filter(|_| query_id != sent_query),
-            allowance: Some(allowance),
-        };
-        if order.is_large() {
-            let sent = LargeOrder { ms: now.steady_ms, version: order.directives.version, query: query_id };
-            prover.large_orders.insert(site, sent);
+            query: prover.queries.pending().and_then(|query| query.for_site(site)),
+            allowance: None,
         }
-        order
     }
 
     /// The sites that must be told at once what their streams lack. If every site is owed an order, it also gives the

@@ -16,13 +16,12 @@ mod streams;
 mod table;
 mod unwatched;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::{DefaultZone, Side};
 
-use self::advice::LargeOrder;
 use self::directory::Directory;
 use self::explain::Explainer;
 use self::query::{Answers, PendingQuery, Queries};
@@ -90,7 +89,6 @@ pub(crate) struct KeyedProver {
     /// The keys that the streams left out at the last round, or that were not watched before an edit.
     left_out: Option<KeySet>,
     queries: Queries,
-    large_orders: BTreeMap<SiteId, LargeOrder>,
     /// The findings of the last query that the kernel has yet to take, the oldest tick first.
     findings: VecDeque<Round>,
     explainer: Explainer,
@@ -145,7 +143,6 @@ impl KeyedProver {
             judged: None,
             left_out: None,
             queries: Queries::default(),
-            large_orders: BTreeMap::new(),
             findings: VecDeque::new(),
             explainer: Explainer::default(),
             rule,

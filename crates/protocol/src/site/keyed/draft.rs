@@ -50,6 +50,13 @@ impl Statement<'_> {
         self.is_put_off && self.occasion != Occasion::Lent && !self.is_default_true
     }
 
+    /// Roughly how many bytes it takes.
+    fn weight(&self, (key, entry): (&GroupKey, &Entry)) -> u64 {
+        let is_spelled = entry.said == Said::Nothing && !(entry.serial.is_some() && entry.is_pushed());
+        let name = if is_spelled { key.as_bytes().len() } else { 0 };
+        (2 + name + if self.floor.is_none() { self.sums.len() } else { 0 }) as u64
+    }
+
     /// Adds it to an update. `rank` counts the keys so far whose sums are stated.
     fn add_to(&self, update: &mut Update, (key, entry): (&GroupKey, &Entry), rank: &mut u32) {
         match entry.serial.filter(|_| entry.is_pushed()) {
@@ -119,11 +126,17 @@ impl Draft<'_> {
             if bytes <= self.max_bytes || kept.as_ref().is_some_and(Vec::is_empty) {
                 return (update, bytes, unwatched);
             }
+            // A long name that does not fit holds up no short one behind it. See the plan `42225772-shrunk`.
             let kept = kept.get_or_insert_with(|| self.by_priority());
-            // Statements differ in size, so this is only a guess, and one that may be far too low when a few are long.
-            let fitting = (kept.len() as u64 * self.max_bytes as u64 / bytes as u64).try_into().unwrap_or(0);
-            let count = fitting.clamp(kept.len() / 2, kept.len() * 7 / 8);
-            kept.drain(count..).for_each(|place| self.statements[place].is_put_off = true);
+            let weights = Vec::from_iter(self.statements.iter().map(|it| it.weight(entry(it.number))));
+            let all: u64 = kept.iter().map(|place| weights[*place]).sum();
+            let mut room = all * self.max_bytes as u64 / bytes as u64 * 7 / 8;
+            kept.retain(|&place| {
+                let fits = weights[place] <= room;
+                room -= if fits { weights[place] } else { 0 };
+                self.statements[place].is_put_off = !fits;
+                fits
+            });
         }
     }
 

@@ -132,7 +132,10 @@ impl Entry {
             self.gap = None;
             return None;
         }
-        if records == 0.0 && margin >= 0.0 && !self.was_needed_lately(tick) && !self.is_directed() {
+        // A site that returns is told of every key that has lately been released. To lend for those that it has no
+        // records of, it would have to send all their names back. See the plan `43205364-shrunk`.
+        let is_asked_to_lend = matches!(self.directive, Some((Mode::Floor(..), _)));
+        if records == 0.0 && margin >= 0.0 && !self.was_needed_lately(tick) && !is_asked_to_lend {
             return Some(KeyFloor::ZERO);
         }
         let (mut gap, lends) = match self.directive {

@@ -87,6 +87,16 @@ impl KeyedRules {
         self.streams.append(&mut ordered);
     }
 
+    /// Takes what is still news in an order of the leader's that a later one has overtaken.
+    pub fn handle_overtaken(&mut self, rules: &RuleSet, order: &Order) {
+        for (index, order) in &order.keyed {
+            let rule = rules.rules().get(*index);
+            if let Some(stream) = rule.and_then(|rule| self.streams.get_mut(&(None, rule.fingerprint))) {
+                stream.handle_overtaken(order, self.sealed);
+            }
+        }
+    }
+
     /// Has each stream state and answer all that the history allows.
     pub fn advance(&mut self, history: &History, rules: &RuleSet) {
         for stream in self.streams.values_mut() {

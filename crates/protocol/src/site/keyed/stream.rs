@@ -172,6 +172,18 @@ impl Stream {
         }
     }
 
+    /// A large order is slow, and the probes that overtake it on other routes leave out its directives and its query.
+    /// Those have numbers of their own, which say whether they are still news. See the plan `47007711-shrunk`.
+    pub fn handle_overtaken(&mut self, order: &KeyedOrder, sealed: Tick) {
+        if self.session != Some(order.session) {
+            return;
+        }
+        self.statements.adopt(&KeyedOrder { stance: None, ..order.clone() }, sealed);
+        let asked = self.query.as_ref().map(|query| query.id);
+        let known = asked.max(self.answer.as_ref().map(|kept| kept.answer.id));
+        self.query = order.query.clone().filter(|query| Some(query.id) > known).or(self.query.take());
+    }
+
     /// Goes back to the update after `have`, or to a later one that starts a stream. False if neither is at hand.
     fn send_again(&mut self, have: u64) -> bool {
         let follows = |update: &&Arc<Update>| {

@@ -243,6 +243,11 @@ impl SiteTracker {
         self.get(site).is_some_and(|progress| progress.presence != Presence::Absent)
     }
 
+    /// When a site last said anything, however late, on the steady clock.
+    pub fn spoke_ms(&self, site: SiteId) -> u64 {
+        self.get(site).map_or(0, |progress| progress.spoke_ms)
+    }
+
     /// Whether a valid report of a site has come in this term or candidacy.
     pub fn has_heard(&self, site: SiteId) -> bool {
         self.get(site).is_some_and(|progress| progress.heard_ms.is_some())

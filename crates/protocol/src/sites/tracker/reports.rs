@@ -62,6 +62,7 @@ impl SiteTracker {
             return None;
         }
         progress.follow_process(incarnation);
+        progress.spoke_ms = now.steady_ms;
         // A site also sends routine reports through standbys, to test those links. That is no reason to reroute.
         if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {
             progress.route.heard(now, via);
