@@ -5,7 +5,8 @@ use safezone_lab::bench::{Fault, Signal};
 use safezone_lab::clock;
 
 use crate::harness::{
-    crossing_ms, crossing_traffic, is_certain, judge, lone, next_cut, start, state, traffic,
+    crossing_ms, crossing_traffic, is_certain, judge, lasting_crossings, lone, next_cut, start, state,
+    traffic,
 };
 
 #[tokio::test]
@@ -23,7 +24,7 @@ async fn an_alert_comes_within_3_s_and_its_cut_gives_the_true_value() {
 
 #[tokio::test]
 async fn killing_sites_under_load_loses_and_doubles_nothing() {
-    let traffic = crossing_traffic(4);
+    let traffic = lasting_crossings(4);
     let mut trial = start(lone(&traffic), &traffic).await;
     for kill in 0..12 {
         // Kills fall at every phase of a tick, so some come between the write and its answer.

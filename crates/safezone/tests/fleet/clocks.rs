@@ -13,7 +13,7 @@ use safezone_lab::cluster::{Cluster, Node, Role, Spec};
 use safezone_lab::load::Format;
 use safezone_lab::scenario::Traffic;
 
-use crate::harness::{crossing_ms, crossing_traffic, is_certain, judge, lone, next_cut, replicated};
+use crate::harness::{crossing_ms, is_certain, judge, lasting_crossings, lone, next_cut, replicated};
 
 const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
@@ -63,7 +63,7 @@ async fn no_step_costs_anything(mut trial: Trial, traffic: &Arc<Traffic>, node: 
 
 #[tokio::test]
 async fn no_step_of_the_leaders_clock_delays_an_alert() {
-    let traffic = crossing_traffic(4);
+    let traffic = lasting_crossings(4);
     let trial = launch(lay_out(replicated(&traffic)), &traffic).await;
     let leader = Node::Coordinator(trial.cluster.leader().await.unwrap());
     no_step_costs_anything(trial, &traffic, leader).await;
@@ -71,21 +71,21 @@ async fn no_step_of_the_leaders_clock_delays_an_alert() {
 
 #[tokio::test]
 async fn no_step_of_a_lone_coordinators_clock_delays_an_alert() {
-    let traffic = crossing_traffic(4);
+    let traffic = lasting_crossings(4);
     no_step_costs_anything(launch(lay_out(lone(&traffic)), &traffic).await, &traffic, Node::Coordinator(0))
         .await;
 }
 
 #[tokio::test]
 async fn no_step_of_a_sites_clock_loses_a_batch_or_delays_an_alert() {
-    let traffic = crossing_traffic(4);
+    let traffic = lasting_crossings(4);
     no_step_costs_anything(launch(lay_out(lone(&traffic)), &traffic).await, &traffic, Node::Site(1)).await;
 }
 
 /// The checker's own clock is right, so it finds nothing amiss only if the fleet's is too.
 #[tokio::test]
 async fn nodes_that_start_a_year_off_take_the_time_of_the_others() {
-    let traffic = crossing_traffic(4);
+    let traffic = lasting_crossings(4);
     let cluster = lay_out(lone(&traffic));
     set_clock(&cluster, Node::Coordinator(0), YEAR_MS);
     set_clock(&cluster, Node::Site(0), YEAR_MS / 2);

@@ -10,10 +10,10 @@ use safezone_lab::bench::{self, Report, Trial};
 use safezone_lab::clock;
 use safezone_lab::cluster::{Cluster, Role, Spec};
 use safezone_lab::load::Format;
-use safezone_lab::promises::Sighting;
+use safezone_lab::promises::{DEADLINE_MS, Sighting};
 use safezone_lab::scenario::{Options, Scenario, Traffic};
 use safezone_net::ClientArgs;
-use safezone_protocol::Tick;
+use safezone_protocol::{TICK_MS, Tick};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_safezone");
 /// The rule that crosses.
@@ -70,10 +70,14 @@ pub async fn start(spec: Spec, traffic: &Arc<Traffic>) -> Trial {
     trial
 }
 
-/// When [`RULE`] will cross for the `nth` time, from 0.
+/// When [`RULE`] will cross for the `nth` time, from 0. That crossing must last long enough to be owed an alert.
 pub fn crossing_ms(trial: &Trial, traffic: &Arc<Traffic>, nth: usize) -> u64 {
-    let mut alerts = bench::crossings(traffic).into_iter().filter(|c| c.across && c.rule == RULE);
-    trial.time_of(alerts.nth(nth).unwrap().tick + 1)
+    let of_rule = bench::crossings(traffic).into_iter().filter(|crossing| crossing.rule == RULE);
+    let mut ticks =
+        of_rule.skip_while(|crossing| !crossing.across).skip(2 * nth).map(|crossing| crossing.tick);
+    let (first, end) = (ticks.next().unwrap(), ticks.next().unwrap_or(traffic.ticks()));
+    assert!((end - first) * TICK_MS > DEADLINE_MS, "crossing {nth} is too short to be owed an alert");
+    trial.time_of(first + 1)
 }
 
 /// Waits until a client sees [`RULE`] with a status that is `wanted`.

@@ -10,7 +10,7 @@ use safezone_lab::clock;
 use safezone_lab::cluster::{Cluster, Node, Role, wait_until};
 use safezone_lab::promises::FaultKind;
 
-use crate::harness::{crossing_traffic, judge, lone, on_etcd, sight, start, state};
+use crate::harness::{judge, lasting_crossings, lone, on_etcd, sight, start, state};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -52,7 +52,7 @@ async fn one_alert(trial: &Trial, after: u64) -> u64 {
 
 #[tokio::test]
 async fn epochs_rise_though_a_lone_coordinator_returns_on_an_old_disk_and_then_an_empty_one() {
-    let traffic = crossing_traffic(3);
+    let traffic = lasting_crossings(3);
     let mut trial = start(lone(&traffic), &traffic).await;
     let coordinator = Node::Coordinator(0);
     let old = snapshot(&trial.cluster, coordinator);
@@ -66,7 +66,7 @@ async fn epochs_rise_though_a_lone_coordinator_returns_on_an_old_disk_and_then_a
 
 #[tokio::test]
 async fn epochs_rise_though_all_of_etcd_returns_on_old_disks_and_then_empty_ones() {
-    let traffic = crossing_traffic(3);
+    let traffic = lasting_crossings(3);
     let mut trial = start(on_etcd(lone(&traffic)), &traffic).await;
     let members = trial.cluster.nodes(Role::Etcd);
     let old: Vec<_> =
@@ -89,7 +89,7 @@ async fn epochs_rise_though_all_of_etcd_returns_on_old_disks_and_then_empty_ones
 /// One old disk is enough to lose acknowledged commits, if the only member that still has them is dead.
 #[tokio::test]
 async fn epochs_rise_though_a_member_on_an_old_disk_outvotes_what_was_committed() {
-    let traffic = crossing_traffic(3);
+    let traffic = lasting_crossings(3);
     let mut trial = start(on_etcd(lone(&traffic)), &traffic).await;
     let etcd_leader = trial.cluster.etcd_leader().await.unwrap();
     let [knowing, forgetful, lagging] = [0, 1, 2].map(|place| Node::Etcd((etcd_leader + place) % 3));
@@ -130,7 +130,7 @@ async fn look_up(cluster: &Cluster, through: Node, name: &str) -> Option<(String
 /// Follows docs/guides/replicas.md.
 #[tokio::test]
 async fn an_etcd_member_is_replaced_as_a_learner_with_every_promise_kept() {
-    let traffic = crossing_traffic(3);
+    let traffic = lasting_crossings(3);
     let mut trial = start(on_etcd(lone(&traffic)), &traffic).await;
     let (lost, healthy) = (Node::Etcd(0), Node::Etcd(1));
     let cluster = &mut trial.cluster;

@@ -12,7 +12,8 @@ use safezone_lab::promises::FaultKind;
 use safezone_protocol::{TICK_MS, Tick};
 
 use crate::harness::{
-    audit, crossing_traffic, is_certain, judge, lone, next_cut, replicated, sight, start, state,
+    audit, crossing_traffic, is_certain, judge, lasting_crossings, lone, next_cut, replicated, sight, start,
+    state,
 };
 
 const SITE: usize = 3;
@@ -23,7 +24,7 @@ fn finds(across: bool) -> impl Fn(&RuleStatus) -> bool {
 }
 
 async fn the_rest_are_still_watched_with_one_site_paused(sites: usize) {
-    let traffic = crossing_traffic(sites);
+    let traffic = lasting_crossings(sites);
     let mut trial = start(replicated(&traffic), &traffic).await;
     let active = trial.inject(Fault::Site(Signal::Pause, SITE)).await.unwrap();
     trial.run_until(clock::unix_ms() + traffic.rules().lease_ms()).await.unwrap();

@@ -8,7 +8,7 @@ use safezone_lab::clock;
 use safezone_lab::cluster::{Cluster, Node};
 use tokio::task::JoinSet;
 
-use crate::harness::{RULE, crossing_ms, crossing_traffic, judge, lone, start};
+use crate::harness::{RULE, crossing_ms, judge, lasting_crossings, lone, start};
 
 const STREAMS: usize = 1000;
 const STALLED: usize = 100;
@@ -64,7 +64,7 @@ async fn view(http: reqwest::Client, url: String) {
 }
 
 async fn run(sites: usize, alerts: usize, crowded: bool) -> (Report, Vec<u64>) {
-    let traffic = crossing_traffic(sites);
+    let traffic = lasting_crossings(sites);
     let mut trial = start(lone(&traffic), &traffic).await;
     let (readers, _others) = if crowded { gather(&trial.cluster, alerts).await } else { Default::default() };
     trial.run_until(crossing_ms(&trial, &traffic, alerts - 1) + 3500).await.unwrap();
