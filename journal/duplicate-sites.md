@@ -108,6 +108,21 @@ Other fixes landed between them, so they do not measure this change alone.
 - If a clone is believed, takes input and stops, and the site then *restarts* with a log that is at least as long, the fork is not noticed. The site's
   disk would have to name the process that wrote it last.
 
+## A log that is put back, grows, and is started again
+
+A leader held only the present process's first position against its mark. In seed 43217787 a site was put back to an old disk while it could not be heard,
+took more batches than it had lost, and restarted. Its log was then long enough, and a cut with lost input was served as whole.
+
+| We considered | Why not |
+|---|---|
+| Doubt any site that has had a process which no leader heard | Every double restart would cost a window of UNCERTAIN |
+| Have the leader ask where the log stood at the mark's tick | Exact, but a round trip more for each restart, and the log may no longer reach back so far |
+| Report the lowest first position since the last acknowledgement, in the field that there is | A crash between the leader's mark and the site's note of it would look like a loss |
+| Report every start, as Kafka's leader epochs do | A site that crashes in a loop would need a list without bound |
+| **Report the first start that no leader has acknowledged, with its tick** | One more write at each start, and one bit in a report |
+
+What is left is a copy that was itself made between a start and its acknowledgement, and is then started twice unheard.
+
 ## A log that is shorter than a stored cut
 
 Marks were stored every 10 s, so a cut could name batches that no stored mark knew of. They now go into every commit that holds a

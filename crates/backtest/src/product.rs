@@ -55,6 +55,7 @@ impl ProductEdge {
             tick: Tick(0),
             position: 0,
             lost_through: None,
+            unheard_start: None,
             term: Term(0),
             rules,
         };

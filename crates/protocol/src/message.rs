@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use safezone_rules::Rule;
 use safezone_zones::{Condition, Side, Zone};
+use serde::{Deserialize, Serialize};
 
 use self::keyed::{Fetch, KeyedOrder, KeyedReport};
 use self::lookup::{Found, Lookup};
@@ -240,6 +241,18 @@ pub struct Process {
     pub boot_position: u64,
     /// The last loss of input that it knew of then, or 0. It keeps its date even if the store forgets it.
     pub lost_through: Tick,
+    /// The first earlier start on its disk that no leader has acknowledged, until one does. A log that was put back shows its
+    /// loss only by where it then started, and it may since have grown and been started again.
+    pub unheard_start: Option<Start>,
+}
+
+/// Where a log stood when a process started on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// The first tick that the process could stamp a batch with.
+    pub tick: Tick,
+    /// The last position that it recovered.
+    pub position: u64,
 }
 
 /// One site's sums for one rule at one tick.

@@ -56,6 +56,7 @@ pub struct Requests {
     pub rules: Option<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
     pub lost_through: Option<Tick>,
+    pub is_heard: bool,
     pub stop: bool,
 }
 

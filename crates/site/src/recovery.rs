@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use safezone_protocol::clock::SiteClock;
 use safezone_protocol::site::Boot;
-use safezone_protocol::{Now, Tick};
+use safezone_protocol::{Now, Tick, message};
 use safezone_rules::{Batch, RuleSet};
 
 use crate::checkpoint::Checkpoint;
@@ -41,11 +41,11 @@ pub fn recover(
     dir: &Path,
     checkpoint: Option<Checkpoint>,
     rules: &Arc<RuleSet>,
-    state: &mut StateFile,
+    state_file: &mut StateFile,
     machine: Machine,
     clock: SiteClock,
 ) -> anyhow::Result<Recovered> {
-    let mut replay = Replay::new(rules, state.get());
+    let mut replay = Replay::new(rules, state_file.get());
     checkpoint.into_iter().for_each(|checkpoint| replay.skip_to(checkpoint, dir));
     let unread = replay.catalog.segments.iter().cloned().collect();
     let mut buffer = Vec::new();
@@ -53,12 +53,12 @@ pub fn recover(
         let path = segment.path.clone();
         replay.read(segment, &mut buffer).with_context(|| format!("cannot recover {}", path.display()))?;
     }
-    let (sealed, now) = (last_sealed(state.get(), machine()), clock.clock().read(machine()));
+    let (sealed, now) = (last_sealed(state_file.get(), machine()), clock.clock().read(machine()));
 
-    if let Some(loss) = replay.unrecorded_loss(state.get(), sealed + 1) {
+    if let Some(loss) = replay.unrecorded_loss(state_file.get(), sealed + 1) {
         let in_window = loss.tick + rules.longest_window_ticks() > now.tick();
         tracing::error!(through_tick = %loss.tick, in_window, "acknowledged input is damaged or gone");
-        state.save(|state| {
+        state_file.save(|state| {
             state.note_loss(loss);
             if in_window {
                 state.renew_log();
@@ -68,7 +68,7 @@ pub fn recover(
     replay.trim_tail().context("cannot trim the log's tail")?;
 
     let Replay { mut sequencer, keys, catalog, last, .. } = replay;
-    let state = state.get();
+    let state = state_file.get().clone();
     let reached = last.tick.max(sequencer.window().tick());
     if sequencer.rules(at(reached)).source() != rules.source() {
         sequencer.install(Arc::clone(rules));
@@ -79,10 +79,13 @@ pub fn recover(
     if let Some(lost) = state.lost {
         sequencer.window().note_loss(lost.tick);
     }
+    let (tick, position) = (sequencer.open_tick().max(now.tick()), sequencer.position());
+    state_file.save(|state| _ = state.unheard_start.get_or_insert(message::Start { tick, position }))?;
     let boot = Some(Boot {
         incarnation: rand::random(),
-        tick: sequencer.open_tick().max(now.tick()),
-        position: sequencer.position(),
+        tick,
+        position,
+        unheard_start: state.unheard_start,
         lost_through: state.lost.map(|lost| lost.tick),
         term: state.term,
         rules: Arc::clone(sequencer.rules(now)),

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use safezone_protocol::message::Start;
 use safezone_protocol::{LogId, Term, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,8 @@ pub struct State {
     pub removed: Option<Place>,
     /// Input up to here may have been lost, and that has been made known.
     pub lost: Option<Place>,
+    /// The first start since a leader last acknowledged a report.
+    pub unheard_start: Option<Start>,
 }
 
 impl State {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
-use safezone_protocol::message::{FromSite, ToSite};
+use safezone_protocol::message::{FromSite, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
@@ -69,6 +69,7 @@ struct Log {
     entries: Vec<Entry>,
     sealed: Tick,
     lost_through: Option<Tick>,
+    unheard_start: Option<Start>,
     term: Term,
     rules: Arc<RuleSet>,
 }
@@ -191,9 +192,11 @@ impl SiteHost {
             tick,
             position,
             lost_through: log.lost_through,
+            unheard_start: log.unheard_start,
             term: log.term,
             rules,
         });
+        self.log.unheard_start.get_or_insert(Start { tick, position });
         machine.set_bounds(outside.plan.bounds);
         while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
             self.log.sealed = sealed.tick;
@@ -234,6 +237,7 @@ impl SiteHost {
             Disk::Old(age_ms) => {
                 self.log.sealed = Tick::at(outside.agenda.now_ms - age_ms);
                 self.log.lost_through = self.log.lost_through.filter(|tick| *tick <= self.log.sealed);
+                self.log.unheard_start.take_if(|start| start.tick > self.log.sealed);
                 let kept = self.log.entries.partition_point(|entry| entry.tick <= self.log.sealed);
                 self.log.entries.split_off(kept)
             }
@@ -388,6 +392,7 @@ impl SiteHost {
                     }
                 }
                 Output::SaveTerm(term) => self.log.term = term,
+                Output::Heard => self.log.unheard_start = None,
                 Output::Install(rules) => {
                     self.log.rules = rules.clone();
                     process.sequencer.install(rules);
@@ -461,7 +466,15 @@ impl Process {
 impl Log {
     fn new(outside: &mut Outside) -> Self {
         let (id, rules) = (LogId(outside.agenda.rng.random()), outside.configs.0[0].clone());
-        Self { id, entries: Vec::new(), sealed: Tick(0), lost_through: None, term: Term(0), rules }
+        Self {
+            id,
+            entries: Vec::new(),
+            sealed: Tick(0),
+            lost_through: None,
+            unheard_start: None,
+            term: Term(0),
+            rules,
+        }
     }
 
     /// Whether most records of the 10 s up to the last sealed tick were late. The site works that out by other code.

@@ -25,7 +25,7 @@ use self::keyed::{KeyedRules, Urgency};
 use self::links::Links;
 use self::plan::SitePlan;
 use crate::cadence::Cadence;
-use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, ToSite};
+use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, Start, ToSite};
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{Bounds, Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick, Uncounted};
@@ -44,6 +44,9 @@ pub struct Boot {
     pub position: u64,
     /// The last loss of input that it saved.
     pub lost_through: Option<Tick>,
+    /// The first earlier start that it saved, if no [`Output::Heard`] has come since. With none, this one must be saved
+    /// before any batch is taken.
+    pub unheard_start: Option<Start>,
     /// The last term that it saved.
     pub term: Term,
     /// The last rules that it saved, or else its configuration file's.
@@ -58,6 +61,8 @@ pub enum Output {
     Send(CoordinatorId, Report),
     /// Save this term for the next [`Boot`]. Nothing waits for it.
     SaveTerm(Term),
+    /// A leader has checked the log. Forget the start that was saved for [`Boot::unheard_start`].
+    Heard,
     /// Save these rules, and seal ticks with them as soon as can be. Sealing must not pause meanwhile.
     Install(Arc<RuleSet>),
     /// This log was rolled back. If it is still the current one, give it a new id.
@@ -70,6 +75,7 @@ pub enum Output {
 #[derive(Clone, Debug)]
 pub struct Site {
     process: Process,
+    is_heard: bool,
     term: Term,
     plan: SitePlan,
     history: History,
@@ -114,7 +120,9 @@ impl Site {
                 boot_tick: boot.tick,
                 boot_position: boot.position,
                 lost_through: boot.lost_through.unwrap_or_default(),
+                unheard_start: boot.unheard_start,
             },
+            is_heard: false,
             term: boot.term,
             plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
             history: History::default(),
@@ -191,6 +199,8 @@ impl Site {
             ToSite::Ack { incarnation, number } if incarnation == self.process.incarnation => {
                 self.links.heard(now, from);
                 self.links.acked(number);
+                self.process.unheard_start = None;
+                self.outputs.extend((!std::mem::replace(&mut self.is_heard, true)).then_some(Output::Heard));
             }
             ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),

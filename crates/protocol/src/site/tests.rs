@@ -62,7 +62,15 @@ impl Rig {
     fn new(rule: &str) -> Self {
         let rules = rules(rule);
         let (tick, term) = (START, Term(0));
-        let boot = Boot { incarnation: 1, tick, position: 0, lost_through: None, term, rules: rules.clone() };
+        let boot = Boot {
+            incarnation: 1,
+            tick,
+            position: 0,
+            lost_through: None,
+            unheard_start: None,
+            term,
+            rules: rules.clone(),
+        };
         let mut rig =
             Self { site: Site::new(boot), rules, sealed: START - 1, tables_sealed: Vec::new(), caveat: None };
         rig.site.handle_link(rig.now(), CoordinatorId(1), true);

@@ -41,7 +41,10 @@ impl LogIntegrity {
         if incarnation == known.incarnation && through <= known.tick {
             return false;
         }
-        let started_short = incarnation != known.incarnation && process.boot_position < known.position;
+        let earlier = process.unheard_start.filter(|start| start.tick > known.tick);
+        let boot_position =
+            earlier.map_or(process.boot_position, |start| start.position.min(process.boot_position));
+        let started_short = incarnation != known.incarnation && boot_position < known.position;
         let has_shrunk = through > known.tick && position < known.position;
         let rolled_back = log == known.log && (started_short || has_shrunk);
         let mut lost_through = known.lost_through;

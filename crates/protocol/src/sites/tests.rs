@@ -3,7 +3,7 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 
 use super::*;
-use crate::message::{Process, Standing};
+use crate::message::{Process, Standing, Start};
 use crate::store::{Fleet, Rules, Stored};
 use crate::timing::PATIENCE_MS;
 use crate::{Caveat, InputHealth, LogId, Reason, SiteId, Term, Tick};
@@ -24,7 +24,13 @@ fn at(ms: u64) -> Now {
 
 /// A process that started at `ms`, with a log that reached `position`.
 fn process(incarnation: u64, ms: u64, position: u64) -> Process {
-    Process { incarnation, boot_tick: at(ms).tick(), boot_position: position, lost_through: Tick(0) }
+    Process {
+        incarnation,
+        boot_tick: at(ms).tick(),
+        boot_position: position,
+        lost_through: Tick(0),
+        unheard_start: None,
+    }
 }
 
 /// A coordinator of three sites, as far as this module goes.
@@ -206,6 +212,19 @@ fn only_the_process_with_the_short_log_is_told_to_repair_it() {
     assert_eq!(coordinator.doubt(2100), Some(Reason::Incomplete(SITE, Caveat::LostInput)));
     let repair = coordinator.tracker.addressee(SITE).repair.unwrap();
     assert_eq!((repair.incarnation, repair.renew), (2, Some(LogId(7))));
+}
+
+/// Seed 43217787. The log had reached 5 at 1 s, and stood at 4 when it was started at 2 s.
+#[test]
+fn a_log_that_was_put_back_is_noticed_after_it_has_grown_and_been_started_again() {
+    for (start_ms, doubt) in [(2000, Some(Reason::Incomplete(SITE, Caveat::LostInput))), (0, None)] {
+        let mut coordinator = Coordinator::new();
+        assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+        coordinator.tracker.probe_sent(at(1500), SITE);
+        let unheard_start = Some(Start { tick: at(start_ms).tick(), position: 4 });
+        assert!(coordinator.hears(5100, Process { unheard_start, ..process(3, 5000, 9) }, 9));
+        assert_eq!(coordinator.doubt(5100), doubt);
+    }
 }
 
 #[test]

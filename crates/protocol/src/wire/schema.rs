@@ -14,7 +14,7 @@ use crate::message::keyed::{Answer, Fetch, KeyedOrder, KeyedReport, Piece, Updat
 use crate::message::lookup::{self, Found, KeySample, Lookup, Question, SiteSums};
 use crate::message::{
     Aim, Ask, Directive, Echo, Floor, FromSite, Goal, LogRepair, Order, PeerMessage, Ping, Process, Promise,
-    Reference, Report, Sample, Share, Standing, ToSite,
+    Reference, Report, Sample, Share, Standing, Start, ToSite,
 };
 use crate::timing::Distance;
 use crate::{
@@ -40,7 +40,11 @@ structs! {
     }
     Uncounted { is_mostly_late, no_keys }
     NoKeys { since: NoKeysSince, keyless_since: KeylessSince }
-    Process { incarnation: Incarnation, boot_tick: BootTick, boot_position: BootPosition, lost_through: LostThrough }
+    Process {
+        incarnation: Incarnation, boot_tick: BootTick, boot_position: BootPosition, lost_through: LostThrough,
+        unheard_start [since V5],
+    }
+    Start { tick, position }
     InputHealth { rejected: Rejected, late: Late, unreadable: Unreadable, idle_ticks: Idle }
     Sample { rule: Rule, tick: Tick, span, sums: Sum, caveat, promise }
     Span { last: SpanLast, first: SpanFirst }

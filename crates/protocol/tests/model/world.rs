@@ -377,6 +377,7 @@ impl World {
             tick: now.tick(),
             position: 0,
             lost_through: None,
+            unheard_start: None,
             term: self.store.stored.term,
             rules: self.store.stored.rules.set.clone(),
         };

@@ -153,6 +153,7 @@ impl Stage {
             tick: now.tick(),
             position: 0,
             lost_through: None,
+            unheard_start: None,
             term: Term(0),
             rules: set.clone(),
         };
@@ -280,6 +281,7 @@ impl Stage {
             tick: self.now().tick(),
             position: 0,
             lost_through: None,
+            unheard_start: None,
             term: self.store.term,
             rules: self.store.rules.set.clone(),
         });

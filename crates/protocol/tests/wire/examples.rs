@@ -23,6 +23,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
             boot_tick: START - 9_000,
             boot_position: 61_000,
             lost_through: Tick(5),
+            unheard_start: None,
         },
         term: TERM,
         rules_digest: DIGEST,
@@ -240,6 +241,14 @@ pub fn blind_report() -> Report {
         (2, NoKeys { since: Tick(0), keyless_since: Some(START - 7) }),
     ];
     Report { uncounted: Uncounted { is_mostly_late: true, no_keys }, ..pushed(0, Vec::new()) }
+}
+
+/// A report of a process that follows one which no leader has heard.
+pub fn report_after_two_starts() -> Report {
+    let mut report = pushed(0, Vec::new());
+    report.process.unheard_start =
+        Some(safezone_protocol::message::Start { tick: START - 90, position: 60_000 });
+    report
 }
 
 /// A heartbeat whose view says that the keys with these hashes are not watched.

@@ -50,6 +50,7 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
             ("lookups, from a site", send(version, lookup_examples::from_site())),
             ("lookups, between coordinators", send(version, lookup_examples::between_peers())),
             ("what a site cannot count", send(version, [examples::blind_report(), examples::blind_report()])),
+            ("an earlier start", send(version, [examples::report_after_two_starts()])),
             ("why a rule is blind", send(version, examples::BLIND_REASONS.map(examples::heartbeat_with))),
         ]);
     }

@@ -215,6 +215,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                     boot_tick: through - 100,
                     boot_position: 0,
                     lost_through: Tick(0),
+                    unheard_start: None,
                 },
                 term: Term(0),
                 rules_digest: 0,

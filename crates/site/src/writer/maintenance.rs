@@ -104,6 +104,10 @@ impl Writer {
             let saved = self.state.save(|state| state.note_loss(Place { tick, position: 0 }));
             self.log_failure("save how far the log had its old id", saved);
         }
+        if requests.is_heard {
+            let saved = self.state.save(|state| state.unheard_start = None);
+            self.log_failure("save that a leader has heard of this start", saved);
+        }
         if let Some(rules) = &requests.rules {
             (self.rules, self.rules_are_saved) = (Arc::clone(rules), false);
             self.save_rules();

@@ -73,6 +73,7 @@ async fn play(
         tick: start,
         position: 0,
         lost_through: None,
+        unheard_start: None,
         term: Term(0),
         rules,
     });

@@ -148,6 +148,21 @@ fn a_restart_gives_the_same_window() {
 }
 
 #[test]
+fn the_first_start_that_no_leader_has_heard_of_is_kept_until_one_has() {
+    let unheard = |site: &Site| lock(&site.writer.shared.core).boot.as_ref().unwrap().unheard_start;
+    let mut site = Site::new(MEAN_OF_X);
+    assert_eq!(unheard(&site), None);
+    for _ in 0..2 {
+        site.take_x(1);
+        site.restart();
+        assert_eq!(unheard(&site).map(|start| start.position), Some(0));
+    }
+    site.writer.keep_state(&Requests { is_heard: true, ..Requests::default() });
+    site.restart();
+    assert_eq!(unheard(&site), None);
+}
+
+#[test]
 fn segments_go_after_the_window_and_the_retention_or_sooner_beyond_the_disk_limit() {
     let mut site = Site::new(MEAN_OF_X);
     for _ in 0..10 {
