@@ -98,7 +98,7 @@ impl Fleet {
     pub(crate) fn replace(&mut self, old: &Self, tick: Tick) {
         for (index, new) in self.sites.iter_mut().enumerate().filter(|(_, new)| new.maintenance.is_some()) {
             let old = old.sites.get(index).filter(|old| old.maintenance_at(tick.end_ms()).is_some());
-            new.excused_since = old.map_or(tick, |old| old.excused_since);
+            new.excused_since = old.map_or(tick, |old| old.excused_since.min(tick));
         }
         let changed = |(site, new): (SiteId, &Member)| {
             let old = old.sites.get(site.index()).cloned().unwrap_or(Member { retired: true, ..new.clone() });
@@ -106,10 +106,16 @@ impl Fleet {
         };
         let former: BTreeMap<_, _> = SiteId::number(&self.sites).filter_map(changed).collect();
         (self.regrouped, self.former, self.regrouped_before) = if former.is_empty() {
-            (old.regrouped, old.former.clone(), old.regrouped_before)
+            (old.regrouped.min(tick), old.former.clone(), old.regrouped_before.min(tick))
         } else {
-            (tick, former, old.regrouped)
+            (tick, former, old.regrouped.min(tick))
         };
+    }
+
+    /// Whether it was stored by a leader whose time was ahead of `tick`. No wait could start until then.
+    pub(crate) fn is_dated_after(&self, tick: Tick) -> bool {
+        let leaves = self.sites.iter().filter(|site| site.maintenance.is_some());
+        leaves.map(|site| site.excused_since).fold(self.regrouped, Tick::max) > tick
     }
 
     /// The tick since which the group of a rule with these labels has had the same sites, at the latest.

@@ -19,13 +19,15 @@ pub struct Blindness {
     /// Each with its cause, from when the coordinators must have known of it.
     pub certain: Vec<(Range<u64>, &'static str)>,
     pub possible: Ranges,
+    /// Those of them that have another cause than a lack of sites.
+    pub possible_with_sites: Ranges,
 }
 
 impl Blindness {
     pub fn of(case: &Case) -> Self {
-        let (mut certain, mut possible) = (Vec::new(), Vec::new());
+        let (mut certain, mut possible, mut without_sites) = (Vec::new(), Vec::new(), Vec::new());
         for ticks in case.ticks_without_sites() {
-            possible.push(ticks.start.saturating_sub(DEADLINE_TICKS)..ticks.end + DEADLINE_TICKS);
+            without_sites.push(ticks.start.saturating_sub(DEADLINE_TICKS)..ticks.end + DEADLINE_TICKS);
             certain.push((ticks, "it has no site"));
         }
         let replaced = replaced_ticks(case);
@@ -50,7 +52,13 @@ impl Blindness {
             let known = ranges::without(known_keyless(case, least_ticks, most_ticks), &replaced);
             certain.extend(known.into_iter().map(|ticks| (ticks, "no record has its `by` fields")));
         }
-        Self { certain, possible: ranges::merged(possible) }
+        let possible_with_sites =
+            ranges::without(ranges::merged(possible.clone()), &case.ticks_without_sites());
+        Self {
+            certain,
+            possible: ranges::merged(possible.into_iter().chain(without_sites)),
+            possible_with_sites,
+        }
     }
 
     /// The further ticks at which one alert need not be SAFE. If it fired in a blind spell, its page stays open until it is

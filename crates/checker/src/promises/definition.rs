@@ -85,6 +85,14 @@ impl<'a> Definition<'a> {
         configs.windows(2).last().is_none_or(|pair| pair[0].settled_ms <= pair[1].asked_ms)
     }
 
+    /// Whether its rule was removed after a change was made, and has since been added again.
+    pub fn was_removed_since(&self, status: &RuleStatus) -> bool {
+        let since = self
+            .config_of(status.rules_version)
+            .and_then(|made| self.namesakes.get(made..self.configs.start));
+        since.is_some_and(|configs| configs.iter().any(|(_, rule)| rule.is_none()))
+    }
+
     fn replaced_ms(&self) -> u64 {
         self.record.configs.get(self.configs.end).map_or(u64::MAX, |next| next.asked_ms)
     }

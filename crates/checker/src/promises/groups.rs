@@ -79,7 +79,7 @@ impl Groups {
         evidence: &Evidence,
         verdict: &mut Verdict,
     ) {
-        let Blindness { certain, possible } = Blindness::of(case);
+        let Blindness { certain, possible, .. } = Blindness::of(case);
         let blind = ranges::merged(self.blind.iter().cloned().chain(possible));
         let (news, dues) = (timing::news(own), self.owed.dues(self.count).collect::<Vec<_>>());
         // Each group's own lateness under loss has been counted.

@@ -138,7 +138,9 @@ fn may_resolve(
     at_ms: u64,
 ) -> bool {
     let Some(Sighting { status: last, .. }) = changes.last() else { return false };
+    // A removed rule resolves. With no coordinator to page, that may wait until it has been added again.
     if last.status == State::Safe
+        || case.definition.was_removed_since(last)
         || (is_partial || case.oracle.rule.resolve_on_partial) && is_turn(case.record, changes)
     {
         return true;

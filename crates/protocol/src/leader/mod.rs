@@ -27,7 +27,7 @@ use crate::policy::Policy;
 use crate::publish::Publisher;
 use crate::sites::SiteTracker;
 use crate::store::{AlertState, Fleet, Rules, Stored};
-use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS, Schedule};
+use crate::timing::{CUT_DEADLINE_MS, MAX_SKEW_MS, PATIENCE_MS, Schedule};
 use crate::{AlertId, Bounds, Caveat, CoordinatorId, Epoch, Now, Reason, SiteId, Term, Tick, View};
 
 /// How often the site tracker is gone through for leases and late sites.
@@ -162,6 +162,9 @@ impl Leader {
         self.claimed = true;
         self.sites.set_claimed(now, self.term);
         self.orders.announce();
+        if self.fleet.is_dated_after(Tick::at(now.unix_ms + MAX_SKEW_MS)) {
+            self.publisher.set_fleet(self.fleet.clone());
+        }
         self.end_lost_alerts(now, Vec::new());
     }
 

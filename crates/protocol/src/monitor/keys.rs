@@ -82,6 +82,12 @@ impl Keys {
         self.watches.get(&slot).is_some_and(lacks_cut) && self.settled_through(slot) >= due
     }
 
+    /// Whether a key's next change takes a wait, so that it matters on which side it was at earlier ticks.
+    pub fn must_wait(&self, slot: Slot) -> bool {
+        let watch = self.watches.get(&slot);
+        watch.map_or(self.rule.for_ms > 0, |watch| watch.alert.must_wait(watch.flaw.is_none()))
+    }
+
     /// The last ticks that kept a key's waits going.
     pub fn waits_seen(&self, slot: Slot) -> impl Iterator<Item = Tick> {
         self.watches.get(&slot).into_iter().flat_map(|watch| watch.alert.waits_seen())
@@ -180,8 +186,9 @@ impl Keys {
                     self.take_sums(slot, basis.clone(), (sums, is_known), round.is_of_all_keys)
                 }
                 (Finding::Proved { across }, _) => {
+                    let rule = self.rule.clone();
                     !self.lacks_past(slot, round.tick, across)
-                        && self.watch(slot, None).take_proof(basis, across)
+                        && self.watch(slot, None).take_proof(&rule, basis, across)
                 }
                 (Finding::SafeAgain(sums), Source::Cut(cut)) if basis.flaw.is_none() => {
                     let rule = self.rule.clone();
@@ -234,12 +241,10 @@ impl Keys {
     /// The first judged tick at which a key's sums are needed.
     fn first_wanted(&self, slot: Slot) -> Tick {
         let watch = self.watches.get(&slot);
-        let must_wait =
-            watch.map_or(self.rule.for_ms > 0, |watch| watch.alert.must_wait(watch.flaw.is_none()));
         let settled = self.open.get(&slot).map_or(self.settled, |open| open.settled);
         let settled = if settled < self.unseen.end { settled.min(self.unseen.start - 1) } else { settled };
         let settled = settled.max(watch.map_or(Tick(0), |watch| watch.judged));
-        if must_wait { self.cadence.next(settled).min(self.tick) } else { self.tick }
+        if self.must_wait(slot) { self.cadence.next(settled).min(self.tick) } else { self.tick }
     }
 
     /// Notes that a key is not settled at the latest round, unless it has been cut at that tick or since.

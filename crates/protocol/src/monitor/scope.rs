@@ -23,14 +23,16 @@ pub(crate) struct Scope {
     pub excluded: Vec<SiteId>,
     /// Every member that is missing or excluded has been so since this tick, at the latest.
     pub away_since: Tick,
+    /// When a member last came back from being excluded.
+    pub returned: Tick,
     doubts: Doubts,
     blindness: Blindness,
 }
 
 impl Scope {
     pub fn new(id: usize, fleet: Arc<Fleet>, members: Vec<SiteId>) -> Self {
-        let (present, missing, excluded, away_since, doubts, blindness) = Default::default();
-        Self { id, fleet, members, present, missing, excluded, away_since, doubts, blindness }
+        let (present, missing, excluded, away_since, returned, doubts, blindness) = Default::default();
+        Self { id, fleet, members, present, missing, excluded, away_since, returned, doubts, blindness }
     }
 
     /// Looks at the sites again. True if any has come or gone.
@@ -44,6 +46,9 @@ impl Scope {
             away.iter().map(|site| sites.away_since(*site)).chain(excused).max().unwrap_or_default();
         self.doubts = sites.doubts(now, present.iter().chain(&missing).copied());
         sites.update_blindness(now, &mut self.blindness, &present);
+        if self.excluded.iter().any(|site| present.binary_search(site).is_ok()) {
+            self.returned = now.tick() - 1;
+        }
         let has_changed = present != self.present;
         (self.present, self.missing, self.excluded) = (present, missing, excluded);
         has_changed

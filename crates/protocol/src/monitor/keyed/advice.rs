@@ -61,10 +61,10 @@ impl KeyedProver {
     }
 
     /// Puts first the keys that are furthest from being proved. Those that have an alert take turns with those that
-    /// have none, and within each kind their owners take turns, so that a flood leaves room for the others.
+    /// have none, and within each kind their sites take turns, so that a flood leaves room for the others.
     fn by_urgency(&self, wanted: Vec<Wanted>, keys: &Keys) -> impl Iterator<Item = Wanted> + use<> {
         let describe = |wanted @ (slot, _): Wanted| {
-            ((keys.has_alert(slot), self.table.totals(slot).owner), self.bound(slot).unwrap_or(0.0), wanted)
+            ((keys.has_alert(slot), self.table.totals(slot).origin), self.bound(slot).unwrap_or(0.0), wanted)
         };
         let mut all: Vec<_> = wanted.into_iter().map(describe).collect();
         all.sort_by(|a, b| b.0.cmp(&a.0).then(a.1.total_cmp(&b.1)));

@@ -371,7 +371,7 @@ impl Prover for KeyedProver {
 
     fn origin(&self, slot: Slot) -> SiteId {
         let busiest = || self.streams.statements().max_by_key(|(_, statements)| statements.numbers());
-        self.table.totals(slot).owner.or_else(|| Some(busiest()?.0)).unwrap_or_default()
+        self.table.totals(slot).origin.or_else(|| Some(busiest()?.0)).unwrap_or_default()
     }
 }
 

@@ -79,6 +79,12 @@ impl Statements {
         self.by_number.len()
     }
 
+    /// How many numbers it would need if it started anew. Keys with no records are then numbered last.
+    pub fn numbers_needed(&self, dims: usize) -> usize {
+        let named = self.by_number.iter().filter(|named| named.slot.is_some()).count();
+        named - self.rows(dims).filter(|(_, sums)| !super::has_records(sums)).count()
+    }
+
     /// Each key whose sums are stated, with those sums.
     pub fn rows(&self, dims: usize) -> impl Iterator<Item = (Slot, &[i128])> {
         let rows = self.pushed.iter().zip(self.sums.chunks_exact(dims));
@@ -130,6 +136,7 @@ impl Statements {
             let slot = self.slot(*self.pushed.get(rank as usize).ok_or(Malformed)?);
             add(&mut self.sums[rank as usize * dims..][..dims], differences);
             if let Some((totals, sums)) = slot.map(|slot| table.change(slot)) {
+                totals.origin.get_or_insert(self.site);
                 totals.moves = totals.moves.wrapping_add(1);
                 add(sums, differences);
             }
@@ -200,6 +207,7 @@ impl Statements {
         let (old, new) =
             (std::mem::replace(&mut self.by_number[number as usize].floor, floor).units(), floor.units());
         let (totals, _) = table.change(slot);
+        totals.origin = totals.origin.or((new != 0).then_some(self.site));
         totals.floors += new - old;
         totals.debts += new.min(0) - old.min(0);
     }

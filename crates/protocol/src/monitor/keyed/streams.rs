@@ -215,14 +215,15 @@ impl Streams {
     pub(super) fn retry_refused(&mut self, tick: Tick, table: &Table) {
         let mut due = Vec::new();
         for (site, stream) in &mut self.by_site {
-            let refused = stream.statements.as_ref().map(|statements| &statements.refused);
-            let Some(refused) = refused.filter(|refused| refused.unwatched().is_some()) else {
+            let Some(statements) = stream.statements.as_ref().filter(|it| it.refused.unwatched().is_some())
+            else {
                 stream.tried = tick;
                 continue;
             };
-            let numbers = self.limits.numbers_beside(self.numbers.saturating_sub(stream.numbers()));
-            let room = table.room_for(*site).min(numbers.saturating_sub(stream.numbers()));
-            let fit_now = refused.count().is_some_and(|count| count <= room);
+            let numbers = self.limits.numbers_beside(self.numbers.saturating_sub(statements.numbers()));
+            let room =
+                table.room_for(*site).min(numbers.saturating_sub(statements.numbers_needed(table.dims())));
+            let fit_now = statements.refused.count().is_some_and(|count| count <= room);
             let wait = if fit_now { QUICK_RETRY_TICKS } else { RETRY_TICKS };
             due.extend((tick.since(stream.tried) >= wait).then_some(*site));
         }

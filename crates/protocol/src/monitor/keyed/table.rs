@@ -34,6 +34,9 @@ pub(crate) struct Totals {
     pub moves: u32,
     /// The site that named it first, against whose quota it counts. A key that came with an alert has none.
     pub(super) owner: Option<SiteId>,
+    /// The first site that said anything of its records. Keys take turns in queries by this, and unlike the owner it
+    /// tells an old customer's alert from a flood's after a takeover.
+    pub(super) origin: Option<SiteId>,
     is_from_reserve: bool,
     is_changed: bool,
 }
@@ -170,7 +173,8 @@ impl Table {
     pub(super) fn free(&mut self, slots: &[Slot]) {
         assert!(slots.iter().all(|&slot| self.totals[slot].names == 0 && !self.totals[slot].is_changed));
         for &slot in slots {
-            let Totals { owner, is_from_reserve, .. } = &mut self.totals[slot];
+            let Totals { owner, origin, is_from_reserve, .. } = &mut self.totals[slot];
+            *origin = None;
             let quota = if *is_from_reserve { &mut self.reserve } else { &mut self.quota };
             owner.take().into_iter().for_each(|owner| quota.give_back(owner, 1));
         }

@@ -15,7 +15,8 @@ use super::prover::{Finding, Need, Prover, Round, Slot, Source, Wanted};
 use super::{Keys, Monitor, PendingCut, Scope};
 use crate::cadence::Cadence;
 use crate::message::{Goal, RuleIndex};
-use crate::{Decision, Now, SiteId, Tick};
+use crate::timing::PROMISE_MS;
+use crate::{Decision, Now, SiteId, TICK_MS, Tick};
 
 /// The rule's one key.
 const KEY: Slot = 0;
@@ -44,6 +45,8 @@ pub(crate) struct PlainProver {
     cut: Option<CompletedCut>,
     /// Whether every site has answered since it last started. Until then, reports of broken floors may be unread.
     has_answers: bool,
+    /// The tick that it then asked for. Earlier ones only serve the alert's wait.
+    started: Tick,
     /// The latest cut that was whole.
     whole_cut: Option<CompletedCut>,
     /// The cut at which the alert last started or stopped firing, and which it did. Movers are measured from it.
@@ -69,6 +72,7 @@ impl PlainProver {
             pending,
             cut,
             has_answers,
+            started: Tick(0),
             whole_cut,
             baseline,
             tried,
@@ -120,12 +124,20 @@ impl PlainProver {
         Some(Round { is_fresh: false, ..self.adopt(narrowed) })
     }
 
-    fn complete(&mut self, ended: Tick, scope: &Scope) -> Option<Round> {
+    fn complete(&mut self, ended: Tick, scope: &Scope, keys: &Keys) -> Option<Round> {
         let latest = self.cut.as_ref().map(|cut| cut.tick);
+        // A past tick is judged only together with a cut that a status can name.
+        self.pending
+            .range(self.started..)
+            .find(|(tick, cut)| **tick <= ended && cut.is_complete(&scope.present))?;
         let mut complete =
             self.pending.extract_if(..=self.owed.unwrap_or(ended), |_, cut| cut.is_complete(&scope.present));
         let (tick, pending) = complete.find(|(tick, _)| Some(*tick) >= latest)?;
         let cut = CompletedCut::new(tick, pending.into_parts(&scope.present), &self.rule.condition, scope);
+        if tick < self.started && keys.must_wait(KEY) {
+            let round = Round::new(tick, Source::Past, vec![(KEY, Finding::Exact(cut.total, None))]);
+            return Some(Round { flaw: cut.flaw, ..round });
+        }
         self.has_answers = true;
         Some(Round { is_of_all_keys: true, ..self.adopt(cut) })
     }
@@ -187,12 +199,13 @@ impl Prover for PlainProver {
         let is_waiting = self.has_answers && keys.waits_seen(KEY).next().is_some();
         self.owed = Some(due).filter(|due| is_waiting && keys.settled_through(KEY) < *due);
         (self.narrow(scope, keys))
-            .or_else(|| self.complete(ended, scope))
+            .or_else(|| self.complete(ended, scope, keys))
             .or_else(|| self.prove(due, scope, keys))
             .or_else(|| self.return_to_whole_cut(due, scope, keys))
     }
 
-    /// It also cuts the ticks that the alert's wait may have missed meanwhile.
+    /// It also cuts the ticks that the alert's wait may have missed meanwhile, and those at which one may have begun
+    /// that an earlier leader had no time to store.
     fn restart(&mut self, now: Now, scope: &Scope, keys: &Keys) {
         let ended = now.tick() - 1;
         self.pending.clear();
@@ -200,13 +213,12 @@ impl Prover for PlainProver {
         if self.cut.take_if(|cut| cut.tick > ended).is_some() {
             self.whole_cut = None;
         }
-        let missed = keys.waits_seen(KEY).min().map(|seen| self.cadence.missed(seen, ended));
-        // A crossing that began while nobody led has then waited since the last beat, and not only since now.
-        let may_start_wait = !self.cadence.is_slow && self.rule.for_ms > 0 && !keys.is_firing(KEY);
-        let last_beat = Some(self.cadence.judged_at(ended)).filter(|_| may_start_wait && missed.is_none());
-        for tick in missed.into_iter().flatten().chain(last_beat).chain([ended]) {
+        let unseen = keys.must_wait(KEY).then(|| ended - PROMISE_MS / TICK_MS);
+        let missed = keys.waits_seen(KEY).min().or(unseen).map(|first| self.cadence.missed(first, ended));
+        for tick in missed.into_iter().flatten().chain([ended]) {
             self.ask_sites(now, tick, &scope.present);
         }
+        self.started = ended;
     }
 
     fn tick_for(&self, now: Now, need: Need, scope: &Scope) -> Option<Tick> {

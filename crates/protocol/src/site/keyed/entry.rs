@@ -105,6 +105,11 @@ impl Entry {
         self.serial.is_none() && (self.is_pushed() || self.floor().value() < 0.0)
     }
 
+    /// Whether the present leader has asked for its sums.
+    pub fn is_wanted(&self) -> bool {
+        self.serial.is_some() && self.is_pushed()
+    }
+
     pub fn is_pushed(&self) -> bool {
         matches!(self.directive, Some((Mode::Push, _)))
     }

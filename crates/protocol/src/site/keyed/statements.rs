@@ -136,8 +136,10 @@ impl Statements {
         let slots = self.admit(table, tick, &mut update);
         // A rare key that comes back need not be spelled out again. But where a silent key fires, the window says when to forget it.
         let keeps_absent = !self.fires_when_silent && self.keys.occupied() < self.room / 2;
-        // Entries outlive their keys for a while, but not in a flood. That is what bounds their number.
-        let is_flooded = self.keys.occupied() > self.max_groups;
+        // Entries outlive their keys for a while, but not in a flood, which bounds their number. Nor may they take the
+        // leader's room from keys that would fit without them.
+        let (entries, live) = (self.keys.occupied(), table.iter().count());
+        let is_crowded = entries > self.max_groups || (entries > self.room && live <= self.room);
         let zeros = vec![0; self.condition.dims()];
         let (mut statements, mut idle) = (Vec::new(), Vec::new());
         for (index, slot) in slots.into_iter().enumerate() {
@@ -162,7 +164,7 @@ impl Statements {
                 Stance::Push => {
                     slot.is_none() && !(keeps_absent && was_named && entry.was_needed_lately(tick))
                 }
-                _ if is_flooded && slot.is_none() && margin >= 0.0 && !entry.is_directed() => true,
+                _ if is_crowded && slot.is_none() && margin >= 0.0 && !entry.is_wanted() => true,
                 // The leader may have had no room for this number, and would miss the key until it is at the default.
                 _ if index >= self.room && slot.is_none() && margin >= 0.0 && entry.is_needless_doubt() => {
                     true
@@ -188,7 +190,7 @@ impl Statements {
                 (true, None) => Occasion::Unmoved,
                 (false, Some(_)) if still_holds => Occasion::Lent,
                 (false, _) if was_named => Occasion::Changed,
-                (false, _) if entry.is_pushed() => Occasion::Directed,
+                (false, _) if entry.is_wanted() => Occasion::Directed,
                 (false, _) => Occasion::New,
             };
             let (is_default_true, seniority) =
