@@ -201,7 +201,9 @@ impl Finding<'_> {
             let promise = if is_edited { Promise::IncidentLasts } else { Promise::TrueAtCut };
             return Some((promise, "it was firing, and is not back"));
         }
-        let is_over = past.may_be_over(self.alert, Wait::Recovery, self.tick.0);
+        let is_own = is_whole && !case.oracle.rule.resolve_on_partial;
+        let wait = if is_own { Wait::Recovery } else { Wait::PartialRecovery };
+        let is_over = past.may_be_over(self.alert, wait, self.tick.0);
         (!is_over).then_some((Promise::NeverSooner, "its `keep_firing_for` was not over"))
     }
 }

@@ -22,8 +22,10 @@ pub enum Wait {
     Alert,
     /// `for`, of a partial finding. It continues the alert's, or else starts once a site has gone missing.
     Partial,
-    /// `keep_firing_for`.
+    /// `keep_firing_for`, of the alert itself. A partial finding that is back does not count towards it.
     Recovery,
+    /// `keep_firing_for`, of a partial finding, or of an alert that may follow one.
+    PartialRecovery,
 }
 
 /// What a leader may have found at each tick, over all sites or over those that it had.
@@ -46,10 +48,13 @@ impl<'a> Past<'a> {
     pub fn may_be_over(&self, alert: &Alert, wait: Wait, cut: u64) -> bool {
         let (rule, grace_ms) = (self.case.oracle.rule, self.case.grace_ticks() * TICK_MS);
         let (wait_ms, counts): (_, fn(Side) -> bool) = match wait {
-            Wait::Recovery => (rule.keep_firing_for_ms, |side| side.keeps_firing != Some(true)),
+            Wait::Recovery | Wait::PartialRecovery => {
+                (rule.keep_firing_for_ms, |side| side.keeps_firing != Some(true))
+            }
             Wait::Alert | Wait::Partial => (rule.for_ms, |side| side.across != Some(false)),
         };
-        let first = self.case.definition.judges_waits_from(wait == Wait::Recovery);
+        let first =
+            self.case.definition.judges_waits_from(matches!(wait, Wait::Recovery | Wait::PartialRecovery));
         let partly_counts = |partial: &Option<Vec<Rc<Sides>>>, tick| {
             partial.as_ref().is_none_or(|all| all.iter().any(|sides| counts(sides.at(alert.key, tick))))
         };
@@ -66,11 +71,11 @@ impl<'a> Past<'a> {
                 continue;
             }
             let partial = self.partial_findings(alert, tick, grace_ms);
-            if partly_counts(&partial, tick) {
+            if partly_counts(&partial, tick) && (wait != Wait::Recovery || partial.is_none()) {
                 let may_start = match wait {
                     Wait::Alert => false,
                     Wait::Partial => partly_counts(&self.partial_findings(alert, tick, DEADLINE_MS), tick),
-                    Wait::Recovery => true,
+                    Wait::Recovery | Wait::PartialRecovery => true,
                 };
                 if is_long_enough && may_start {
                     return true;

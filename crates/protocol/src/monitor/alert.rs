@@ -14,8 +14,8 @@ pub(super) struct Observation {
     pub tick: Tick,
     /// Whether it was beyond the limit in force, which [`Alert::is_firing`] selects. An undefined value is not.
     pub across: bool,
-    /// Whether it was beyond the limit at which a firing alert recovers, if that is known.
-    pub keeps_firing: Option<bool>,
+    /// Whether it is known to have been beyond `recover_at`, which a partial finding that has recovered no longer goes by.
+    pub keeps_firing: bool,
     /// Whether that covers all of the alert's sites, with nothing in doubt.
     pub whole: bool,
     /// Whether it is from a cut that a status can name.
@@ -167,12 +167,11 @@ impl Alert {
                     (_, is_firing) => sites.filter(|_| is_firing),
                 };
             }
-            // A partial finding keeps the alert's own wait going, or else a fleet in which some site is always away
-            // would never finish one. If it is back, the missing site may be the one that fails, so that does not count.
-            // See `a_wait_ends_once_no_finding_has_been_across_for_a_lease`.
-            // An alert that fires goes by `recover_at`, even after its partial finding has recovered and no longer does.
-            if let Some(across) = if whole.firing { seen.keeps_firing } else { seen.across.then_some(true) } {
-                let seen = Observation { across, is_cut: false, may_start_wait: false, ..seen };
+            // A partial finding that is across keeps a wait of `for` going, or else a fleet in which some site is always
+            // away would never finish one, and it ends a wait to recover. If it is back, the missing site may be the one
+            // that fails, so that counts for neither. See `a_wait_ends_once_no_finding_has_been_across_for_a_lease`.
+            if seen.across || (whole.firing && seen.keeps_firing) {
+                let seen = Observation { across: true, is_cut: false, may_start_wait: false, ..seen };
                 self.waits.advance(whole, seen);
             }
             return;

@@ -186,9 +186,8 @@ impl Keys {
                     self.take_sums(slot, basis.clone(), (sums, is_known), round.is_of_all_keys)
                 }
                 (Finding::Proved { across }, _) => {
-                    let rule = self.rule.clone();
                     !self.lacks_past(slot, round.tick, across)
-                        && self.watch(slot, None).take_proof(&rule, basis, across)
+                        && self.watch(slot, None).take_proof(basis, across)
                 }
                 (Finding::SafeAgain(sums), Source::Cut(cut)) if basis.flaw.is_none() => {
                     let rule = self.rule.clone();

@@ -116,7 +116,7 @@ impl Watch {
         let was_unwatched = was_unwatched.or(self.crowded_site());
         (self.judged, self.is_judged, self.flaw) = (basis.tick, true, basis.flaw.clone());
         let keeps_firing = is_known && matches!(Goal::limit_for(rule, true).judge(&sums), Finding::Across(_));
-        let seen = self.observation(&basis, across, Some(keeps_firing));
+        let seen = Observation { keeps_firing, ..self.observation(&basis, across) };
         let seen = Observation { whole, is_cut, was_unwatched: was_unwatched.or(seen.was_unwatched), ..seen };
         self.alert.observe(seen, || basis.cut.as_deref().map_or(0, Cut::digest));
         self.evidence = basis.cut.map(|cut| Evidence { cut, sums, value, across });
@@ -125,7 +125,7 @@ impl Watch {
 
     /// Takes in a proof. False if it settles nothing: only a cut can find the value on another side than the last did,
     /// or start a wait. A proof may yet be undone by a report that was lost and is being sent again.
-    pub fn take_proof(&mut self, rule: &Rule, basis: &Basis, across: bool) -> bool {
+    pub fn take_proof(&mut self, basis: &Basis, across: bool) -> bool {
         // With no cut to go by, a proof has no side to keep. That will do only for a status that claims nothing.
         let Some(evidence) = &self.evidence else { return self.flaw.is_some() };
         let is_waiting = self.alert.wait_ends(self.flaw.is_none()).is_some();
@@ -133,8 +133,7 @@ impl Watch {
         if evidence.across != across || starts_wait {
             return false;
         }
-        let keeps_firing = (across || self.is_firing() || rule.recover_at.is_none()).then_some(across);
-        self.alert.observe(self.observation(basis, across, keeps_firing), || 0);
+        self.alert.observe(self.observation(basis, across), || 0);
         true
     }
 
@@ -143,14 +142,13 @@ impl Watch {
         &self,
         &Basis { tick, may_start_wait, blindness, .. }: &Basis,
         across: bool,
-        keeps_firing: Option<bool>,
     ) -> Observation {
         let (whole, was_unwatched) = (self.flaw.is_none(), self.crowded_site());
         let is_crowded = was_unwatched.is_some();
         Observation {
             tick,
             across,
-            keeps_firing,
+            keeps_firing: across,
             whole,
             is_cut: false,
             may_start_wait,

@@ -97,7 +97,7 @@ impl PlainProver {
     fn expect(&mut self, now: Now, scope: &Scope) {
         let coming = self.cadence.coming(now);
         let is_cut = self.has_answers && self.cut.as_ref().is_some_and(|cut| cut.tick >= coming);
-        if !is_cut && !self.pending.contains_key(&coming) {
+        if !is_cut && coming >= self.started && !self.pending.contains_key(&coming) {
             let cut = self.pending.entry(coming).or_default();
             if matches!(self.method, Method::Push) {
                 cut.wait_again(now, coming, &scope.present);
