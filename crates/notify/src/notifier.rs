@@ -118,11 +118,12 @@ impl Notifier {
 /// afresh then would delay the very pages that it brings, so the fence holds them for that moment instead.
 async fn end_of_term(source: &impl Source, term: Term) -> Instant {
     let mut last_led = Instant::now();
-    while last_led.elapsed() <= OUTAGE && !source.is_following() {
+    while !source.is_following() {
         match source.leading() {
+            // The session shares this task, and may have kept it busy for longer than an outage.
             Some(current) if current == term => last_led = Instant::now(),
-            Some(_) => break,
-            None => {}
+            None if last_led.elapsed() <= OUTAGE => {}
+            _ => break,
         }
         sleep(STEP).await;
     }

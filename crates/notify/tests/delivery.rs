@@ -36,6 +36,8 @@ struct Store {
     down: AtomicBool,
     /// Whether it refuses to record deliveries.
     loses_deliveries: AtomicBool,
+    /// How long it takes to read the history from its start.
+    replay_ms: AtomicU64,
     changes: Mutex<Vec<Arc<Change>>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
 }
@@ -94,6 +96,9 @@ impl Source for Leader {
     }
 
     fn news(&self, after: Epoch) -> News {
+        if after == Epoch(0) {
+            std::thread::sleep(Duration::from_millis(self.store.replay_ms.load(SeqCst)));
+        }
         let changes = self
             .store
             .changes
@@ -184,6 +189,16 @@ async fn a_hung_receiver_holds_up_no_other() {
     assert_eq!(webhook.next().await["state"], "firing");
     store.flip();
     assert_eq!(webhook.next().await["state"], "resolved");
+}
+
+#[tokio::test]
+async fn a_leader_that_takes_seconds_to_catch_up_still_pages() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    store.flip();
+    store.replay_ms.store(2_100, SeqCst);
+    store.elect(&NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() });
+    let page = timeout(Duration::from_millis(2_100) + PATIENCE, webhook.bodies.recv()).await;
+    assert_eq!(page.expect("a request comes").unwrap()["state"], "firing");
 }
 
 #[tokio::test]

@@ -337,10 +337,10 @@ impl Prover for KeyedProver {
         match need {
             Need::Open(_) => Some(self.tick),
             Need::Whole(from) if from <= self.tick => Some(self.tick),
-            // The next round is near, unless it is a heartbeat away. Sites then seal their groups for the occasion.
+            // Unless the next round is about as near, sites seal their groups for the occasion.
             Need::Whole(_) => {
                 let soon = self.schedule.pane_from(Cadence::horizon(now) + 2);
-                (self.cadence.is_slow && soon < next).then_some(soon)
+                (soon < next).then_some(soon)
             }
             Need::WaitEnds(end) => Some(self.schedule.next_groups_at(&self.rule, end))
                 .filter(|tick| (self.tick + 1..next).contains(tick) && *tick <= Cadence::horizon(now)),
