@@ -17,8 +17,8 @@ TCP's acknowledgement. The costs below are counted from that, and not measured.
 The 3.9% is a keep-alive every 230 s on the link to the leader, which is now the idle one, so that NAT gateways keep it. Each heartbeat
 also crosses one link between coordinators. A site that pushes sends one report in six that way. Urgent reports always go directly.
 
-**What it costs in a fault.** A standby that is paused loses a report, and the leader probes for it. The site then leaves that standby out
-for 20 turns. When the leader loses a standby it asks every site, once, to test that link: two messages each. With a lease under 2 s there is no
+**What it costs in a fault.** A standby that is paused loses a report, and the leader probes for it. The site then sends that standby's next
+report to the leader too, and its next ten if it loses another. Ten from the first time on [cost 5% under random loss](one-kernel.md#what-it-costs). When the leader loses a standby it asks every site, once, to test that link: two messages each. With a lease under 2 s there is no
 room for a probe, and heartbeats go directly.
 
 **On separate machines**, once, with the coordinators 30, 70 and 150 ms apart: both standbys lost power behind a partition, so that no site saw

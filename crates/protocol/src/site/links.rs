@@ -21,6 +21,9 @@ const PROBE_WITHIN_MS: u64 = 1_000;
 /// For this many of such a standby's turns the report goes to the leader as well, since a lost one costs several messages.
 const SUSPECT_TURNS: u32 = 10;
 
+/// The first time, it is only this many. A lost packet looks the same to the site, and is far more common.
+const FIRST_SUSPECT_TURNS: u32 = 1;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Links {
     links: BTreeSet<CoordinatorId>,
@@ -38,6 +41,8 @@ struct LinkTest {
     standby: CoordinatorId,
     beat: Tick,
     sent_ms: u64,
+    /// For how many turns the standby is suspect if the report is lost.
+    suspect_turns: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,18 +104,18 @@ impl Links {
         let standbys = self.links.iter().copied().filter(|link| Some(*link) != self.leader);
         let next = standbys.min_by_key(|link| Some(*link) <= last);
         let Some(standby) = next.filter(|_| is_direct && is_due && has_room) else { return usual };
-        self.last_test = Some(LinkTest { standby, beat, sent_ms: now.steady_ms });
-        let Some(turns) = self.suspects.get_mut(&standby).filter(|turns| **turns > 0) else {
-            return vec![standby];
-        };
-        *turns -= 1;
+        let turns = self.suspects.remove(&standby);
+        let suspect_turns = if turns.is_some() { SUSPECT_TURNS } else { FIRST_SUSPECT_TURNS };
+        self.last_test = Some(LinkTest { standby, beat, sent_ms: now.steady_ms, suspect_turns });
+        let Some(turns) = turns.and_then(|turns| turns.checked_sub(1)) else { return vec![standby] };
+        self.suspects.insert(standby, turns);
         [usual, vec![standby]].concat()
     }
 
     /// The leader has asked where this site stands, perhaps because a standby has lost a report.
     pub fn probed(&mut self, now: Now) {
         if let Some(test) = self.last_test.filter(|test| now.steady_ms < test.sent_ms + PROBE_WITHIN_MS) {
-            self.suspects.insert(test.standby, SUSPECT_TURNS);
+            self.suspects.insert(test.standby, test.suspect_turns);
         }
     }
 
@@ -144,5 +149,34 @@ impl Links {
         unacked.wait_ms = (2 * unacked.wait_ms).min(MAX_WAIT_MS);
         unacked.retry_ms = now.steady_ms + unacked.wait_ms;
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::Distance;
+
+    /// How many of 12 heartbeats go to the leader as well as to the one standby, if the leader asks again for the first
+    /// `lost` of those that do not.
+    fn doubled_heartbeats(mut lost: usize) -> usize {
+        let (mut links, schedule) = (Links::default(), Schedule::new(10_000, Distance::default()));
+        let at = |tick: Tick| Now { steady_ms: tick.end_ms(), unix_ms: tick.end_ms() };
+        [0, 1].into_iter().for_each(|id| links.set_link(at(Tick(0)), CoordinatorId(id), true));
+        links.follow(CoordinatorId(0));
+        let is_doubled = |beat: &Tick| {
+            let is_doubled = links.routine_links(at(*beat), *beat, schedule, 10_000).len() == 2;
+            if !is_doubled && lost > 0 {
+                lost -= 1;
+                links.probed(at(*beat + 4));
+            }
+            is_doubled
+        };
+        (1..=12).map(|turn| Tick(turn * schedule.heartbeat_ticks)).filter(is_doubled).count()
+    }
+
+    #[test]
+    fn one_late_heartbeat_costs_one_copy_and_a_standby_that_loses_two_is_long_suspect() {
+        assert_eq!([0, 1, 2].map(doubled_heartbeats), [0, 1, 10]);
     }
 }

@@ -357,7 +357,7 @@ impl Site {
         for &candidate in askers.iter().flatten() {
             let asks = self.take_asks(through, Some(candidate));
             let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
-            let keyed = self.keyed.take_reports(Some(candidate), false, false);
+            let keyed = self.keyed.take_reports(Some(candidate), false, 1);
             let report = self.facts(samples).map(|report| Report { keyed, ..report });
             self.outputs.extend(report.map(|report| Output::Send(candidate, report)));
         }
@@ -393,7 +393,7 @@ impl Site {
         let renew_until = (occasion != Occasion::Probed).then_some(self.next_due);
         let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
         let Some(mut report) = self.facts(samples) else { return };
-        report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len() > 1);
+        report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len());
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
         self.reported_uncounted.clone_from(&report.uncounted);

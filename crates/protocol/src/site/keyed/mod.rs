@@ -130,11 +130,11 @@ impl KeyedRules {
         &mut self,
         link: Option<CoordinatorId>,
         repeat: bool,
-        is_copied: bool,
+        copies: usize,
     ) -> Vec<(RuleIndex, KeyedReport)> {
         let link_of = |asker: Asker| self.links.get(&asker?).copied();
         let streams = self.streams.iter_mut().filter(|((asker, _), _)| link_of(*asker) == link);
-        let mut sections: Vec<_> = streams.filter_map(|(_, it)| it.take_report(repeat, is_copied)).collect();
+        let mut sections: Vec<_> = streams.filter_map(|(_, it)| it.take_report(repeat, copies)).collect();
         sections.sort_by_key(|(index, _)| *index);
         sections
     }
@@ -165,12 +165,12 @@ mod tests {
         keyed.advance(&History::default(), &rules);
         keyed.handle_candidate(second, &rules, &order(2, 0));
         keyed.advance(&History::default(), &rules);
-        let held = keyed.take_reports(Some(second), false, false)[0].1.updates[0].number;
+        let held = keyed.take_reports(Some(second), false, 1)[0].1.updates[0].number;
         keyed.follow(first);
         keyed.follow(second);
         keyed.handle_order(None, &rules, &order(2, held));
         keyed.advance(&History::default(), &rules);
-        let reports = keyed.take_reports(None, false, false);
+        let reports = keyed.take_reports(None, false, 1);
         let update = &reports[0].1.updates[0];
         assert!(update.start.is_some() && update.number > held);
     }

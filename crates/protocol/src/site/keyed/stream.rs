@@ -276,11 +276,11 @@ impl Stream {
         self.updates.len() > if is_small { KEPT_SMALL_UPDATES } else { KEPT_UPDATES + 1 }
     }
 
-    /// What has not been sent. A part that is over the allowance is only announced, and so is any of more than [`COPY_BYTES`]
-    /// that has been offered before or `is_copied` to several links. Asking again thus never multiplies the load.
+    /// What has not been sent, for a report that goes on `copies` links. A part whose copies are over the allowance is only
+    /// announced, and so is any of more than [`COPY_BYTES`] that has been offered before. Asking again thus never multiplies the load.
     ///
     /// With `repeat` it has the last update in any case, which shows the leader any that it lacks.
-    pub fn take_report(&mut self, repeat: bool, is_copied: bool) -> Option<(RuleIndex, KeyedReport)> {
+    pub fn take_report(&mut self, repeat: bool, copies: usize) -> Option<(RuleIndex, KeyedReport)> {
         let mut report = KeyedReport { session: self.session?, ..KeyedReport::default() };
         let sent = self.sent.min(self.number.saturating_sub(repeat.into()));
         let updates =
@@ -292,7 +292,8 @@ impl Stream {
         let answer = answer.map(|kept| (Part::Answer(kept.answer.id), kept.bytes, kept.was_offered, 0));
         let mut used = 0;
         for (part, most_bytes, was_offered, expected) in updates.chain(answer) {
-            let limit = |allowance| if was_offered || is_copied { COPY_BYTES } else { allowance + expected };
+            let limit =
+                |allowance| if was_offered { COPY_BYTES } else { (allowance + expected) / copies.max(1) };
             let is_small = |limit: usize| most_bytes <= limit || self.bytes_of(part).len() <= limit;
             if self
                 .allowance
