@@ -282,7 +282,7 @@ impl Leader {
         let (mut changes, mut ended) = (Changes::default(), Vec::new());
         for running in &mut self.running {
             let old = old_rules.get(&running.rule.name);
-            ended.extend(old.into_iter().flat_map(|old| running.succeed(old, &self.scopes, &old_scopes)));
+            ended.extend(old.into_iter().flat_map(|old| running.succeed(old, &mut self.scopes, &old_scopes)));
             if old.is_none_or(|old| old.rule.fingerprint != running.rule.fingerprint) {
                 let monitors = running.monitored.iter_mut().map(Monitored::monitor_mut);
                 monitors.for_each(|monitor| monitor.introduce(now, filling.clone(), &mut changes));

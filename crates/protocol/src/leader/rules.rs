@@ -118,7 +118,7 @@ impl RunningRule {
 
     /// Goes on from the rule of the same name from before a change of rules or fleet. Returns the alerts that it can no
     /// longer have, and that clients were last told are not SAFE.
-    pub fn succeed(&mut self, old: &Self, scopes: &[Scope], old_scopes: &[Scope]) -> Vec<AlertId> {
+    pub fn succeed(&mut self, old: &Self, scopes: &mut [Scope], old_scopes: &[Scope]) -> Vec<AlertId> {
         let is_same = old.rule.fingerprint == self.rule.fingerprint;
         if is_same {
             self.own.clone_from(&old.own);
@@ -133,6 +133,13 @@ impl RunningRule {
             let has_same_sites = scopes[heir.scope].members == old_scopes[old.scope].members;
             // A site that this leader has yet to hear may have moved here, from a region that had no status for that reason.
             heir.monitor_mut().succeed(old.monitor(), has_same_sites, was_ready || has_same_sites);
+            if is_same {
+                scopes[heir.scope].keep_blindness(
+                    heir.monitor().index(),
+                    &old_scopes[old.scope],
+                    old.monitor().index(),
+                );
+            }
             if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
                 heir.monitor.keep_baseline(&old.monitor);
             }

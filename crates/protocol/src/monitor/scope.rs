@@ -70,6 +70,11 @@ impl Scope {
         self.blindness.reason(index)
     }
 
+    /// A rule that an edit leaves alone keeps its statuses, so it must stay as blind as it was.
+    pub fn keep_blindness(&mut self, index: RuleIndex, old: &Self, old_index: RuleIndex) {
+        self.blindness.keep(index, &old.blindness, old_index);
+    }
+
     /// A site that has no room for some of a rule's keys. The others are still watched.
     pub fn crowded_site(&self, index: RuleIndex) -> Option<SiteId> {
         self.doubts.crowded_site(index)

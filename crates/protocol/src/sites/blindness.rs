@@ -53,12 +53,18 @@ impl Blindness {
         keyless.map(|keyless| BlindSpot::NoKeys(keyless.site)).or(self.late_site.map(BlindSpot::LateRecords))
     }
 
+    /// Goes on from what was known of a rule before an edit, when it had another index.
+    pub fn keep(&mut self, rule: RuleIndex, old: &Self, old_rule: RuleIndex) {
+        self.keyless.extend(old.keyless.get(&old_rule).map(|keyless| (rule, *keyless)));
+    }
+
     /// Looks again at what the sites that are present have said.
     pub(super) fn update<'a>(
         &mut self,
         now: Now,
         sites: impl Iterator<Item = (SiteId, &'a Reported)> + Clone,
     ) {
+        let checked = sites.clone().map(|(_, reported)| reported.through).min();
         // A site that has just been added has said nothing yet, and the statuses from before it came still stand.
         let sites = sites.filter(|(_, reported)| reported.through > Tick(0));
         self.late_site = sites.clone().find(|(_, it)| it.uncounted.is_mostly_late).map(|(site, _)| site);
@@ -73,7 +79,8 @@ impl Blindness {
             let emptied = sites.clone().filter_map(|(_, it)| Some(it.uncounted.without_keys(rule)?.since));
             // Such records may move from site to site faster than heartbeats come, so the wait does not start again.
             let since = self.keyless.get(&rule).map_or(emptied.fold(since, Tick::max), |known| known.since);
-            let is_confirmed = sites.clone().all(|(_, reported)| reported.through >= since);
+            let is_confirmed =
+                checked >= Some(since) || self.keyless.get(&rule).is_some_and(|it| it.is_confirmed);
             self.keyless.insert(rule, Keyless { site, since, is_confirmed, seen_ms });
         }
         self.keyless.retain(|rule, keyless| {

@@ -10,33 +10,37 @@ use crate::SiteId;
 /// Switches share their buffers among ports in this way. It is Choudhury and Hahne's dynamic threshold.
 #[derive(Clone, Debug)]
 pub(super) struct Quota {
-    free: usize,
+    capacity: usize,
+    total: usize,
     taken: BTreeMap<SiteId, usize>,
 }
 
 impl Quota {
     pub fn new(capacity: usize) -> Self {
-        Self { free: capacity, taken: BTreeMap::new() }
+        Self { capacity, total: 0, taken: BTreeMap::new() }
     }
 
     /// How much more a site may take.
     pub fn left_for(&self, site: SiteId) -> usize {
-        self.free.saturating_sub(self.taken.get(&site).copied().unwrap_or(0)).div_ceil(2)
+        self.capacity.saturating_sub(self.total + self.taken.get(&site).copied().unwrap_or(0)).div_ceil(2)
     }
 
     /// Takes this much for a site, if it may.
     pub fn take(&mut self, site: SiteId, amount: usize) -> bool {
         let may = amount <= self.left_for(site);
-        if may {
-            self.free -= amount;
-            *self.taken.entry(site).or_default() += amount;
-        }
+        self.charge(site, if may { amount } else { 0 });
         may
+    }
+
+    /// Counts this much against a site, whether or not it may take it.
+    pub fn charge(&mut self, site: SiteId, amount: usize) {
+        self.total += amount;
+        *self.taken.entry(site).or_default() += amount;
     }
 
     /// Gives back some of what a site has taken.
     pub fn give_back(&mut self, site: SiteId, amount: usize) {
-        self.free += amount;
+        self.total -= amount;
         self.taken.entry(site).and_modify(|taken| *taken -= amount);
     }
 }

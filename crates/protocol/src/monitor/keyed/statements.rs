@@ -195,7 +195,7 @@ impl Statements {
         self.set_floor(number, KeyFloor::ZERO, table);
         self.refused.remove(number);
         if let Some(slot) = self.slot(number) {
-            table.change(slot).0.names -= 1;
+            table.unname(slot);
             self.by_number[number as usize].slot = None;
         }
     }

@@ -38,6 +38,9 @@ pub(crate) struct Totals {
     /// tells an old customer's alert from a flood's after a takeover.
     pub(super) origin: Option<SiteId>,
     is_from_reserve: bool,
+    /// Whether it has been judged since it was admitted, and whether its owner has had the room back.
+    is_judged: bool,
+    is_released: bool,
     is_changed: bool,
 }
 
@@ -98,6 +101,9 @@ impl Table {
     /// most likely an old customer that has begun to fail, so the reserve is open to it.
     pub(super) fn admit(&mut self, key: &GroupKey, site: SiteId, among_few: bool) -> Result<Slot, Refusal> {
         if let Some(slot) = self.keys.find(key.as_bytes()) {
+            if std::mem::take(&mut self.totals[slot].is_released) {
+                self.quota_of(slot).into_iter().for_each(|(quota, owner)| quota.charge(owner, 1));
+            }
             return Ok(slot);
         }
         if key.as_bytes().len() > self.max_key_bytes || key.values().count() != self.fields {
@@ -110,6 +116,27 @@ impl Table {
         let slot = self.insert(key);
         (self.totals[slot].owner, self.totals[slot].is_from_reserve) = (Some(site), is_from_reserve);
         Ok(slot)
+    }
+
+    /// A stream no longer has a number for a key. If none has, its room goes back to its owner at once, though a directive
+    /// may hold its slot for long. That waits until it has been judged, so a site cannot fill the table between two rounds.
+    pub(super) fn unname(&mut self, slot: Slot) {
+        let (totals, _) = self.change(slot);
+        totals.names -= 1;
+        if totals.names == 0 && totals.is_judged {
+            self.release(slot);
+        }
+    }
+
+    fn release(&mut self, slot: Slot) {
+        if !std::mem::replace(&mut self.totals[slot].is_released, true) {
+            self.quota_of(slot).into_iter().for_each(|(quota, owner)| quota.give_back(owner, 1));
+        }
+    }
+
+    fn quota_of(&mut self, slot: Slot) -> Option<(&mut Quota, SiteId)> {
+        let Totals { owner, is_from_reserve, .. } = self.totals[slot];
+        Some((if is_from_reserve { &mut self.reserve } else { &mut self.quota }, owner?))
     }
 
     /// How many more keys a site may bring in.
@@ -165,7 +192,9 @@ impl Table {
     }
 
     pub(super) fn take_changed(&mut self) -> Vec<Slot> {
-        self.changed.iter().for_each(|&slot| self.totals[slot].is_changed = false);
+        for &slot in &self.changed {
+            (self.totals[slot].is_changed, self.totals[slot].is_judged) = (false, true);
+        }
         std::mem::take(&mut self.changed)
     }
 
@@ -173,10 +202,8 @@ impl Table {
     pub(super) fn free(&mut self, slots: &[Slot]) {
         assert!(slots.iter().all(|&slot| self.totals[slot].names == 0 && !self.totals[slot].is_changed));
         for &slot in slots {
-            let Totals { owner, origin, is_from_reserve, .. } = &mut self.totals[slot];
-            *origin = None;
-            let quota = if *is_from_reserve { &mut self.reserve } else { &mut self.quota };
-            owner.take().into_iter().for_each(|owner| quota.give_back(owner, 1));
+            self.release(slot);
+            self.totals[slot] = Totals::default();
         }
         self.keys.remove(slots);
     }

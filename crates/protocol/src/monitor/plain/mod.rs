@@ -45,8 +45,10 @@ pub(crate) struct PlainProver {
     cut: Option<CompletedCut>,
     /// Whether every site has answered since it last started. Until then, reports of broken floors may be unread.
     has_answers: bool,
-    /// The tick that it then asked for. Earlier ones only serve the alert's wait.
-    started: Tick,
+    /// The last of the ticks that it has looked back over. Cuts of the others only serve the alert's wait.
+    looked_back: Tick,
+    /// The first judged tick since the latest cut that the floors did not prove, or that a late report has put in doubt.
+    unproved: Option<Tick>,
     /// The latest cut that was whole.
     whole_cut: Option<CompletedCut>,
     /// The cut at which the alert last started or stopped firing, and which it did. Movers are measured from it.
@@ -72,7 +74,8 @@ impl PlainProver {
             pending,
             cut,
             has_answers,
-            started: Tick(0),
+            looked_back: Tick(0),
+            unproved: None,
             whole_cut,
             baseline,
             tried,
@@ -88,6 +91,14 @@ impl PlainProver {
             .extend(sites.iter().filter(|site| cut.wait_for(now, tick, **site)).map(|site| (*site, tick)));
     }
 
+    /// Asks for a cut at `tick`, and at the judged ticks from `first` on.
+    fn look_back(&mut self, now: Now, first: Tick, tick: Tick, scope: &Scope) {
+        for tick in self.cadence.missed(first, tick).chain([tick]) {
+            self.ask_sites(now, tick, &scope.present);
+        }
+        (self.looked_back, self.unproved) = (tick, None);
+    }
+
     /// Something that the floors rest on has changed, as of `tick` if that is known. A proof of an earlier tick stands.
     fn reconsider(&mut self, tick: Option<Tick>) {
         self.tried.take_if(|(tried, is_proved)| !*is_proved || tick <= Some(*tried));
@@ -97,7 +108,7 @@ impl PlainProver {
     fn expect(&mut self, now: Now, scope: &Scope) {
         let coming = self.cadence.coming(now);
         let is_cut = self.has_answers && self.cut.as_ref().is_some_and(|cut| cut.tick >= coming);
-        if !is_cut && coming >= self.started && !self.pending.contains_key(&coming) {
+        if !is_cut && coming >= self.looked_back && !self.pending.contains_key(&coming) {
             let cut = self.pending.entry(coming).or_default();
             if matches!(self.method, Method::Push) {
                 cut.wait_again(now, coming, &scope.present);
@@ -114,6 +125,7 @@ impl PlainProver {
         let source = cut.inputs.clone().map_or(Source::Void, Source::Cut);
         let round = Round::new(cut.tick, source, vec![(KEY, Finding::Exact(cut.total.clone(), None))]);
         let round = Round { flaw: cut.flaw.clone(), ..round };
+        self.unproved.take_if(|tick| *tick <= cut.tick);
         (self.cut, self.tried) = (Some(cut), None);
         round
     }
@@ -126,15 +138,16 @@ impl PlainProver {
 
     fn complete(&mut self, ended: Tick, scope: &Scope, keys: &Keys) -> Option<Round> {
         let latest = self.cut.as_ref().map(|cut| cut.tick);
-        // A past tick is judged only together with a cut that a status can name.
+        // Past ticks are judged together, and with a cut that a status can name.
+        self.pending.range(..self.looked_back).all(|(_, cut)| !cut.is_waiting()).then_some(())?;
         self.pending
-            .range(self.started..)
+            .range(self.looked_back..)
             .find(|(tick, cut)| **tick <= ended && cut.is_complete(&scope.present))?;
         let mut complete =
             self.pending.extract_if(..=self.owed.unwrap_or(ended), |_, cut| cut.is_complete(&scope.present));
         let (tick, pending) = complete.find(|(tick, _)| Some(*tick) >= latest)?;
         let cut = CompletedCut::new(tick, pending.into_parts(&scope.present), &self.rule.condition, scope);
-        if tick < self.started && keys.must_wait(KEY) {
+        if tick < self.looked_back && keys.must_wait(KEY) {
             let round = Round::new(tick, Source::Past, vec![(KEY, Finding::Exact(cut.total, None))]);
             return Some(Round { flaw: cut.flaw, ..round });
         }
@@ -150,6 +163,7 @@ impl PlainProver {
         }
         let goal = self.goal(keys).filter(|goal| self.proves(*goal, due, scope));
         self.tried = Some((due, goal.is_some()));
+        self.unproved = self.unproved.filter(|tick| *tick < due).or(goal.is_none().then_some(due));
         let finding =
             goal.map_or(Finding::Open, |goal| Finding::Proved { across: goal.side == Side::Across });
         Some(Round { is_of_all_keys: true, ..Round::new(due, Source::Floors, vec![(KEY, finding)]) })
@@ -198,6 +212,9 @@ impl Prover for PlainProver {
         let due = self.cadence.judged_at(ended);
         let is_waiting = self.has_answers && keys.waits_seen(KEY).next().is_some();
         self.owed = Some(due).filter(|due| is_waiting && keys.settled_through(KEY) < *due);
+        if let Some(first) = self.unproved.filter(|first| is_waiting && *first < due) {
+            self.look_back(now, first, due, scope);
+        }
         (self.narrow(scope, keys))
             .or_else(|| self.complete(ended, scope, keys))
             .or_else(|| self.prove(due, scope, keys))
@@ -214,11 +231,7 @@ impl Prover for PlainProver {
             self.whole_cut = None;
         }
         let unseen = keys.must_wait(KEY).then(|| ended - PROMISE_MS / TICK_MS);
-        let missed = keys.waits_seen(KEY).min().or(unseen).map(|first| self.cadence.missed(first, ended));
-        for tick in missed.into_iter().flatten().chain([ended]) {
-            self.ask_sites(now, tick, &scope.present);
-        }
-        self.started = ended;
+        self.look_back(now, keys.waits_seen(KEY).min().or(unseen).unwrap_or(ended), ended, scope);
     }
 
     fn tick_for(&self, now: Now, need: Need, scope: &Scope) -> Option<Tick> {
@@ -291,6 +304,11 @@ impl PlainMonitor {
             cut.add(site, part.clone());
         }
         if let (Method::Floors(proof), true) = (&mut prover.method, in_order) {
+            let is_late =
+                prover.tried.is_some_and(|(tried, _)| tick < tried) && part.sample.promise.is_some();
+            if is_late && prover.cut.as_ref().is_some_and(|cut| cut.tick < tick) {
+                prover.unproved = Some(prover.unproved.map_or(tick, |first| first.min(tick)));
+            }
             proof.accept(site, part.sample);
         }
         prover.reconsider(Some(tick));
