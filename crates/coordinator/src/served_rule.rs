@@ -6,7 +6,7 @@ use std::sync::Arc;
 use safezone_notify::Counts;
 use safezone_protocol::store::{AlertState, Commit, Stored};
 use safezone_protocol::{
-    AlertId, Caveat, Change, Decision, Group, Reason, RuleView, SiteId, Status, Unwatched, View,
+    AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, Unwatched, View,
 };
 use safezone_rules::Rule;
 
@@ -124,7 +124,14 @@ impl<'a> ServedRule<'a> {
         status
     }
 
-    /// The status of any group, whether or not the leader has ever mentioned it.
+    /// Whether the leader's view speaks of the rule's last change. Only the view says which regions and keys a doubt is
+    /// about, and it comes a moment after the change.
+    pub fn knows_every_group(&self) -> bool {
+        !self.rule.is_keyed() || self.view.epoch >= self.last.epoch
+    }
+
+    /// The status of any group, whether or not the leader has ever mentioned it. For one that has no change of its own,
+    /// this is right only if it [`Self::knows_every_group`].
     pub fn group_status(&self, group: &Group) -> RuleStatus {
         let last = self.last_of(group);
         let is_across = last.and_then(|last| last.status.decision()).is_some_and(|found| found.across);
@@ -274,17 +281,7 @@ impl<'a> ServedRule<'a> {
     /// Whether the only doubt in this group's region is about keys that are not watched, and its key is none of them.
     fn is_spared_by_flood(&self, group: &Group) -> bool {
         let is_own = |&site| self.names_region_of(site, group) == Some(true);
-        let may_be_own = |&site| self.names_region_of(site, group) != Some(false);
         let Some(key) = group.split(self.rule).0 else { return false };
-        if let Status::Uncertain { reason, .. } = &self.last.status
-            && self.view.epoch < self.last.epoch
-        {
-            // The view that says which keys a new flood has left unwatched is on its way. Until then the last one holds.
-            let is_flood = matches!(reason, Reason::Incomplete(_, Caveat::TooManyGroups));
-            if !is_flood || !self.live.doubted.iter().any(may_be_own) {
-                return is_flood;
-            }
-        }
         self.live.unwatched.as_ref().is_some_and(|Unwatched { rule, regions, keys }| {
             *rule == self.rule.fingerprint && regions.iter().any(is_own) && !keys.contains(key.as_bytes())
         })
@@ -292,21 +289,8 @@ impl<'a> ServedRule<'a> {
 
     /// Whether the rule is UNCERTAIN only for other regions than this group's.
     fn is_doubt_elsewhere(&self, group: &Group) -> bool {
-        let fleet = &self.copy.stored.fleet;
-        let may_be_own = |&site| self.names_region_of(site, group) != Some(false);
-        // The view may be a moment older than the change, so the sites that the change names count too.
-        let of_change = match &self.last.status {
-            Status::Uncertain { reason, missing, .. } if self.view.epoch < self.last.epoch => {
-                let has_leave =
-                    |site: &SiteId| fleet.sites[site.index()].maintenance_at(self.last.at_unix_ms).is_some();
-                let members = fleet.members().map(|(site, _)| site);
-                let away = members.filter(|site| *reason == Reason::Maintenance && has_leave(site));
-                missing.iter().copied().chain(reason.site()).chain(away).collect()
-            }
-            _ => Vec::new(),
-        };
-        let mut doubted = self.live.doubted.iter().chain(&of_change).peekable();
-        doubted.peek().is_some() && !doubted.any(may_be_own)
+        let is_elsewhere = |&site| self.names_region_of(site, group) == Some(false);
+        !self.live.doubted.is_empty() && self.live.doubted.iter().all(is_elsewhere)
     }
 
     /// The cut that such a status names may be of one region alone, and says nothing of how far the others are checked,
@@ -333,8 +317,12 @@ impl<'a> ServedRule<'a> {
     }
 
     /// The same as [`Self::group_status`], but a group that has recovered shows that change, with its epoch and value.
-    /// This searches the history, so it is for one group at a time.
-    pub fn look_up(&self, group: &Group) -> RuleStatus {
+    /// This searches the history, so it is for one group at a time. It gives `None` until the view that it needs has come.
+    pub fn look_up(&self, group: &Group) -> Option<RuleStatus> {
+        (self.knows_every_group() || self.last_of(group).is_some()).then(|| self.latest_status(group))
+    }
+
+    fn latest_status(&self, group: &Group) -> RuleStatus {
         let status = self.group_status(group);
         let of_this_term = self.copy.history.newest_first().map_while(|past| covered(past, self.view));
         let mut of_group = of_this_term.filter(|past| past.group == *group && past.rule == self.rule.name);

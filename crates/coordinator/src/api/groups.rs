@@ -69,7 +69,8 @@ pub async fn list(
         let shown = groups.iter().take(query.limit.unwrap_or(usize::MAX));
         Ok(Groups { groups: shown.map(|group| served.group_status(group)).collect(), total: groups.len() })
     };
-    api.read_rule(&name, list).await
+    let is_known = |served: &ServedRule| matches!(query.show, Show::Firing) || served.knows_every_group();
+    api.wait_for_rule(&name, |served| is_known(served).then(|| list(served))).await
 }
 
 fn select<'a>(served: &ServedRule<'a>, show: Show) -> Vec<&'a Group> {
@@ -101,7 +102,8 @@ pub async fn one(
     Path(name): Path<String>,
     Query(values): Query<BTreeMap<String, String>>,
 ) -> Answer<RuleStatus> {
-    api.read_rule(&name, |served| Ok(served.look_up(&named_group(served.rule, &values)?))).await
+    let look_up = |served: &ServedRule| named_group(served.rule, &values).map(|group| served.look_up(&group));
+    api.wait_for_rule(&name, |served| look_up(served).transpose()).await
 }
 
 /// One group's last 100 retained changes, newest first. The query names the group: `?customer=acme`.

@@ -131,8 +131,17 @@ impl Api {
         name: &str,
         read: impl Fn(&ServedRule) -> Result<T, ApiError>,
     ) -> Answer<T> {
+        self.wait_for_rule(name, |served| Some(read(served))).await
+    }
+
+    /// The same, but it also waits briefly while `read` gives `None`.
+    pub(super) async fn wait_for_rule<T>(
+        &self,
+        name: &str,
+        read: impl Fn(&ServedRule) -> Option<Result<T, ApiError>>,
+    ) -> Answer<T> {
         let answer = |leased: &Leased| match find(&leased.copy.stored, name) {
-            Ok(rule) => leased.rule(rule).as_ref().map(&read),
+            Ok(rule) => leased.rule(rule).as_ref().and_then(&read),
             Err(unknown) => Some(Err(unknown)),
         };
         self.replica.read_linearizable(answer).await?.map(Json)

@@ -110,14 +110,16 @@ impl World<'_> {
         let mut listed = BTreeSet::new();
         for change in unread.filter(|change| !change.group.is_empty() && listed.insert(change.alert())) {
             let served = rules.iter().find(|served| served.rule.name == change.rule);
-            let answer = served.map(|served| served.look_up(&change.group));
+            let answer = served.and_then(|served| served.look_up(&change.group));
             let own = render::change(change, &copy.stored.fleet);
             if let Some(answer) = answer.and_then(|answer| as_sighting_of(own, answer)) {
                 self.note(client, Channel::Poll { asked_ms }, answer, &copy);
             }
         }
         // The groups of a rule that is not served yet are still to be read.
-        if rules.len() == copy.stored.rules.set.rules().len() {
+        if rules.len() == copy.stored.rules.set.rules().len()
+            && rules.iter().all(ServedRule::knows_every_group)
+        {
             self.clients.polled.insert(client, copy.stored.epoch.max(known.unwrap_or(copy.stored.epoch)));
         }
         drop(rules);

@@ -107,7 +107,7 @@ pub enum Mode {
 
 impl Mode {
     /// For how many ticks the leader remembers such a directive. Sites remember it for twice as long.
-    pub fn lifetime(self) -> u64 {
+    pub const fn lifetime(self) -> u64 {
         match self {
             Self::Push => u64::MAX,
             Self::Floor(..) => 36_000,

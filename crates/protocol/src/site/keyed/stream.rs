@@ -9,7 +9,7 @@ use super::Urgency;
 use super::statements::Statements;
 use crate::message::RuleIndex;
 use crate::message::keyed::{
-    Answer, Fetch, KeyedOrder, KeyedReport, PACKET_BYTES, Part, Piece, Query, Stance, Update,
+    Answer, Fetch, KeyedOrder, KeyedReport, Mode, PACKET_BYTES, Part, Piece, Query, Stance, Update,
 };
 use crate::site::history::{History, Snapshot};
 use crate::{Bounds, Span, Tick};
@@ -19,6 +19,9 @@ const KEPT_UPDATES: usize = 4;
 
 /// This many are kept if they are small, since the leader may take several beats to fetch the first.
 const KEPT_SMALL_UPDATES: usize = 16;
+
+/// An older start of a stream is not sent again. It may name keys by serials that the leader has since forgotten.
+const STALE_START_TICKS: u64 = Mode::Default.lifetime() / 2;
 
 /// A candidate that has been silent for this long has lost.
 const ABANDONED_TICKS: u64 = 30;
@@ -187,7 +190,12 @@ impl Stream {
     /// Goes back to the update after `have`, or to a later one that starts a stream. False if neither is at hand.
     fn send_again(&mut self, have: u64) -> bool {
         let follows = |update: &&Arc<Update>| {
-            if update.start.is_some() { update.number > have } else { have > 0 && update.number == have + 1 }
+            let is_recent = || self.ordered.since(Tick(update.ticks)) < STALE_START_TICKS;
+            if update.start.is_some() {
+                update.number > have && is_recent()
+            } else {
+                have > 0 && update.number == have + 1
+            }
         };
         let Some(first) = self.updates.iter().map(|(update, _)| update).find(follows) else { return false };
         (self.sent, self.urgency) = (first.number - 1, Urgency::Due);
