@@ -169,6 +169,11 @@ impl Keys {
         for (slot, site) in round.returned {
             let open = Open { settled: self.settled, room: Room::Enough };
             self.open.entry(slot).or_insert(open).room = Room::GivenUp(site);
+            self.watches
+                .get_mut(&slot)
+                .filter(|watch| !watch.is_judged)
+                .into_iter()
+                .for_each(|it| it.give_up(site));
         }
         for (slot, finding) in round.findings {
             let is_known = !matches!(finding, Finding::Absent(_));
@@ -296,9 +301,9 @@ impl Keys {
         self.given_up().chain(self.alerts().filter_map(|(slot, watch)| Some((slot, watch.unwatched()?))))
     }
 
-    /// Whether every key is proved, cut, given up, or free to wait.
-    pub(super) fn are_settled(&self) -> bool {
-        self.due_at(self.tick).all(|open| open.given_up().is_some())
+    /// Whether every key has been proved or cut at `tick` or since, unless it is given up or free to wait.
+    pub(super) fn are_settled_at(&self, tick: Tick) -> bool {
+        self.due_at(self.tick).all(|open| open.given_up().is_some() || open.settled >= tick)
             && self.alerts().all(|(_, watch)| watch.is_judged)
     }
 

@@ -87,8 +87,8 @@ struct Cover {
     flaw: Option<Reason>,
     /// A site that had no room for some keys in it.
     crowded_site: Option<SiteId>,
-    /// Whether every key has been settled at some moment since the monitor last started.
-    is_trusted: bool,
+    /// The tick of the first round since the monitor last started, until every key has been settled at it or since.
+    first: Option<Tick>,
 }
 
 /// How far the statuses have been checked, and so for how long they may be served.
@@ -325,7 +325,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             came_ms: old.as_ref().filter(|_| !is_news).map_or(now.steady_ms, |cover| cover.came_ms),
             flaw,
             crowded_site: round.unwatched,
-            is_trusted: old.is_some_and(|cover| cover.is_trusted),
+            first: old.map_or(Some(round.tick), |cover| cover.first),
         });
     }
 
@@ -389,13 +389,17 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let shown = || self.keys.alerts().filter_map(|(_, watch)| watch.shown);
         let (fires, firing) = (shown().any(|gist| gist == Gist::Firing), shown().any(Gist::is_across));
         let (flaw, cut) = (self.flaw(), self.latest.as_ref().and_then(|latest| latest.cut.clone()));
-        let are_settled = self.cover.is_some() && self.keys.are_settled();
+        let are_settled = self.cover.as_ref().is_some_and(|cover| self.keys.are_settled_at(cover.tick));
         let crowded = self.cover.as_ref().and_then(|cover| cover.crowded_site);
         let unwatched = crowded.or_else(|| Some(self.keys.unwatched().next()?.1));
         self.unwatched = unwatched.or(self.unwatched.filter(|_| !are_settled));
         let unconfirmed = || Some(self.keys.alerts().find_map(|(_, it)| it.alert.unconfirmed())?.into());
         let reason = flaw.clone().or(self.blind_spot(scope).or_else(unconfirmed).filter(|_| !fires));
-        let is_settled = are_settled && (cut.is_some() || reason.is_some());
+        let has_basis = cut.is_some() || reason.is_some();
+        // In a storm some key is open at every moment, so the first statuses wait only for each to have had its turn.
+        let has_begun = (self.cover.as_mut())
+            .and_then(|cover| cover.first.take_if(|first| has_basis && self.keys.are_settled_at(*first)));
+        let is_settled = (are_settled && has_basis) || has_begun.is_some();
         // While keys are open, bad news goes out at once. The findings do not become whole until those keys are settled,
         // since they may have been proved only over the sites that were at hand.
         let is_urgent = |old: &Summary| match (old.is_whole, flaw.is_none()) {
@@ -411,8 +415,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if !is_held && (is_settled || is_only_key || self.summary.as_ref().is_some_and(is_urgent)) {
             self.summary = Some(Summary { reason, firing, cut, is_whole: flaw.is_none() });
         }
-        let Some(cover) = self.cover.as_mut().filter(|cover| cover.is_trusted || is_settled) else { return };
-        cover.is_trusted = true;
+        let Some(cover) = self.cover.as_ref().filter(|cover| cover.first.is_none()) else { return };
         let of_keys =
             self.keys.all_right_through(self.summary.as_ref().is_some_and(|summary| summary.is_whole));
         let right_through = of_keys.map_or(cover.tick, |tick| tick.min(cover.tick));
