@@ -3,6 +3,8 @@
 **The problem.** At 25d0f9c the election had grown by one special case for each failing seed. A role was an `Option` and four flags,
 one deadline had seven writers, and the code was mixed with relaying. Nobody could say when a coordinator would claim.
 
+The page is in the order of events. [Only a majority leads](#only-a-majority-leads) describes the election as it is now, and replaces much of what comes before it.
+
 ## Designs compared
 
 Only the last was built. The others were rejected on paper, so their delays are arithmetic from the time budget and [store.md](store.md).
@@ -95,14 +97,7 @@ store's content must tell it. We compared three ways on paper:
 The simulator's store now counts its elections for this. A member that restarts on an old disk, comes to the same Raft term, and answers before
 its watch is seen to break would still go unnoticed.
 
-## What still fails
+## Only a majority leads
 
-Of 60,000 fresh seeds at 4343abf, some three dozen had a site missing for too long or a late partial finding. These still fail at ebaa08e:
-
-| Seeds | What happens |
-|---|---|
-| 3018334 | A site's idle links have died, and the heartbeat that would show it takes its turn through a paused standby. The site is missing for 14 s |
-| 3024211, 3051164 | A leader that hears nothing can still write, and calls sites missing a moment before it is replaced |
-| 3051917 | A standby that hears no peer takes a site's repeated report for an appeal, and deposes the leader, which the majority then restores. While that lasts it can repeat every second |
-| 3049193 | A site that lost power is slow to dial, and its lease ends during its probation |
-| 3009658, 3010917, 3053240 | A keyed rule stays UNCERTAIN for a moment too long after a site that lost power is back. Not traced further |
+**The problem.** A coordinator could lead without a majority, so that the last one alive could still serve. That took signs of life in the store, claims that held
+only if the store was idle, four classes of reach with two timers each, appeals by sites, and witnesses. Most of the election's failing seeds were in those.

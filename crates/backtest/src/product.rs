@@ -123,8 +123,7 @@ struct Replica {
     peers: Vec<End<PeerMessage, PeerMessage>>,
     /// The store request under way, and when it will be done.
     request: Option<(u64, Request)>,
-    /// How many writes the store had taken when that was asked, and when this coordinator last heard from it.
-    writes_at_request: u64,
+    /// How many writes the store had taken when this coordinator last heard from it.
     writes_known: u64,
     is_stopped: bool,
 }
@@ -137,7 +136,6 @@ impl Replica {
             ends: stored.fleet.sites.iter().map(|_| End::new()).collect(),
             peers: (0..coordinators).map(|_| End::new()).collect(),
             request: None,
-            writes_at_request: 0,
             writes_known: 0,
             is_stopped: false,
         }
@@ -195,19 +193,16 @@ impl ProductHub {
                     let away_ms =
                         self.paths.store_write_ms(&mut self.rng) + self.paths.store_news_ms(&mut self.rng);
                     let done_ms = now.steady_ms.max(self.store_resumes_ms) + COMMIT_MS + away_ms;
-                    (replica.request, replica.writes_at_request) = (Some((done_ms, request)), self.writes);
+                    replica.request = Some((done_ms, request));
                 }
             }
         }
     }
 
     fn serve(&mut self, now: Now, id: CoordinatorId, request: Request) {
-        let is_idle = self.replicas[usize::from(id.0)].writes_at_request == self.writes;
         let reply = match request {
             Request::Abandon => return,
-            Request::Claim { expected, term, only_if_idle }
-                if expected == self.stored.term && (is_idle || !only_if_idle) =>
-            {
+            Request::Claim { expected, term } if expected == self.stored.term => {
                 (self.stored.term, self.stored.leader) = (term, Some(id));
                 Reply::Claimed(self.stored.clone())
             }

@@ -14,6 +14,13 @@ const LOGGED_CHANGES_MAX: usize = 100;
 
 /// Runs for ever, once the store has been read. `seed` is what the flags would put in an empty one.
 pub async fn run(replica: Replica, seed: Stored) {
+    let coordinators = replica.peers.len();
+    if coordinators > 0 && coordinators.is_multiple_of(2) {
+        tracing::warn!(
+            "only a majority of the coordinators can lead, so {coordinators} survive no more losses than {}; run an odd number",
+            coordinators - 1
+        );
+    }
     replica.store.confirm().await;
     let Stored { rules, fleet, .. } = replica.store.stored();
     if rules.set.source() != seed.rules.set.source() {

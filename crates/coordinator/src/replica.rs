@@ -105,7 +105,7 @@ impl Replica {
             let why_not = match self.read_local(|leased| is_recent(leased).then(|| read(leased))).flatten() {
                 Some(Some(answer)) => return Ok(answer),
                 Some(None) => "the leader has no status for this rule yet; ask again",
-                None => "this replica has no read lease from a leader; ask again, or ask another",
+                None => self.why_no_lease(),
             };
             let news = async {
                 tokio::select! {
@@ -116,6 +116,14 @@ impl Replica {
             if timeout_at(deadline, news).await.is_err() || Instant::now() >= deadline {
                 return Err(ApiError::unavailable(why_not));
             }
+        }
+    }
+
+    fn why_no_lease(&self) -> &'static str {
+        if self.peers.len() > 1 {
+            "this replica has no read lease from a leader, which needs a majority of the coordinators; ask again, or ask another"
+        } else {
+            "this coordinator has no read lease yet, for which it must have heard a site since it started; ask again"
         }
     }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 
 use crate::advice::Adviser;
-use crate::clock::CoordinatorClock;
-use crate::election::{Action, Election, Input, Reach};
+use crate::clock::{CoordinatorClock, KnownFleet};
+use crate::election::{Action, Election, Input};
 use crate::leader::Leader;
 use crate::link_probes::LinkProbes;
 use crate::lookup::{self, Lookups, Outcome, Subject};
@@ -54,13 +54,7 @@ impl Coordinator {
     pub fn new(now: Now, id: CoordinatorId, coordinators: u8, stored: Stored) -> Self {
         Self {
             outbox: Outbox { me: id, coordinators, links: BTreeMap::new(), outputs: VecDeque::new() },
-            election: Election::new(
-                now,
-                id,
-                coordinators,
-                (stored.term, stored.leader),
-                Distance::set_by(&stored.rules.set),
-            ),
+            election: Election::new(now, id, coordinators, (stored.term, stored.leader)),
             stored,
             leader: None,
             lease: None,
@@ -147,7 +141,7 @@ impl Coordinator {
             PeerMessage::Clock(reading) => {
                 let reply = self.clock.handle_peer(machine, from, self.leader() == Some(from), reading);
                 self.outbox.outputs.extend(reply.map(|reply| Output::Peer(from, PeerMessage::Clock(reply))));
-                self.survive_step(now, self.now(machine));
+                self.note_clock(now, self.now(machine));
             }
             PeerMessage::Up(site, report) => self.handle_report(now, site, Some(from), None, report),
             PeerMessage::Down(site, message) if self.outbox.links.contains_key(&site) => {
@@ -155,10 +149,7 @@ impl Coordinator {
             }
             PeerMessage::Down(..) => {}
             PeerMessage::Found(site, found) => self.lookups.take(site, found),
-            PeerMessage::Ping(ping) => {
-                self.elect(now, Input::Ping(from, ping));
-                self.leader.iter_mut().for_each(|leader| leader.witness(ping.term));
-            }
+            PeerMessage::Ping(ping) => self.elect(now, Input::Ping(from, ping)),
             PeerMessage::LeaderHeartbeat { term, sent_unix_ms, view } => {
                 self.elect(now, Input::Heartbeat(term, from));
                 if let Some(view) = view.filter(|_| term == self.election.term()) {
@@ -173,16 +164,13 @@ impl Coordinator {
         let now = self.now(machine);
         let Some(leader) = &mut self.leader else { return };
         match reply {
-            Reply::Committed => {
-                leader.handle_committed(now, &mut self.outbox);
-                self.elect(now, Input::Committed);
-            }
+            Reply::Committed => leader.handle_committed(now, &mut self.outbox),
             Reply::Claimed(stored) => {
                 leader.set_adviser(self.adviser.clone());
                 leader.handle_claimed(now, &stored, self.lease.as_ref().and_then(|lease| lease.recent(now)));
-                leader.step(now, &mut self.outbox);
                 self.stored = stored;
                 self.elect(now, Input::Claimed);
+                self.leader.iter_mut().for_each(|leader| leader.step(now, &mut self.outbox));
             }
             Reply::Refused(stored) => {
                 self.stored = stored;
@@ -207,13 +195,13 @@ impl Coordinator {
         if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs(now)) {
             self.elect(now, Input::OutOfEpochs);
         }
-        let reach = match self.leader.as_ref().map(|leader| leader.sites_reached(now)) {
-            None | Some((0, _)) => Reach::None,
-            Some((reached, expected)) if 2 * reached < expected => Reach::Few,
-            Some((reached, expected)) if reached < expected => Reach::Most,
-            Some(_) => Reach::All,
-        };
-        self.elect(now, Input::Step(reach));
+        if self.leading().is_some_and(|leader| !leader.is_silent(now)) {
+            self.elect(now, Input::Heartbeat(self.election.term(), self.outbox.me));
+        }
+        // A lone coordinator that hears no site leads all the same, so that an operator can change the fleet.
+        let is_ready =
+            self.clock.is_known() || (self.outbox.coordinators == 1 && self.clock.is_ready(machine));
+        self.elect(now, Input::Step { is_ready });
         if let Some(leader) = &mut self.leader {
             leader.step(now, &mut self.outbox);
         }
@@ -290,34 +278,32 @@ impl Coordinator {
         Ok(self.leading().ok_or(NotLeader)?.groups(rule))
     }
 
-    /// Runs the clock, and gives the fleet's time. Nobody leads before that is known, or has been waited for.
+    /// Runs the clock, and gives the fleet's time.
     fn keep_time(&mut self, machine: Now) -> Now {
         let before = self.now(machine);
-        let nodes = || self.stored.fleet.members().count() + usize::from(self.outbox.coordinators);
-        for (peer, reading) in self.clock.step(machine, nodes, self.outbox.peers()) {
+        let fleet = || KnownFleet {
+            nodes: self.stored.fleet.members().count() + usize::from(self.outbox.coordinators),
+            last_ms: self.stored.marks.values().map(|mark| mark.tick.end_ms()).max().unwrap_or(0),
+        };
+        for (peer, reading) in self.clock.step(machine, fleet, self.outbox.peers()) {
             self.outbox.outputs.push_back(Output::Peer(peer, PeerMessage::Clock(reading)));
         }
-        self.survive_step(before, self.now(machine));
-        let now = self.now(machine);
-        if !self.clock.is_ready(machine) {
-            self.election.postpone(now);
-        }
-        now
+        self.note_clock(before, self.now(machine));
+        self.now(machine)
     }
 
-    /// A leader may rely on time that flows evenly. One whose time was wrong starts again as if it had restarted.
-    fn survive_step(&mut self, before: Now, now: Now) {
+    /// A leader relies on time that flows evenly, and its term on time that is right. So it begins a new term if its clock
+    /// has just been set or has stepped, and keeps nothing of the old one.
+    fn note_clock(&mut self, before: Now, now: Now) {
         let by_ms = now.offset_ms() - before.offset_ms();
-        if by_ms.unsigned_abs() <= MAX_SKEW_MS {
-            return;
+        let has_stepped = by_ms.unsigned_abs() > MAX_SKEW_MS;
+        if has_stepped {
+            self.outbox.event(Event::ClockCorrected { by_ms });
         }
-        self.outbox.event(Event::ClockCorrected { by_ms });
-        if self.leader.is_some() {
-            let fresh = Self::new(now, self.outbox.me, self.outbox.coordinators, self.stored.clone());
-            let old = std::mem::replace(self, fresh);
-            (self.outbox, self.screen, self.clock) = (old.outbox, old.screen, old.clock);
-            (self.bounds, self.started_ms) = (old.bounds, old.started_ms);
-            self.outbox.store(Request::Abandon);
+        let is_known = self.clock.is_known();
+        if has_stepped || is_known != self.election.knows_time() {
+            self.leader = None;
+            self.elect(now, Input::Clock { is_known });
         }
     }
 
@@ -349,8 +335,7 @@ impl Coordinator {
         let own = self.leader.as_ref().map(|leader| leader.term());
         let is_believed = self.screen.believes_term(now, site, report.term, own, &self.stored);
         let term = if is_believed { report.term } else { Term(0) };
-        let is_retry = report.standing.as_ref().is_some_and(|standing| standing.wants_ack);
-        self.elect(now, Input::Report { term, is_retry });
+        self.elect(now, Input::Report(term));
         let links = self.outbox.links.get(&site).copied().unwrap_or(0);
         let arrival =
             Arrival { links, uptime_ms: now.steady_ms - self.started_ms, is_direct: via.is_none(), sent };
@@ -367,8 +352,9 @@ impl Coordinator {
         self.election.handle(now, input);
         while let Some(action) = self.election.poll_action() {
             match (action, self.leader.as_deref_mut().filter(|leader| leader.is_claimed())) {
-                (Action::Stand(term), _) => {
-                    let earlier = self.leader.take().inspect(|_| self.outbox.store(Request::Abandon));
+                (Action::Stand { expected, term }, _) => {
+                    self.outbox.store(Request::Claim { expected, term });
+                    let earlier = self.leader.take();
                     let own_view = earlier.as_ref().and_then(|leader| leader.view(now));
                     let last_view = own_view.as_deref().or_else(|| self.lease.as_ref()?.recent(now));
                     let mut leader =
@@ -377,9 +363,6 @@ impl Coordinator {
                         leader.sites_mut().keep_waiting(earlier.sites_mut());
                     }
                     self.leader = Some(Box::new(leader));
-                }
-                (Action::Claim { expected, term, only_if_idle }, _) => {
-                    self.outbox.store(Request::Claim { expected, term, only_if_idle });
                 }
                 (Action::StepDown, _) => {
                     self.leader = None;
@@ -391,15 +374,13 @@ impl Coordinator {
                 (Action::Log(event), _) => self.outbox.event(event),
                 (Action::PeerFound, _) => self.link_probes.hasten(now),
                 (Action::PeerLost(peer), Some(_)) => LinkProbes::probe_peer(peer, &mut self.outbox),
-                (Action::ShowLife, Some(leader)) => leader.show_life(),
-                (Action::SeekWitness, Some(leader)) => leader.seek_witness(),
                 // That standby may be the only way to some sites.
                 (Action::FollowerJoined, Some(leader)) => leader.probe_absent(),
-                (
-                    Action::PeerLost(_) | Action::ShowLife | Action::SeekWitness | Action::FollowerJoined,
-                    None,
-                ) => {}
+                (Action::PeerLost(_) | Action::FollowerJoined, None) => {}
             }
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.set_confirmed(self.election.is_confirmed(now));
         }
     }
 }

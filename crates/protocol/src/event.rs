@@ -55,10 +55,6 @@ pub enum Cause {
     Vacant,
     #[error("a majority of the coordinators has stopped hearing the leader")]
     MajorityAgrees,
-    #[error("the leader is silent and has left a site unanswered, and most sites answer this coordinator")]
-    SiteUnanswered,
-    #[error("the leader is silent, and has stopped writing to the store")]
-    StoreIdle,
     #[error("a site follows a later term, which the store may have forgotten")]
     SiteKnowsLaterTerm,
     #[error(
@@ -69,6 +65,8 @@ pub enum Cause {
     WithdrawnClaimLanded,
     #[error("the last term has used up its epochs")]
     OutOfEpochs,
+    #[error("this coordinator chose its last term before it knew the fleet's time")]
+    ClockSet,
 }
 
 /// Why a candidate or a leader returns to standby.
@@ -79,12 +77,10 @@ pub enum Departure {
     LaterTerm(Term),
     #[error("the leader, coordinator {0}, has been heard")]
     LeaderHeard(CoordinatorId),
-    #[error("the leader is alive, and it is this coordinator that is cut off from it")]
-    CutOff,
     #[error("the store refused the claim, as another coordinator wrote first")]
     ClaimRefused,
-    #[error("neither a standby nor the store has answered for over a second, so another may be leading")]
-    Unconfirmed,
+    #[error("this coordinator is out of touch with a majority of the coordinators")]
+    NoMajority,
 }
 
 impl fmt::Display for Event {

@@ -273,7 +273,7 @@ impl Stored {
     }
 }
 
-/// Writes that take effect together, and only while `term` is the stored term. With none, it is a sign of life.
+/// Writes that take effect together, and only while `term` is the stored term.
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
     /// The leader's term.
@@ -300,8 +300,6 @@ pub enum Request {
         expected: Term,
         /// The term that is to begin.
         term: Term,
-        /// Whether to give up at any write that the claimant had not seen when it asked.
-        only_if_idle: bool,
     },
     /// Write as the leader.
     Commit(Commit),

@@ -91,7 +91,7 @@ impl fmt::Display for Broken {
 pub enum Excuse {
     /// The store does not answer, or has gone backward.
     Store,
-    /// Two coordinators were lost within 3 s, or all of them are.
+    /// Two coordinators were lost within 3 s, or most of them are.
     Coordinators,
     /// A coordinator's packets take longer than the timing model allows.
     SlowCoordinator,

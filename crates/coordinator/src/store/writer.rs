@@ -25,23 +25,21 @@ impl Writer {
     /// only before any later one does.
     pub async fn carry_out(&mut self, request: &Request) -> Option<Reply> {
         match request {
-            &Request::Claim { expected, term, only_if_idle } => {
-                Some(self.claim(expected, term, only_if_idle).await)
-            }
+            &Request::Claim { expected, term } => Some(self.claim(expected, term).await),
             Request::Commit(commit) => Some(self.commit(commit).await),
             Request::Abandon => None,
         }
     }
 
-    async fn claim(&mut self, expected: Term, term: Term, only_if_idle: bool) -> Reply {
-        let (seen, mut lost_back_to) = (self.store.copy.stamp(), None);
+    async fn claim(&mut self, expected: Term, term: Term) -> Reply {
+        let mut lost_back_to = None;
         loop {
             let base = self.base(term);
             let known = base.head;
             if self.owns(known, term) {
                 return Reply::Claimed(base.stored);
             }
-            if known.term > expected || known.term >= term || (only_if_idle && known > seen) {
+            if known.term > expected || known.term >= term {
                 return Reply::Refused(base.stored);
             }
             let stamp = self.next_stamp(term);

@@ -17,6 +17,9 @@ use crate::promises::FaultKind;
 /// The longest election of the store's own that the time budget has room for.
 const ELECTION_MS: u64 = 700;
 
+/// Packets that are held up for this long each way leave a round trip between coordinators within the timing model.
+const HARMLESS_JAM_MS: u64 = 60;
+
 /// An episode that has begun and not ended.
 pub struct Active {
     /// The node that it hit.
@@ -47,6 +50,11 @@ impl World<'_> {
         let lost = node.filter(|_| self.unfits_coordinator(fault, node));
         if let Some(Node::Coordinator(coordinator)) = lost {
             self.note_fault(when.clone(), FaultKind::CoordinatorLost(coordinator));
+            if !matches!(fault, Fault::CutStore(_) | Fault::Jam(_, ..=HARMLESS_JAM_MS)) {
+                self.lost_votes.push((coordinator, when.clone()));
+            }
+            self.restarts_ms
+                .extend(matches!(fault, Fault::Kill(..) | Fault::PowerLoss(..)).then_some(when.end));
         }
         let node = match node {
             Some(node) => Some(self.hit_node(index, fault, node, when.clone())),

@@ -109,28 +109,46 @@ impl World<'_> {
         ways.all(is_dead_end).then_some(FaultKind::Impaired(site))
     }
 
-    /// With every site unreachable and no majority of the coordinators sound, none can learn that it still leads. They answer 503.
-    pub fn excuse_total_isolation(&mut self) {
-        let faults = self.outside.record.faults.clone();
-        let turns_ms: BTreeSet<u64> =
-            faults.iter().flat_map(|fault| [fault.from_ms, fault.until_ms]).collect();
-        for (&from_ms, &until_ms) in turns_ms.iter().zip(turns_ms.iter().skip(1)) {
-            let holds = |kind: FaultKind| {
-                faults
-                    .iter()
-                    .any(|fault| fault.kind == kind && (fault.from_ms..fault.until_ms).contains(&from_ms))
-            };
-            let lost =
-                (0..self.replicas.len()).filter(|index| holds(FaultKind::CoordinatorLost(*index))).count();
-            let is_gone = |site| holds(FaultKind::Unreachable(site)) || holds(FaultKind::NotInFleet(site));
-            if lost >= (self.replicas.len() / 2 + 1).max(2) && (0..self.reach.len()).all(is_gone) {
-                self.outside.record.faults.push(FaultSpan {
-                    from_ms,
-                    until_ms,
-                    kind: FaultKind::TooFewCoordinators,
-                });
-            }
+    /// Nobody leads while no majority of the coordinators is in touch. They answer 503.
+    pub fn excuse_lost_majority(&mut self) {
+        let turns_ms = self.lost_votes.iter().flat_map(|(_, when)| [when.start, when.end]).collect();
+        let lacks_majority = |ms| {
+            let lost = self.lost_votes.iter().filter(|(_, when)| when.contains(&ms));
+            2 * lost.map(|(coordinator, _)| coordinator).collect::<BTreeSet<_>>().len() >= self.replicas.len()
+        };
+        self.excuse_coordinators(spans_where(turns_ms, lacks_majority));
+    }
+
+    /// A lone coordinator that starts answers 503 until it has heard a site, since nobody else can tell it the time or
+    /// the last term. One that loses its sites later has no such excuse.
+    pub fn excuse_lone_start(&mut self) {
+        let faults = &self.outside.record.faults;
+        let turns_ms = faults.iter().flat_map(|fault| [fault.from_ms, fault.until_ms]).collect();
+        let hears_no_site = |ms| {
+            let holds =
+                |kind| faults.iter().any(|it| it.kind == kind && (it.from_ms..it.until_ms).contains(&ms));
+            let kinds = [FaultKind::Unreachable, FaultKind::Impaired, FaultKind::NotInFleet];
+            (0..self.reach.len()).all(|site| kinds.iter().any(|kind| holds(kind(site))))
+        };
+        let after_start = |span: Range<u64>| {
+            let mut starts_ms = self.restarts_ms.iter().copied().chain([self.outside.agenda.start_ms]);
+            let start_ms =
+                starts_ms.find(|ms| span.start <= ms.saturating_add(RELINK_MS) && *ms < span.end)?;
+            Some(start_ms..span.end)
+        };
+        if self.replicas.len() == 1 {
+            let spans = spans_where(turns_ms, hears_no_site).into_iter().filter_map(after_start).collect();
+            self.excuse_coordinators(spans);
         }
+    }
+
+    fn excuse_coordinators(&mut self, spans: Vec<Range<u64>>) {
+        let fault = |span: Range<u64>| FaultSpan {
+            from_ms: span.start,
+            until_ms: span.end,
+            kind: FaultKind::TooFewCoordinators,
+        };
+        self.outside.record.faults.extend(spans.into_iter().map(fault));
     }
 
     /// A duplicate is believed only if the real site cannot be heard. Its empty log then looks like a loss of input.
@@ -212,4 +230,16 @@ impl World<'_> {
                 !self.has_rolled_back && calm_ms > lease_ms + if leader_stayed { 0 } else { MARKED_MS };
         }
     }
+}
+
+/// The longest spans in which something `holds` that changes only at `turns_ms`.
+fn spans_where(turns_ms: BTreeSet<u64>, holds: impl Fn(u64) -> bool) -> Vec<Range<u64>> {
+    let mut spans = Vec::<Range<u64>>::new();
+    for (&from_ms, &until_ms) in turns_ms.iter().zip(turns_ms.iter().skip(1)).filter(|(ms, _)| holds(**ms)) {
+        match spans.last_mut() {
+            Some(last) if last.end == from_ms => last.end = until_ms,
+            _ => spans.push(from_ms..until_ms),
+        }
+    }
+    spans
 }

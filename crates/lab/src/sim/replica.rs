@@ -54,8 +54,6 @@ pub struct Process {
     /// The copy as the state machine last heard of it.
     told: Stamp,
     request: Option<(u64, Request)>,
-    /// The copy when that request was made.
-    asked_at: Stamp,
     /// The transaction that was last sent, and the term that was last claimed.
     sent: (Stamp, Stamp),
     claimed: Option<Term>,
@@ -102,7 +100,6 @@ impl Replica {
             election: (outside.store.elections, now.steady_ms),
             told,
             request,
-            asked_at: Stamp::default(),
             sent,
             claimed,
             sites,
@@ -185,7 +182,6 @@ impl Replica {
                 Output::Store(request) => {
                     self.serial += 1;
                     (process.request, process.sent) = (Some((self.serial, request)), Default::default());
-                    process.asked_at = process.copy.stamp;
                     self.write(outside, now, None);
                 }
             }
@@ -207,9 +203,6 @@ impl Replica {
             Request::Abandon => return,
             Request::Claim { term, .. } if owns(*term) => Err(Reply::Claimed(stored.clone())),
             Request::Claim { expected, term, .. } if stored.term > *expected || stored.term >= *term => {
-                Err(Reply::Refused(stored.clone()))
-            }
-            Request::Claim { only_if_idle: true, .. } if *stamp > process.asked_at => {
                 Err(Reply::Refused(stored.clone()))
             }
             Request::Claim { term, .. } => {

@@ -1,6 +1,7 @@
 //! The loop that hands each event to its part of the world.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::ops::RangeInclusive;
 
 use safezone_protocol::store::{Fleet, Rules};
@@ -117,6 +118,10 @@ pub struct World<'a> {
     pub doubts: Vec<(usize, u64)>,
     /// Each time that a coordinator's packets were slow, as its index among the faults and that coordinator.
     pub slow_coordinators: Vec<(usize, usize)>,
+    /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
+    pub lost_votes: Vec<(usize, Range<u64>)>,
+    /// When a coordinator's process began again.
+    pub restarts_ms: Vec<u64>,
     pub has_rolled_back: bool,
     feeds: Vec<SiteTraffic>,
     requests: Requests,
@@ -177,6 +182,8 @@ impl<'a> World<'a> {
             last_end_ms: 0,
             doubts: Vec::new(),
             slow_coordinators: Vec::new(),
+            lost_votes: Vec::new(),
+            restarts_ms: Vec::new(),
             has_rolled_back: false,
             feeds: (0..sites).map(|site| traffic.site(site)).collect(),
             requests: Requests::of(&plan.flows),
@@ -214,7 +221,8 @@ impl<'a> World<'a> {
         self.prolong_believed_duplicates();
         self.prolong_doubts();
         self.settle_losses();
-        self.excuse_total_isolation();
+        self.excuse_lost_majority();
+        self.excuse_lone_start();
         self.drop_slow_standbys();
         self.note_network();
     }

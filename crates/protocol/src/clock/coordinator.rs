@@ -22,6 +22,9 @@ const VOTE_MS: u64 = 180_000;
 /// just because it is slewing back, and has not corrected them yet.
 const CATCH_UP_MS: i64 = 3 * TOLERANCE_MS;
 
+/// One site's word is taken for a time that is at most this far ahead of a wall clock that may be right.
+const BORROW_AHEAD_MS: i64 = 60_000;
+
 /// The fleet's time moves toward the wall clocks by this many microseconds in each millisecond. That is ten times a
 /// poor crystal's drift, and slow enough for a site that is corrected once a minute to stay within the tolerance.
 const STEERING_RATE: i64 = 1;
@@ -30,6 +33,15 @@ const STEERING_RATE: i64 = 1;
 enum Node {
     Site(SiteId),
     Peer(CoordinatorId),
+}
+
+/// What the store says of the fleet.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KnownFleet {
+    /// How many sites and coordinators it has.
+    pub nodes: usize,
+    /// An instant that its time has passed.
+    pub last_ms: u64,
 }
 
 /// What another node's last reading said.
@@ -48,6 +60,8 @@ pub(crate) struct CoordinatorClock {
     clock: Clock,
     /// Whether the time is the fleet's. From then on the clock never goes back.
     is_set: bool,
+    /// Whether it goes by one site's word until more are heard. It leads on that time, but tells it to nobody.
+    is_borrowed: bool,
     wait_until_ms: u64,
     votes: BTreeMap<Node, Vote>,
     has_new_votes: bool,
@@ -62,6 +76,7 @@ impl CoordinatorClock {
         Self {
             clock: Clock::from_wall(machine),
             is_set: false,
+            is_borrowed: false,
             wait_until_ms: machine.steady_ms + WAIT_MS,
             votes: BTreeMap::new(),
             has_new_votes: true,
@@ -79,7 +94,12 @@ impl CoordinatorClock {
         self.is_set = true;
     }
 
-    /// Whether it may lead. One that finds nobody to agree with does so on its guess, to say that they are missing.
+    /// Whether the time rests on more than this machine's wall clock.
+    pub fn is_known(&self) -> bool {
+        self.is_set || self.is_borrowed
+    }
+
+    /// Whether the time is known, or has been waited for.
     pub fn is_ready(&self, machine: Now) -> bool {
         self.is_set || machine.steady_ms >= self.wait_until_ms
     }
@@ -114,17 +134,17 @@ impl CoordinatorClock {
         (reading.purpose == Purpose::Ask).then(|| self.reading(machine, Purpose::Answer, Some(vote.heard)))
     }
 
-    /// Counts the votes of a fleet that has `nodes` sites and coordinators, and gives the readings for `peers`.
+    /// Counts the votes, and gives the readings for `peers`.
     pub fn step(
         &mut self,
         machine: Now,
-        nodes: impl FnOnce() -> usize,
+        fleet: impl FnOnce() -> KnownFleet,
         peers: impl Iterator<Item = CoordinatorId>,
     ) -> Vec<(CoordinatorId, Reading)> {
         let is_due = machine.steady_ms >= self.exchange_due_ms;
         let has_new_votes = std::mem::take(&mut self.has_new_votes);
         if !self.is_set && (is_due || has_new_votes) {
-            self.take_time(machine, nodes());
+            self.take_time(machine, fleet());
         } else if is_due && machine.steady_ms >= self.follows_until_ms {
             self.keep_time(machine);
         }
@@ -139,7 +159,7 @@ impl CoordinatorClock {
     }
 
     /// Steps to the time that most nodes have, and is set once they agree with it.
-    fn take_time(&mut self, machine: Now, nodes: usize) {
+    fn take_time(&mut self, machine: Now, KnownFleet { nodes, last_ms }: KnownFleet) {
         let has_waited = self.is_ready(machine);
         let mut times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
         // A fleet of two has no majority. A site that has kept the fleet's time knows best, and else the coordinator.
@@ -160,6 +180,26 @@ impl CoordinatorClock {
         }
         let agreeing = count_agreeing(self.clock);
         self.is_set = 2 * agreeing > voters && (agreeing > 1 || is_pair || nodes == 1);
+        if has_waited && !self.is_set && self.votes.len() == 1 {
+            self.break_tie(machine, last_ms);
+        }
+    }
+
+    /// Only one node of a larger fleet has been heard, and it disagrees. It may be a liar, and a time that is too late can
+    /// never be taken back once sites follow it. See `the_only_site_that_is_heard_corrects_a_coordinator_but_sets_no_clock`.
+    fn break_tie(&mut self, machine: Now, last_ms: u64) {
+        let Some(Vote { time, is_set, .. }) = self.votes.values().next().copied() else { return };
+        let (wall_ms, floor_ms) =
+            (machine.offset_ms(), last_ms.cast_signed() - machine.steady_ms.cast_signed());
+        let is_wall_plausible = wall_ms >= floor_ms;
+        if !is_set {
+            self.is_set = is_wall_plausible && !self.is_borrowed && time.ahead_of(wall_ms).is_some();
+        } else if time.ahead_of(floor_ms).is_some()
+            && !(is_wall_plausible && time.ahead_of(wall_ms + BORROW_AHEAD_MS).is_some())
+        {
+            self.clock.follow(machine, time, false);
+            self.is_borrowed |= time.confirms(self.clock.offset_ms(machine));
+        }
     }
 
     /// Catches up with most nodes if this machine's steady clock has stood still, or else steers by the wall clocks.

@@ -12,7 +12,7 @@ mod site;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use self::coordinator::CoordinatorClock;
+pub(crate) use self::coordinator::{CoordinatorClock, KnownFleet};
 use self::reading::Bounds;
 pub use self::site::{ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 use crate::Now;

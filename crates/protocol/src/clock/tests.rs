@@ -29,6 +29,8 @@ struct Fleet {
     machines: Vec<Machine>,
     coordinator: CoordinatorClock,
     sites: Vec<SiteClock>,
+    /// How many more sites there are, which cannot be heard.
+    unheard: usize,
     /// The messages that carried nothing but a reading.
     messages: usize,
 }
@@ -40,7 +42,7 @@ impl Fleet {
         let coordinator = CoordinatorClock::new(machines[0].read(0));
         let sites =
             machines[1..].iter().map(|site| SiteClock::guess(Clock::from_wall(site.read(0)))).collect();
-        let mut fleet = Self { ms: 0, machines, coordinator, sites, messages: 0 };
+        let mut fleet = Self { ms: 0, machines, coordinator, sites, unheard: 0, messages: 0 };
         (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
         fleet.messages = 0;
         fleet
@@ -69,7 +71,8 @@ impl Fleet {
     fn pass(&mut self, ms: u64) {
         self.exchange(ONE_WAY_MS);
         self.ms += ms;
-        self.coordinator.step(self.machines[0].read(self.ms), || self.machines.len(), [].into_iter());
+        let fleet = KnownFleet { nodes: self.machines.len() + self.unheard, last_ms: START_MS };
+        self.coordinator.step(self.machines[0].read(self.ms), || fleet, [].into_iter());
     }
 
     fn pass_minutes(&mut self, minutes: u64) {
@@ -112,6 +115,23 @@ fn in_a_fleet_of_two_the_node_that_was_running_knows_the_time() {
     fleet.coordinator = CoordinatorClock::new(fleet.machines[0].read(fleet.ms));
     fleet.pass(ASK_AGAIN_MS);
     assert_eq!(fleet.worst_error_ms(), 0);
+}
+
+#[test]
+fn the_only_site_that_is_heard_corrects_a_coordinator_but_sets_no_clock() {
+    for (own_ms, site_ms) in [(HOUR_MS, 0), (-HOUR_MS, 0), (-500, 0), (0, HOUR_MS), (0, -HOUR_MS)] {
+        let mut fleet = Fleet::start(&[0, 0]);
+        (fleet.machines[0].wall_error_ms, fleet.machines[1].steady_error_ms) = (own_ms, site_ms);
+        (fleet.coordinator, fleet.unheard) = (CoordinatorClock::new(fleet.machines[0].read(fleet.ms)), 1);
+        (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
+        let now = fleet.coordinator.clock().read(fleet.machines[0].read(fleet.ms));
+        assert!(now.unix_ms.abs_diff(START_MS + fleet.ms) <= 100, "{own_ms}, {site_ms}");
+        assert_eq!(fleet.coordinator.is_known(), site_ms == 0);
+        let ask = fleet.sites[0].ask(fleet.machines[1].read(fleet.ms));
+        let FromSite::Clock(reading, _) = ask else { unreachable!() };
+        let reply = fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), SiteId(1), reading);
+        assert!(!reply.unwrap().is_set);
+    }
 }
 
 #[test]
@@ -166,7 +186,11 @@ fn no_reading_of_one_site_moves_the_coordinator() {
         let lie = Reading { steady_ms, offset_ms, wall_lead_ms: offset_ms, echo_ms, is_set: true, purpose };
         fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), SiteId(1), lie);
         fleet.ms += 60_000;
-        fleet.coordinator.step(fleet.machines[0].read(fleet.ms), || 2, [].into_iter());
+        fleet.coordinator.step(
+            fleet.machines[0].read(fleet.ms),
+            || KnownFleet { nodes: 2, last_ms: 0 },
+            [].into_iter(),
+        );
     }
     assert_eq!(fleet.worst_error_ms(), 0);
 }

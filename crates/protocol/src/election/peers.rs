@@ -3,11 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::message::{Echo, Ping};
-use crate::timing::{Distance, LEADER_HEARTBEAT_MS};
-use crate::{CoordinatorId, Now, Term};
-
-/// A peer that has missed two pings is silent, and so is a leader that has missed two heartbeats.
-const SILENCE_MS: u64 = 2 * LEADER_HEARTBEAT_MS;
+use crate::timing::LEADER_HEARTBEAT_MS;
+use crate::{CoordinatorId, Now};
 
 /// A round trip is the least of the samples over this long, which leaves out queues, pauses and retransmissions.
 const MEASURE_MS: u64 = 3_000;
@@ -15,11 +12,14 @@ const MEASURE_MS: u64 = 3_000;
 /// Once it is known, it rises only after this long without a faster sample. An overloaded machine looks distant.
 const REMEASURE_MS: u64 = 30_000;
 
-#[derive(Clone, Debug)]
+/// Whether the sender of a ping hears the leader: it has not missed two heartbeats.
+pub(super) fn hears_leader(ping: &Ping) -> bool {
+    ping.leader_silent_ms.is_some_and(|ms| ms < 2 * LEADER_HEARTBEAT_MS)
+}
+
+#[derive(Clone, Debug, Default)]
 pub(super) struct Peers {
     peers: BTreeMap<CoordinatorId, Peer>,
-    /// The setting. What is measured here only warns that it is wrong.
-    pub distance: Distance,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -27,6 +27,8 @@ struct Peer {
     /// Its last ping, and when that came on the steady clock.
     ping: Ping,
     heard_ms: u64,
+    /// The last instant at which it is known to have been in touch both ways.
+    in_touch_ms: Option<u64>,
     /// Whether its silence has been reported.
     is_lost: bool,
     round_trip_ms: u64,
@@ -37,16 +39,16 @@ struct Peer {
 }
 
 impl Peers {
-    pub fn new(distance: Distance) -> Self {
-        Self { peers: BTreeMap::new(), distance }
-    }
-
     /// Takes in a ping. True if that peer was new or lost.
     pub fn handle_ping(&mut self, now: Now, from: CoordinatorId, ping: Ping) -> bool {
         let peer = self.peers.entry(from).or_insert_with(|| Peer { is_lost: true, ..Peer::default() });
         (peer.ping, peer.heard_ms) = (ping, now.steady_ms);
         if let Some(sample_ms) = ping.delay_ms(now) {
             peer.sample(now, sample_ms);
+            // A ping may have been held up, so it counts from the earliest that it can have been sent. A peer that no longer
+            // hears this coordinator goes on echoing one old ping, which ages.
+            let unheard_ms = ping.echo.map_or(0, |echo| echo.held_ms.saturating_sub(LEADER_HEARTBEAT_MS));
+            peer.in_touch_ms = Some(now.steady_ms - sample_ms - unheard_ms).max(peer.in_touch_ms);
         }
         std::mem::take(&mut peer.is_lost)
     }
@@ -58,20 +60,10 @@ impl Peers {
         Ping { sent_ms: now.steady_ms, echo: self.peers.get(&to).map(echo), round_trip_ms, ..ping }
     }
 
-    /// Whether a peer has just said that it hears the leader of `term`. None if it has not just spoken of that term.
-    pub fn hears_leader(&self, now: Now, peer: CoordinatorId, term: Term) -> Option<bool> {
-        let Peer { ping, heard_ms, .. } = self.peers.get(&peer)?;
-        let hears = ping.leader_silent_ms.is_some_and(|ms| ms < SILENCE_MS);
-        (self.is_fresh(now, *heard_ms) && ping.term == term).then_some(hears)
-    }
-
-    /// Whether any peer has just spoken.
-    pub fn hears_any(&self, now: Now) -> bool {
-        self.peers.values().any(|peer| self.is_fresh(now, peer.heard_ms))
-    }
-
-    fn is_fresh(&self, now: Now, heard_ms: u64) -> bool {
-        now.steady_ms < heard_ms + SILENCE_MS + self.distance.extra_ms()
+    /// The last ping of each peer that has been in touch both ways within so long.
+    pub fn in_touch(&self, now: Now, within_ms: u64) -> impl Iterator<Item = &Ping> {
+        let is_recent = move |peer: &&Peer| peer.in_touch_ms.is_some_and(|ms| now.steady_ms < ms + within_ms);
+        self.peers.values().filter(is_recent).map(|peer| &peer.ping)
     }
 
     /// A peer that has been silent for `silence_ms`. Each silence is reported once.

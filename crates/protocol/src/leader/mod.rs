@@ -12,7 +12,7 @@ mod stopwatch;
 mod transfers;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
@@ -27,7 +27,7 @@ use crate::policy::Policy;
 use crate::publish::Publisher;
 use crate::sites::SiteTracker;
 use crate::store::{AlertState, Fleet, Rules, Stored};
-use crate::timing::{CUT_DEADLINE_MS, MAX_SKEW_MS, PATIENCE_MS, Schedule};
+use crate::timing::{CUT_DEADLINE_MS, MAX_SKEW_MS, Schedule};
 use crate::{AlertId, Bounds, Caveat, CoordinatorId, Epoch, Now, Reason, SiteId, Term, Tick, View};
 
 /// How often the site tracker is gone through for leases and late sites.
@@ -125,19 +125,18 @@ impl Leader {
         self.claimed
     }
 
-    /// How many sites answer, and of how many. A candidate is not held to those that the last leader missed.
-    pub fn sites_reached(&self, now: Now) -> (usize, usize) {
-        let heard = self.sites.present().filter(|site| self.sites.is_reached(now, *site)).count();
-        if !self.claimed {
-            return (heard, self.sites.present().count());
-        }
-        let late = BTreeSet::from_iter(self.late_sites(now, PATIENCE_MS));
-        let on_time = self.sites.present().filter(|site| !late.contains(site)).count();
-        (on_time, self.sites.members().count())
+    /// Whether the election has just heard from a majority that this term is the latest.
+    pub fn set_confirmed(&mut self, is_confirmed: bool) {
+        self.publisher.set_confirmed(is_confirmed);
+    }
+
+    /// Whether it sends no heartbeat, so that a standby may take over.
+    pub fn is_silent(&self, now: Now) -> bool {
+        self.publisher.is_silent(now)
     }
 
     pub fn is_out_of_epochs(&self, now: Now) -> bool {
-        self.publisher.is_exhausted(now)
+        self.claimed && self.publisher.is_exhausted(now)
     }
 
     /// The claim is durable. The candidate's cut stands if it is fresh and the last leader did nothing meanwhile.
@@ -194,11 +193,6 @@ impl Leader {
     /// There is a new way to reach sites, so the absent need not wait their turn to be probed.
     pub fn probe_absent(&mut self) {
         self.sites.probe_absent();
-    }
-
-    /// Some standby does not hear the heartbeat, and has only the store to go by.
-    pub fn show_life(&mut self) {
-        self.publisher.show_life();
     }
 
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {

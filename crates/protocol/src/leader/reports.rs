@@ -21,9 +21,6 @@ impl Leader {
         outbox: &mut Outbox,
     ) {
         let Some(accepted) = self.sites.handle_report(now, site, via, &report) else { return };
-        if accepted.timely {
-            self.witness(report.term);
-        }
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();
         self.take_keyed(now, site, &mut report);

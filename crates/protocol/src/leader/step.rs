@@ -18,12 +18,13 @@ use crate::{AlertId, Cut, Decision, Event, Now, SiteId, Status};
 impl Leader {
     /// A site is missing once its lease has ended, or it has owed its sums until the deadline.
     pub(super) fn check_sites(&mut self, now: Now, liveness_check: bool) {
-        if liveness_check {
+        // A leader that is losing its majority may be the one that is cut off. It serves nothing meanwhile.
+        if liveness_check && self.publisher.is_confirmed() {
             self.sites.expire_leases(now);
         }
         // A leader that hears nobody, or whose line is full, cannot blame the sites. Afterward their answers still wait
         // for TCP to retry. Their leases run on meanwhile.
-        if self.publisher.lacks_witness() || self.transfers.is_full() {
+        if !self.publisher.is_confirmed() || self.transfers.is_full() {
             self.impaired_ms = now.steady_ms;
         }
         if liveness_check && now.steady_ms >= self.impaired_ms + CUT_DEADLINE_MS {

@@ -11,23 +11,11 @@ use crate::policy::Tuner;
 use crate::publish::Snapshot;
 use crate::sites::SiteTracker;
 use crate::timing::Schedule;
-use crate::{GroupView, KeySet, Mode, Now, Point, RuleView, SiteId, SiteView, Term, Tick, Unwatched, View};
+use crate::{GroupView, KeySet, Mode, Now, Point, RuleView, SiteId, SiteView, Tick, Unwatched, View};
 
 impl Leader {
     pub(crate) fn view(&self, now: Now) -> Option<Arc<View>> {
         self.publisher.view(now)
-    }
-
-    /// The standbys have fallen silent, and may have taken over. The store would say so, unless it has gone
-    /// backward since. So the sites are asked too.
-    pub(crate) fn seek_witness(&mut self) {
-        self.publisher.seek_witness();
-        self.orders.announce();
-    }
-
-    /// A site or a standby has just said which term it follows.
-    pub(crate) fn witness(&mut self, term: Term) {
-        self.publisher.witness(term);
     }
 
     pub(crate) fn sites(&self, now: Now) -> Vec<SiteView> {

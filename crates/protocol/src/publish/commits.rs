@@ -34,8 +34,6 @@ pub(super) struct Commits {
     /// The last epoch that the store is known to hold.
     stored_epoch: Epoch,
     distance: Distance,
-    /// Whether a commit is wanted even if it is empty.
-    owes_sign: bool,
     rules_version: u64,
     /// The last fleet that was sent to the store, or found there.
     fleet: Arc<Fleet>,
@@ -51,7 +49,6 @@ impl Commits {
             progressed_ms: now.steady_ms,
             distance: Distance::set_by(&stored.rules.set),
             stored_epoch: stored.epoch,
-            owes_sign: false,
             rules_version: stored.rules.version,
             fleet: stored.fleet.clone(),
             marks_due_ms: now.steady_ms + MARKS_MS / 10,
@@ -98,10 +95,6 @@ impl Commits {
         self.marks_due_ms = self.marks_due_ms.min(self.progressed_ms + URGENT_MARKS_MS);
     }
 
-    pub fn show_life(&mut self) {
-        self.owes_sign = self.in_flight.is_none();
-    }
-
     /// The next commit, if there is one to make and the last is done. `marks` is called when they are due.
     pub fn take(
         &mut self,
@@ -115,10 +108,7 @@ impl Commits {
             self.marks_due_ms = now.steady_ms + MARKS_MS;
             self.next.marks = Some(Arc::new(marks()));
         }
-        if self.in_flight.is_some() {
-            return None;
-        }
-        if !std::mem::take(&mut self.owes_sign) && is_empty(&self.next) {
+        if self.in_flight.is_some() || is_empty(&self.next) {
             return None;
         }
         if let Some(fleet) = &mut self.next.fleet {
@@ -159,12 +149,11 @@ impl Commits {
         }
     }
 
-    /// Whether something that matters waits for a store that is slow.
+    /// Whether a commit waits for a store that is slow.
     pub fn is_stalled(&self, now: Now) -> bool {
-        let matters = |commit: &Commit| !is_empty(commit) || !is_empty(&self.next);
         // A write takes two round trips, and a third if a packet is lost.
         let stall_ms = STALL_MS + 3 * self.distance.extra_ms();
-        self.in_flight.as_ref().is_some_and(matters) && now.steady_ms > self.progressed_ms + stall_ms
+        self.in_flight.is_some() && now.steady_ms > self.progressed_ms + stall_ms
     }
 
     pub fn is_exhausted(&self, now: Now) -> bool {

@@ -45,15 +45,15 @@ pub(crate) struct Publisher {
     lease: Option<ReadLease>,
     /// The lease that will hold once the commit in flight is durable.
     next_lease: Option<ReadLease>,
-    /// Whether the lease is withheld until someone confirms that this term is still the latest.
-    lacks_witness: bool,
+    /// Whether a majority has just said that this term is the latest. Until then there is no lease and no heartbeat.
+    is_confirmed: bool,
     heartbeat_due_ms: u64,
 }
 
 impl Publisher {
     pub fn new(now: Now, me: CoordinatorId, term: Term, stored: &Stored) -> Self {
         let commits = Commits::new(now, term, stored);
-        Self { me, term, commits, lease: None, next_lease: None, lacks_witness: false, heartbeat_due_ms: 0 }
+        Self { me, term, commits, lease: None, next_lease: None, is_confirmed: false, heartbeat_due_ms: 0 }
     }
 
     /// Gives a change of status the next epoch, and queues it for the store.
@@ -81,11 +81,6 @@ impl Publisher {
         self.commits.save_marks_now();
     }
 
-    /// Writes to the store, even if there is nothing to write, unless a commit is in flight.
-    pub fn show_life(&mut self) {
-        self.commits.show_life();
-    }
-
     /// Sends the next commit and the leader's heartbeat, if they are due, and renews the read lease.
     ///
     /// `snapshot` must describe the moment after the last [`Self::push`]. When it gives none, there is no lease.
@@ -103,7 +98,7 @@ impl Publisher {
             self.next_lease = snapshot().map(|snapshot| self.grant(now, snapshot));
             outbox.store(Request::Commit(commit));
         }
-        if now.steady_ms < self.heartbeat_due_ms || self.commits.is_stalled(now) {
+        if now.steady_ms < self.heartbeat_due_ms || self.is_silent(now) {
             return;
         }
         self.heartbeat_due_ms = now.steady_ms + LEADER_HEARTBEAT_MS;
@@ -130,23 +125,21 @@ impl Publisher {
 
     /// The read lease, while it holds.
     pub fn view(&self, now: Now) -> Option<Arc<View>> {
-        let holds = |lease: &&ReadLease| now.steady_ms < lease.until_ms && !self.lacks_witness;
+        let holds = |lease: &&ReadLease| now.steady_ms < lease.until_ms && self.is_confirmed;
         self.lease.as_ref().filter(holds).map(|lease| lease.view.clone())
     }
 
-    /// Withholds the read lease until a site or a standby says that it follows this term.
-    pub fn seek_witness(&mut self) {
-        self.lacks_witness = true;
+    pub fn set_confirmed(&mut self, is_confirmed: bool) {
+        self.is_confirmed = is_confirmed;
     }
 
-    /// Whether nobody has been heard since the standbys fell silent.
-    pub fn lacks_witness(&self) -> bool {
-        self.lacks_witness
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 
-    /// A site or a standby has just said which term it follows.
-    pub fn witness(&mut self, term: Term) {
-        self.lacks_witness &= term != self.term;
+    /// Whether the heartbeat has stopped, because the store is slow or no majority confirms the term.
+    pub fn is_silent(&self, now: Now) -> bool {
+        !self.is_confirmed || self.commits.is_stalled(now)
     }
 
     /// Whether the store may already hold a fleet other than the leader's.

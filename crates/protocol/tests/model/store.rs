@@ -24,21 +24,20 @@ impl Content {
         is_behind
     }
 
-    /// Carries out a request of the coordinator that has `copy`, which was at `asked_at` when it asked.
+    /// Carries out a request of the coordinator that has `copy`.
     pub fn carry_out(
         &mut self,
         (id, copy): (CoordinatorId, &mut Self),
-        (request, asked_at): (Request, (Term, u64)),
+        request: Request,
         now_ms: u64,
     ) -> Option<Reply> {
         copy.catch_up(self);
         let is_claim = matches!(request, Request::Claim { .. });
         let commit = match request {
             Request::Abandon => return None,
-            Request::Claim { expected, term, only_if_idle } => {
+            Request::Claim { expected, term } => {
                 let is_open = copy.stored.term <= expected && copy.stored.term < term;
-                (is_open && !(only_if_idle && copy.stamp > asked_at))
-                    .then(|| Commit { term, ..Commit::default() })
+                is_open.then(|| Commit { term, ..Commit::default() })
             }
             Request::Commit(commit) => Some(commit).filter(|commit| {
                 (copy.stored.term, copy.stored.leader, copy.stamp) == (commit.term, Some(id), self.stamp)

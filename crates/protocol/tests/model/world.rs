@@ -8,9 +8,7 @@ use safezone_protocol::coordinator::{self, Coordinator};
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Request, Rules, Stored};
-use safezone_protocol::{
-    Caveat, CoordinatorId, Group, LogId, Now, SealedTick, SiteId, Status, Term, Tick, View,
-};
+use safezone_protocol::{Caveat, CoordinatorId, Group, LogId, Now, SealedTick, SiteId, Status, Tick, View};
 
 use crate::client::Client;
 use crate::fault::{Fault, Node};
@@ -45,7 +43,7 @@ enum Message {
 struct Replica {
     machine: Coordinator,
     copy: Content,
-    request: Option<(Request, (Term, u64))>,
+    request: Option<Request>,
     /// What it has yet to send back, and to which machine.
     replies: Vec<(usize, ToSite)>,
 }
@@ -317,7 +315,7 @@ impl World {
             && let Some(output) = replica.machine.poll_output()
         {
             match output {
-                coordinator::Output::Store(request) => replica.request = Some((request, replica.copy.stamp)),
+                coordinator::Output::Store(request) => replica.request = Some(request),
                 coordinator::Output::Site(site, message) if !self.has(Fault::CutFromSites(id)) => {
                     let hosts = self.linked(site.index(), id);
                     sent.extend(hosts.map(|host| (Node::Site(host), Message::Down(id, message.clone()))));

@@ -19,7 +19,7 @@ pub fn settled(coordinators: u8, rule: &str) -> Stage {
 
 /// A rule with `for = "1m"`, too many keys to push them all, and nothing left to spend on showing a wait early.
 fn with_keys_that_must_wait() -> Stage {
-    let mut stage = settled(2, &format!("{ERRORS}for = '1m'"));
+    let mut stage = settled(3, &format!("{ERRORS}for = '1m'"));
     for (site, key) in (0..3).flat_map(|site| (0..600).map(move |key| (site, key))) {
         stage.set(site, &format!("calm-{key}"), [1_000, 0]);
     }
@@ -70,7 +70,7 @@ fn with_a_long_for_a_lone_incident_is_cut_at_once_and_then_follows_the_heartbeat
 
 #[test]
 fn a_new_leader_finds_a_pushed_key_in_its_first_round() {
-    let mut stage = settled(2, ERRORS);
+    let mut stage = settled(3, ERRORS);
     stage.set(1, "acme", [2_000, 1_000]);
     stage.run(3_000);
     stage.dead = Some(0);

@@ -25,12 +25,12 @@ fn a_key_that_dips_just_as_its_wait_ends_fires_although_its_sums_are_the_same_at
 
 #[test]
 fn a_new_leader_does_not_date_a_wait_back_to_when_a_site_that_it_lacks_was_there() {
-    let mut stage = settled(2, &format!("{ERRORS}for = '30s'"));
+    let mut stage = settled(3, &format!("{ERRORS}for = '30s'"));
     // Only the good requests at site-2 keep acme under its limit.
     stage.set(2, "acme", [100_000, 0]);
     stage.set(1, "acme", FAILING);
     stage.run_to(68.6);
-    stage.cut_off.extend([(2, 0), (2, 1)]);
+    stage.cut_off.extend([(2, 0), (2, 1), (2, 2)]);
     stage.dead = Some(0);
     stage.run_to(72.0);
     stage.set(0, "acme", [100_000, 100_000]);
@@ -44,7 +44,7 @@ fn a_new_leader_does_not_date_a_wait_back_to_when_a_site_that_it_lacks_was_there
 #[test]
 fn a_new_leader_does_not_count_the_ticks_before_a_key_existed() {
     for death in [82.0, 83.5, 84.0, 84.2] {
-        let mut stage = Stage::keyed(2, "value = 'sum(status)'\nbelow = 100\nfor = '1m'");
+        let mut stage = Stage::keyed(3, "value = 'sum(status)'\nbelow = 100\nfor = '1m'");
         stage.customers.iter_mut().for_each(|customers| customers.values_mut().for_each(|it| it[1] = 500));
         stage.run_to(death);
         stage.set(0, "new", [1, 1]);
@@ -95,7 +95,7 @@ fn a_long_for_is_decided_within_3_s_of_a_sites_restart() {
 #[test]
 fn neither_an_edit_of_the_fleet_nor_a_takeover_is_uncertain_after_a_sites_return() {
     for is_takeover in [false, true] {
-        for (mut stage, status) in with_a_site_away(2, 76.0) {
+        for (mut stage, status) in with_a_site_away(3, 76.0) {
             stage.redial(2);
             stage.run_to(79.5);
             if is_takeover {

@@ -80,7 +80,7 @@ fn a_report_between_heartbeats_is_repeated_to_a_standby() {
 
 #[test]
 fn a_standby_takes_over_from_a_dead_leader() {
-    let mut stage = Stage::settled(2);
+    let mut stage = Stage::settled(3);
     stage.dead = Some(0);
     stage.windows[1] = [900_000, 50_000];
     assert_snapshot!(stage.run(3_000));
@@ -100,7 +100,7 @@ fn a_leader_that_wakes_serves_nothing_until_it_has_cut_again() {
 #[test]
 fn a_window_that_fills_during_a_failover_is_not_blamed_on_missing_sites() {
     for filled_ms in (0..1_000).step_by(50) {
-        let mut stage = Stage::settled(2);
+        let mut stage = Stage::settled(3);
         (stage.dead, stage.filling) = (Some(0), true);
         let filling = stage.run(filled_ms);
         stage.filling = false;
@@ -135,10 +135,10 @@ fn movers_are_measured_from_before_a_change_of_the_fleet() {
 #[test]
 fn a_cut_that_completes_over_a_beat_late_is_judged() {
     for tenths in 0..15 {
-        let mut stage = Stage::settled(2);
+        let mut stage = Stage::settled(3);
         stage.run(100 * tenths);
         stage.dead = Some(0);
-        stage.cut_off.insert((2, 1));
+        stage.cut_off.extend([(2, 1), (2, 2)]);
         let transcript = stage.run(5_000);
         let asked = transcript.split_once("c1 → site-2  send sums at ").unwrap().1.split_whitespace().next();
         let first = transcript.lines().find(|line| line.contains("***")).unwrap();

@@ -84,7 +84,7 @@ fn an_edit_does_not_resolve_a_page_and_the_new_rule_says_when_it_recovers() {
 fn a_status_that_keep_firing_for_ends_names_a_cut_that_shows_why() {
     for config in configs("for = '10s'\nkeep_firing_for = '15s'") {
         for (coordinators, wake) in
-            [(1, 58.0), (1, 62.0), (1, 67.0), (1, 76.0), (1, 85.0), (2, 57.1), (2, 57.3)]
+            [(1, 58.0), (1, 62.0), (1, 67.0), (1, 76.0), (1, 85.0), (3, 57.1), (3, 57.3)]
         {
             let mut stage = Stage::with_config(coordinators, &config);
             set_across(&mut stage, true);

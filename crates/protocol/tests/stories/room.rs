@@ -117,7 +117,7 @@ fn more_alerts_than_fit_into_a_query_are_all_decided_when_a_site_returns() {
 #[test]
 fn a_key_that_has_found_room_is_not_safe_until_its_wait_is_decided() {
     for (wait, is_taken_over) in [(5_000, false), (20_000, false), (20_000, true)] {
-        let mut stage = settled(2, &format!("{ERRORS}for = '{wait}ms'"));
+        let mut stage = settled(3, &format!("{ERRORS}for = '{wait}ms'"));
         stage.crowded = Some(2);
         stage.run(30_000);
         stage.set(2, "turned-away", FAILING);

@@ -21,7 +21,7 @@ const ON_TIME: std::ops::RangeInclusive<f64> = 72.1..=75.5;
 #[test]
 fn a_wait_survives_a_failover() {
     for death in [12.0, 12.2, 29.8, 30.1, 35.0, 74.0] {
-        for mut stage in pending(2) {
+        for mut stage in pending(3) {
             let before = stage.run_to(death);
             stage.dead = Some(0);
             assert_first(&(before + &stage.run_to(80.0)), "FIRING", 72.1..=76.0);
@@ -130,7 +130,7 @@ fn a_wait_survives_an_edit_that_leaves_the_value_the_window_and_the_limit_alone(
 #[test]
 fn a_dip_that_the_last_leader_had_no_time_to_cut_ends_the_wait() {
     for death in [102.12, 102.2] {
-        let mut stage = Stage::with_config(2, &wide_config("10s", "for = '2m'"));
+        let mut stage = Stage::with_config(3, &wide_config("10s", "for = '2m'"));
         stage.windows[1] = SKEWED;
         stage.run_to(95.0);
         stage.windows[1] = CALM;
@@ -175,7 +175,7 @@ fn keep_firing_for_does_not_run_while_the_site_that_fails_is_away() {
 fn a_new_leader_goes_on_firing_between_the_limit_and_recover_at() {
     let in_between = [75_000, 25_000]; // an entropy of 0.81
     for has_fired in [false, true] {
-        let mut stage = Stage::with_config(2, &config("10s", "recover_at = 0.9"));
+        let mut stage = Stage::with_config(3, &config("10s", "recover_at = 0.9"));
         stage.windows[1] = if has_fired { SKEWED } else { CALM };
         stage.run_to(5.0);
         stage.windows = [in_between; 3];

@@ -58,24 +58,6 @@ async fn of_two_claims_to_one_term_one_wins() {
 }
 
 #[tokio::test]
-async fn a_claim_to_an_idle_store_gives_way_to_a_sign_of_life() {
-    let (_cluster, mut leader, mut standby) = two_replicas().await;
-    for term in (1..40).step_by(2) {
-        leader.store.confirm().await;
-        let last = leader.store.stored().term;
-        assert!(leader.claims(last.0, term).await);
-        standby.store.confirm().await;
-        let claim = Request::Claim { expected: Term(term), term: Term(term + 1), only_if_idle: true };
-        let (reply, signed) = tokio::join!(
-            biased;
-            standby.writer.carry_out(&claim),
-            leader.commits(commit(term, &[]))
-        );
-        assert!(signed != matches!(reply, Some(Reply::Claimed(_))), "term {term}: {signed}, {reply:?}");
-    }
-}
-
-#[tokio::test]
 async fn of_two_processes_with_one_name_one_wins() {
     let (cluster, mut first, _) = two_replicas().await;
     let mut duplicate = replica(&cluster, 0, seed(4)).await;

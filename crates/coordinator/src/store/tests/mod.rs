@@ -121,7 +121,7 @@ impl Author {
     }
 
     async fn claims(&mut self, expected: u64, term: u64) -> bool {
-        let claim = Request::Claim { expected: Term(expected), term: Term(term), only_if_idle: false };
+        let claim = Request::Claim { expected: Term(expected), term: Term(term) };
         matches!(self.writer.carry_out(&claim).await, Some(Reply::Claimed(_)))
     }
 

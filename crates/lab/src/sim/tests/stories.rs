@@ -102,18 +102,18 @@ fn a_standby_that_hears_nobody_does_not_take_over() {
 }
 
 #[test]
-fn a_deposed_leader_that_hears_no_peer_starts_no_duel_and_takes_over_when_it_is_the_last() {
+fn a_deposed_leader_that_hears_no_peer_starts_no_duel_and_does_not_lead_when_it_is_the_last() {
     let (mut plan, crossing_ms) = plan(7, 5, FLOOD);
     plan.episodes = vec![
         episode(35_000, 40_000, Fault::CutPeers(Target::Leader, Way::Both)),
-        episode(40_000, 35_000, Fault::Kill(Target::Standby(1), Disk::Intact)),
-        episode(crossing_ms, 10_000, Fault::Kill(Target::Leader, Disk::Intact)),
+        episode(40_000, crossing_ms - 35_000, Fault::Kill(Target::Standby(1), Disk::Intact)),
+        episode(crossing_ms, 3_000, Fault::Kill(Target::Leader, Disk::Intact)),
     ];
-    // With every coordinator harmed, the checker asks for no deadline.
-    let Outcome { record, verdict, start_ms, .. } = run(&plan);
-    assert_eq!(verdict.broken, []);
+    let outcome = run(&plan);
+    assert_eq!(outcome.verdict.broken, []);
+    takeovers::assert_waits_for_a_majority(&outcome, 40_000..crossing_ms + 5_000, State::Firing);
+    let record = outcome.record;
     let alert = record.sightings.iter().find(|seen| seen.status.status == State::Firing).unwrap();
-    assert!(alert.at_ms <= start_ms + crossing_ms + 3000);
     let earlier = record.cuts.iter().filter(|cut| cut.epoch < alert.status.epoch);
     assert_eq!(earlier.count(), 2, "one status from each of the first two leaders");
 }

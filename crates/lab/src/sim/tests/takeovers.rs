@@ -22,6 +22,16 @@ fn first_seen_ms(outcome: &Outcome, state: State, from_ms: u64) -> u64 {
     sightings.map(|seen| seen.at_ms - outcome.start_ms).find(|ms| *ms >= from_ms).unwrap_or(u64::MAX)
 }
 
+/// Nobody is served a status from a second after the majority is lost until it returns, and `state` is within 3 s of that.
+pub(super) fn assert_waits_for_a_majority(outcome: &Outcome, lost_ms: std::ops::Range<u64>, state: State) {
+    let polls =
+        outcome.record.sightings.iter().filter(|seen| matches!(seen.channel, promises::Channel::Poll { .. }));
+    let mut served_ms = polls.map(|seen| seen.at_ms - outcome.start_ms);
+    assert_eq!(served_ms.find(|ms| (lost_ms.start + 1_000..lost_ms.end).contains(ms)), None);
+    let back_ms = first_seen_ms(outcome, state, lost_ms.end);
+    assert!(back_ms <= lost_ms.end + 3_000, "{back_ms}");
+}
+
 /// How many terms clients saw between two instants.
 fn terms_seen(outcome: &Outcome, from_ms: u64, until_ms: u64) -> usize {
     let within = outcome
@@ -58,6 +68,14 @@ fn coordinators_up_to_70_ms_apart_that_lose_packets_keep_the_3_s_through_a_failo
         println!("{round_trip_ms} ms apart: median {} ms, worst {} ms", delays_ms[30], delays_ms[59]);
         assert!(delays_ms[59] <= 3_000, "{delays_ms:?}");
     }
+}
+
+#[test]
+fn coordinators_200_ms_apart_under_the_default_setting_keep_one_leader() {
+    let (mut plan, _) = plan(0, 5, FLOOD);
+    plan.rules = safezone_rules::RuleSet::parse(&with_setting(&plan, "10ms")).unwrap().into();
+    let outcome = run_kept(&Plan { regions: Regions { round_trip_ms: 200, loss_percent: 0 }, ..plan });
+    assert_eq!(terms_seen(&outcome, 0, 80_000), 1);
 }
 
 #[test]
@@ -160,6 +178,9 @@ fn a_lease_that_ends_while_two_leaders_are_lost_in_a_row_turns_the_status_uncert
         episode(41_300, 3_100, Fault::Isolate(Target::Leader, Way::In)),
         episode(41_300, 700, Fault::StoreStall),
     ];
+    assert_waits_for_a_majority(&run_kept(&plan), 41_300..43_500, State::Uncertain);
+    // Five keep their majority through both losses.
+    plan.coordinators = 5;
     assert!(first_seen_ms(&run_kept(&plan), State::Uncertain, 35_000) <= 41_300 + 3_000);
 }
 
@@ -181,7 +202,7 @@ fn a_missing_site_delays_no_finding_when_the_store_goes_backward_and_two_leaders
 
 /// The site's way to the leader led through a standby, and both standbys are paused.
 #[test]
-fn a_site_that_wakes_while_every_coordinator_is_paused_rejoins_when_the_leader_wakes() {
+fn a_site_that_wakes_while_every_coordinator_is_paused_rejoins_when_a_majority_wakes() {
     let (mut plan, _) = plan(9, 8, FLOOD);
     plan.episodes = vec![
         episode(35_000, 12_000, Fault::Pause(Target::Site(6))),
@@ -190,7 +211,7 @@ fn a_site_that_wakes_while_every_coordinator_is_paused_rejoins_when_the_leader_w
         episode(47_050, 1_660, Fault::Pause(Target::Leader)),
         episode(47_050, 700, Fault::StoreStall),
     ];
-    assert!(first_seen_ms(&run_kept(&plan), State::Safe, 48_710) <= 48_710 + 3_000);
+    assert_waits_for_a_majority(&run_kept(&plan), 45_300..51_700, State::Safe);
 }
 
 #[test]
@@ -220,14 +241,41 @@ fn a_leader_that_reaches_no_site_gives_way_to_a_standby_that_reaches_some() {
 }
 
 #[test]
-fn the_last_standby_takes_over_from_a_leader_that_reaches_only_the_store() {
+fn a_leader_that_reaches_only_the_store_and_its_last_standby_both_wait_for_a_majority() {
     let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
     plan.episodes = vec![
         episode(35_000, 40_000, Fault::Kill(Target::Standby(2), Disk::Intact)),
         episode(crossing_ms - 6_000, 20_000, Fault::CutPeers(Target::Leader, Way::Both)),
         episode(crossing_ms - 1_000, 15_000, Fault::CutSites(Target::Leader, (0..5).collect(), Way::Both)),
     ];
+    assert_waits_for_a_majority(&run_kept(&plan), crossing_ms - 6_000..crossing_ms + 14_000, State::Safe);
+    // If the third is back while the value is across, the alert follows, although the old leader is still cut off.
+    plan.episodes[0].for_ms = crossing_ms + 2_000 - 35_000;
+    assert_waits_for_a_majority(&run_kept(&plan), crossing_ms - 6_000..crossing_ms + 2_000, State::Firing);
+}
+
+#[test]
+fn a_leader_that_has_lost_only_the_store_votes_for_its_last_standby() {
+    let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
+    plan.episodes = vec![
+        episode(35_000, 40_000, Fault::Kill(Target::Standby(2), Disk::Intact)),
+        episode(crossing_ms, 20_000, Fault::CutStore(Target::Leader)),
+    ];
     assert!(first_seen_ms(&run_kept(&plan), State::Firing, 0) <= crossing_ms + 3_000);
+}
+
+/// Seed 43021750. The site alone knows the last term and the time.
+#[test]
+fn a_lone_coordinator_that_starts_on_an_empty_store_and_a_slow_clock_serves_nothing_until_it_hears_a_site() {
+    let (mut plan, _) = plan(18, 3, FLOOD);
+    plan.coordinators = 1;
+    plan.episodes = vec![
+        episode(34_000, 20_000, Fault::ClockStep(Target::Leader, -86_400_000)),
+        episode(35_000, 1_000, Fault::Kill(Target::Leader, Disk::Intact)),
+        episode(35_500, 1, Fault::StoreRollback(100)),
+        episode(35_500, 6_500, Fault::IsolateSites(vec![0, 1, 2], Way::Both)),
+    ];
+    assert_waits_for_a_majority(&run_kept(&plan), 35_000..42_000, State::Safe);
 }
 
 /// Seed 410 at a later commit. Nothing in the store or in the standby's copy shows that there was a commit.

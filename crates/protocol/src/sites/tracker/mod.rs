@@ -253,11 +253,6 @@ impl SiteTracker {
         self.get(site).is_some_and(|progress| progress.heard_ms.is_some())
     }
 
-    /// Whether any process with a site's name has been heard, believed or not. That shows the way to the site to be open.
-    pub fn is_reached(&self, now: Now, site: SiteId) -> bool {
-        self.has_heard(site) || self.get(site).is_some_and(|progress| progress.identity.is_contested(now))
-    }
-
     /// The sites to probe now, on every route: those that owe a heartbeat or a confirmation, and those that are
     /// `late` for a cut, unless they have only just been probed.
     pub fn due_probes(&self, now: Now, late: impl IntoIterator<Item = SiteId>) -> Vec<SiteId> {

@@ -10,8 +10,6 @@ use crate::{CoordinatorId, Now, SiteId};
 /// What the leader is to do with a report.
 #[derive(Clone, Debug)]
 pub(crate) struct Accepted {
-    /// Whether it speaks of the present.
-    pub timely: bool,
     /// Whether its samples may go into cuts.
     pub samples: bool,
     pub floors: Floors,
@@ -100,7 +98,7 @@ impl SiteTracker {
         let samples = same_rules && self.get(site)?.heard_ms.is_some();
         let wants_probe =
             timely && self.term.is_some() && self.is_unsettled(now, site) && self.spare_probes(now) > 0;
-        Some(Accepted { timely, samples, floors, ack, wants_probe })
+        Some(Accepted { samples, floors, ack, wants_probe })
     }
 
     /// Renews the lease of a site that is in step, and moves an absent one towards presence.
