@@ -42,6 +42,7 @@ pub enum Input {
 pub struct LastStep {
     pub leader: Option<CoordinatorId>,
     pub view: Option<Arc<View>>,
+    pub is_in_majority: bool,
     /// The longest round trip that has been measured between two coordinators.
     pub round_trip_ms: u64,
 }
@@ -146,6 +147,7 @@ impl Driver {
         let last_step = LastStep {
             leader: self.machine.leader(),
             view: self.machine.view(machine_now()),
+            is_in_majority: self.machine.is_in_majority(machine_now()),
             round_trip_ms: self.machine.round_trip_ms(),
         };
         self.mailbox.last_step.send_if_modified(|last| {

@@ -173,6 +173,7 @@ impl Replica {
             let now_ms = now().steady_ms;
             let has_view = self.driver.last_step.borrow().view.is_some();
             grace.note(now_ms, has_view, self.read_local(|_| ()).is_some());
+            grace.note_majority(now_ms, self.driver.last_step.borrow().is_in_majority);
             let in_touch = grace.is_running(now_ms);
             self.in_touch.send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
         }

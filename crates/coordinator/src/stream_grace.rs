@@ -7,11 +7,15 @@ const WITHOUT_LEADER_MS: u64 = 2_000;
 /// Its clients must go to another replica while there is still time to get an alert there.
 const BEHIND_LEADER_MS: u64 = 1_000;
 
+/// A replica that has lost both its lease and the majority is cut off, and the others are electing without it.
+const WITHOUT_MAJORITY_MS: u64 = 300;
+
 /// Whether a replica's event streams go on. Times are on the steady clock.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StreamGrace {
     leased_ms: Option<u64>,
     behind_since_ms: Option<u64>,
+    in_majority_ms: Option<u64>,
 }
 
 impl StreamGrace {
@@ -21,10 +25,16 @@ impl StreamGrace {
         self.behind_since_ms = (has_view && !is_leased).then(|| self.behind_since_ms.unwrap_or(now_ms));
     }
 
+    /// Notes whether the replica is in touch with a majority of the coordinators.
+    pub fn note_majority(&mut self, now_ms: u64, is_in_majority: bool) {
+        self.in_majority_ms = is_in_majority.then_some(now_ms).or(self.in_majority_ms);
+    }
+
     /// Whether the streams stay open.
     pub fn is_running(&self, now_ms: u64) -> bool {
         self.leased_ms.is_some_and(|ms| now_ms < ms + WITHOUT_LEADER_MS)
             && self.behind_since_ms.is_none_or(|ms| now_ms < ms + BEHIND_LEADER_MS)
+            && self.in_majority_ms.max(self.leased_ms).is_some_and(|ms| now_ms < ms + WITHOUT_MAJORITY_MS)
     }
 }
 
@@ -33,12 +43,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn streams_outlive_a_failover_but_not_a_copy_that_stays_behind_the_leader() {
-        for (has_view, last_ms) in [(false, 1_900), (true, 1_000)] {
+    fn streams_outlive_a_failover_but_not_a_copy_that_stays_behind_the_leader_or_a_replica_that_is_cut_off() {
+        for (has_view, is_in_majority, last_ms) in
+            [(false, true, 1_900), (true, true, 1_000), (false, false, 200)]
+        {
             let mut grace = StreamGrace::default();
             grace.note(0, true, true);
             let running = (100..3_000).step_by(100).filter(|ms| {
                 grace.note(*ms, has_view, false);
+                grace.note_majority(*ms, is_in_majority);
                 grace.is_running(*ms)
             });
             assert_eq!(running.max(), Some(last_ms));

@@ -257,6 +257,11 @@ impl Coordinator {
         }
     }
 
+    /// Whether it is in touch with a majority of the coordinators. If not, the others may have a leader that it does not hear.
+    pub fn is_in_majority(&self, machine: Now) -> bool {
+        self.election.is_in_majority(self.now(machine))
+    }
+
     /// The longest round trip that has been measured between two coordinators. No decision rests on it.
     pub fn round_trip_ms(&self) -> u64 {
         self.election.round_trip_ms()

@@ -284,6 +284,7 @@ impl Process {
         self.view = self.machine.view(now);
         let is_leased = self.read_lease(now).is_some();
         self.stream_grace.note(outside.agenda.now_ms, self.view.is_some(), is_leased);
+        self.stream_grace.note_majority(outside.agenda.now_ms, self.machine.is_in_majority(now));
     }
 
     fn is_member(&self, site: SiteId) -> bool {

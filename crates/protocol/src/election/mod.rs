@@ -168,7 +168,7 @@ impl Election {
                 self.stand(now, Cause::SiteKnowsLaterTerm);
             }
             (Candidate(_) | Leader, Input::Clock { .. }) => self.stand(now, Cause::ClockSet),
-            (Candidate(_), Input::Step { .. }) if !self.has_majority(now, self.takeover_ms(), |_| true) => {
+            (Candidate(_), Input::Step { .. }) if !self.is_in_majority(now) => {
                 self.become_follower(Departure::NoMajority);
             }
             (Leader, Input::Step { .. }) if !self.has_majority(now, LOST_MS, |_| true) => {
@@ -208,6 +208,11 @@ impl Election {
         self.role == Role::Leader
             && self.knows_time
             && self.has_majority(now, self.takeover_ms(), |ping| ping.term == self.term)
+    }
+
+    /// Whether this coordinator is in touch with a majority.
+    pub fn is_in_majority(&self, now: Now) -> bool {
+        self.has_majority(now, self.takeover_ms(), |_| true)
     }
 
     /// Whether it has been told that the clock is set.
@@ -279,7 +284,7 @@ impl Election {
 
     /// Claims a new term, unless it is out of touch with the majority, who may know of a later one.
     fn stand(&mut self, now: Now, cause: Cause) {
-        if !self.has_majority(now, self.takeover_ms(), |_| true) {
+        if !self.is_in_majority(now) {
             return self.become_follower(Departure::NoMajority);
         }
         // A guess at the time may be years ahead, and every later term would then be ahead of the clock too.

@@ -254,6 +254,25 @@ fn a_leader_that_reaches_only_the_store_and_its_last_standby_both_wait_for_a_maj
     assert_waits_for_a_majority(&run_kept(&plan), crossing_ms - 6_000..crossing_ms + 2_000, State::Firing);
 }
 
+/// The clients' streams are spread over the replicas, so one of them is on the leader.
+#[test]
+fn a_stream_on_a_leader_that_is_cut_off_ends_in_time_to_get_the_alert_elsewhere() {
+    let (mut plan, _) = plan(6, 5, FLOOD);
+    let alert_ms = first_seen_ms(&run_kept(&plan), State::Firing, 0);
+    plan.episodes = vec![episode(alert_ms - 100, 20_000, Fault::Isolate(Target::Leader, Way::Both))];
+    let outcome = run_kept(&plan);
+    let mut first_ms = std::collections::BTreeMap::new();
+    for seen in outcome.record.sightings.iter().filter(|seen| seen.status.status == State::Firing) {
+        if matches!(seen.channel, promises::Channel::Stream { .. }) {
+            first_ms.entry(seen.client).or_insert(seen.at_ms - outcome.start_ms);
+        }
+    }
+    assert!(
+        !first_ms.is_empty() && first_ms.values().all(|ms| *ms <= alert_ms + 1_200),
+        "{first_ms:?}, {alert_ms}"
+    );
+}
+
 #[test]
 fn a_leader_that_has_lost_only_the_store_votes_for_its_last_standby() {
     let (mut plan, crossing_ms) = plan(6, 5, FLOOD);
