@@ -9,6 +9,9 @@ use crate::replica::Replica;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
+/// How often the leader reads the store's head.
+pub const CHECK_STORE_EVERY: Duration = Duration::from_secs(1);
+
 /// When more statuses than this change at once, those of groups are logged as one line.
 const LOGGED_CHANGES_MAX: usize = 100;
 
@@ -29,7 +32,17 @@ pub async fn run(replica: Replica, seed: Stored) {
     if fleet != seed.fleet {
         tracing::info!("the flags differ from the stored fleet, which counts; see `safezone sites`");
     }
-    tokio::join!(narrate(&replica), sweep(&replica));
+    tokio::join!(narrate(&replica), sweep(&replica), check_store(&replica));
+}
+
+/// While this coordinator leads, looks whether the store has gone backward. A calm leader seldom writes, and would not notice.
+async fn check_store(replica: &Replica) {
+    loop {
+        tokio::time::sleep(CHECK_STORE_EVERY).await;
+        if replica.leader() == Some(replica.id) && replica.store.has_gone_backward().await {
+            replica.driver.call(|machine, _| machine.handle_store_behind()).await;
+        }
+    }
 }
 
 /// While this coordinator leads, deletes the records that are past their retention.

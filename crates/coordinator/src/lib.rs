@@ -30,6 +30,7 @@ mod traffic_meter;
 mod unmatched;
 
 pub use daemon::run;
+pub use housekeeping::CHECK_STORE_EVERY;
 pub use links::Peer;
 pub use options::Options;
 pub use served_rule::{HeldChanges, ServedRule};

@@ -189,6 +189,14 @@ impl Coordinator {
         self.elect(now, Input::Stored((self.stored.term, self.stored.leader)));
     }
 
+    /// The store was found to be behind this replica's copy of it.
+    ///
+    /// A leader writes at once. The store refuses that, and the next term restores what it forgot. At the next routine write,
+    /// no coordinator might be left that remembers. See the plan `store-forgets-while-all-is-calm`.
+    pub fn handle_store_behind(&mut self) {
+        self.leader.iter_mut().for_each(|leader| leader.save_marks_now());
+    }
+
     /// Time has passed. Call it every [`STEP_MS`], after the messages that are waiting.
     pub fn handle_step(&mut self, machine: Now) {
         let now = self.keep_time(machine);

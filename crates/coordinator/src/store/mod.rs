@@ -106,6 +106,12 @@ impl Store {
         }
     }
 
+    /// Whether the store now lacks something that the copy holds.
+    pub async fn has_gone_backward(&self) -> bool {
+        let known = self.copy.stamp();
+        self.backend.head().await.stamp < known
+    }
+
     /// Says who is behind the next change of rules or fleet. The record that makes that change will carry this.
     pub fn announce(&self, edit: Edit) {
         self.coming_edit.send_replace(Some(edit));

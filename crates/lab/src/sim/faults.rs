@@ -51,7 +51,7 @@ impl World<'_> {
         if let Some(Node::Coordinator(coordinator)) = lost {
             self.note_fault(when.clone(), FaultKind::CoordinatorLost(coordinator));
             if !matches!(fault, Fault::CutStore(_) | Fault::Jam(_, ..=HARMLESS_JAM_MS)) {
-                self.lost_votes.push((coordinator, when.clone()));
+                self.outside.lost_votes.push((coordinator, when.clone()));
             }
             self.restarts_ms
                 .extend(matches!(fault, Fault::Kill(..) | Fault::PowerLoss(..)).then_some(when.end));

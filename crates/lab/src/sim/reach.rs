@@ -111,9 +111,9 @@ impl World<'_> {
 
     /// Nobody leads while no majority of the coordinators is in touch. They answer 503.
     pub fn excuse_lost_majority(&mut self) {
-        let turns_ms = self.lost_votes.iter().flat_map(|(_, when)| [when.start, when.end]).collect();
+        let turns_ms = self.outside.lost_votes.iter().flat_map(|(_, when)| [when.start, when.end]).collect();
         let lacks_majority = |ms| {
-            let lost = self.lost_votes.iter().filter(|(_, when)| when.contains(&ms));
+            let lost = self.outside.lost_votes.iter().filter(|(_, when)| when.contains(&ms));
             2 * lost.map(|(coordinator, _)| coordinator).collect::<BTreeSet<_>>().len() >= self.replicas.len()
         };
         self.excuse_coordinators(spans_where(turns_ms, lacks_majority));

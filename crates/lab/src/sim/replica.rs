@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use safezone_coordinator::CHECK_STORE_EVERY;
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
 use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
 use safezone_protocol::store::{Commit, Reply, Request, Stored};
@@ -51,6 +52,8 @@ pub struct Process {
     pub stream_grace: safezone_coordinator::StreamGrace,
     /// The last of the store's elections that it has noticed, and when it did on the steady clock.
     election: (u64, u64),
+    /// When it last looked whether the store has gone backward.
+    checked_store_ms: u64,
     /// The copy as the state machine last heard of it.
     told: Stamp,
     request: Option<(u64, Request)>,
@@ -81,6 +84,11 @@ impl Replica {
 
     pub fn start(&mut self, outside: &mut Outside) {
         let Some(copy) = outside.read_store(self.index).cloned() else {
+            // A process that cannot reach the store does not start, and so is still down.
+            if !outside.network.joins(self.node(), Node::Store) {
+                let now_ms = outside.agenda.now_ms;
+                outside.lost_votes.push((self.index, now_ms..now_ms + RETRY_MS.end()));
+            }
             return outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Boot));
         };
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
@@ -98,6 +106,7 @@ impl Replica {
             view,
             stream_grace,
             election: (outside.store.elections, now.steady_ms),
+            checked_store_ms: now.steady_ms,
             told,
             request,
             sent,
@@ -279,6 +288,12 @@ impl Process {
                 strangers.flat_map(|(site, links)| links.keys().map(|socket| (*site, *socket))).collect();
             links.into_iter().for_each(|(site, socket)| self.hang_up(outside, now, site, socket));
             self.machine.handle_stored(now, self.copy.stored.clone());
+        }
+        if now.steady_ms >= self.checked_store_ms + CHECK_STORE_EVERY.as_millis() as u64 {
+            self.checked_store_ms = now.steady_ms;
+            if outside.read_store(id.0.into()).is_some_and(|head| head.stamp < self.copy.stamp) {
+                self.machine.handle_store_behind();
+            }
         }
         self.machine.handle_step(now);
         self.view = self.machine.view(now);

@@ -74,6 +74,8 @@ pub struct Outside<'a> {
     pub deliveries: Vec<Deliveries>,
     /// The name that each site's machine uses.
     pub site_of_host: Vec<usize>,
+    /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
+    pub lost_votes: Vec<(usize, Range<u64>)>,
     /// How many processes have stopped on each node.
     deaths: BTreeMap<Node, u32>,
     /// Everything that sites have sent, with when and by whom.
@@ -118,8 +120,6 @@ pub struct World<'a> {
     pub doubts: Vec<(usize, u64)>,
     /// Each time that a coordinator's packets were slow, as its index among the faults and that coordinator.
     pub slow_coordinators: Vec<(usize, usize)>,
-    /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
-    pub lost_votes: Vec<(usize, Range<u64>)>,
     /// When a coordinator's process began again.
     pub restarts_ms: Vec<u64>,
     pub has_rolled_back: bool,
@@ -163,6 +163,7 @@ impl<'a> World<'a> {
             reached: Reached::default(),
             deliveries: vec![Deliveries::default(); sites],
             site_of_host,
+            lost_votes: Vec::new(),
             deaths: BTreeMap::new(),
             #[cfg(test)]
             reports: Vec::new(),
@@ -182,7 +183,6 @@ impl<'a> World<'a> {
             last_end_ms: 0,
             doubts: Vec::new(),
             slow_coordinators: Vec::new(),
-            lost_votes: Vec::new(),
             restarts_ms: Vec::new(),
             has_rolled_back: false,
             feeds: (0..sites).map(|site| traffic.site(site)).collect(),
@@ -218,11 +218,11 @@ impl<'a> World<'a> {
             self.handle(event);
             self.follow_cue();
         }
+        self.excuse_lost_majority();
+        self.excuse_lone_start();
         self.prolong_believed_duplicates();
         self.prolong_doubts();
         self.settle_losses();
-        self.excuse_lost_majority();
-        self.excuse_lone_start();
         self.drop_slow_standbys();
         self.note_network();
     }

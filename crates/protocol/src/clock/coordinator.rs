@@ -60,7 +60,7 @@ pub(crate) struct CoordinatorClock {
     clock: Clock,
     /// Whether the time is the fleet's. From then on the clock never goes back.
     is_set: bool,
-    /// Whether it goes by one site's word until more are heard. It leads on that time, but tells it to nobody.
+    /// Whether it goes by the word of a minority until more are heard. It leads on that time, but tells it to nobody.
     is_borrowed: bool,
     wait_until_ms: u64,
     votes: BTreeMap<Node, Vote>,
@@ -180,6 +180,9 @@ impl CoordinatorClock {
         }
         let agreeing = count_agreeing(self.clock);
         self.is_set = 2 * agreeing > voters && (agreeing > 1 || is_pair || nodes == 1);
+        // Clocks that are each sound can be too far apart for most to agree. With two others heard, no one liar chose this time.
+        let is_seconded = self.votes.values().any(|vote| vote.time.confirms(self.clock.offset_ms(machine)));
+        self.is_borrowed |= has_waited && self.votes.len() > 1 && is_seconded;
         if has_waited && !self.is_set && self.votes.len() == 1 {
             self.break_tie(machine, last_ms);
         }

@@ -195,6 +195,11 @@ impl Leader {
         self.sites.probe_absent();
     }
 
+    /// Writes to the store soon, even if no status has changed.
+    pub fn save_marks_now(&mut self) {
+        self.publisher.save_marks_now();
+    }
+
     pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {
         self.publisher.set_rules(set)
     }

@@ -152,3 +152,26 @@ async fn an_etcd_member_is_replaced_as_a_learner_with_every_promise_kept() {
     one_alert(&trial, epoch).await;
     judge(trial).await;
 }
+
+/// Nothing changes, so the leader's next write of its own accord is up to 10 s away.
+#[tokio::test]
+async fn a_calm_leader_restores_an_emptied_store_within_3_s() {
+    let cluster = Cluster::start(on_etcd(lone(&lasting_crossings(2)))).await.unwrap();
+    let etcdctl = |arguments: &[&str]| {
+        let mut etcdctl = Command::new("etcdctl");
+        let output = etcdctl.args(["--endpoints", cluster.url(Node::Etcd(0))]).args(arguments).output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    // Each round begins just after the last one's writes.
+    for _ in 0..3 {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert_eq!(
+            etcdctl(&["del", "--prefix", "safezone/"]).trim().parse::<u32>().map(|keys| keys > 0),
+            Ok(true)
+        );
+        let since = std::time::Instant::now();
+        while etcdctl(&["get", "safezone/head"]).is_empty() {
+            assert!(since.elapsed() < Duration::from_secs(3), "the store is still empty");
+        }
+    }
+}
