@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use safezone_coordinator::json::{RuleStatus, State};
+use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::ranges::{self, Ranges};
@@ -281,7 +281,12 @@ impl<'a> Held<'a> {
             Some(cut) => cut >= tick && due != Due::Either,
             None => {
                 let has_no_value = |sides: &Sides| sides.at(self.alert.key, tick).has_status != Some(true);
+                // A blind rule's recovery is UNCERTAIN, and names no cut.
+                let is_blind =
+                    matches!(status.reason_code, Some(ReasonCode::LateRecords | ReasonCode::NoKeys));
+                let is_back = |sides: &Sides| sides.at(self.alert.key, tick).keeps_firing == Some(false);
                 !self.case.oracle.rule.is_grouped() && sides.is_some_and(has_no_value)
+                    || is_blind && due == Due::Firing && sides.is_some_and(is_back)
             }
         }
     }

@@ -129,7 +129,10 @@ impl<'a> Past<'a> {
     /// Whether a change that was made at a tick can have ended the alert's firing, on a cut from within its deadline.
     pub fn may_have_recovered(&self, alert: &Alert, now: u64) -> bool {
         (now.saturating_sub(self.case.grace_ticks())..=now).any(|cut| {
-            self.whole(alert, cut).keeps_firing != Some(true) && self.may_be_over(alert, Wait::Recovery, cut)
+            // Before an edit of the limit at which it recovers, another was in force.
+            let is_back = now < self.case.definition.judges_waits_from(true)
+                || self.whole(alert, cut).keeps_firing != Some(true);
+            is_back && self.may_be_over(alert, Wait::Recovery, cut)
         })
     }
 
@@ -157,7 +160,10 @@ impl<'a> Past<'a> {
         for spell in &spells {
             let mut own = spell.iter().filter(|seen| case.definition.served(seen));
             let Some((seen, tick)) = own.next().zip(since(spell[0])) else { continue };
+            // A second process passes for a site that cannot be heard.
+            let mut replacements = (0..case.record.sites).flat_map(|site| case.replacements(site));
             let was_back = tick >= case.definition.judges_waits_from(false)
+                && !replacements.any(|when_ms| when_ms.contains(&Tick(tick).end_ms()))
                 && self.whole(alert, tick).across == Some(false);
             if case.oracle.rule.for_ms == 0 || was_back {
                 let why = format!("it says that it has been pending since tick {tick}, when it was not");

@@ -113,7 +113,7 @@ impl Leader {
         };
         // Nobody watched anything before the first leader.
         leader.lay_out(now, if epoch == Epoch::default() { now.tick() - 1 } else { Tick(0) });
-        last_view.into_iter().for_each(|view| leader.keep_unwatched_keys(view));
+        last_view.into_iter().for_each(|view| leader.keep_blind_spots(now, view));
         leader
     }
 

@@ -11,7 +11,7 @@ use crate::policy::Tuner;
 use crate::publish::Snapshot;
 use crate::sites::SiteTracker;
 use crate::timing::Schedule;
-use crate::{GroupView, KeySet, Mode, Now, Point, RuleView, SiteId, SiteView, Tick, Unwatched, View};
+use crate::{GroupView, KeySet, Mode, Now, Point, Reason, RuleView, SiteId, SiteView, Tick, Unwatched, View};
 
 impl Leader {
     pub(crate) fn view(&self, now: Now) -> Option<Arc<View>> {
@@ -48,12 +48,17 @@ impl Leader {
         groups.collect()
     }
 
-    /// Learns from the last leader's view which keys it did not watch.
-    pub(super) fn keep_unwatched_keys(&mut self, view: &View) {
+    /// Learns from the last leader's view which keys it did not watch, and which rules were blind.
+    pub(super) fn keep_blind_spots(&mut self, now: Now, view: &View) {
         for running in self.running.iter_mut().filter(|running| running.rule.is_keyed()) {
             let Some(last) = view.rules.iter().find(|last| last.name == running.rule.name) else { continue };
             for Monitored { scope, kind } in &mut running.monitored {
                 let Kind::Keyed(keyed) = kind else { continue };
+                if let Some(Reason::NoKeys(site)) = last.reason
+                    && self.scopes[*scope].members.contains(&site)
+                {
+                    self.scopes[*scope].assume_keyless(now, keyed.monitor.index(), site);
+                }
                 let is_doubted = last.doubted.iter().any(|site| self.scopes[*scope].members.contains(site));
                 let unwatched = last.unwatched.as_ref().filter(|_| is_doubted);
                 keyed

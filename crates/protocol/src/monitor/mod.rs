@@ -436,7 +436,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let judged =
             self.keys.alerts().map(|(_, watch)| watch.judged).chain(self.latest.iter().map(|it| it.tick));
         let from = judged.fold(cover.tick + u64::from(cover.flaw.is_some()), Tick::max);
-        let whole = is_outdated.then_some(Need::Whole(from));
+        // A cut of a later tick would leave the open keys' earlier ticks unjudged, and a wait may have begun at one.
+        let skips_ticks = from > cover.tick
+            && self.rule().is_keyed()
+            && self.keys.open().any(|slot| self.keys.has_alert(slot) && self.keys.must_wait(slot));
+        let whole = (is_outdated && !skips_ticks).then_some(Need::Whole(from));
         let open = self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick));
         [wait_ends.map(Need::WaitEnds), whole, open].into_iter().flatten().collect()
     }

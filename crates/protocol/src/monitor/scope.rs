@@ -75,6 +75,11 @@ impl Scope {
         self.blindness.keep(index, &old.blindness, old_index);
     }
 
+    /// The last leader found that records reach this site for a rule, and that none has a key.
+    pub fn assume_keyless(&mut self, now: Now, index: RuleIndex, site: SiteId) {
+        self.blindness.assume(now, index, site);
+    }
+
     /// A site that has no room for some of a rule's keys. The others are still watched.
     pub fn crowded_site(&self, index: RuleIndex) -> Option<SiteId> {
         self.doubts.crowded_site(index)

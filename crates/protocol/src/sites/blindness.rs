@@ -58,6 +58,12 @@ impl Blindness {
         self.keyless.extend(old.keyless.get(&old_rule).map(|keyless| (rule, *keyless)));
     }
 
+    /// Starts from the last leader's word that a rule is blind, which holds until some site reports a key.
+    pub fn assume(&mut self, now: Now, rule: RuleIndex, site: SiteId) {
+        self.keyless
+            .insert(rule, Keyless { site, since: Tick(0), is_confirmed: true, seen_ms: now.steady_ms });
+    }
+
     /// Looks again at what the sites that are present have said.
     pub(super) fn update<'a>(
         &mut self,
@@ -65,6 +71,7 @@ impl Blindness {
         sites: impl Iterator<Item = (SiteId, &'a Reported)> + Clone,
     ) {
         let checked = sites.clone().map(|(_, reported)| reported.through).min();
+        self.keyless.retain(|_, keyless| sites.clone().any(|(site, _)| site == keyless.site));
         // A site that has just been added has said nothing yet, and the statuses from before it came still stand.
         let sites = sites.filter(|(_, reported)| reported.through > Tick(0));
         self.late_site = sites.clone().find(|(_, it)| it.uncounted.is_mostly_late).map(|(site, _)| site);
@@ -85,7 +92,6 @@ impl Blindness {
         }
         self.keyless.retain(|rule, keyless| {
             now.steady_ms < keyless.seen_ms + KEYLESS_HOLD_MS
-                && sites.clone().any(|(site, _)| site == keyless.site)
                 && sites.clone().all(|(_, reported)| reported.uncounted.without_keys(*rule).is_some())
         });
     }
