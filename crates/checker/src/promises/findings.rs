@@ -126,7 +126,7 @@ fn changes<'a>(case: &Case, alert: &Alert<'a>, past: &Past) -> Vec<(&'a Sighting
             case.definition.goes_on(last.status.rules_version, seen.status.rules_version)
         });
         // A store that goes backward takes the alerts' states back with it.
-        if !is_known || case.has_rollback(last.map_or(0, |last| last.at_ms), seen.at_ms) {
+        if !is_known || last.is_some_and(|last| case.has_rollback(last.at_ms, seen.at_ms)) {
             before = Before::UNKNOWN;
         }
         // The partial finding of a key that is not watched may have lapsed unseen.

@@ -48,7 +48,7 @@ pub fn check(
         }
         let known = &changes[..changes.partition_point(|seen| seen.status.epoch <= page.epoch)];
         if !period_ms.contains(&page.at_ms)
-            || case.has_rollback(known.last().map_or(0, |seen| seen.at_ms), page.at_ms + DEADLINE_MS)
+            || case.has_rollback(known.last().map_or(page.at_ms, |seen| seen.at_ms), page.at_ms + DEADLINE_MS)
         {
             continue;
         }

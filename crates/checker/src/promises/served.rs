@@ -143,7 +143,7 @@ fn known_by(case: &Case, since: u64, usual: u64) -> u64 {
                 FaultKind::Delayed { by_ms, .. } => deadline_ms + 2 * by_ms,
                 _ => u64::MAX,
             };
-            let heard_ms = fault.until_ms.saturating_add(case.grace_ticks() * TICK_MS);
+            let heard_ms = fault.until_ms.saturating_add(DEADLINE_MS);
             let expired_ms = usual_ms + case.definition.lease_ms_since(fault.from_ms) + SLACK_MS;
             deadline_ms = deadline_ms.max(heard_ms.min(most_ms).min(expired_ms));
         }

@@ -9,6 +9,9 @@ use super::fleet::{Profile, profiles};
 use super::noise::{Wander, normal, rng_for};
 use super::{Options, STEP_TICKS, ticks_in};
 
+/// A site that surges takes at most this many times the whole fleet's usual rate.
+const MAX_SURGE: f64 = 100.0;
+
 /// What all sites of a run have in common.
 #[derive(Debug)]
 pub struct Stage {
@@ -168,7 +171,8 @@ impl Demand {
                 (PushKind::Surge, false) => 0.0,
                 (PushKind::Surge, true) => {
                     let extra = level.max(0.0) / aim.weight;
-                    self.size *= 1.0 + extra;
+                    // A tiny site that has taken over another's traffic would otherwise surge to billions of records.
+                    self.size = (self.size * (1.0 + extra)).min(MAX_SURGE * stage.sites.len() as f64);
                     extra / (1.0 + extra)
                 }
             };
