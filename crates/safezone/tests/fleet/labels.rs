@@ -1,8 +1,12 @@
 //! Labels, maintenance and waits, through the command line and the API.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use safezone_lab::cluster::{Node, Spec};
+use safezone_lab::promises::DEADLINE_MS;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::harness::{BINARY, on_etcd};
 use crate::small_fleet::SmallFleet;
@@ -22,6 +26,10 @@ async fn a_region_fires_waits_and_pages_as_a_group_and_keeps_its_wait_through_a_
     fleet.command(&["sites", "label", "site-0", "region=eu"]);
     fleet.command(&["sites", "label", "site-1", "region=us"]);
     fleet.until("/v1/rules/regions/groups?show=all", |list| list["total"] == 2).await?;
+    // A replica calls a new region UNCERTAIN until it has a read lease that is newer than the label.
+    let us = "/v1/rules/regions/group?site.region=us";
+    timeout(Duration::from_millis(DEADLINE_MS), fleet.until(us, |status| status["status"] == "SAFE"))
+        .await??;
     fleet.send(0, "{\"x\": 50}\n").await?;
 
     let eu = json!({"site.region": "eu"});
@@ -33,7 +41,7 @@ async fn a_region_fires_waits_and_pages_as_a_group_and_keeps_its_wait_through_a_
     );
     let cut = fleet.until(&format!("/v1/cuts/{}", firing["epoch"]), any).await?;
     assert_eq!((&cut["group"], cut["sites"].as_array().unwrap().len()), (&eu, 1));
-    assert_eq!(fleet.until("/v1/rules/regions/group?site.region=us", any).await?["status"], "SAFE");
+    assert_eq!(fleet.until(us, any).await?["status"], "SAFE");
     assert_eq!(
         fleet.until("/v1/rules/regions/group/history?site.region=eu", any).await?[0]["epoch"],
         firing["epoch"]

@@ -1,7 +1,7 @@
 //! The dashboard on a bad day at full size: 800 sites, and 1,000 groups that fire.
 //!
 //! The coordinator and three sites are processes. The other sites are stand-ins with no records, which speak the
-//! real protocol on real connections from one thread, so a small machine is enough.
+//! real protocol on real connections, so a small machine is enough.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,7 +53,9 @@ by = ["customer"]
 above = 100
 "#;
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+/// The stand-ins need up to half a core between them. On a busy machine a single thread gets less than that, their
+/// reports grow old, and the leader rightly calls hundreds of them missing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
 async fn a_bad_day_with_800_sites_and_1000_firing_groups_can_be_read() {
     let (mut cluster, _stand_ins) = start().await;
     let browser = Browser::start(&mut cluster).await;
