@@ -379,3 +379,69 @@ and the one whose exit was recorded had been sent SIGHUP. So that trial was run 
 
 **One judge was changed after it had failed** (de529e5). After a lost disk, a rule that silence fires is now UNCERTAIN for `forget_after` more, and the judge allowed one window.
 It now holds that rule's partial findings to the same deadline instead, and a new judge refuses SAFE. Both caught a falsehood that was planted by hand in a record. Neither has a mutation.
+
+## Grouped rules under random faults, for an hour
+
+A checker who had written none of the product kept its scripts this time. [`groups.py`](../checks/groups.py) runs 6 sites in 2 regions, 1 or 3 coordinators, and 4 or 9 keyed rules
+with random options, over 74 or 2,074 customers. Four lanes overlap at random for 240 s. They kill, pause and cut off coordinators; do the same to sites, with and without
+maintenance; edit rules; and flood with short, long and too long keys. [`judge_groups.py`](../checks/judge_groups.py) adds up the truth from the acknowledgements.
+
+    python3 checks/groups.py NEW_FOLDER --seed N      # 10 to 23 at f6a0d66, 24 to 31 at 5fe7e6b
+    python3 checks/storm.py NEW_FOLDER                # once, at 5fe7e6b
+
+The 22 trials ran two at a time for 66 minutes, on four cores that builds and tests also used. They had 56 million records, 1.3 million changes, 584,000 pages,
+197 outages of coordinators, 103 of sites, 252 edits and 84 floods.
+
+| Promise | Result |
+|---|---|
+| No SAFE or FIRING is served after its deadline, also for a key that is flooded, too long or silent | Kept |
+| A change is true at its cut; `for` is never cut short; epochs rise on the stream and the webhook | Kept |
+| A site past its lease means UNCERTAIN, and its partial finding comes in time | Kept |
+| `keep_firing_for` is never cut short | AG |
+| A client that streams holds each group's status in time, through edits and failovers | AI, AL |
+| A group that was watched before a flood is never UNCERTAIN for it | AM |
+| One incident is one page, none is lost, and Alertmanager is told within 3 s | AH, AJ, AK |
+
+Not checked: lost disks, clocks, packet loss, narrow lines, liars, a real Alertmanager, and edits of anything but the limit, `max_groups` and the order of `by`.
+The judge has no mutations. It has failed on real defects only for the stream, the waits and the pages.
+
+| | Kind | Found | Then |
+|---|---|---|---|
+| AG | wrong | Partial findings that were back kept the alert's own `keep_firing_for` going, though the missing site was the one that failed. With a wait of 10 s, a page resolved 1.2 s after a crossing of 10 s | Fixed in 70c025d |
+| AH | stuck | A new leader that took over 2 s to load its pages took that for an outage, and began again. With 25,000 made-up keys firing it did so four times, and no rule paged for 11 s after the last fault (seed 11) | Fixed in b9dbc65. It needs a starved machine, and was not reproduced on purpose |
+| AI | late | A stream stayed for 2.3 s on a leader that was cut off, so changes reached its client up to 0.7 s late (seeds 10 and 26) | Fixed in 7de1eae, and not run again |
+| AJ | lost page | While a site is missing, a failover restates a partial finding that only `keep_firing_for` holds across. Its turn is then not seen, and a second failure pages nobody (seed 25, twice). The first page is still open | **Open** when this was written |
+| AK | late | Tens of thousands of made-up keys that fire delay other pages. With four waves of 25,000, a plain rule's page took 16 s to reach a webhook, and two terms began with no fault. Waves of 10,000 were in time. In the flooded rule, real customers' recoveries reached Alertmanager 7 to 38 s late, behind a stand-in that takes 2,000 alerts a second (seeds 27 and 31) | **Open** |
+| AL | late | In `storm.py`, on two cores, 1,035 of 3,000 customers that failed across a kill of the leader were up to 0.05 s late on the stream, and 1,750 up to 0.23 s at Alertmanager. Its other 14 promises held. After a cold start, changes were 0.2 s late (seed 13) and no replica answered for 3.3 s (seed 19). Seed 11 was 0.14 s late during AH | **Open**, and not told apart from the machine's load |
+| AM | late | Customers that were older than a flood were UNCERTAIN after a site had restarted in it: for about 2 s in seed 29, which was not traced, and in one poll of seed 27. groups.md allows that for a restarted site, and guarantees.md does not | **Open** |
+
+A failure that comes back without a change of status, after a turn, pages only when a failover restates it (seeds 16 and 19). The alert's own page is open throughout.
+
+**The judge was changed after it had failed**, each time where it asked for more than the documents do. A partial finding covers the sites of its cut, which need not be all but `missing_sites`.
+A finding that only `keep_firing_for` holds across neither begins an incident nor can be turned back from. A key may stay UNCERTAIN for its `for` after a flood, and is
+in doubt in every region. A slow rule forgets a key up to a lease late. A page may come again for a minute after a cold start. Webhook pages are not matched one by one once the
+product has dropped outdated ones, and a flood's own keys are not timed at Alertmanager. Seed 17 is void in part: healing a coordinator also healed a site's link. The first
+trials fetched no cuts, and the large trials 11, 17, 21, 23, 27, 29 and 31 were not judged to the end by the final judge.
+
+### The reproductions, and the checker
+
+All 20 scripts that showed faults at fc11f08 pass at f6a0d66. The four about liars needed one new field in their proxy.
+
+f6a0d66 only takes excuses away. By reading, the simulator's checker was then still looser than guarantees.md in five places:
+
+- After any rollback of the store, an alert's next change is not held to `for`, however much later it comes.
+- Its pages are not checked at all over the same span.
+- A slow rule has two leases, and not 3 s, after a silent site is heard again.
+- It allowed AG.
+- Cuts that split a tick at a clone, or whose log has forked, are neither judged nor counted.
+
+### Tests that waited for what is not promised
+
+With a window of 10 s, the traffic of the fleet's tests crosses for 5.0 and 4.4 s, and then for only 2.8 and 1.9 s. Six tests needed a third alert, and
+four more would have on a slow machine. They now have a window of 15 s, with which every crossing lasts 5 s, and the harness refuses to time a fault by a shorter one.
+The same change made the test of a changing fleet fail, since seven of its eight sites then never cross. It now reads the cut that clients hold 3 s after each edit.
+
+| Failed now and then | Whose fault | Evidence |
+|---|---|---|
+| `a_region_fires_waits_and_pages…` | The test's. It asked for a region's status within 100 ms of its label, when a replica's read lease may be older than the label. The guarantees allow that doubt | 4 of 120 runs failed, all there, with SAFE already stored. It now allows 3 s before it sends, and 120 of 120 pass |
+| `a_bad_day_with_800_sites…` | The test's. Its 797 stand-ins need up to 0.4 cores on one thread. When that starves, the leader rightly calls them missing | With that thread on a core beside six busy loops, 2 of 2 runs fail. With the whole coordinator there instead, 2 of 2 pass. They now have eight threads. **That is not shown to be a cure**: beside 24 busy loops on four cores one run passed, and one failed for a reason that was not kept |

@@ -1,0 +1,398 @@
+"""Holds the record of groups.py against the promises. The truth is added up from the acknowledgements, at every tick."""
+
+import bisect
+import functools
+import itertools
+import json
+import re
+from collections import defaultdict
+
+TICK_MS, DEADLINE, BEAT, MAX_KEY_BYTES = 100, 30, 15, 256
+PARTIAL = "SafezonePartialFinding"
+
+
+def tick_at(ms):
+    """The last tick that had ended."""
+    return int(ms) // TICK_MS - 1
+
+
+def ticks_in(spans):
+    return {tick for first, last in spans for tick in range(first, last + 1)}
+
+
+class Truth:
+    """What the sites acknowledged, and the faults. Durations are in ticks."""
+
+    def __init__(self, record):
+        self.plan, self.faults = record["plan"][0], record["fault"]
+        self.lease, self.window = 10 * self.plan["lease"], 10 * self.plan["window"]
+        self.begin, self.end = (tick_at(step["at"]) for step in record["step"])
+        self.rules = {rule["name"]: rule for rule in self.plan["rules"]}
+        self.cohorts = self.plan["cohorts"] | {it["cohort"]: it for it in record["cohort"]}
+        self.arrivals, self.sums = defaultdict(list), defaultdict(lambda: defaultdict(lambda: [0, 0]))
+        for ack in sorted(record["ack"], key=lambda ack: ack["tick"]):
+            for cohort, (count, errors) in ack["sums"].items():
+                self.arrivals[cohort, ack["site"]].append(ack["tick"])
+                for tick in range(ack["tick"], ack["tick"] + self.window):
+                    sums = self.sums[cohort, ack["site"]][tick]
+                    sums[0], sums[1] = sums[0] + count, sums[1] + errors
+        for fault in self.faults:
+            fault["first"], fault["last"] = tick_at(fault["began"]), tick_at(fault["at"]) + 1
+        self.has_dropped_pages = bool(record["dropped"])
+        self.blackouts = [fault for fault in self.faults if fault.get("is_total")]
+        self.alert = functools.cache(lambda *which: Alert(self, *which))
+        self.scope = functools.cache(lambda *which: Scope(self, *which))
+
+    def alert_of(self, rule, group):
+        return self.alert(rule, group["customer"].split("-")[0], group.get("site.region"))
+
+
+class Scope:
+    """What befell one rule's sites in one region, as sets of ticks."""
+
+    def __init__(self, truth, name, region):
+        rule = truth.rules[name]
+        regions = {"eu", "us"} & {region or "eu", region or "us"} & ({"eu"} if "sites" in rule else {"eu", "us"})
+        self.sites = frozenset(site for site in range(6) if ("eu", "us")[site % 2] in regions)
+        self.wait, self.keep, self.memory = (10 * rule.get(key, 0) for key in ("for", "keep_firing_for", "forget_after"))
+        self.is_slow = self.wait >= truth.lease
+        self.grace = 2 * truth.lease if self.is_slow else DEADLINE
+        self.outages = [fault for fault in truth.faults if fault.get("site") in self.sites]
+        self.edits = [fault for fault in truth.faults if fault.get("rule") == name]
+        self.away = {}
+        for fault in self.outages:
+            expired, lifted = fault["first"] + truth.lease + 4, tick_at(fault["began"] + 1000 * fault["seconds"])
+            self.away |= {tick: fault for tick in range(expired, lifted)}
+        self.missing = {tick: fault["site"] for tick, fault in self.away.items() if not fault["is_planned"]}
+        self.excluded = {tick: fault["site"] for tick, fault in self.away.items() if fault["is_planned"]}
+
+        def spans(faults, before=0, after=0):
+            return ticks_in((fault["first"] - before, fault["last"] + after) for fault in faults)
+
+        planned = [fault for fault in self.outages if fault["is_planned"]]
+        # A fault of the first kind may break a wait. One of the second may not, while every finding is across.
+        self.breaks = spans(truth.blackouts + planned + [it for it in self.edits if it["how"] == "limit"]) - self.excluded.keys() | spans(truth.blackouts)
+        self.stalls = spans(self.outages + self.edits) - self.excluded.keys() | spans(self.edits)
+        self.excused = ticks_in((tick, tick + DEADLINE) for tick in self.breaks | self.stalls)
+        self.no_findings = spans(truth.blackouts + self.edits, 0, DEADLINE)
+        self.near_fault = spans(truth.faults, DEADLINE + max(self.wait, self.keep), DEADLINE + max(self.wait, self.keep))
+        self.may_lack = defaultdict(set)
+        for fault in self.outages:
+            for tick in range(fault["first"] - self.grace - self.wait * self.is_slow, fault["last"] + DEADLINE):
+                self.may_lack[tick].add(fault["site"])
+        # The keys fit again once the made-up ones are forgotten, and the excuse lasts as long again.
+        floods, reach = [fault for fault in truth.faults if fault["what"] == "flood"], truth.window + self.memory
+        self.floods = [(it["first"], it["last"] + 2 * reach + truth.lease + DEADLINE) for it in floods if not it["is_too_long"]]
+        self.limits, self.may_be_limits = {}, defaultdict(set)
+        edits = [it for it in self.edits if it["how"] == "limit"]
+        for limit, before, after in zip([rule.get("above"), *(it["limit"] for it in edits)], [None, *edits], [*edits, None]):
+            first, last = before["first"] if before else truth.begin - 400, after["last"] if after else truth.end + 100
+            self.limits |= dict.fromkeys(range(first, last), limit)
+            for tick in range(first - self.grace, last + DEADLINE):
+                self.may_be_limits[tick].add(limit)
+
+
+class Alert:
+    """One cohort under one rule, in one region or in all."""
+
+    def __init__(self, truth, name, cohort, region):
+        self.truth, self.rule, self.cohort, self.scope = truth, truth.rules[name], cohort, truth.scope(name, region)
+        self.is_too_long = truth.cohorts[cohort]["bytes"] > MAX_KEY_BYTES
+        self.sites = self.scope.sites & set(truth.cohorts[cohort]["sites"])
+        arrivals = [truth.arrivals[cohort, site] for site in truth.cohorts[cohort]["sites"]]
+        entries = [tick for ticks in arrivals for before, tick in zip([0, *ticks], ticks) if tick - before >= truth.window]
+        # A key that is across when it finds room is UNCERTAIN until its `for` is over.
+        exposed = ((max(first, tick) - DEADLINE, last + self.scope.wait) for first, last in self.scope.floods for tick in entries if first - truth.lease - DEADLINE <= tick <= last)
+        self.unwatched = ticks_in([(truth.begin, truth.end)] if self.is_too_long else exposed)
+        self.sides, self.may = functools.cache(self.sides), functools.cache(self.may)
+
+    def value(self, tick, without):
+        sums = [self.truth.sums[self.cohort, site].get(tick, (0, 0)) for site in self.sites - without]
+        count, errors = sum(it[0] for it in sums), sum(it[1] for it in sums)
+        return {"count()": count, "sum(status >= 500)": errors, "mean(status >= 500)": errors / count if count else None}[self.rule["value"]]
+
+    def silence(self, tick, sites):
+        """For how long the key has been out of the window."""
+        arrivals = (self.truth.arrivals[self.cohort, site] for site in sites)
+        return tick - self.truth.window - max((ticks[nth - 1] for ticks in arrivals if (nth := bisect.bisect(ticks, tick))), default=0)
+
+    def sides(self, tick, without, limit):
+        """Whether it is across, and whether it keeps firing, or both answers if either is right."""
+        value = self.value(tick, without)
+        if limit is None:
+            # A slow rule's sites forget a key at a heartbeat.
+            slacks = -2 - self.truth.lease * self.scope.is_slow, 2
+            ages = (self.silence(tick, sites) + slack for sites in (self.sites, self.sites - without) for slack in slacks)
+            return {(value == 0 and age < self.scope.memory,) * 2 for age in ages}
+        return {(value is not None and value > limit, value is not None and value > self.rule.get("recover_at", limit))}
+
+    def whole(self, tick):
+        away = self.scope.excluded.get(tick)
+        return self.sides(tick, frozenset([] if away is None else [away]), self.scope.limits[tick])
+
+    def may(self, tick):
+        """Every finding that a leader may have made."""
+        lacking = self.scope.may_lack.get(tick, ())
+        subsets = [frozenset(some) for size in range(len(lacking) + 1) for some in itertools.combinations(lacking, size)]
+        return {side for without in subsets for limit in self.scope.may_be_limits[tick] for side in self.sides(tick, without, limit)}
+
+    def due(self, begins, lasts, wait, breaks):
+        """The ticks from when a change is due for as long as it must last."""
+        scope, since, is_due, due = self.scope, None, False, set()
+        for tick in range(self.truth.begin, self.truth.end):
+            is_stalled = tick in scope.stalls
+            sides = self.may(tick) if is_stalled or tick in scope.breaks else self.whole(tick)
+            is_due = is_due and all(map(lasts, sides)) and tick not in breaks and tick not in scope.breaks
+            has_begun = since is not None and since + scope.grace < tick
+            if not all(map(begins, sides)) or tick in scope.breaks or tick in breaks or is_stalled and not (has_begun and (True, True) in sides):
+                since = None
+            elif since is None:
+                since = tick
+            is_due = is_due or since is not None and tick >= since + wait + scope.grace and tick not in scope.excused
+            due.update([tick] * is_due)
+        return due
+
+    @functools.cached_property
+    def not_safe(self):
+        """Watched or not. The news of a key that is too long may wait for a heartbeat."""
+        due = self.due(lambda side: side[0], lambda side: side[1], self.scope.wait, ())
+        return {tick for tick in due if tick - self.truth.lease in due} if self.is_too_long else due
+
+    @functools.cached_property
+    def not_firing(self):
+        return self.due(lambda side: not side[1], lambda side: not side[0], self.scope.keep, self.unwatched)
+
+    @functools.cached_property
+    def owed(self):
+        """The status that is owed at each tick. ACROSS and BACK are partial findings."""
+        scope = self.scope
+        firing = self.due(lambda side: side[0], lambda side: side[1], scope.wait, self.unwatched)
+        owed = dict.fromkeys(firing - scope.excused, "FIRING") | dict.fromkeys(self.not_firing - scope.excused, "SAFE")
+        for word, wait, holds in ("ACROSS", scope.wait, lambda side: side[0]), ("BACK", scope.keep, lambda side: not side[1]):
+            length = 0
+            for tick, site in sorted(scope.missing.items()):
+                is_so = all(map(holds, self.sides(tick, frozenset([site]), scope.limits[tick]))) and tick not in self.unwatched and tick not in scope.no_findings
+                length = (length * (tick - 1 in scope.missing) + 1) * is_so
+                owed |= {tick: word} if length > wait + scope.grace else {}
+        return owed
+
+    @functools.cached_property
+    def owed_spans(self):
+        runs = itertools.groupby(range(self.truth.begin, self.truth.end), self.owed.get)
+        return [(word, ticks[0], ticks[-1]) for word, run in runs if word and (ticks := list(run))]
+
+    def may_have_waited(self, cut, wait, counts):
+        scope, last = self.scope, cut
+        gap = self.truth.lease if scope.is_slow or cut in scope.near_fault else BEAT
+        for tick in range(cut, cut - wait - gap - 1, -1):
+            if any(map(counts, self.may(tick))) and last - tick <= gap:
+                last = tick
+        return cut - last >= wait
+
+
+def word_of(status):
+    return status["status"] if not status.get("partial") else "ACROSS" if status["partial"]["across"] else "BACK"
+
+
+def site_numbers(names):
+    return frozenset(int(name.removeprefix("site-")) for name in names)
+
+
+def changes_are_true(truth, groups):
+    for alert, events in groups.values():
+        for at, status in events:
+            word, tick = word_of(status), status["cut_tick"]
+            if word != "UNCERTAIN" and not (status.get("partial") and tick in alert.unwatched):
+                told, value = (status.get("partial") or status)["value"], alert.value(tick, status["without"])
+                is_equal = abs((told or 0) - (value or 0)) <= 1e-9 * (value or 0)
+                sides = {side for limit in alert.scope.may_be_limits[tick] for side in alert.sides(tick, status["without"], limit)}
+                is_side = word in ("SAFE", "BACK") and (alert.scope.wait or any(not across for across, _ in sides))
+                is_side = is_side or word in ("FIRING", "ACROSS") and (alert.scope.keep or any(keeps for _, keeps in sides))
+                yield at, not (is_equal and is_side) and f"the value was {value}: {status}"
+
+
+def no_wait_is_cut_short(truth, groups):
+    for alert, events in groups.values():
+        is_open = has_paged = False
+        for at, status in events:
+            word, tick = word_of(status), status["cut_tick"]
+            if word in ("FIRING", "ACROSS") and not has_paged and not (word == "ACROSS" and tick in alert.unwatched):
+                yield at, not (alert.may_have_waited(tick, alert.scope.wait, lambda side: side[0]) and any(side[0] for side in alert.may(tick))) and f"too soon: {status}"
+            if word == "SAFE" and is_open:
+                yield at, not (alert.may_have_waited(tick, alert.scope.keep, lambda side: not side[1]) and any(not side[1] for side in alert.may(tick))) and f"too soon: {status}"
+            is_open, has_paged = word == "FIRING" or is_open and word != "SAFE", word in ("FIRING", "ACROSS") or has_paged and word != "SAFE"
+
+
+def no_incident_ends_on_a_missing_site(truth, groups):
+    """Findings that lack a site do not show that the value has been back for `keep_firing_for`."""
+    for alert, events in groups.values():
+        whole = [(at, status) for at, status in events if status["status"] != "UNCERTAIN"]
+        for (_, before), (at, status) in itertools.pairwise(whole):
+            if (before["status"], status["status"]) == ("FIRING", "SAFE") and alert.scope.keep:
+                ticks, away = range(status["cut_tick"] - alert.scope.keep, status["cut_tick"]), [frozenset(), *(frozenset([it["site"]]) for it in alert.scope.outages if it["is_planned"])]
+                is_across = [all(side[1] for without in away for limit in alert.scope.may_be_limits[tick] for side in alert.sides(tick, without, limit)) for tick in ticks]
+                longest = max((len(list(run)) for is_so, run in itertools.groupby(is_across) if is_so), default=0)
+                yield at, longest > max(DEADLINE, alert.truth.lease * alert.scope.is_slow) and f"it was across for {longest} ticks of its wait: {status}"
+
+
+def the_stream_keeps_each_deadline(truth, groups):
+    for which, (alert, events) in groups.items():
+        times = [at for at, _ in events]
+        for word, first, last in alert.owed_spans:
+            due, until = (first + 1) * TICK_MS, (last + 1) * TICK_MS
+            held = [word_of(status) for _, status in events[max(bisect.bisect(times, due) - 1, 0) : bisect.bisect(times, until)]]
+            held += ["SAFE"] * (bisect.bisect(times, due) == 0)
+            late_ms = next((at for at, status in events if at > due and word_of(status) == word), float("inf")) - due
+            is_kept = set(held) <= ({"BACK", "SAFE", "UNCERTAIN"} if word == "BACK" else {word})
+            yield due, not is_kept and f"{short(which)} was {held}, where {word} was due for {until - due} ms. It came {late_ms:.0f} ms late"
+
+
+def short(which):
+    return f"{which[0]} {which[1][:14]} {which[2] or ''}"
+
+
+def incidents(alert, events):
+    """The pages that a group's changes call for, as docs/reference/pages.md has them: (when, is partial, fires)."""
+    own = partial = has_turned = False
+    across_without = None
+    for at, status in events:
+        word, lacking, before = word_of(status), status["without"], (own, partial)
+        # A finding that only `keep_firing_for` holds across begins no incident, and may have lost its failures with a site.
+        tick = status["cut_tick"]
+        is_beyond = word in ("FIRING", "ACROSS") and all(side[1] for side in alert.sides(tick, lacking, alert.scope.limits[tick]))
+        if word in ("FIRING", "SAFE"):
+            own, across_without = word == "FIRING", None
+            partial, has_turned = own and (partial or before[0] and has_turned and is_beyond), own and has_turned and not is_beyond
+        elif word == "ACROSS":
+            partial, has_turned = partial or not own or has_turned, False
+            across_without = lacking if across_without == lacking or is_beyond else None
+        elif word == "BACK" and across_without == lacking and not (alert.scope.memory and status["partial"]["value"] == 0):
+            partial, has_turned = False, True
+        yield from ((at, is_partial, now) for is_partial, now in enumerate((own, partial)) if now != before[is_partial])
+
+
+def by_alert(pages):
+    told = defaultdict(list)
+    for page in pages:
+        if "customer" in (labels := page["labels"]) and labels["rule"] != "extra":
+            told[labels["rule"], labels["customer"], labels.get("site_region"), labels["alertname"] == PARTIAL].append(page)
+    return told
+
+
+def the_webhook_hears_each_incident_once(truth, groups, pages):
+    told, is_drained = by_alert(pages), not pages or tick_at(pages[-1]["at"]) < truth.end - DEADLINE
+    if truth.has_dropped_pages:
+        return
+    for which in groups.keys() | {key[:3] for key in told}:
+        for is_partial in False, True:
+            wanted = [(at, fires) for at, kind, fires in incidents(*groups.get(which, (None, []))) if kind == is_partial]
+            got = [next(same) for _, same in itertools.groupby(told.get((*which, is_partial), []), lambda page: page["id"])]
+            again = [b for a, b in itertools.pairwise(got) if a["fires"] and b["fires"] and any(it["began"] < b["at"] < it["at"] + 60_000 for it in truth.blackouts)]
+            got = [(page["at"], page["fires"]) for page in got if page not in again]
+            for want, have in itertools.zip_longest(wanted, got):
+                is_kept = want and (have[1] == want[1] and have[0] > want[0] - 3000 if have else not is_drained or tick_at(want[0]) > truth.end - DEADLINE)
+                yield (want or have)[0], not is_kept and f"{short(which)}{' partial' * is_partial}: {spell(truth, wanted)} was called for, and {spell(truth, got)} came"
+                if not is_kept:
+                    break
+
+
+def spell(truth, pages):
+    return [f"{'+' if fires else '-'}{(tick_at(at) - truth.begin) / 10}" for at, fires in pages]
+
+
+def alertmanager_is_told_within_3_s(truth, groups, turns):
+    told = by_alert(turns)
+    for which in groups.keys() | {key[:3] for key in told}:
+        for is_partial in False, True:
+            wanted = [(at, fires) for at, kind, fires in incidents(*groups.get(which, (None, []))) if kind == is_partial]
+            got, states = [], {}
+            for turn in told.get((*which, is_partial), []):
+                states[turn["labels"].get("paged_as")] = turn["fires"]
+                got.append((turn["at"], any(states.values())))
+            for (since, fires), (until, _) in itertools.pairwise([(0, False), *wanted, (truth.end * TICK_MS + 3000, None)]):
+                due = max([since, *(it["at"] for it in truth.blackouts if it["began"] < since + 3000)]) + 3000
+                # The stand-in takes about 2,000 alerts a second, so it cannot time a flood's own.
+                if due < until - 3000 and (wanted or got) and (which[1][0] != "j" or until > truth.end * TICK_MS > due + 20_000):
+                    due += 20_000 * (which[1][0] == "j")
+                    held = [False, *(fires for at, fires in got if at <= due)][-1:] + [fires for at, fires in got if due < at < until - 3000]
+                    yield max(due, truth.begin * TICK_MS), set(held) != {fires} and f"{short(which)}{' partial' * is_partial}: {spell(truth, wanted)} was called for, and {spell(truth, got)} came"
+
+
+def verdicts(record, truth):
+    groups, covered = {}, {cut["epoch"]: cut["sites"] for cut in record["cut"]}
+    for event in record["event"]:
+        if (status := event["status"]).get("group") and status["rule"] in truth.rules:
+            status["without"] = site_numbers(status["missing_sites"] + status["excluded_sites"])
+            if (sites := covered.get(status["epoch"])) is not None:
+                status["without"] = frozenset(range(6)) - site_numbers(sites)
+            which = status["rule"], status["group"]["customer"], status["group"].get("site.region")
+            groups.setdefault(which, (truth.alert_of(status["rule"], status["group"]), []))[1].append((event["at"], status))
+    mentioned = defaultdict(int)
+    for alert, _ in groups.values():
+        mentioned[alert] += 1
+    for (name, rule), (cohort, shape) in itertools.product(truth.rules.items(), truth.plan["cohorts"].items()):
+        for region in ("eu", "us") if "site.region" in rule["by"] else (None,):
+            if mentioned[alert := truth.alert(name, cohort, region)] < shape["size"] and alert.scope.sites:
+                groups[name, f"{cohort}-unmentioned", region] = alert, []
+
+    yield "a change is true at its cut", changes_are_true(truth, groups)
+    yield "no wait is cut short", no_wait_is_cut_short(truth, groups)
+    yield "no incident ends on a missing site", no_incident_ends_on_a_missing_site(truth, groups)
+    yield "the stream keeps each group's deadline", the_stream_keeps_each_deadline(truth, groups)
+    for name, epochs in ("stream", [(it["at"], it["status"]["epoch"]) for it in record["event"]]), ("webhook", [(it["at"], it["epoch"]) for it in record["page"]]):
+        yield f"the {name}'s epochs rise", ((b[0], b[1] < a[1] + (name == "stream") and f"{b[1]} after {a[1]}") for a, b in itertools.pairwise(epochs))
+
+    answers = [poll for poll in record["poll"] if poll["code"] == 200 and truth.begin < tick_at(poll["sent"]) and tick_at(poll["at"]) < truth.end]
+    polls = [(truth.alert_of(poll["rule"], poll["group"]), poll, range(tick_at(poll["sent"]), tick_at(poll["at"]) + 2)) for poll in answers if poll["group"]]
+    polls = [it for it in polls if it[0].scope.sites]
+
+    def holds(applies, test):
+        for alert, poll, ticks in polls:
+            if all(applies(alert, tick) for tick in ticks):
+                yield poll["at"], not test(alert, word_of(poll["status"]), ticks[0]) and f"{alert.owed.get(ticks[0])} was owed: {poll['status']}"
+
+    yield "no old SAFE is served", holds(lambda alert, tick: tick in alert.not_safe, lambda _, word, __: word != "SAFE")
+    yield "no old FIRING is served", holds(lambda alert, tick: tick in alert.not_firing, lambda _, word, __: word != "FIRING")
+    yield "a site past its lease means UNCERTAIN", holds(lambda alert, tick: tick in alert.scope.missing, lambda _, word, __: word not in ("SAFE", "FIRING"))
+    yield "a partial finding is served in time", holds(lambda alert, tick: alert.owed.get(tick) == "ACROSS", lambda _, word, __: word == "ACROSS")
+    yield "a healthy group is never UNCERTAIN", holds(lambda alert, tick: tick not in alert.scope.excused and tick not in alert.unwatched, lambda _, word, __: word in ("SAFE", "FIRING"))
+    for name, rule in truth.rules.items():
+        rule["not_safe"] = set().union(*(alert.not_safe for alert, _ in {id(it[0]): it for it in groups.values()}.values() if alert.rule is rule))
+    own = [poll for poll in answers if not poll["group"] and {tick_at(poll["sent"]), tick_at(poll["at"]) + 1} <= truth.rules[poll["rule"]]["not_safe"]]
+    yield "a rule is not SAFE while a group fires", ((poll["at"], poll["status"]["status"] == "SAFE" and str(poll["status"])) for poll in own)
+    gaps = itertools.pairwise(sorted(poll["at"] for poll in answers))
+    gaps = ((max([a, *(it["at"] for it in truth.blackouts if it["began"] < b)]), b) for a, b in gaps)
+    yield "some replica answers in any 3 s", ((a, b - a > 3000 and f"none for {b - a:.0f} ms") for a, b in gaps)
+    yield "the webhook hears of each incident once", the_webhook_hears_each_incident_once(truth, groups, record["page"])
+    yield "Alertmanager is told within 3 s", alertmanager_is_told_within_3_s(truth, groups, record["alertmanager_turn"])
+
+
+def read(out):
+    record = defaultdict(list)
+    for path in out.glob("*.jsonl"):
+        for entry in map(json.loads, path.read_text().split("\n")[:-1]):
+            record[entry["kind"]].append(entry)
+    # A webhook that is 50,000 pages behind loses those that are out of date, so the rest follow no change one by one.
+    record["dropped"] = [path for path in out.glob("coordinator*.log") if "a webhook is far behind" in path.read_text()]
+    for kind in "event", "page", "alertmanager_turn":
+        record[kind] = [entry for entry in record[kind] if entry["at"] < record["step"][-1]["at"]]
+    return record
+
+
+def judge(out):
+    truth, broken = Truth(record := read(out)), 0
+    kinds = {what: sum(fault["what"] == what for fault in truth.faults) for what in ("coordinator", "site", "edit", "flood")}
+    print(f"{sum(ack['records'] for ack in record['ack']):,} records, {len(record['event']):,} events, {len(record['page']):,} pages, {kinds}")
+    print(f"lease {truth.plan['lease']} s, window {truth.plan['window']} s, {truth.plan['coordinators']} coordinators, worst stall {max([0, *(it['ms'] for it in record['stall'])]):.0f} ms")
+    for promise, checks in verdicts(record, truth):
+        checks = list(checks)
+        complaints, shown = sorted(check for check in checks if check[1]), []
+        broken += bool(complaints)
+        print(f"{promise:<44}{len(checks):>8} checks  {f'{len(complaints)} BROKEN' if complaints else 'kept' if checks else 'not tried'}")
+        for at, complaint in complaints:
+            if not shown or at - shown[-1] > 10_000:
+                shown.append(at)
+                near = [f"{it['what']} {it.get('site', it.get('rule') or '')}{' planned' * it.get('is_planned', 0)} {it['how']} {(it['began'] - at) / 1000:+.1f}..{(it['at'] - at) / 1000:+.1f}" for it in truth.faults if it["began"] - 3000 < at < it["at"] + 15_000]
+                near += [f"a stall of {it['ms']:.0f} ms" for it in record["stall"] if abs(it["at"] - at) < 4000 and it["ms"] > 500]
+                print(f"    at {(tick_at(at) - truth.begin) / 10} s: {re.sub('[0-9a-f]{30,}', '', complaint)[:620]}\n        near {near}")
+    return 1 if broken else 0
