@@ -60,6 +60,8 @@ Older entries use the names that the code had then:
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |
+| [the late seeds](late-seeds.md) | The seeds that are late with no loss, by cause |
+| [missing sites](missing-sites.md) | One rule, in place of six, for how long a new leader waits for a site |
 | [every failing seed](triage.md) | The wrong answers of 50,000 seeds by cause, the rule that each lacked, and what still fails |
 | [the edges](edges.md) | Seeds with string keys, tiny bounds and edits, and how many it takes to find each known fault |
 | [network model](network-model.md) | TCP packet by packet, and how close it comes to real machines |

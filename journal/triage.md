@@ -93,10 +93,8 @@ The last row is from **before** five excuses were narrowed. After that, 6,000 fr
 | Class | Seeds | What is known |
 |---|---|---|
 | With tiny bounds, a key that is across is SAFE for a moment after a change of the fleet | 42200038, 32502330 | It needs only the start of a maintenance. Probably a key that had been given up loses that state. Not confirmed |
-| A key waits seconds for room in a report, behind long names | 42225772 | No fault is needed. Why the checker takes it to be older than the flood was not traced |
 | `keep_firing_for` ends too soon after a site's disk has hung | 32500702 | Shrunk to a slow disk and a restart. Not traced |
-| Sites go missing behind a full line, which starts a wait again | 42133672 | |
-| Lost input is reported for too long | 32505170 | Not read |
+| Sites go missing behind a full line, which starts a wait again | 42133672 | No site goes missing any more. The wait still starts again under 1 timing in 20: see [large updates](large-updates.md#what-is-left) |
 | An alert is 0.3 s late, with no advice | 42043728 | Not read |
 | An epoch goes backward or is used twice | 31300140, and three known failures | The store, the peers, the sites and the clock are all behind the last term, which promise 3 assumes away. The checker does not excuse it |
 

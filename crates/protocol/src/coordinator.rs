@@ -350,12 +350,9 @@ impl Coordinator {
         let term = if is_believed { report.term } else { Term(0) };
         self.elect(now, Input::Report(term));
         let links = self.outbox.links.get(&site).copied().unwrap_or(0);
-        let arrival =
-            Arrival { links, uptime_ms: now.steady_ms - self.started_ms, is_direct: via.is_none(), sent };
-        if let Some(leader) = &mut self.leader
-            && leader.sites_mut().admit(now, site, &report, arrival)
-        {
-            leader.handle_report(now, site, via, report, &mut self.outbox);
+        let arrival = Arrival { links, uptime_ms: now.steady_ms - self.started_ms, via, sent };
+        if let Some(leader) = &mut self.leader {
+            leader.handle_report(now, site, arrival, report, &mut self.outbox);
         }
     }
 
@@ -367,14 +364,9 @@ impl Coordinator {
             match (action, self.leader.as_deref_mut().filter(|leader| leader.is_claimed())) {
                 (Action::Stand { expected, term }, _) => {
                     self.outbox.store(Request::Claim { expected, term });
-                    let earlier = self.leader.take();
-                    let own_view = earlier.as_ref().and_then(|leader| leader.view(now));
+                    let own_view = self.leader.as_ref().and_then(|leader| leader.view(now));
                     let last_view = own_view.as_deref().or_else(|| self.lease.as_ref()?.recent(now));
-                    let mut leader =
-                        Leader::new(now, self.outbox.me, term, self.bounds, &self.stored, last_view);
-                    if let Some(mut earlier) = earlier.filter(|earlier| earlier.is_claimed()) {
-                        leader.sites_mut().keep_waiting(earlier.sites_mut());
-                    }
+                    let leader = Leader::new(now, self.outbox.me, term, self.bounds, &self.stored, last_view);
                     self.leader = Some(Box::new(leader));
                 }
                 (Action::StepDown, _) => {

@@ -85,9 +85,7 @@ impl Leader {
         last_view: Option<&View>,
     ) -> Self {
         let epoch = last_view.map_or(stored.epoch, |view| view.epoch.max(stored.epoch));
-        // A leader that missed everyone may have been cut off itself, and a candidate needs someone to ask.
-        let missing = last_view.map(|view| &view.missing[..]);
-        let missing = missing.filter(|missing| missing.len() < stored.fleet.members().count()).unwrap_or(&[]);
+        let missing = last_view.map_or(&[][..], |view| &view.missing);
         let mut leader = Self {
             me,
             term,
@@ -152,14 +150,11 @@ impl Leader {
             && (&assumed.marks, &assumed.alerts) == (&stored.marks, &stored.alerts);
         let standing_ms = now.steady_ms - self.assumed.1;
         if !unchanged || standing_ms > STALE_CLAIM_MS {
-            let mut fresh = Self::new(now, self.me, self.term, self.bounds, stored, last_view);
-            if standing_ms < CUT_DEADLINE_MS {
-                fresh.sites.keep_waiting(&self.sites);
-            }
+            let fresh = Self::new(now, self.me, self.term, self.bounds, stored, last_view);
             *self = Self { adviser: self.adviser.take(), ..fresh };
         }
         self.claimed = true;
-        self.sites.set_claimed(now, self.term);
+        self.sites.set_claimed(self.term);
         self.orders.announce();
         if self.fleet.is_dated_after(Tick::at(now.unix_ms + MAX_SKEW_MS)) {
             self.publisher.set_fleet(self.fleet.clone());
@@ -184,10 +179,6 @@ impl Leader {
     pub fn handle_link_up(&mut self, now: Now, site: SiteId) {
         self.sites.handle_link_up(now, site);
         self.transfers.handle_link_up(site);
-    }
-
-    pub fn sites_mut(&mut self) -> &mut SiteTracker {
-        &mut self.sites
     }
 
     /// There is a new way to reach sites, so the absent need not wait their turn to be probed.
@@ -236,7 +227,6 @@ impl Leader {
         }
         if now.steady_ms > std::mem::replace(&mut self.stepped_ms, now.steady_ms) + PAUSE_MS {
             // The cuts that were under way are stale, and it is not the sites that let their deadlines pass.
-            self.sites.pardon(now);
             for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
                 let scope = &self.scopes[monitored.scope];
                 monitored.monitor_mut().restart(now, scope);

@@ -8,19 +8,19 @@ use crate::message::Report;
 use crate::message::keyed::KeyedReport;
 use crate::monitor::plain::Part;
 use crate::outbox::Outbox;
-use crate::sites::{Floors, Screen};
-use crate::{CoordinatorId, Now, SiteId};
+use crate::sites::{Arrival, Floors, Screen};
+use crate::{Now, SiteId};
 
 impl Leader {
     pub(crate) fn handle_report(
         &mut self,
         now: Now,
         site: SiteId,
-        via: Option<CoordinatorId>,
+        arrival: Arrival,
         mut report: Report,
         outbox: &mut Outbox,
     ) {
-        let Some(accepted) = self.sites.handle_report(now, site, via, &report) else { return };
+        let Some(accepted) = self.sites.handle_report(now, site, arrival, &report) else { return };
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();
         self.take_keyed(now, site, &mut report);

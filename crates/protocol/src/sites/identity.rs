@@ -14,7 +14,7 @@ use super::{MAX_LEAD_MS, is_timely};
 use crate::message::{Process, Report};
 use crate::store::HighWaterMark;
 use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PATIENCE_MS};
-use crate::{Now, TICK_MS, Tick};
+use crate::{CoordinatorId, Now, TICK_MS, Tick};
 
 /// Two processes ran at once if one was running this long after the other started. Their clocks may differ a little.
 const OVERLAP_TICKS: u64 = 5;
@@ -32,8 +32,8 @@ pub(crate) struct Arrival {
     pub links: usize,
     /// For how long it has been taking links.
     pub uptime_ms: u64,
-    /// Whether the report came on one of them, and not through a standby.
-    pub is_direct: bool,
+    /// The standby that relayed the report, unless it came on one of them.
+    pub via: Option<CoordinatorId>,
     /// When it was sent, if it came with a reading of the site's clock, as the answer to a probe does. That shows a
     /// process to be running even if its disk hangs, so that it seals no tick.
     pub sent: Option<Tick>,
@@ -45,8 +45,8 @@ struct Speaker {
     incarnation: u64,
     boot_tick: Tick,
     through: Tick,
-    /// Whether it has spoken on a link of its own to this coordinator.
-    has_linked: bool,
+    /// How many links there were in the site's name when it last spoke on one, if it ever has.
+    links: Option<usize>,
 }
 
 impl Speaker {
@@ -62,8 +62,8 @@ impl Speaker {
     fn is_alone(self, now: Now, arrival: Arrival) -> bool {
         // If a process has had the time to dial and is heard only through standbys, the way from the site to this
         // coordinator is cut. A link that is left then only waits for its timeout.
-        let is_cut_off = !self.has_linked && now.unix_ms >= self.boot_tick.end_ms().saturating_add(DIAL_MS);
-        arrival.links == 0 || (arrival.links == 1 && (arrival.is_direct || is_cut_off))
+        let is_cut_off = now.unix_ms >= self.boot_tick.end_ms().saturating_add(DIAL_MS);
+        arrival.links == 0 || (arrival.links == 1 && self.links.map_or(is_cut_off, |links| links == 1))
     }
 }
 
@@ -88,7 +88,7 @@ impl Identity {
             incarnation: mark.incarnation,
             boot_tick: Tick(0),
             through: mark.tick,
-            has_linked: false,
+            links: None,
         };
         let duplicate_through = mark.and_then(|mark| mark.duplicate_through);
         Self { believed: mark.map(speaker), duplicate_through, ..Self::default() }
@@ -105,9 +105,9 @@ impl Identity {
         let Process { incarnation, boot_tick, boot_position, .. } = report.process;
         let has_come = |tick: &Tick| *tick <= Tick::at(now.unix_ms + MAX_LEAD_MS.unsigned_abs());
         let through = arrival.sent.max(Some(report.through)).filter(has_come).unwrap_or_default();
-        let has_linked =
-            arrival.is_direct || self.rival.is_some_and(|it| it.incarnation == incarnation && it.has_linked);
-        let speaker = Speaker { incarnation, boot_tick, through, has_linked };
+        let earlier = self.rival.filter(|it| it.incarnation == incarnation).and_then(|it| it.links);
+        let links = if arrival.via.is_none() { Some(arrival.links) } else { earlier };
+        let speaker = Speaker { incarnation, boot_tick, through, links };
         let overlap = |other: Option<Speaker>| other?.overlap(speaker);
         self.duplicate_through = self.duplicate_through.max(overlap(self.believed)).max(overlap(self.rival));
         if let Some(believed) = self.believed.as_mut().filter(|it| it.incarnation == incarnation) {

@@ -5,9 +5,11 @@
 //! Nothing here knows what a rule computes.
 
 mod blindness;
+mod confirmations;
 mod doubts;
 mod identity;
 mod integrity;
+mod lease;
 mod progress;
 mod screen;
 #[cfg(test)]
@@ -15,9 +17,9 @@ mod tests;
 mod tracker;
 
 pub(crate) use self::blindness::Blindness;
+pub(crate) use self::confirmations::Floors;
 pub(crate) use self::doubts::Doubts;
 pub(crate) use self::identity::Arrival;
-pub(crate) use self::progress::Floors;
 pub(crate) use self::screen::Screen;
 pub(crate) use self::tracker::SiteTracker;
 use crate::Now;

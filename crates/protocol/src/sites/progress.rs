@@ -1,85 +1,84 @@
-//! How far one site has come: whether it is present, what it has confirmed, and what it owes.
+//! All that the leader knows of one site, and how a report changes it.
+
+use std::sync::Arc;
+
+use safezone_rules::{Rule, RuleSet};
 
 use super::blindness::Reported;
+use super::confirmations::{Confirmations, Floors};
 use super::identity::Identity;
 use super::integrity::LogIntegrity;
-use crate::message::{Report, RuleIndex, Standing};
+use super::lease::{Lease, Presence};
+use super::{MAX_LEAD_MS, is_timely, lag_ms};
+use crate::message::{LogRepair, Report, RuleIndex, ToSite};
 use crate::route::Route;
 use crate::store::HighWaterMark;
-use crate::timing::{MAX_ROUND_TRIP_MS, PATIENCE_MS};
-use crate::{Caveat, InputHealth, Now, Tick};
+use crate::timing::PATIENCE_MS;
+use crate::{Caveat, CoordinatorId, InputHealth, Now, Term, Tick};
 
 /// An absent site that answers, but not in time, is asked again after this long. It has no way to tell that it is late.
 const RECHECK_MS: u64 = 800;
 
-/// Whether cuts and proofs cover a site.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Presence {
-    /// They do not.
-    #[default]
-    Absent,
-    /// It has been heard again, and is being brought up to date.
-    Joining,
-    /// They do.
-    Present,
+/// What sites are to follow.
+#[derive(Clone, Debug)]
+pub(super) struct Expected {
+    pub rules: Arc<RuleSet>,
+    /// A candidate has none.
+    pub term: Option<Term>,
+    /// The highest version of the plan that any site has been given.
+    pub newest_version: u64,
 }
 
-/// What to do with the floors in a report.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Floors {
-    /// Leave them: they answer another leader or other rules, or a report before this one was lost.
-    Ignore,
-    /// Take them, beside those that the site has stated before.
-    Add,
-    /// Take them in place of all that the site has stated before.
-    Replace,
+/// What an order for one site must take into account.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Addressee {
+    /// The standby that relays for it.
+    pub via: Option<CoordinatorId>,
+    /// The version of the plan that it last confirmed.
+    pub version: u64,
+    /// Whether it is known to follow other rules.
+    pub needs_rules: bool,
+    pub repair: Option<LogRepair>,
+}
+
+/// What the leader is to do with a report.
+#[derive(Clone, Debug)]
+pub(crate) struct Accepted {
+    /// Whether its samples may go into cuts.
+    pub samples: bool,
+    pub floors: Floors,
+    /// To send back.
+    pub ack: Option<ToSite>,
+    /// Whether the site should be brought up to date now, without waiting for it to be overdue.
+    pub wants_probe: bool,
+    /// Whether the site's presence or caveats have changed.
+    pub(super) is_news: bool,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct SiteProgress {
-    pub presence: Presence,
-    /// Unless it is present, it has been missing since this tick at the latest.
-    pub away_since: Tick,
-    pub route: Route,
-    /// If it has never been heard, it is waited for until then.
-    pub expected_until_ms: u64,
+    pub lease: Lease,
     pub identity: Identity,
     pub log: LogIntegrity,
-    /// The process that the numbers below are about.
-    pub incarnation: Option<u64>,
-    /// When its last valid report came, or would have come over a sound network.
-    pub heard_ms: Option<u64>,
-    /// When its lease ends. Meaningless until it has been heard.
-    pub lease_end_ms: u64,
-    pub spoke_ms: u64,
-    pub lag_ms: Option<i64>,
+    pub confirmed: Confirmations,
+    pub route: Route,
+    pub probed_ms: Option<u64>,
     /// Whether it has spoken since it was last probed, and not in time.
     pub was_late: bool,
+    /// When it last said anything, however late.
+    pub spoke_ms: u64,
+    pub lag_ms: Option<i64>,
     /// The tick that it has confirmed its checks through.
     pub through: Tick,
-    pub next_due: Option<Tick>,
-    /// The number of the last report whose floors were taken.
-    pub number: u64,
-    /// The version of the plan that it last said it follows.
-    pub version: u64,
-    /// The highest version that it has ever confirmed. A process that is behind this renews no lease.
-    highest_version: u64,
-    /// The version that it must follow, and when it must have said so.
-    pub owed_version: u64,
-    pub confirm_by_ms: u64,
-    pub probed_ms: Option<u64>,
-    pub rules_digest: Option<u64>,
+    rules_digest: Option<u64>,
     pub caveats: Vec<(RuleIndex, Caveat)>,
     pub reported: Reported,
     pub input: Option<InputHealth>,
-    /// When it was lately lost, oldest first.
-    pub losses_ms: Vec<u64>,
 }
 
 impl SiteProgress {
-    pub fn new(presence: Presence, mark: Option<HighWaterMark>, expected_until_ms: u64) -> Self {
-        let (identity, log) = (Identity::new(mark), LogIntegrity::new(mark));
-        Self { presence, expected_until_ms, identity, log, ..Self::default() }
+    pub fn new(lease: Lease, mark: Option<HighWaterMark>) -> Self {
+        Self { lease, identity: Identity::new(mark), log: LogIntegrity::new(mark), ..Self::default() }
     }
 
     /// What the next leader must know of its log and its processes.
@@ -87,58 +86,111 @@ impl SiteProgress {
         Some(HighWaterMark { duplicate_through: self.identity.duplicate_through(), ..self.log.mark()? })
     }
 
-    /// A process that has just started counts its reports from 1, and follows no plan.
-    pub fn follow_process(&mut self, incarnation: u64) {
-        if self.incarnation.replace(incarnation).is_some_and(|known| known != incarnation) {
-            (self.number, self.version, self.probed_ms, self.next_due) = (0, 0, None, None);
+    /// Takes a report of the process that is believed. None if it is to be ignored.
+    pub fn handle_report(
+        &mut self,
+        now: Now,
+        via: Option<CoordinatorId>,
+        report: &Report,
+        expected: &Expected,
+    ) -> Option<Accepted> {
+        let (rules, incarnation) = (&expected.rules, report.process.incarnation);
+        let (timely, lag_ms) = (is_timely(now, report), lag_ms(now, report));
+        (self.lag_ms, self.was_late) = (Some(lag_ms), !timely);
+        let same_rules = report.rules_digest == rules.digest();
+        let standing = report.standing.as_ref().filter(|_| same_rules && expected.term == Some(report.term));
+        let last_rule =
+            report.caveats.last().map(|it| it.0).max(report.uncounted.no_keys.last().map(|it| it.0));
+        let is_impossible = standing.is_some_and(|standing| standing.version > expected.newest_version)
+            || (same_rules && last_rule >= Some(rules.rules().len()))
+            || lag_ms < -MAX_LEAD_MS;
+        if is_impossible || (!timely && self.confirmed.incarnation != Some(incarnation)) {
+            return None;
         }
-    }
-
-    /// Takes a site's promises, unless a report has been missed. Also says whether the leader now holds them all.
-    pub fn take_standing(&mut self, report: &Report, standing: &Standing, timely: bool) -> (Floors, bool) {
-        if standing.number <= self.number {
-            return (Floors::Ignore, false);
+        (self.spoke_ms, self.input) = (now.steady_ms, Some(report.input));
+        // A site also sends routine reports through standbys, to test those links. That is no reason to reroute.
+        if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {
+            self.route.heard(now, via);
         }
-        if !standing.complete && standing.number - 1 != self.number {
-            self.next_due = Some(Tick(0)); // It is overdue, and so is probed for everything.
-            return (Floors::Ignore, false);
+        // The sums in a late report still go into cuts, so what they leave uncounted must be known too.
+        let mut is_news = false;
+        if same_rules && (timely || report.through >= self.reported.through) {
+            is_news = self.reported.uncounted != report.uncounted;
+            self.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
         }
-        let in_step = standing.version >= self.highest_version.max(1);
-        (self.number, self.version) = (standing.number, standing.version);
-        self.highest_version = self.highest_version.max(standing.version);
+        let lacks_rules = !same_rules && self.rules_digest != Some(report.rules_digest);
         self.rules_digest = Some(report.rules_digest);
-        if timely {
-            self.next_due = Some(standing.next_due);
+        if self.confirmed.follow_process(incarnation) | self.log.check(report) | lacks_rules {
+            self.probed_ms = None; // The last probe did not bring what it needs.
         }
-        (if standing.complete && in_step { Floors::Replace } else { Floors::Add }, in_step)
+
+        // A site that follows no plan of this leader's is heard only so that it can be given one.
+        let unplanned = (Floors::Ignore, self.lease.heard_ms.is_none());
+        let (floors, in_step) = standing.map_or(unplanned, |standing| self.confirmed.take(standing, timely));
+        // A site that does not follow this plan has no floors that could have been missed, unless it follows a later
+        // leader's. It must then go on repeating the report until that leader has it.
+        let ack = report.standing.as_ref().filter(|it| it.wants_ack && expected.term >= Some(report.term));
+        let ack = ack.filter(|sent| standing.is_none() || sent.number <= self.confirmed.number);
+        let ack = ack.map(|sent| ToSite::Ack { incarnation, number: sent.number });
+        if timely && self.lease.presence == Presence::Absent {
+            self.lease.join(now, rules.lease_ms());
+            self.probed_ms = None;
+        }
+        if timely && in_step {
+            is_news |= self.attend(now, report, expected);
+        }
+        let samples = same_rules && self.lease.heard_ms.is_some();
+        let wants_probe = timely && expected.term.is_some() && self.is_unsettled(now, rules);
+        Some(Accepted { samples, floors, ack, wants_probe, is_news })
     }
 
-    /// Starts the lease afresh on the last report. Time that it spent held up is no sign of life, and is taken off.
-    pub fn renew_lease(&mut self, now: Now, lease_ms: u64) {
-        let lag_ms = self.lag_ms.unwrap_or(0).max(0).cast_unsigned();
-        let held_up_ms = lag_ms.saturating_sub(MAX_ROUND_TRIP_MS / 2);
-        let heard_ms = now.steady_ms.saturating_sub(held_up_ms).max(self.heard_ms.unwrap_or(0));
-        (self.heard_ms, self.lease_end_ms) = (Some(heard_ms), heard_ms + lease_ms);
+    /// Renews the lease of a site that is in step. True if that makes it present, or its caveats have changed.
+    fn attend(&mut self, now: Now, report: &Report, expected: &Expected) -> bool {
+        self.lease.renew(now, lag_ms(now, report), expected.rules.lease_ms());
+        self.through = self.through.max(report.through);
+        let has_arrived = !self.lease.is_present() && self.confirmed.is_up_to_date();
+        if has_arrived {
+            self.lease.presence = Presence::Present;
+        }
+        let has_new_caveats =
+            report.rules_digest == expected.rules.digest() && self.caveats != report.caveats;
+        if has_new_caveats {
+            self.caveats.clone_from(&report.caveats);
+        }
+        has_arrived || has_new_caveats
     }
 
-    /// Whether it should have confirmed its plan by now, and has not.
-    pub fn owes_confirmation(&self, now: Now) -> bool {
-        self.version < self.owed_version && now.steady_ms >= self.confirm_by_ms
+    pub fn addressee(&self, rules: &RuleSet) -> Addressee {
+        let reach_ticks = rules.rules().iter().map(Rule::reach_ticks).max().unwrap_or(0);
+        let repair = |incarnation| self.log.repair(incarnation, !self.caveats.is_empty(), reach_ticks);
+        Addressee {
+            via: self.route.via,
+            version: self.confirmed.version,
+            needs_rules: self.rules_digest.is_some_and(|digest| digest != rules.digest()),
+            repair: self.confirmed.incarnation.and_then(repair),
+        }
+    }
+
+    /// Whether it has just spoken, and lacks something that a probe would bring.
+    fn is_unsettled(&self, now: Now, rules: &RuleSet) -> bool {
+        let Addressee { needs_rules, repair, .. } = self.addressee(rules);
+        let is_behind = self.confirmed.owes_version(now) || self.lease.presence == Presence::Joining;
+        self.may_be_probed(now) && (is_behind || needs_rules || repair.is_some())
     }
 
     /// Whether it is time to ask it for a report.
     pub fn is_overdue(&self, now: Now, patience_for_absent_ms: u64) -> bool {
-        if self.identity.is_contested(now) {
-            return true;
+        let is_owed = self.confirmed.owes_heartbeat(now) || self.confirmed.owes_version(now);
+        match self.lease.presence {
+            _ if self.identity.is_contested(now) => true,
+            Presence::Absent => {
+                let patience_ms = if self.was_late { RECHECK_MS } else { patience_for_absent_ms };
+                self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + patience_ms)
+            }
+            // A site whose confirmation came too late to count believes that it is back.
+            Presence::Joining => is_owed || self.was_late,
+            Presence::Present => is_owed,
         }
-        if self.presence == Presence::Absent {
-            let patience_ms = if self.was_late { RECHECK_MS } else { patience_for_absent_ms };
-            return self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + patience_ms);
-        }
-        let heartbeat =
-            self.next_due.is_some_and(|due| now.unix_ms >= due.end_ms().saturating_add(PATIENCE_MS));
-        // A joining site whose confirmation came too late to count believes that it is back.
-        heartbeat || self.owes_confirmation(now) || (self.presence == Presence::Joining && self.was_late)
     }
 
     pub fn may_be_probed(&self, now: Now) -> bool {

@@ -6,7 +6,7 @@ use super::*;
 use crate::message::{Process, Standing, Start};
 use crate::store::{Fleet, Rules, Stored};
 use crate::timing::PATIENCE_MS;
-use crate::{Caveat, InputHealth, LogId, Reason, SiteId, Term, Tick};
+use crate::{Caveat, CoordinatorId, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
 const START_MS: u64 = 1_800_000_000_000;
 const TERM: Term = Term(START_MS / 1000 - 500);
@@ -58,7 +58,7 @@ impl Coordinator {
     fn take_over(&mut self, ms: u64) {
         self.stored.marks = Arc::new(self.tracker.marks(at(ms)));
         self.tracker = SiteTracker::new(at(ms), &self.stored, &[]);
-        self.tracker.set_claimed(at(ms), TERM);
+        self.tracker.set_claimed(TERM);
         (0..3).for_each(|site| self.tracker.require(SiteId(site), 1, 0));
     }
 
@@ -83,15 +83,16 @@ impl Coordinator {
 
     /// Whether the report's sums may go into a cut.
     fn takes(&mut self, ms: u64, report: &Report) -> bool {
-        let arrival = Arrival {
-            links: self.links,
-            uptime_ms: ms,
-            is_direct: self.is_direct,
-            sent: Some(at(ms).tick() - 1),
-        };
         Screen::is_well_formed(at(ms), report)
-            && self.tracker.admit(at(ms), SITE, report, arrival)
-            && self.tracker.handle_report(at(ms), SITE, None, report).is_some_and(|taken| taken.samples)
+            && self
+                .tracker
+                .handle_report(at(ms), SITE, self.arrival(ms), report)
+                .is_some_and(|taken| taken.samples)
+    }
+
+    fn arrival(&self, ms: u64) -> Arrival {
+        let via = (!self.is_direct).then_some(CoordinatorId(1));
+        Arrival { links: self.links, uptime_ms: ms, via, sent: Some(at(ms).tick() - 1) }
     }
 
     fn hears(&mut self, ms: u64, process: Process, position: u64) -> bool {
@@ -168,6 +169,17 @@ fn a_clone_that_has_stopped_is_not_believed_for_a_last_report_through_a_standby(
     coordinator.probe(2100);
     (coordinator.links, coordinator.is_direct) = (1, false);
     assert!(!coordinator.hears(4000, clone, 5));
+}
+
+/// Seed 44221928.
+#[test]
+fn a_restart_that_has_had_the_only_link_is_believed_through_a_standby() {
+    let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 5));
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    assert!(!coordinator.hears(2100, new, 5));
+    coordinator.probe(2100);
+    coordinator.is_direct = false;
+    assert!(coordinator.hears(2100 + PATIENCE_MS, new, 5));
 }
 
 /// Seed 30001778.
@@ -281,7 +293,8 @@ fn a_deposed_leader_does_not_confirm_a_report_that_is_meant_for_its_successor() 
         let mut coordinator = Coordinator::new();
         let mut report = Report { term, ..coordinator.report(1000, process(1, 0, 0), 5) };
         report.standing.iter_mut().for_each(|standing| standing.wants_ack = true);
-        let taken = coordinator.tracker.handle_report(at(1000), SITE, None, &report).unwrap();
+        let taken =
+            coordinator.tracker.handle_report(at(1000), SITE, coordinator.arrival(1000), &report).unwrap();
         assert_eq!(taken.ack.is_some(), is_confirmed, "{term:?}");
     }
 }

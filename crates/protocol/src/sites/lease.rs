@@ -1,0 +1,99 @@
+//! Whether a site is present, and until when.
+
+use crate::store::HighWaterMark;
+use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PATIENCE_MS};
+use crate::{Now, TICK_MS, Tick};
+
+/// A lease is ended this much early, so that UNCERTAIN is stored by the time it would have ended.
+const COMMIT_MS: u64 = 100;
+
+/// A site that is lost twice within this long is flapping, for as long again. Its returns are then proved by floors,
+/// to save a cut each.
+const FLAP_MS: u64 = 90_000;
+
+/// Whether cuts and proofs cover a site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Presence {
+    /// They do not.
+    Absent,
+    /// It has been heard again, and is being brought up to date.
+    Joining,
+    /// They do.
+    #[default]
+    Present,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lease {
+    pub presence: Presence,
+    /// Unless the site is present, it has been missing since this tick at the latest.
+    pub away_since: Tick,
+    /// When its last valid report came, or would have come over a sound network.
+    pub heard_ms: Option<u64>,
+    pub end_ms: u64,
+    lost_ms: Option<u64>,
+    flapping_until_ms: u64,
+}
+
+impl Lease {
+    /// The lease of a site that this coordinator has yet to hear. This is the only rule for when a new leader calls a
+    /// site missing: it has a cut's deadline to answer, or the time for one question if it `was_missing` already.
+    ///
+    /// A whole deadline in each of several terms would add up to more than 3 s.
+    /// See `leaders_in_a_row_do_not_each_wait_a_whole_deadline_for_a_missing_site`.
+    pub fn first(now: Now, was_missing: bool, mark: Option<HighWaterMark>, lease_ms: u64) -> Self {
+        let wait_ms = if was_missing { PATIENCE_MS } else { CUT_DEADLINE_MS };
+        // The last leader went without a silent site from a lease after it last heard it, or sooner.
+        let ended = mark.filter(|mark| mark.is_silent).map(|mark| mark.tick + lease_ms / TICK_MS);
+        let away_since = ended.map_or(now.tick(), |tick| tick.min(now.tick())) - 1;
+        Self { away_since, end_ms: now.steady_ms + wait_ms + COMMIT_MS, ..Self::default() }
+    }
+
+    /// An absent site has been heard.
+    pub fn join(&mut self, now: Now, lease_ms: u64) {
+        self.presence = Presence::Joining;
+        (self.heard_ms, self.end_ms) = (Some(now.steady_ms), now.steady_ms + lease_ms);
+    }
+
+    /// Starts afresh on a report whose tick ended `lag_ms` ago. Time that it spent held up is no sign of life, and is
+    /// taken off.
+    pub fn renew(&mut self, now: Now, lag_ms: i64, lease_ms: u64) {
+        let held_up_ms = lag_ms.max(0).cast_unsigned().saturating_sub(MAX_ROUND_TRIP_MS / 2);
+        let heard_ms = now.steady_ms.saturating_sub(held_up_ms).max(self.heard_ms.unwrap_or(0));
+        (self.heard_ms, self.end_ms) = (Some(heard_ms), heard_ms + lease_ms);
+    }
+
+    /// The site may have been silent for longer than a new lease that is shorter than the one it knew. It gets the time
+    /// to answer. See `shortening_the_lease_loses_no_healthy_site`.
+    pub fn shorten(&mut self, now: Now, lease_ms: u64) {
+        let shortened_ms = self.heard_ms.map_or(u64::MAX, |ms| ms + lease_ms);
+        self.end_ms = self.end_ms.min(shortened_ms.max(now.steady_ms + CUT_DEADLINE_MS));
+    }
+
+    pub fn is_ending(&self, now: Now) -> bool {
+        self.presence != Presence::Absent && now.steady_ms + COMMIT_MS >= self.end_ms
+    }
+
+    pub fn end(&mut self, now: Now) {
+        if self.is_held() {
+            self.away_since = now.tick() - 1;
+            if self.lost_ms.replace(now.steady_ms).is_some_and(|ms| now.steady_ms <= ms + FLAP_MS) {
+                self.flapping_until_ms = now.steady_ms + FLAP_MS;
+            }
+        }
+        self.presence = Presence::Absent;
+    }
+
+    pub fn is_present(&self) -> bool {
+        self.presence == Presence::Present
+    }
+
+    /// Whether the site is present, and not only expected.
+    pub fn is_held(&self) -> bool {
+        self.is_present() && self.heard_ms.is_some()
+    }
+
+    pub fn is_flapping(&self, now: Now) -> bool {
+        now.steady_ms < self.flapping_until_ms
+    }
+}
