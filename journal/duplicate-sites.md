@@ -96,6 +96,7 @@ Other fixes landed between them, so they do not measure this change alone.
 | 30001030 | A site whose disk hangs seals no tick, so it seemed dead beside its clone | Any answer is a sign of life, and the clock reading on it says when it was sent |
 | 40001761 | A clone stopped, and its last report came through a standby when only the site's own link was left | A process that has had a link is believed only on that link, or when none is left |
 | 30208088 | A restarted site whose disk hung was not believed, and nobody asked it again | A process that is not believed is probed for as long as it answers |
+| 48056483 | A leader that heard neither the site nor any standby took an unanswered probe for the site's end, and believed a clone | A probe counts only while a majority confirms the leader, since otherwise nobody may relay the answer |
 | 40229690, 40237075 | Not identity: every heartbeat went through a paused standby, so a site never found its other links dead | A standby that has lost a report or the lead is not left out. Its turns go to the leader too |
 
 **What is left.**

@@ -19,7 +19,9 @@ impl Leader {
     /// A site is missing once its lease has ended, or it has owed its sums until the deadline.
     pub(super) fn check_sites(&mut self, now: Now, liveness_check: bool) {
         // A leader that is losing its majority may be the one that is cut off. It serves nothing meanwhile.
-        if liveness_check && self.publisher.is_confirmed() {
+        if !self.publisher.is_confirmed() {
+            self.sites.forget_probes();
+        } else if liveness_check {
             self.sites.expire_leases(now);
         }
         // A leader that hears nobody, or whose line is full, cannot blame the sites. Afterward their answers still wait

@@ -99,6 +99,10 @@ impl Identity {
         self.asked_ms.get_or_insert(now.steady_ms);
     }
 
+    pub fn forget_probes(&mut self) {
+        self.asked_ms = None;
+    }
+
     /// Takes a report, and says whether it comes from the process that speaks for the site. Any loss of input that
     /// shows is noted in `log`.
     pub fn admit(&mut self, now: Now, report: &Report, arrival: Arrival, log: &mut LogIntegrity) -> bool {

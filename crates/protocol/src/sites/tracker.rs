@@ -104,6 +104,11 @@ impl SiteTracker {
         self.probes_ms.drain(..self.probes_ms.len().saturating_sub(MAX_PROBES));
     }
 
+    /// No standby may have relayed the probes so far, so they show no process to be gone. See the plan `48056483-shrunk`.
+    pub fn forget_probes(&mut self) {
+        self.sites.iter_mut().flatten().for_each(|progress| progress.identity.forget_probes());
+    }
+
     /// There is a new way to reach sites, so the absent need not wait their turn to be probed.
     pub fn probe_absent(&mut self) {
         let absent = self.sites.iter_mut().flatten().filter(|site| site.lease.presence == Presence::Absent);
