@@ -395,7 +395,7 @@ The 22 trials ran two at a time for 66 minutes, on four cores that builds and te
 | Promise | Result |
 |---|---|
 | No SAFE or FIRING is served after its deadline, also for a key that is flooded, too long or silent | Kept |
-| A change is true at its cut; `for` is never cut short; epochs rise on the stream and the webhook | Kept |
+| A change is true at its cut; `for` is never cut short; epochs rise on the stream and the webhook | Kept, but seed 23 could not be judged in full |
 | A site past its lease means UNCERTAIN, and its partial finding comes in time | Kept |
 | `keep_firing_for` is never cut short | AG |
 | A client that streams holds each group's status in time, through edits and failovers | AI, AL |
@@ -407,11 +407,11 @@ The judge has no mutations. It has failed on real defects only for the stream, t
 
 | | Kind | Found | Then |
 |---|---|---|---|
-| AG | wrong | Partial findings that were back kept the alert's own `keep_firing_for` going, though the missing site was the one that failed. With a wait of 10 s, a page resolved 1.2 s after a crossing of 10 s | Fixed in 70c025d |
+| AG | wrong | Partial findings that were back kept the alert's own `keep_firing_for` going, though the missing site was the one that failed. With a wait of 10 s, a page resolved 1.2 s after a crossing of 10 s | Fixed in 70c025d. At 600b333 the same experiment resolves after 11.1 s |
 | AH | stuck | A new leader that took over 2 s to load its pages took that for an outage, and began again. With 25,000 made-up keys firing it did so four times, and no rule paged for 11 s after the last fault (seed 11) | Fixed in b9dbc65. It needs a starved machine, and was not reproduced on purpose |
 | AI | late | A stream stayed for 2.3 s on a leader that was cut off, so changes reached its client up to 0.7 s late (seeds 10 and 26) | Fixed in 7de1eae, and not run again |
 | AJ | lost page | While a site is missing, a failover restates a partial finding that only `keep_firing_for` holds across. Its turn is then not seen, and a second failure pages nobody (seed 25, twice). The first page is still open | **Open** when this was written |
-| AK | late | Tens of thousands of made-up keys that fire delay other pages. With four waves of 25,000, a plain rule's page took 16 s to reach a webhook, and two terms began with no fault. Waves of 10,000 were in time. In the flooded rule, real customers' recoveries reached Alertmanager 7 to 38 s late, behind a stand-in that takes 2,000 alerts a second (seeds 27 and 31) | **Open** |
+| AK | late | Tens of thousands of made-up keys that fire delay other pages. With four waves of 25,000, a plain rule's page took 16 s to reach a webhook, and two terms began with no fault. Waves of 10,000 were in time. In the flooded rule, real customers' recoveries reached Alertmanager 7 to 38 s late, behind a stand-in that takes 2,000 alerts a second (seeds 27 and 31) | **Open**. At 600b333, on two cores, the plain rule's page took 6.5 s to Alertmanager and 8.7 s to the webhook |
 | AL | late | In `storm.py`, on two cores, 1,035 of 3,000 customers that failed across a kill of the leader were up to 0.05 s late on the stream, and 1,750 up to 0.23 s at Alertmanager. Its other 14 promises held. After a cold start, changes were 0.2 s late (seed 13) and no replica answered for 3.3 s (seed 19). Seed 11 was 0.14 s late during AH | **Open**, and not told apart from the machine's load |
 | AM | late | Customers that were older than a flood were UNCERTAIN after a site had restarted in it: for about 2 s in seed 29, which was not traced, and in one poll of seed 27. groups.md allows that for a restarted site, and guarantees.md does not | **Open** |
 
@@ -420,8 +420,11 @@ A failure that comes back without a change of status, after a turn, pages only w
 **The judge was changed after it had failed**, each time where it asked for more than the documents do. A partial finding covers the sites of its cut, which need not be all but `missing_sites`.
 A finding that only `keep_firing_for` holds across neither begins an incident nor can be turned back from. A key may stay UNCERTAIN for its `for` after a flood, and is
 in doubt in every region. A slow rule forgets a key up to a lease late. A page may come again for a minute after a cold start. Webhook pages are not matched one by one once the
-product has dropped outdated ones, and a flood's own keys are not timed at Alertmanager. Seed 17 is void in part: healing a coordinator also healed a site's link. The first
-trials fetched no cuts, and the large trials 11, 17, 21, 23, 27, 29 and 31 were not judged to the end by the final judge.
+product has dropped outdated ones, and a flood's own keys are not timed at Alertmanager. Seed 17 is void in part: healing a coordinator also healed a site's link. Seeds 10 and 11
+fetched no cuts, and seeds 10, 11, 13, 15, 17, 19 and 27 were judged only by earlier versions of the judge. Some complaints remain that were not traced. In seed 23, 185 partial
+findings do not match: the one that was looked at had lost its cut to retention, as had 28,791 in all. One resolution there was 3.6 s late at Alertmanager. In seed 21, pages came twice behind a backlog of over a minute.
+
+At 5fe7e6b, `promises.py --short --seed 7301` broke nothing. At 600b333, after the fixes, there was time only for `groups.py --seed 40 --seconds 130`, which broke nothing.
 
 ### The reproductions, and the checker
 
