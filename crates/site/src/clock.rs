@@ -29,7 +29,7 @@ pub async fn find_time(state_file: &Path, dialers: Vec<Dialer>) -> std::io::Resu
         return Ok(SiteClock::set(guess));
     }
     if is_sure {
-        return Ok(SiteClock::guess(guess));
+        return Ok(SiteClock::kept(guess));
     }
     let coordinators = (0..).map(CoordinatorId).zip(dialers);
     let mut questions: JoinSet<_> = coordinators.map(|(id, dialer)| ask(id, dialer, guess)).collect();

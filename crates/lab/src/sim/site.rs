@@ -141,7 +141,9 @@ impl SiteHost {
         let is_first = outside.agenda.now_ms == outside.agenda.start_ms;
         let agrees =
             |kept: clock::Clock| kept.offset_ms(machine).abs_diff(machine.offset_ms()) <= AGREEMENT_MS;
-        if is_first || self.kept.is_some_and(agrees) {
+        let kept = self.kept.filter(|kept| agrees(*kept));
+        kept.into_iter().for_each(|kept| self.time = SiteClock::kept(kept));
+        if is_first || kept.is_some() {
             self.recover(outside);
         } else {
             self.asking_since_ms = Some(outside.agenda.now_ms);

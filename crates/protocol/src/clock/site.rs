@@ -24,6 +24,8 @@ pub struct SiteClock {
     is_set: bool,
     /// Whether any coordinator has agreed with the guess.
     is_seconded: bool,
+    /// Whether the guess is the time that the last process had, and the wall clock agrees with it.
+    is_kept: bool,
     /// When the next reading is due on each link. It is due at once on a link that is not here.
     due_ms: BTreeMap<CoordinatorId, u64>,
 }
@@ -31,7 +33,12 @@ pub struct SiteClock {
 impl SiteClock {
     /// A clock that is only a guess, until a coordinator has confirmed or corrected it.
     pub fn guess(clock: Clock) -> Self {
-        Self { clock, is_set: false, is_seconded: false, due_ms: BTreeMap::new() }
+        Self { clock, is_set: false, is_seconded: false, is_kept: false, due_ms: BTreeMap::new() }
+    }
+
+    /// A guess that two sources agree on. It outweighs the wall clock of a coordinator that has just started too.
+    pub fn kept(clock: Clock) -> Self {
+        Self { is_kept: true, ..Self::guess(clock) }
     }
 
     /// A clock that is right by definition, as at a site that has no coordinators.
@@ -103,6 +110,6 @@ impl SiteClock {
     }
 
     fn reading(&self, machine: Now, purpose: Purpose, heard: Option<Heard>) -> Reading {
-        Reading::take(machine, self.clock, self.is_set, purpose, heard)
+        Reading::take(machine, self.clock, self.is_set || self.is_kept, purpose, heard)
     }
 }
