@@ -160,9 +160,18 @@ impl Keys {
             assert!(round.findings.is_sorted_by(|a, b| a.0 < b.0), "a round lists each key once, in order");
             let is_listed =
                 |slot: &Slot| round.findings.binary_search_by_key(slot, |(slot, _)| *slot).is_ok();
-            // The rest are proved not to be across. That settles a calm key, but an alert needs a cut.
-            let alerts: Vec<Slot> =
+            // The rest are proved not to be across. That settles a calm key, and keeps a wait to recover going unless that
+            // goes by another limit or the key may have been left out. Any other alert needs a cut.
+            let is_sound =
+                self.rule.recover_at.is_none() && basis.flaw.is_none() && round.unwatched.is_none();
+            let mut alerts: Vec<Slot> =
                 self.alerts().map(|(slot, _)| slot).filter(|slot| !is_listed(slot)).collect();
+            alerts.retain(|&slot| {
+                let may_go_on = is_sound && self.is_whole(slot) && self.is_firing(slot);
+                !(may_go_on
+                    && !self.lacks_past(slot, round.tick, false)
+                    && self.watch(slot, None).take_proof(basis, false))
+            });
             self.open.retain(|slot, _| is_listed(slot) || alerts.binary_search(slot).is_ok());
             alerts.into_iter().for_each(|slot| self.leave_open(slot, round.has_other_sites));
         }
