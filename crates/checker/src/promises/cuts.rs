@@ -192,15 +192,18 @@ fn splits_a_tick(case: &Case, cut: &Cut, gap: &Gap) -> bool {
 }
 
 /// Whether a cut's last batch of some site is ambiguous: the site lost that batch and gave its position to another,
-/// while a clone that still has it was running under the same log id.
+/// while a clone that still has it was running. It is not if the cut names the id that only the site itself has had.
 fn has_forked(case: &Case, seen: &Sighting, cut: &Cut, gap: &Gap) -> bool {
     let Some(inputs) = cut.sites.iter().find(|inputs| inputs.site == format!("site-{}", gap.site)) else {
         return false;
     };
     let rows = case.record.ledger.rows(gap.site).iter();
-    let named = rows.filter(|row| Some(row.position) == inputs.last && row.log.to_string() == inputs.log);
-    let named: Vec<Tick> = named.map(|row| row.tick).collect();
-    let [lost, _] = named[..] else { return false };
+    let named: Vec<_> = rows.filter(|row| Some(row.position) == inputs.last).collect();
+    let [lost, kept] = named[..] else { return false };
+    if lost.log != kept.log && kept.log.to_string() == inputs.log {
+        return false;
+    }
+    let lost = lost.tick;
     case.has_fault(Tick(cut.tick).end_ms() - DEADLINE_MS, seen.at_ms, |kind| {
         matches!(*kind, FaultKind::Duplicate { site, lacks_from } if site == gap.site && lost < lacks_from)
     })

@@ -148,7 +148,10 @@ impl Findings {
             // Only `keep_firing_for` holds it across, so it is neither a new incident nor a finding to turn back from.
             _ if !is_beyond => {
                 self.page(book, change, rule, &evidence, false);
-                last.filter(|last| *last == Partial::TurnedBack)
+                // A new leader restates it, and the finding that was across before still counts.
+                last.filter(|last| {
+                    *last == Partial::TurnedBack || matches!(change.status, Status::Uncertain { .. })
+                })
             }
             Status::Firing(_) => {
                 self.page(book, change, rule, &evidence, last == Some(Partial::TurnedBack));

@@ -105,6 +105,17 @@ fn an_alert_that_keep_firing_for_holds_when_a_site_returns_is_no_new_incident() 
 }
 
 #[test]
+fn a_failover_during_keep_firing_for_does_not_hide_the_next_incident() {
+    let mut story = Story::new("keep_firing_for = '1m'");
+    story.expect(0, "firing", &["+narrow"]);
+    story.expect(1, "partly-across", &[]);
+    story = story.successor(2);
+    story.expect(2, "partly-held", &[]);
+    story.expect(61, "partly-safe", &[]);
+    story.expect(62, "partly-across", &[PARTIAL_FIRES]);
+}
+
+#[test]
 fn a_group_whose_sites_are_all_on_maintenance_pages_nobody() {
     let mut story = Story::new("by = ['key']");
     let cut = Arc::new(Cut { excluded: vec![SiteId(0)], ..Cut::default() });

@@ -57,6 +57,9 @@ pub struct KeyedOrder {
 }
 
 impl KeyedOrder {
+    /// In place of the last update that the leader has: it has dropped the stream, and the same start would not help.
+    pub const WANTS_NEW_STREAM: u64 = u64::MAX;
+
     /// Whether it takes more than about a packet.
     pub(crate) fn is_large(&self) -> bool {
         let keys = self.directives.serials.len() + self.query.as_ref().map_or(0, |query| query.serials.len());

@@ -95,7 +95,7 @@ impl KeyedMonitor {
         for update in section.updates {
             prover.streams.take(site, (report.log, report.through), update, prover.table.dims());
         }
-        prover.streams.apply(site, prover.tick, &mut prover.table, &prover.directory);
+        prover.streams.apply(site, prover.round_state(), &mut prover.table, &prover.directory);
         section.answer.into_iter().for_each(|answer| prover.queries.take(site, report.log, answer));
     }
 
@@ -150,7 +150,7 @@ impl KeyedMonitor {
             interval: prover.cadence.interval,
             every_round: prover.cadence.is_slow,
             stance,
-            have: last.map_or(0, |last| last.number),
+            have: stream.map_or(0, |stream| stream.have()),
             resend: stream.is_none_or(|stream| stream.lacks_updates()),
             from: if is_judged { prover.tick + prover.cadence.interval } else { prover.tick },
             directives: prover

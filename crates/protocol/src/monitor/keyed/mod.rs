@@ -179,6 +179,11 @@ impl KeyedProver {
         true
     }
 
+    /// The round's tick, and whether it has closed.
+    fn round_state(&self) -> (Tick, bool) {
+        (self.tick, self.waiting_since_ms.is_none())
+    }
+
     fn all_have_spoken(&self) -> bool {
         self.streams.statements().all(|(_, statements)| statements.tick == self.tick)
     }
@@ -301,7 +306,7 @@ impl Prover for KeyedProver {
         if let Some(round) = self.findings.pop_front() {
             return Some(round);
         }
-        self.streams.apply_all(self.tick, &mut self.table, &self.directory);
+        self.streams.apply_all(self.round_state(), &mut self.table, &self.directory);
         if self.waiting_since_ms.is_none() {
             let (next, latest) = (self.tick + self.cadence.interval, self.cadence.judged_at(now.tick() - 1));
             let revision = self.judge(false, scope, keys);
@@ -312,7 +317,7 @@ impl Prover for KeyedProver {
             }
             let is_far_behind = latest.since(next) > MAX_ROUNDS_BEHIND * self.cadence.interval;
             self.open_round(now, if is_far_behind { latest } else { next });
-            self.streams.apply_all(self.tick, &mut self.table, &self.directory);
+            self.streams.apply_all(self.round_state(), &mut self.table, &self.directory);
         }
         self.close_round(now).then(|| self.judge(true, scope, keys))?
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::directory::Directory;
 use super::statements::{Room, Statements};
 use super::table::Table;
-use crate::message::keyed::{Stance, Update, Window};
+use crate::message::keyed::{KeyedOrder, Stance, Update, Window};
 use crate::{LogId, SiteId, Tick};
 
 /// A stream whose keys found no room starts anew this often…
@@ -34,6 +34,8 @@ pub(crate) struct Stream {
     /// Small updates that have come ahead of their turn, by number.
     early: BTreeMap<u64, Arc<Update>>,
     queue: VecDeque<(Tick, LogId, Arc<Update>)>,
+    /// Whether the leader has dropped this stream, and so has no use for its start either.
+    is_dropped: bool,
     /// Whether the site is present. The updates of one that is joining wait in the queue.
     is_member: bool,
     statements: Option<Statements>,
@@ -45,6 +47,12 @@ impl Stream {
     /// The last update that was taken.
     pub fn last(&self) -> Option<&Update> {
         self.last.as_ref().map(|(_, update)| &**update)
+    }
+
+    /// What an order says that the leader has of it.
+    pub(super) fn have(&self) -> u64 {
+        let wants_new = self.is_dropped && self.newest == 0;
+        self.last().map_or(if wants_new { KeyedOrder::WANTS_NEW_STREAM } else { 0 }, |last| last.number)
     }
 
     pub(super) fn has_statements(&self) -> bool {
@@ -81,7 +89,7 @@ impl Stream {
     }
 
     fn restart(&mut self) {
-        (self.last, self.newest) = (None, 0);
+        (self.last, self.newest, self.is_dropped) = (None, 0, true);
         self.early.clear();
         self.queue.clear();
     }
@@ -203,6 +211,7 @@ impl Streams {
             .is_some_and(|old| old != incarnation)
         {
             self.restart(site);
+            self.by_site.entry(site).or_default().is_dropped = false;
         }
     }
 
@@ -250,18 +259,29 @@ impl Streams {
         });
     }
 
-    /// Applies every member's updates up to `tick`.
-    pub(super) fn apply_all(&mut self, tick: Tick, table: &mut Table, directory: &Directory) {
+    /// Applies every member's updates up to the round's tick, given whether it is closed.
+    pub(super) fn apply_all(&mut self, round: (Tick, bool), table: &mut Table, directory: &Directory) {
         let is_ready =
-            |stream: &Stream| stream.is_member && stream.queue.front().is_some_and(|next| next.0 <= tick);
+            |stream: &Stream| stream.is_member && stream.queue.front().is_some_and(|next| next.0 <= round.0);
         let ready: Vec<_> =
             self.by_site.iter().filter(|(_, stream)| is_ready(stream)).map(|(site, _)| *site).collect();
-        ready.into_iter().for_each(|site| self.apply(site, tick, table, directory));
+        ready.into_iter().for_each(|site| self.apply(site, round, table, directory));
     }
 
-    /// Applies one site's updates up to `tick`, if it is a member.
-    pub(super) fn apply(&mut self, site: SiteId, tick: Tick, table: &mut Table, directory: &Directory) {
+    /// Applies one site's updates up to the round's tick, if it is a member.
+    pub(super) fn apply(
+        &mut self,
+        site: SiteId,
+        (tick, is_closed): (Tick, bool),
+        table: &mut Table,
+        directory: &Directory,
+    ) {
         let Some(stream) = self.by_site.get_mut(&site).filter(|stream| stream.is_member) else { return };
+        // A start that is sent again may be of an earlier tick, and a closed round waits for nothing. So it takes such a
+        // stream only once that has caught up. See the plan `50292217-shrunk`.
+        if is_closed && stream.is_awaited(tick) && stream.queue.iter().any(|next| next.2.start.is_some()) {
+            return;
+        }
         let (limits, of_others) = (self.limits, self.numbers.saturating_sub(stream.numbers()));
         let room = Room {
             for_names: limits.numbers_beside(of_others),

@@ -168,7 +168,10 @@ impl Stream {
         self.query = order.query.clone().or(self.query.take());
 
         let lacks_updates = order.have == 0 || ((order.resend || probe) && order.have < self.number);
-        if is_new || (lacks_updates && !self.send_again(order.have)) {
+        if is_new
+            || order.have == KeyedOrder::WANTS_NEW_STREAM
+            || (lacks_updates && !self.send_again(order.have))
+        {
             self.next = if is_new { order.from } else { order.from.min(self.next) };
             (self.starts, self.sent) = (true, self.number);
             self.updates.clear();
