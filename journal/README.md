@@ -24,6 +24,7 @@ Older entries use the names that the code had then:
 | [kernel](kernel.md) | One small part that alone can say SAFE, and what a wait does while sites are missing |
 | [one kernel](one-kernel.md) | Merging the keyed kernel into it, the bugs that the merge had, and what still fails |
 | [near the limit](near-the-limit.md) | Polls in place of resyncs, bands, alarms, waits, and what each earns |
+| [ablation](ablation.md) | Each part of the policy switched off in turn, and the five that went |
 | [wire](wire.md) | Reports as lean as a bare push, and versions that let a fleet be upgraded a node at a time |
 | [zones](zones.md), [expression zones](expression-zones.md) | Safe functions that are proved, for any statistic |
 | [totals and windows](totals-and-windows.md), [default zones](default-zones.md) | Zones for counts, for several windows, and for keys that nobody has mentioned |

@@ -45,11 +45,8 @@ pub const ALARM_BURST: u64 = 3;
 /// The part of a reference that is shared out among the sites. The leader needs the rest to hold their bases.
 pub const SITES_PART: f64 = 0.5;
 
-/// Of that, the part that is shared equally, so that an empty site has room too…
+/// Of that, the part that is shared equally, so that an empty site has room too. The rest goes by its count of records.
 pub const EQUAL_PART: f64 = 0.1;
-
-/// …and the part that goes by how fast each site's floors move. The rest goes by its count of records.
-pub const MOTION_PART: f64 = 0.4;
 
 // Polls.
 
@@ -62,18 +59,8 @@ pub const POLL_DOWN_TO: f64 = 0.8;
 /// …or this part, for a second poll after the beat.
 pub const POLL_AGAIN_DOWN_TO: f64 = 0.7;
 
-/// A poll of more than this part of the sites becomes a resync.
-pub const LARGEST_POLL: f64 = 0.7;
-
-/// While another rule has the sites pushing, a poll of more than this part of them becomes pushing too.
-pub const LARGEST_POLL_BESIDE_PUSHING: f64 = 0.05;
-
-/// A reference is out of date once its zone gives less than this part of the true slack…
+/// A reference is out of date once its zone gives less than this part of the true slack.
 pub const STALE_ZONE: f64 = 0.5;
-
-/// …or less than this part, after polls and broken floors have cost `WORN_WASTE` messages for each site.
-pub const WORN_ZONE: f64 = 0.9;
-pub const WORN_WASTE: f64 = 1.5;
 
 /// Floors are handed out afresh once they have cost this many messages for each site, if they are for both sides
 /// or the slack has grown by `WIDEN_GROWTH`. If every site gets an order anyway, `SHARED_WASTE` is enough.
@@ -108,9 +95,6 @@ pub const FEW_SUMS: usize = 64;
 
 /// At most two are taken in this many ticks.
 pub const EXTRA_CUT_TICKS: u64 = 300;
-
-/// While pushing, one is taken only if the value is forecast to cross by this part of the noise within a beat.
-pub const EXTRA_CUT_SIGNAL: f64 = 0.5;
 
 /// A site leads a move if it makes up this part of the fleet's trend.
 pub const LEADING_PART: f64 = 0.2;

@@ -127,13 +127,6 @@ impl Doubt {
     }
 }
 
-/// How fast a site's floors move, whichever way.
-pub(super) fn motion_of(sample: &Sample) -> f64 {
-    let slopes =
-        sample.promise.iter().flat_map(|promise| &promise.floors).map(|floor| f64::from(floor.slope.abs()));
-    slopes.fold(trend_of(sample).abs(), f64::max)
-}
-
 fn trend_of(sample: &Sample) -> f64 {
     sample.promise.as_ref().map_or(0.0, |promise| f64::from(promise.trend))
 }

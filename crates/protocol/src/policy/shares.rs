@@ -4,34 +4,21 @@ use std::collections::BTreeMap;
 
 use crate::SiteId;
 use crate::message::Share;
-use crate::tuning::{EQUAL_PART, MOTION_PART, SITES_PART};
+use crate::tuning::{EQUAL_PART, SITES_PART};
 
-/// What a site's share goes by.
-pub(super) struct Weight {
-    pub site: SiteId,
-    pub records: f64,
-    /// How fast its margin moves. A zone bends, which costs a site about `drift² / share`, so a site that surges
-    /// needs a share far beyond its count of records.
-    pub motion: f64,
-}
-
-/// Each site's share.
+/// Each site's share, given its count of records.
 #[expect(
     clippy::cast_possible_truncation,
     clippy::cast_sign_loss,
     reason = "a share is meant to round down, so that the shares add up to no more than the whole"
 )]
-pub(super) fn share_out(weights: &[Weight]) -> BTreeMap<SiteId, Share> {
-    let equal = 1.0 / weights.len() as f64;
-    let records: f64 = weights.iter().map(|weight| weight.records).sum();
-    let motion: f64 = weights.iter().map(|weight| weight.motion).sum();
-    let part = |own: f64, total: f64| (total > 0.0 && total.is_finite()).then(|| own / total);
-    let share = |weight: &Weight| {
-        let by_records = part(weight.records, records).unwrap_or(equal);
-        let by_motion = part(weight.motion, motion).unwrap_or(by_records);
-        let mixed =
-            EQUAL_PART * equal + MOTION_PART * by_motion + (1.0 - EQUAL_PART - MOTION_PART) * by_records;
-        (weight.site, Share((SITES_PART * mixed * Share::WHOLE) as u32))
+pub(super) fn share_out(records: &[(SiteId, f64)]) -> BTreeMap<SiteId, Share> {
+    let equal = 1.0 / records.len() as f64;
+    let total: f64 = records.iter().map(|(_, own)| own).sum();
+    let share = |&(site, own): &(SiteId, f64)| {
+        let by_records = if total > 0.0 { own / total } else { equal };
+        let mixed = EQUAL_PART * equal + (1.0 - EQUAL_PART) * by_records;
+        (site, Share((SITES_PART * mixed * Share::WHOLE) as u32))
     };
-    weights.iter().map(share).collect()
+    records.iter().map(share).collect()
 }

@@ -11,10 +11,13 @@ use crate::policy::Expense;
 use crate::{Tick, tuning};
 
 impl Tuner {
-    /// A recovery can wait for the beat, and so can an alert that has a `for`.
+    /// A recovery can wait for the beat, and so can an alert that has a `for`. A rule that is pushed hovers at its
+    /// limit, where no forecast is of use.
     pub(super) fn hasten_alert(&mut self, facts: Facts<'_>) -> Option<Advice> {
-        let is_urgent =
-            facts.monitor.rule().for_ms == 0 && !facts.monitor.is_firing() && !facts.monitor.cut()?.is_void();
+        let is_urgent = facts.monitor.rule().for_ms == 0
+            && !matches!(facts.monitor.method(), Method::Push)
+            && !facts.monitor.is_firing()
+            && !facts.monitor.cut()?.is_void();
         is_urgent.then(|| self.cut_at_crossing(facts).or_else(|| self.follow_leading_sites(facts)))?
     }
 
@@ -29,18 +32,14 @@ impl Tuner {
             .map(Tick)
             .find(|tick| self.depth(facts, *tick - lag) > 0.0)?;
 
-        let is_pushing = matches!(monitor.method(), Method::Push);
-        let noise = self.savings.noise.filter(|_| is_pushing).unwrap_or(0.0);
         let is_needless = tick.since(self.extra_cuts[0]) < tuning::EXTRA_CUT_TICKS
-            || (is_pushing
-                && self.depth(facts, tick + monitor.cadence().interval) < tuning::EXTRA_CUT_SIGNAL * noise)
             || (monitor.cadence().judged_at(tick + 1) >= tick && tick >= now.tick())
             || monitor.pending().values().any(|cut| cut.is_waiting() && cut.expects_all(&scope.present));
         if is_needless || !funds.affords(tick, &scope.present, Expense::Optional) {
             return None;
         }
         self.extra_cuts = [self.extra_cuts[1], tick];
-        let resync = (!is_pushing).then(|| self.resync(facts, tick, Why::Crossing)).flatten();
+        let resync = self.resync(facts, tick, Why::Crossing);
         resync.or_else(|| Some(Advice::Poll { tick, sites: scope.present.clone(), aim: None }))
     }
 

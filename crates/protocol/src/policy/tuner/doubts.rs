@@ -78,12 +78,9 @@ impl Tuner {
     /// Polls these sites, unless asking everyone is the better buy.
     fn poll(&mut self, facts: Facts<'_>, goal: Goal, doubt: &Doubt, sites: Vec<SiteId>) -> Advice {
         let slack = self.slack(facts, goal, self.tick).unwrap_or(doubt.margin);
-        let least_zone = if self.waste < tuning::WORN_WASTE { tuning::STALE_ZONE } else { tuning::WORN_ZONE };
-        let largest =
-            if facts.is_pushing_anyway { tuning::LARGEST_POLL_BESIDE_PUSHING } else { tuning::LARGEST_POLL };
         let is_worth_it = !sites.is_empty()
-            && sites.len() as f64 <= largest * facts.scope.present.len() as f64
-            && doubt.margin > least_zone * slack
+            && sites.len() < facts.scope.present.len()
+            && doubt.margin > tuning::STALE_ZONE * slack
             && self.excess + facts.cost_of(sites.len()) <= tuning::MOST_EXCESS;
         if is_worth_it && facts.funds.affords(self.tick, &sites, Expense::Poll) {
             Advice::Poll { tick: self.tick, sites, aim: Some(aim(goal, slack)) }

@@ -13,7 +13,7 @@ use crate::{SiteId, tuning};
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Savings {
     /// How far the sites' margins stray from their lines in a beat, added up, and averaged over a few beats.
-    pub noise: Option<f64>,
+    noise: Option<f64>,
     /// Messages for each site.
     messages: f64,
 }

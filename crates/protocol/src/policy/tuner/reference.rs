@@ -7,8 +7,7 @@ use crate::advice::{Advice, Why};
 use crate::message::{Aim, Goal};
 use crate::monitor::plain::{PlainMonitor, Proof};
 use crate::policy::Expense;
-use crate::policy::estimate::{motion_of, newest_of};
-use crate::policy::shares::{Weight, share_out};
+use crate::policy::shares::share_out;
 use crate::{SiteId, Tick, tuning};
 
 impl Tuner {
@@ -54,12 +53,8 @@ impl Tuner {
             .into_iter()
             .map(|goal| aim(goal, self.slack(facts, goal, tick).unwrap_or(margin)))
             .collect();
-        let weight = |site: &SiteId| Weight {
-            site: *site,
-            records: Self::records_of(monitor, *site) as f64,
-            motion: newest_of(monitor, *site).map_or(0.0, motion_of),
-        };
-        let shares = share_out(&scope.members.iter().map(weight).collect::<Vec<_>>());
+        let records = |site: &SiteId| (*site, Self::records_of(monitor, *site) as f64);
+        let shares = share_out(&scope.members.iter().map(records).collect::<Vec<_>>());
         Some(Advice::Resync { tick, sums: sums.clone(), aims, shares, why })
     }
 
@@ -77,7 +72,6 @@ fn both_sides(monitor: &PlainMonitor) -> Vec<Goal> {
     vec![Goal::new(rule, fires_after(false), Side::Safe), Goal::new(rule, fires_after(true), Side::Across)]
 }
 
-#[allow(clippy::cast_possible_truncation, reason = "the slack only guides the sites")]
 #[expect(clippy::cast_possible_truncation, reason = "a slack is only advice")]
 pub(super) fn aim(goal: Goal, slack: f64) -> Aim {
     Aim { goal, slack: (slack / tuning::SITES_PART) as f32 }
