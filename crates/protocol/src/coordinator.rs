@@ -18,7 +18,7 @@ pub use crate::outbox::Output;
 use crate::publish::HeldLease;
 use crate::sites::{Arrival, Screen};
 use crate::store::{self, Fleet, Reply, Request, Stored};
-use crate::timing::{Distance, MAX_SKEW_MS};
+use crate::timing::MAX_SKEW_MS;
 use crate::{Bounds, CoordinatorId, Event, GroupView, Now, SiteId, SiteView, Term, Tick, View};
 
 /// How often to call [`Coordinator::handle_step`].
@@ -358,7 +358,7 @@ impl Coordinator {
 
     /// Gives the election an input, and does what it asks for.
     fn elect(&mut self, now: Now, input: Input) {
-        self.election.set_distance(Distance::set_by(&self.stored.rules.set));
+        self.election.set_copy(&self.stored);
         self.election.handle(now, input);
         while let Some(action) = self.election.poll_action() {
             match (action, self.leader.as_deref_mut().filter(|leader| leader.is_claimed())) {

@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 use self::keyed::{Fetch, KeyedOrder, KeyedReport};
 use self::lookup::{Found, Lookup};
 use crate::timing::Distance;
-use crate::{Caveat, CoordinatorId, InputHealth, LogId, Now, SiteId, Span, Term, Tick, Uncounted, View};
+use crate::{
+    Caveat, CoordinatorId, Epoch, InputHealth, LogId, Now, SiteId, Span, Term, Tick, Uncounted, View,
+};
 
 /// A rule's place in the rule set that a message names by its digest.
 pub type RuleIndex = usize;
@@ -364,6 +366,8 @@ pub struct Ping {
     pub echo: Option<Echo>,
     /// The longest round trip that the sender has measured to any coordinator.
     pub round_trip_ms: u64,
+    /// The last epoch in the sender's copy of the store.
+    pub epoch: Epoch,
 }
 
 impl Ping {

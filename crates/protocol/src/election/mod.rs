@@ -18,8 +18,9 @@ use std::collections::VecDeque;
 use self::peers::Peers;
 use crate::event::{Cause, Departure};
 use crate::message::Ping;
+use crate::store::Stored;
 use crate::timing::{Distance, LEADER_HEARTBEAT_MS, TAKEOVER_MS};
-use crate::{CoordinatorId, Event, Now, Term};
+use crate::{CoordinatorId, Epoch, Event, Now, Term};
 
 /// A process that starts waits this long to hear a leader. The store may also have forgotten a term of that very second,
 /// and a second later the clock gives a higher one.
@@ -98,6 +99,11 @@ pub(crate) struct Election {
     leader_heard_ms: Option<u64>,
     /// The highest term seen anywhere.
     highest_term: Term,
+    /// The last term that this process stood for.
+    last_claim: Term,
+    /// The last epoch in this coordinator's copy of the store, and the last in any peer's.
+    epoch: Epoch,
+    peers_epoch: Epoch,
     knows_time: bool,
     peers: Peers,
     /// On the steady clock: the last input, the next round of pings, and when a follower may stand.
@@ -119,6 +125,9 @@ impl Election {
             leader,
             leader_heard_ms: None,
             highest_term: term,
+            last_claim: Term(0),
+            epoch: Epoch(0),
+            peers_epoch: Epoch(0),
             knows_time: false,
             peers: Peers::default(),
             handled_ms: now.steady_ms,
@@ -220,9 +229,9 @@ impl Election {
         self.knows_time
     }
 
-    /// Follows the setting in the stored rules. What is measured only warns that it is wrong.
-    pub fn set_distance(&mut self, distance: Distance) {
-        self.distance = distance;
+    /// Follows this coordinator's copy of the store. The distance is its setting: what is measured only warns that it is wrong.
+    pub fn set_copy(&mut self, stored: &Stored) {
+        (self.distance, self.epoch) = (Distance::set_by(&stored.rules.set), stored.epoch);
     }
 
     /// The longest round trip that has been measured between two coordinators.
@@ -261,7 +270,8 @@ impl Election {
             return false;
         }
         self.enter(term, leader);
-        if is_mine {
+        // A term from before a restart is no claim of this process, and its copy of the store may lack that term.
+        if is_mine && term <= self.last_claim {
             self.stand(now, Cause::WithdrawnClaimLanded);
         } else {
             self.become_follower(Departure::LaterTerm(term));
@@ -292,7 +302,7 @@ impl Election {
         // No two coordinators stand for the same term. A store that went backward between their claims would grant both.
         let count = u64::from(self.coordinators);
         let term = Term(least + (u64::from(self.me.0) + count - least % count) % count);
-        (self.highest_term, self.role) = (term, Role::Candidate(term));
+        (self.highest_term, self.last_claim, self.role) = (term, term, Role::Candidate(term));
         self.actions.push_back(Action::Log(Event::Claiming { term, cause }));
         self.actions.push_back(Action::Stand { expected: self.term, term });
     }
@@ -332,7 +342,13 @@ impl Election {
         }
         self.ping_due_ms = now.steady_ms + LEADER_HEARTBEAT_MS;
         let leader_silent_ms = self.leader_heard_ms.map(|ms| now.steady_ms - ms);
-        let ping = Ping { term: self.term, leader: self.leader, leader_silent_ms, ..Ping::default() };
+        let ping = Ping {
+            term: self.term,
+            leader: self.leader,
+            leader_silent_ms,
+            epoch: self.epoch,
+            ..Ping::default()
+        };
         for peer in (0..self.coordinators).map(CoordinatorId).filter(|peer| *peer != self.me) {
             self.actions.push_back(Action::Ping(peer, self.peers.ping_for(now, peer, ping)));
         }
@@ -340,6 +356,12 @@ impl Election {
     }
 
     fn note_ping(&mut self, now: Now, from: CoordinatorId, ping: Ping) {
+        // After a restart beside a store that has gone backward, a peer may hold alerts that this coordinator lacks. That peer
+        // gets the time to stand first. It gets no more, as it may have lost the store. See the plan `50003263-shrunk`.
+        if ping.epoch > self.epoch.max(self.peers_epoch) {
+            self.peers_epoch = ping.epoch;
+            self.wait_for_leader(now, 0);
+        }
         let follows = |ping: &&Ping| ping.term == self.term && peers::hears_leader(ping);
         let followers = |peers: &Peers| peers.in_touch(now, TAKEOVER_MS).filter(follows).count();
         let before = followers(&self.peers);

@@ -101,7 +101,7 @@ enums! {
     Undefined { 0 => TooFewRecords, 1 => NoVariance, 2 => OutOfDomain }
 }
 structs! {
-    Ping { term: Term, leader, leader_silent_ms, sent_ms: Steady, echo, round_trip_ms }
+    Ping { term: Term, leader, leader_silent_ms, sent_ms: Steady, echo, round_trip_ms, epoch [since V5] }
     Echo { sent_ms, held_ms }
     View { leader, term: Term, epoch: Epoch, until_unix_ms: Unix, missing: Site, rules }
     RuleView {

@@ -202,6 +202,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
             sent_ms: 5_000,
             echo,
             round_trip_ms: 12,
+            epoch: Epoch(0),
         }),
         PeerMessage::Clock(reading(5_100, Purpose::Tell)),
         PeerMessage::LeaderHeartbeat { term: TERM, sent_unix_ms: START.end_ms(), view: None },

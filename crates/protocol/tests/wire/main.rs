@@ -211,3 +211,9 @@ proptest! {
         read_damaged::<PeerMessage>(Version::V5, lookup_examples::between_peers(), at, flip);
     }
 }
+
+#[test]
+fn a_ping_carries_its_epoch() {
+    let epoch = safezone_protocol::Epoch(1_800_000_000_000_007);
+    send(Version::V5, [PeerMessage::Ping(safezone_protocol::message::Ping { epoch, ..Default::default() })]);
+}
