@@ -97,7 +97,80 @@ store's content must tell it. We compared three ways on paper:
 The simulator's store now counts its elections for this. A member that restarts on an old disk, comes to the same Raft term, and answers before
 its watch is seen to break would still go unnoticed.
 
+## Four more patches
+
+These came next, each for one class of seeds. All four went with the change below.
+
+| Patch | Why |
+|---|---|
+| Sites' appeals were dropped, **and then restored** | A standby that heard no peer took a site's repeated report for an appeal, and deposed a healthy leader (seed 3051917). But without appeals, a leader that reached only the store served SAFE while the last standby heard the crossing |
+| A leader that hears nobody blames no site | One that was cut off for a second called every site missing, since their answers waited for TCP's next retry |
+| A site that has restarted counts as reached | A standby whose sites had all just restarted took itself to be cut off, and nobody led |
+| A candidate whose claim is refused stays a candidate | The write that came first could be a dead leader's last, and starting again cost a round trip to the sites |
+
 ## Only a majority leads
 
 **The problem.** A coordinator could lead without a majority, so that the last one alive could still serve. That took signs of life in the store, claims that held
-only if the store was idle, four classes of reach with two timers each, appeals by sites, and witnesses. Most of the election's failing seeds were in those.
+only if the store was idle, four classes of reach with their timers, appeals, and witnesses. Fifteen saved plans about elections, clocks and epochs still failed.
+
+| Option | |
+|---|---|
+| Go on patching | Each of the four patches above was a case of a coordinator guessing whether it or the leader was cut off |
+| Drop only the appeals | Tried, and taken back: see above |
+| **Lead only with a majority** | With most coordinators down, clients get 503 even if etcd has a quorum. Each coordinator runs beside a member of etcd, so a lost machine or region takes both anyway |
+
+Two coordinators then survive no loss. They are allowed, since the count is a public flag, and warn when they start.
+
+[The rules that are left](../docs/internals/protocol.md#failover) need one fact of each peer: when it was last in touch both ways. A leader whose heartbeat has stopped votes
+for its own replacement, which keeps the one useful thing that the idle store gave. A transition that cannot happen panics.
+
+| `sim --seeds 46000000..46006000` | f6a0d66 | With only this change |
+|---|--:|--:|
+| Seeds with a wrong answer | 0 | 0 |
+| Seeds that were late without loss | 5 | 4 |
+| Seeds with a late change under loss | 5 | 2 |
+| Alerts: median / p99 / worst, ms | 560 / 1,581 / 2,799 | 563 / 1,603 / 2,667 |
+| Time for which lateness was excused for want of coordinators | 0.9% | **2.2%** |
+| Lines in `election/` | 635 | about 460 |
+| Timers | 13 | 2 |
+
+So few seeds cannot show a gain, and the time that is excused is the price. The gain is in the saved plans: twelve of the fifteen now pass under 300 timings, some of them only
+because nothing is owed without a majority. After the rules below, 16,000 fresh seeds (46200000..) gave no wrong answer and 7 late ones, and 8,000 with `--policy none` (46300000..) gave no wrong answer.
+
+### Epochs after a store is emptied
+
+Five plans had an epoch go backward: the store had forgotten, the clock was wrong, and the new leader had heard nobody who knew better. The checker was given no excuse for epochs.
+
+- **A term is served only once a majority knows of it.** The next candidate needs a majority too, and so hears of it. The round trip overlaps the first commit.
+- **No term is served that was chosen on a guessed time**, and such a term is one more than the last, so a clock that is years ahead leaves no trace.
+
+So a lone coordinator that starts and hears no site now answers 503, where it said UNCERTAIN, and pages nobody: only the watchdog tells. The guarantees already allowed that, but
+the checker did not, so **this is a new excuse for lateness**. It still leads, or nobody could add a site to a fleet whose sites are all gone. Serving on the wall clock if that is later than the store's time
+was rejected on paper: the store may have forgotten a later time too. An epoch can still go backward if the store forgets, most coordinators restart, and no site that is heard knew a term which was ahead of the clock.
+
+### Rules that the sweeps then showed to be missing
+
+| Seeds | What happened | The rule |
+|---|---|---|
+| 90121298, 47008686 | A lone coordinator heard one site, which disagreed with its clock, and so served nothing | It goes by that site's time within bounds, and sets nobody's clock by it |
+| 46109287 | Three sound clocks were 100 ms apart, and no majority ever agreed | The same, for a time in their midst |
+| 48232821 | A lone coordinator restarted 2.4 s behind, and its only site, which had restarted too, followed it | A site's kept time counts, if its wall clock agrees |
+| 46109973 | The store forgot an alert, the calm leader did not write for 9 s, and then every coordinator restarted | The leader reads the store's head each second |
+| 50003263, 50026022, 50032305 | After a rollback the old leader restarted, and led at once on the old content, though a standby still held the alerts | Pings carry the last epoch, and whoever is behind lets the other stand first. This one was made likelier by the majority, whose return starts a race |
+| none: seen on real processes | A stream stayed for 2.3 s on a leader that was cut off | It ends 0.3 s after the replica has lost its lease and the majority |
+
+### Wrong guesses
+
+- **That a round of pings at the start costs nothing.** The first leader came 100 ms after the sites' links, which cost five messages a site and a row of the suite. A peer that is found is now answered at once.
+- **That the only site which is heard can simply settle the time.** After a lone coordinator's power loss the honest sites take up to 9 s to dial, and a liar takes none.
+- **That a standby which rejoins is the occasion to check the store.** That mended the shrunk plan of 46109973, and not the seed.
+- **That the new excuse touched only lateness.** A review found that it also passed an early page within 3 s of a lost majority.
+
+## What still fails
+
+| Plan | What happens |
+|---|---|
+| 90101906 | A lone coordinator that lost power and starts on a wrong clock first hears a site after 1.7 s, and then gives a paused site 1.4 s to answer. UNCERTAIN is up to 0.2 s late |
+| 5418145 | The store forgets a claim, and so takes the old leader's commit of a site's maintenance. The new leader's copy never holds it. It fails under about one timing in 100 |
+
+A peer counts for 400 ms after it last spoke, so by the timers coordinators that are about 300 ms further apart than `coordinators_apart` says can no longer elect. A story shows that 200 ms under the default setting works.

@@ -96,6 +96,5 @@ The last row is from **before** five excuses were narrowed. After that, 6,000 fr
 | `keep_firing_for` ends too soon after a site's disk has hung | 32500702 | Shrunk to a slow disk and a restart. Not traced |
 | Sites go missing behind a full line, which starts a wait again | 42133672 | No site goes missing any more. The wait still starts again under 1 timing in 20: see [large updates](large-updates.md#what-is-left) |
 | An alert is 0.3 s late, with no advice | 42043728 | Not read |
-| An epoch goes backward or is used twice | 31300140, and three known failures | The store, the peers, the sites and the clock are all behind the last term, which promise 3 assumes away. The checker does not excuse it |
 
 The other [known failures](../crates/lab/plans/README.md#known-failures) are only late, and most now name their cause.
