@@ -89,7 +89,7 @@ The kernel's six files **grew** from 1,379 lines to 1,503. `Cut::digest` now ser
 ## What it costs
 
 `safezone-lab backtest --scenario NAME --seed 41` at 800 sites, on the suite's cases, 1206719 against the kernel shortly before d586c88. That is **before** the
-[bounds on keys](floods.md) landed, and it has not been measured again. The rows of 10,000 sites were not run, and 14 of the 172 cases did not finish on both sides.
+[bounds on keys](floods.md) landed. The rows of 10,000 sites were not run, and 14 of the 172 cases did not finish on both sides.
 
 | Network | Cases | Over 5% dearer | Notes |
 |---|--:|--:|---|
@@ -98,6 +98,38 @@ The kernel's six files **grew** from 1,379 lines to 1,503. `Cut::digest` now ser
 
 One of the two is `median-correlation`, which tips into pushing by chance: over 21 seeds it costs 0.416 before and 0.405 after. The other is
 `customers-sparse-bad-day` with `for`. Three seeds of five are dearer, and the means go from 1.96 messages and 1,218 bytes to **2.17 and 1,432**.
+
+### After the bounds on keys and the announced transfers
+
+All 172 cases were played again, 1206719 against f6a0d66, but on smaller fleets: `safezone-lab backtest --scenario NAME --seed 41 --coordinators 3 --sites 100`, with 50 sites for the `many-…` scenarios and
+`--duration 10m` for the `customers…` ones. **Nothing was run at 800 or 10,000 sites.** A case is dearer if its messages or its bytes are.
+
+| Network | Cases | Over 5% dearer | Median, messages and bytes |
+|---|--:|--:|--:|
+| clean | 86 | 2 | 0.0% and +0.2% |
+| 1% loss, 70 ms apart | 86 | 31 | +4.2% and +4.2% |
+
+That was not chance. It had two causes, both mended in 350fa5f.
+
+- **Every probe made a standby suspect for ten heartbeats**, each of which then went twice (c9bb69e). A site cannot tell a lost packet from a paused standby, and under loss nearly every probe is for a lost packet.
+  The first loss now costs one copy, and only a second in a row costs ten. Over three seeds, lossy `calm-correlation` went from 0.129 messages to 0.134, and now takes 0.128.
+- **A keyed update that went on two links was only announced**, if it had over 350 bytes. Fetching it cost two messages and made the site late, so it was probed, and its standby stayed suspect for good.
+  Now it goes unasked if its copies together fit the allowance.
+
+With those mends, and for plain rules after [the ablation](ablation.md), the medians are +0.1% and +0.3% on the clean network, and +0.6% and +0.6% under loss. No case broke a promise. The dense `customers…` cases without `for`
+and the clean `many-calm` ones were not played again. Four `opposing` cases were 5 to 8% dearer while widening had been removed, and are within 3% now that it is back. Two lossy `surge-entropy` cases are at 5%. The one with `for` is within 2% on three other seeds, and the other was not tried again.
+
+| Messages and bytes, with `for = "1m"` unless it says otherwise | 1206719 | f6a0d66 | Mended |
+|---|--:|--:|--:|
+| `customers-bad-day` | 0.162, 542 | 0.191, 495 | 0.167, 497 |
+| `customers-sparse-bad-day` | 0.145, 81 | 0.155, 85 | 0.150, 84 |
+| `customers`, lossy, three seeds | 0.183, 81 | | **0.198**, 70 |
+| `customers-sparse-bad-day`, lossy, four seeds of 20 minutes | 0.189, 105 | | **0.205**, 94 |
+| `customers-bad-day`, lossy | 7.2, 33,636 | 0.482, 593 | 0.363, 841 |
+| `customers`, lossy, without `for` | 13.4, 151,381 | 2.91, 565 | |
+
+**Two lossy cases still take 8% more messages**, for over a tenth fewer bytes, and they do so on every seed. The cause was not isolated. A fetched part costs two messages, but on the bad day those explain at most a third of the difference.
+The likely rest is that one packet lost between two coordinators makes dozens of relayed reports late at once, and each of those sites is probed and then sends copies.
 
 ## A flood that got worse
 
