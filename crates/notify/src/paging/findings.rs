@@ -148,10 +148,12 @@ impl Findings {
             // Only `keep_firing_for` holds it across, so it is neither a new incident nor a finding to turn back from.
             _ if !is_beyond => {
                 self.page(book, change, rule, &evidence, false);
-                // A new leader restates it, and the finding that was across before still counts.
-                last.filter(|last| {
-                    *last == Partial::TurnedBack || matches!(change.status, Status::Uncertain { .. })
-                })
+                // A new leader restates it, and the finding that was across over the same sites still counts.
+                let restated = match &change.status {
+                    Status::Uncertain { reason, .. } => Some(Partial::Across(coverage(reason, &found.cut))),
+                    _ => None,
+                };
+                last.filter(|last| *last == Partial::TurnedBack || Some(last) == restated.as_ref())
             }
             Status::Firing(_) => {
                 self.page(book, change, rule, &evidence, last == Some(Partial::TurnedBack));

@@ -167,7 +167,8 @@ impl Keys {
             let mut alerts: Vec<Slot> =
                 self.alerts().map(|(slot, _)| slot).filter(|slot| !is_listed(slot)).collect();
             alerts.retain(|&slot| {
-                let may_go_on = is_sound && self.is_whole(slot) && self.is_firing(slot);
+                let is_waiting = self.watches[&slot].alert.wait_ends(true) > Some(round.tick);
+                let may_go_on = is_sound && self.is_whole(slot) && self.is_firing(slot) && is_waiting;
                 !(may_go_on
                     && !self.lacks_past(slot, round.tick, false)
                     && self.watch(slot, None).take_proof(basis, false))
