@@ -18,6 +18,8 @@ pub struct View {
     pub until_unix_ms: u64,
     /// The sites that are missing now.
     pub missing: Vec<SiteId>,
+    /// The sites that have been away for maintenance within the last 3 s. A new leader dates no wait back to then.
+    pub lately_excluded: Vec<SiteId>,
     /// The rules that have a status.
     pub rules: Vec<RuleView>,
 }

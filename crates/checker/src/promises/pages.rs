@@ -103,11 +103,13 @@ pub fn check(
         {
             continue;
         }
-        // With no coordinator to page, a recovery may be followed by the next incident before anyone has read it.
+        // With no coordinator to page, a recovery may be followed by the next incident, or by an edit, before anyone has read it.
         let fired_again =
             |it: &&Sighting| it.status.epoch > status.epoch && it.at_ms <= read_ms && fires(&it.status);
-        let is_overtaken =
-            !seen.is_current() && read_ms > until_ms && alert.sightings.iter().any(fired_again);
+        let is_resolved_then = pages.peek().is_some_and(|page| !page.is_firing && page.at_ms <= read_ms);
+        let is_overtaken = !seen.is_current()
+            && read_ms > until_ms
+            && (is_resolved_then || alert.sightings.iter().any(fired_again));
         let when_ms = || alert.held_ms(seen, case.record);
         if fires(status) && open.0.is_empty() && !was_paged {
             verdict.late(Promise::OnePage, when_ms(), alert.describe(seen, "nobody was paged"));

@@ -267,6 +267,9 @@ impl Leader {
         let old_rules: BTreeMap<_, _> = old_rules.iter().map(|old| (&old.rule.name, old)).collect();
         self.orders = Orders::after(self.orders.version(), self.rules.set.source());
         self.lay_out(now, now.tick() - 1);
+        for scope in &mut self.scopes {
+            scope.note_excluded(now, old_scopes.iter().flat_map(|old| old.lately_excluded(now)));
+        }
         let filling = Reason::Incomplete(self.sites.members().next().unwrap_or_default(), Caveat::Filling);
         let (mut changes, mut ended) = (Changes::default(), Vec::new());
         for running in &mut self.running {

@@ -1,5 +1,6 @@
 //! What the leader shows of itself between changes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Leader;
@@ -48,8 +49,11 @@ impl Leader {
         groups.collect()
     }
 
-    /// Learns from the last leader's view which keys it did not watch, and which rules were blind.
+    /// Learns from the last leader's view which keys it did not watch, which rules were blind, and which sites did not count.
     pub(super) fn keep_blind_spots(&mut self, now: Now, view: &View) {
+        self.scopes
+            .iter_mut()
+            .for_each(|scope| scope.note_excluded(now, view.lately_excluded.iter().copied()));
         for running in self.running.iter_mut().filter(|running| running.rule.is_keyed()) {
             let Some(last) = view.rules.iter().find(|last| last.name == running.rule.name) else { continue };
             for Monitored { scope, kind } in &mut running.monitored {
@@ -98,7 +102,9 @@ fn snapshot(now: Now, running: &[RunningRule], scopes: &[Scope], sites: &SiteTra
     let checked: Vec<Tick> = scopes.iter().map(checked).collect();
     let rules = served.iter().filter_map(|(running, _)| rule_view(running, scopes, &checked)).collect();
     let missing = sites.members().filter(|site| !sites.is_present(*site)).collect();
-    Some(Snapshot { missing, rules, valid_until_ms })
+    let lately_excluded = BTreeSet::from_iter(scopes.iter().flat_map(|scope| scope.lately_excluded(now)));
+    let lately_excluded = lately_excluded.into_iter().collect();
+    Some(Snapshot { missing, lately_excluded, rules, valid_until_ms })
 }
 
 /// The site by which the view names a region. A replica may not know of the last change of labels yet, so it is one that

@@ -285,7 +285,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 && tick >= subject.watched_since.max(scope.away_since)
                 // One that is back from maintenance is in past ticks at which it did not count. A slow rule takes those all
                 // the same, or else each return would put its alerts off by all of `for`.
-                && (tick >= scope.returned || subject.cadence.is_slow),
+                && (tick >= scope.returned() || subject.cadence.is_slow),
             blindness: self.blindness.or(self.last_blindness.filter(|it| tick < it.1).map(|it| it.0)),
         };
         if round.is_of_all_keys {

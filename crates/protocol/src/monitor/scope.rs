@@ -1,5 +1,6 @@
 //! A set of sites that alerts are about, and which of them are here.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_rules::Rule;
@@ -7,7 +8,8 @@ use safezone_rules::Rule;
 use crate::message::RuleIndex;
 use crate::sites::{Blindness, Doubts, SiteTracker};
 use crate::store::Fleet;
-use crate::{BlindSpot, Now, Reason, SiteId, Tick};
+use crate::timing::PROMISE_MS;
+use crate::{BlindSpot, Now, Reason, SiteId, TICK_MS, Tick};
 
 /// The whole fleet, or the sites that a rule's `sites` and `by` select. All lists are sorted.
 #[derive(Clone, Debug)]
@@ -23,16 +25,16 @@ pub(crate) struct Scope {
     pub excluded: Vec<SiteId>,
     /// Every member that is missing or excluded has been so since this tick, at the latest.
     pub away_since: Tick,
-    /// When a member last came back from being excluded.
-    pub returned: Tick,
+    /// The last tick at which each member may have been excluded.
+    last_excluded: BTreeMap<SiteId, Tick>,
     doubts: Doubts,
     blindness: Blindness,
 }
 
 impl Scope {
     pub fn new(id: usize, fleet: Arc<Fleet>, members: Vec<SiteId>) -> Self {
-        let (present, missing, excluded, away_since, returned, doubts, blindness) = Default::default();
-        Self { id, fleet, members, present, missing, excluded, away_since, returned, doubts, blindness }
+        let (present, missing, excluded, away_since, last_excluded, doubts, blindness) = Default::default();
+        Self { id, fleet, members, present, missing, excluded, away_since, last_excluded, doubts, blindness }
     }
 
     /// Looks at the sites again. True if any has come or gone.
@@ -46,12 +48,28 @@ impl Scope {
             away.iter().map(|site| sites.away_since(*site)).chain(excused).max().unwrap_or_default();
         self.doubts = sites.doubts(now, present.iter().chain(&missing).copied());
         sites.update_blindness(now, &mut self.blindness, &present);
-        if self.excluded.iter().any(|site| present.binary_search(site).is_ok()) {
-            self.returned = now.tick() - 1;
-        }
+        self.last_excluded.extend(self.excluded.iter().chain(&excluded).map(|site| (*site, now.tick() - 1)));
         let has_changed = present != self.present;
         (self.present, self.missing, self.excluded) = (present, missing, excluded);
         has_changed
+    }
+
+    /// The last tick at which a member that is present did not count, as it was away for maintenance.
+    pub fn returned(&self) -> Tick {
+        let of_present =
+            self.last_excluded.iter().filter(|(site, _)| self.present.binary_search(site).is_ok());
+        of_present.map(|(_, tick)| *tick).max().unwrap_or_default()
+    }
+
+    /// The members that were excluded so lately that a new monitor could look back to then.
+    pub fn lately_excluded(&self, now: Now) -> impl Iterator<Item = SiteId> {
+        let since = now.tick() - PROMISE_MS / TICK_MS;
+        self.last_excluded.iter().filter(move |(_, tick)| **tick >= since).map(|(site, _)| *site)
+    }
+
+    /// Goes on from what [`Self::lately_excluded`] gave before an edit or a takeover.
+    pub fn note_excluded(&mut self, now: Now, sites: impl Iterator<Item = SiteId>) {
+        self.last_excluded.extend(sites.map(|site| (site, now.tick() - 1)));
     }
 
     /// Whether it has no site to wait for: it has none at all, or all are away for maintenance.

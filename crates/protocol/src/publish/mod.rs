@@ -24,6 +24,7 @@ use crate::{AlertId, CoordinatorId, Epoch, Now, RuleView, SiteId, Status, Term, 
 #[derive(Clone, Debug)]
 pub(crate) struct Snapshot {
     pub missing: Vec<SiteId>,
+    pub lately_excluded: Vec<SiteId>,
     pub rules: Vec<RuleView>,
     /// The instant, on the steady clock, from which the statuses may no longer be served.
     pub valid_until_ms: u64,
@@ -160,6 +161,7 @@ impl Publisher {
             epoch: self.commits.epoch,
             until_unix_ms: now.unix_ms + until_ms.saturating_sub(now.steady_ms),
             missing: snapshot.missing,
+            lately_excluded: snapshot.lately_excluded,
             rules: snapshot.rules,
         };
         ReadLease { view: Arc::new(view), until_ms }

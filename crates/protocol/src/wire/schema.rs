@@ -103,7 +103,7 @@ enums! {
 structs! {
     Ping { term: Term, leader, leader_silent_ms, sent_ms: Steady, echo, round_trip_ms, epoch [since V5] }
     Echo { sent_ms, held_ms }
-    View { leader, term: Term, epoch: Epoch, until_unix_ms: Unix, missing: Site, rules }
+    View { leader, term: Term, epoch: Epoch, until_unix_ms: Unix, missing: Site, rules, lately_excluded: Site [since V5] }
     RuleView {
         name, checked_through: Tick, reason, missing: Site, excluded: Site, doubted: Site, exact, estimate, mode,
         unwatched [since V5],

@@ -184,6 +184,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
         ..certain.clone()
     };
     let view = View {
+        lately_excluded: Vec::new(),
         leader: CoordinatorId(2),
         term: TERM,
         epoch: Epoch::start_of(TERM),

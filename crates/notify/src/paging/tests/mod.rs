@@ -157,6 +157,7 @@ impl Story {
             mode: Mode::Zone,
         };
         let view = View {
+            lately_excluded: Vec::new(),
             leader: CoordinatorId(0),
             term: Term(0),
             epoch: Epoch(0),
