@@ -112,6 +112,13 @@ impl Identity {
         let earlier = self.rival.filter(|it| it.incarnation == incarnation).and_then(|it| it.links);
         let links = if arrival.via.is_none() { Some(arrival.links) } else { earlier };
         let speaker = Speaker { incarnation, boot_tick, through, links };
+        // A mark does not say when its process started, so a report that was held up, as by a paused standby, may be of the
+        // process before it. See the plan `51011050-shrunk`.
+        let may_precede =
+            |it: Speaker| it.boot_tick == Tick(0) && it.incarnation != incarnation && through < it.through;
+        if self.believed.is_some_and(may_precede) && !is_timely(now, report) {
+            return false;
+        }
         let overlap = |other: Option<Speaker>| other?.overlap(speaker);
         self.duplicate_through = self.duplicate_through.max(overlap(self.believed)).max(overlap(self.rival));
         if let Some(believed) = self.believed.as_mut().filter(|it| it.incarnation == incarnation) {
