@@ -87,16 +87,27 @@ async fn keep_sending(
 ) {
     let (mut paging, mut sent, mut forgotten) = (session.paging.subscribe(), Sent::default(), Vec::new());
     sent.note(Instant::now(), session.resolved_earlier.clone(), &Storms::default());
+    let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
     loop {
-        let storms =
-            paging.borrow_and_update().storms(|rule, group| session.source.latest_counts(rule, group));
-        let (alerts, has_more_news) = sent.most_urgent(Instant::now(), paging.borrow().alerts(), &storms);
-        let mut resend = Instant::now() + RESEND;
-        resend = sent.next_release().map_or(resend, |release| release.min(resend));
+        // Ranking reads every alert. Doing that for each request of a flood would be quadratic, and would keep
+        // this task from every other rule's pages.
+        let is_ranked = is_in_backlog && Instant::now() < resend && !paging.has_changed().unwrap_or(true);
+        let (alerts, has_more_news) = if is_ranked {
+            sent.next_most_urgent()
+        } else {
+            let paging = paging.borrow_and_update();
+            storms = paging.storms(|rule, group| session.source.latest_counts(rule, group));
+            let request = sent.most_urgent(Instant::now(), paging.alerts(), &storms);
+            resend = Instant::now() + RESEND;
+            resend = sent.next_release().map_or(resend, |release| release.min(resend));
+            request
+        };
+        is_in_backlog = false;
         let body = body(&alerts, &std::mem::take(&mut forgotten), &storms, &session.links());
         if to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence).await {
             sent.note(Instant::now(), alerts, &storms);
             if has_more_news {
+                is_in_backlog = true;
                 continue;
             }
         } else {

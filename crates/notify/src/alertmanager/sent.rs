@@ -1,7 +1,7 @@
 //! What one Alertmanager has been sent, and so what to send it next.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use tokio::time::Instant;
@@ -17,6 +17,8 @@ pub(super) struct Sent {
     alerts: HashMap<Labels, LastSent>,
     paces: HashMap<storm::Key, Pace>,
     next_release: Option<Instant>,
+    /// What was out of date and did not fit in the last request, most urgent first.
+    backlog: VecDeque<Arc<Alert>>,
 }
 
 struct LastSent {
@@ -37,12 +39,11 @@ impl Sent {
         alerts: impl Iterator<Item = &'a Arc<Alert>>,
         storms: &Storms,
     ) -> (Vec<Arc<Alert>>, bool) {
-        let mut known = std::mem::take(&mut self.alerts);
-        let mut queue = Vec::new();
+        let (mut queue, mut still_known) = (Vec::new(), Vec::new());
         let mut paced: HashMap<_, (Vec<&Alert>, usize)> = HashMap::new();
         for alert in alerts {
-            let entry = known.remove_entry(&alert.labels);
-            let last = entry.as_ref().map(|(_, last)| last);
+            let last = self.alerts.get(&alert.labels);
+            still_known.extend(last.map(|_| &alert.labels));
             let is_open = alert.is_firing() && last.is_some_and(|last| last.alert.is_firing());
             let last = last.filter(|last| Arc::ptr_eq(&last.alert, alert));
             let last = last.map(|last| (last.storm_size == storms.size(alert), last.at));
@@ -51,24 +52,37 @@ impl Sent {
                 changes.extend((last.is_none() && !is_open).then_some(&**alert));
                 *open += usize::from(is_open);
             }
-            self.alerts.extend(entry);
+        }
+        if still_known.len() < self.alerts.len() {
+            let mut known = std::mem::take(&mut self.alerts);
+            self.alerts.extend(still_known.into_iter().filter_map(|labels| known.remove_entry(labels)));
         }
         self.paces.retain(|key, _| paced.contains_key(key));
         let update = |(key, (changes, open)): (_, (Vec<_>, _))| {
             self.paces.entry(key).or_default().update(now, &changes, open)
         };
         self.next_release = paced.into_iter().filter_map(update).min();
-        queue
-            .retain(|(last, _, alert)| last.is_some() || !self.pace(alert).is_some_and(|it| it.holds(alert)));
-        queue.sort_by_key(|(last, _, alert)| (*last, Reverse((alert.is_firing(), alert.damage()))));
+        if self.next_release.is_some() {
+            queue.retain(|(last, _, alert)| {
+                last.is_some() || !self.pace(alert).is_some_and(|it| it.holds(alert))
+            });
+        }
+        queue.sort_by_cached_key(|(last, _, alert)| (*last, Reverse((alert.is_firing(), alert.damage()))));
         let mut turns = HashMap::new();
         for (_, turn, alert) in queue.iter_mut().take_while(|(last, ..)| last.is_none()) {
             *turn = *turns.entry(alert.rule()).and_modify(|turn| *turn += 1).or_insert(0_usize);
         }
         queue.sort_by_key(|(last, turn, _)| (*last, *turn));
-        let has_more =
-            queue.get(ALERTS_PER_REQUEST).is_some_and(|(last, ..)| !matches!(last, Some((true, _))));
-        (queue.into_iter().take(ALERTS_PER_REQUEST).map(|(.., alert)| alert.clone()).collect(), has_more)
+        let out_of_date = queue.partition_point(|(last, ..)| !matches!(last, Some((true, _))));
+        queue.truncate(out_of_date.max(ALERTS_PER_REQUEST));
+        self.backlog = queue.into_iter().map(|(.., alert)| alert.clone()).collect();
+        self.next_most_urgent()
+    }
+
+    /// The request after the last, in the order that was found then. It is right only while no alert has changed.
+    pub fn next_most_urgent(&mut self) -> (Vec<Arc<Alert>>, bool) {
+        let request = self.backlog.drain(..self.backlog.len().min(ALERTS_PER_REQUEST)).collect();
+        (request, !self.backlog.is_empty())
     }
 
     /// When some of the news that was last held back is due.
