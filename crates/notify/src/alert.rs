@@ -58,7 +58,7 @@ impl Kind {
 }
 
 /// The rule or group that a finding is about. Unlike an alert's labels, it outlasts an edit of the rule.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Subject(String, BTreeMap<String, String>);
 
 impl Subject {

@@ -79,7 +79,7 @@ impl Notifier {
         catch_up(&mut paging, &**source);
         paging.set_receivers(self.webhooks.iter().map(|webhook| webhook.receiver.as_str()));
         let session = &Session {
-            source: &**source,
+            source,
             term,
             fence: Fence::new(source.clone(), term),
             args: &self.args,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use safezone_net::now;
 use safezone_protocol::{Epoch, Term};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::fence::Fence;
@@ -23,7 +24,7 @@ pub(crate) const SAVED_STATE: &str = "pages";
 
 /// What the loops of one term share.
 pub(crate) struct Session<'a, S> {
-    pub source: &'a S,
+    pub source: &'a Arc<S>,
     pub term: Term,
     pub fence: Fence,
     pub args: &'a NotifyArgs,
@@ -49,23 +50,23 @@ pub(crate) async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T 
     }
 }
 
+/// Tries until the value is saved. If the term is over, the session is about to be dropped.
+pub(crate) async fn save(source: &impl Source, term: Term, name: &str, bytes: &[u8]) {
+    while !source.save(term, name, bytes.to_vec()).await {
+        tracing::debug!(name, "cannot save the state of the pages yet");
+        sleep(STORE_RETRY).await;
+    }
+}
+
 impl<S: Source> Session<'_, S> {
     pub fn links(&self) -> Links {
         self.args.links(self.source.urls())
     }
 
-    /// Tries until the value is saved. If the term is over, the session is about to be dropped.
-    pub async fn save(&self, name: &str, bytes: &[u8]) {
-        while !self.source.save(self.term, name, bytes.to_vec()).await {
-            tracing::debug!(name, "cannot save the state of the pages yet");
-            sleep(STORE_RETRY).await;
-        }
-    }
-
     pub async fn keep_following(&self) {
         loop {
             sleep(STEP).await;
-            self.paging.send_if_modified(|paging| catch_up(paging, self.source));
+            self.paging.send_if_modified(|paging| catch_up(paging, &**self.source));
         }
     }
 
@@ -77,7 +78,7 @@ impl<S: Source> Session<'_, S> {
                 let troubles = inspector.inspect(now_ms, &stored, &health, explain);
                 // Catching up first gives these pages an epoch of this term.
                 self.paging.send_if_modified(|paging| {
-                    catch_up(paging, self.source) | paging.see_troubles(now_ms, troubles)
+                    catch_up(paging, &**self.source) | paging.see_troubles(now_ms, troubles)
                 });
             }
             sleep(INSPECT_EVERY).await;
@@ -89,12 +90,17 @@ impl<S: Source> Session<'_, S> {
         paging.mark_changed();
         while paging.changed().await.is_ok() {
             let saved = paging.borrow_and_update().save(now().unix_ms);
-            let last_page = saved.last_page;
-            let bytes =
-                off_the_runtime(move || serde_json::to_vec(&saved).expect("the paging state is plain data"))
-                    .await;
-            self.save(SAVED_STATE, &bytes).await;
-            self.saved_page.send_replace(last_page);
+            let (source, term, last_page) = (self.source.clone(), self.term, saved.last_page);
+            // A large state takes many requests. On this task, each would wait for a flood to be taken in or ranked.
+            // The set ends its task when the session is dropped.
+            let mut saving = JoinSet::new();
+            saving.spawn(async move {
+                let encode = move || serde_json::to_vec(&saved).expect("the paging state is plain data");
+                save(&*source, term, SAVED_STATE, &off_the_runtime(encode).await).await;
+            });
+            if let Some(Ok(())) = saving.join_next().await {
+                self.saved_page.send_replace(last_page);
+            }
         }
     }
 }

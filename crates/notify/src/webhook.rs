@@ -18,8 +18,8 @@ use tokio::sync::watch;
 
 use crate::destination::Destination;
 use crate::paging::UNRECORDED_MAX;
-use crate::session::Session;
-use crate::storm::Storms;
+use crate::session::{Session, save};
+use crate::storm::{self, Storms};
 use crate::{Page, Source};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,7 +72,8 @@ impl Webhook {
             while delivered.changed().await.is_ok() {
                 let number: u64 = *delivered.borrow_and_update();
                 // Saving the whole paging state after each of a thousand pages would be quadratic.
-                session.save(&self.delivered_name(), number.to_string().as_bytes()).await;
+                save(&**session.source, session.term, &self.delivered_name(), number.to_string().as_bytes())
+                    .await;
                 recorded.send_replace(number);
             }
         };
@@ -97,7 +98,7 @@ impl Webhook {
             };
             // This fails only once the sender is gone, and the caller holds that.
             let _ = recorded.wait_for(may_leave).await.map(drop);
-            if page.number > storms_page {
+            if page.number > storms_page && storm::key(&page.alert).is_some() {
                 storms_page = *session.saved_page.borrow();
                 storms =
                     session.paging.borrow().storms(|rule, group| session.source.latest_counts(rule, group));

@@ -52,6 +52,11 @@ struct Run {
 }
 
 impl Pace {
+    /// Whether an alert's changes may be held back.
+    pub fn is_asked_for(alert: &Alert) -> bool {
+        alert.labels.get(EVERY_MINUTE.0).is_some_and(|value| value == EVERY_MINUTE.1)
+    }
+
     /// Takes in all the `changes` that Alertmanager lacks, and how many alerts fire that it knows to be `open`.
     /// Gives the time at which to ask again, if any are held back.
     pub fn update(&mut self, now: Instant, changes: &[&Alert], open: usize) -> Option<Instant> {
@@ -64,7 +69,7 @@ impl Pace {
         let mut is_due = !self.is_large || open == 0;
         let mut known = std::mem::take(&mut self.changes);
         for alert in changes {
-            is_due |= alert.labels.get(EVERY_MINUTE.0).is_none_or(|value| value != EVERY_MINUTE.1);
+            is_due |= !Self::is_asked_for(alert);
             let fires = alert.is_firing();
             let entry = known.remove_entry(&alert.labels).filter(|(_, (fired, _))| *fired == fires);
             let (labels, change) = entry.unwrap_or_else(|| {

@@ -40,7 +40,7 @@ impl Sent {
         storms: &Storms,
     ) -> (Vec<Arc<Alert>>, bool) {
         let (mut queue, mut still_known) = (Vec::new(), Vec::new());
-        let mut paced: HashMap<_, (Vec<&Alert>, usize)> = HashMap::new();
+        let mut paced: HashMap<_, (Vec<&Alert>, usize, bool)> = HashMap::new();
         for alert in alerts {
             let last = self.alerts.get(&alert.labels);
             still_known.extend(last.map(|_| &alert.labels));
@@ -48,17 +48,21 @@ impl Sent {
             let last = last.filter(|last| Arc::ptr_eq(&last.alert, alert));
             let last = last.map(|last| (last.storm_size == storms.size(alert), last.at));
             queue.extend((alert.is_firing() || last.is_none()).then_some((last, 0, alert)));
-            if let Some((changes, open)) = storm::key(alert).map(|key| paced.entry(key).or_default()) {
+            if let Some((changes, open, is_asked_for)) =
+                storm::key(alert).map(|key| paced.entry(key).or_default())
+            {
                 changes.extend((last.is_none() && !is_open).then_some(&**alert));
                 *open += usize::from(is_open);
+                *is_asked_for |= Pace::is_asked_for(alert);
             }
         }
         if still_known.len() < self.alerts.len() {
             let mut known = std::mem::take(&mut self.alerts);
             self.alerts.extend(still_known.into_iter().filter_map(|labels| known.remove_entry(labels)));
         }
+        paced.retain(|_, (.., is_asked_for)| *is_asked_for);
         self.paces.retain(|key, _| paced.contains_key(key));
-        let update = |(key, (changes, open)): (_, (Vec<_>, _))| {
+        let update = |(key, (changes, open, _)): (_, (Vec<_>, _, _))| {
             self.paces.entry(key).or_default().update(now, &changes, open)
         };
         self.next_release = paced.into_iter().filter_map(update).min();

@@ -1,7 +1,7 @@
 //! The alerts, and the pages that their firing and resolving makes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use safezone_protocol::Epoch;
@@ -18,7 +18,7 @@ pub(super) struct Book {
     /// The alerts that fire, and those that resolved lately.
     pub alerts: BTreeMap<Labels, Arc<Alert>>,
     /// The labels of the findings that fire.
-    findings: BTreeMap<Subject, BTreeMap<Kind, Labels>>,
+    findings: HashMap<Subject, BTreeMap<Kind, Labels>>,
     pub last_page: u64,
     /// By receiver.
     pub outboxes: BTreeMap<String, Outbox>,
@@ -61,8 +61,13 @@ impl Book {
 
     /// Fires an alert. One that fires already gets the new evidence, keeps its start, and makes no page.
     pub fn fire(&mut self, alert: Alert) {
-        match self.firing_with(&alert.labels) {
-            Some(known) => self.record(Arc::new(known.continued_as(alert))),
+        match self.alerts.get_mut(&alert.labels).filter(|known| known.is_firing()) {
+            Some(known) => {
+                let is_indexed =
+                    (known.kind, &known.group) == (alert.kind, &alert.group) && alert.is_firing();
+                let alert = Arc::new(Alert { starts_at_unix_ms: known.starts_at_unix_ms, ..alert });
+                if is_indexed { *known = alert } else { self.record(alert) }
+            }
             None => self.announce(Arc::new(alert)),
         }
     }
@@ -91,14 +96,13 @@ impl Book {
 
     fn record(&mut self, alert: Arc<Alert>) {
         if let Some(subject) = alert.subject() {
-            let open = self.findings.entry(subject.clone()).or_default();
             if alert.is_firing() {
-                open.insert(alert.kind, alert.labels.clone());
-            } else {
+                self.findings.entry(subject).or_default().insert(alert.kind, alert.labels.clone());
+            } else if let Some(open) = self.findings.get_mut(&subject) {
                 open.remove(&alert.kind);
-            }
-            if open.is_empty() {
-                self.findings.remove(&subject);
+                if open.is_empty() {
+                    self.findings.remove(&subject);
+                }
             }
         }
         self.alerts.insert(alert.labels.clone(), alert);

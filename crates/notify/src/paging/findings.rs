@@ -246,7 +246,9 @@ impl Findings {
                 Some((rule, _)) if has_turned && rule.resolve_on_partial => "is back over the sites at hand",
                 Some((rule, Some(group))) => {
                     let edited = Alert::of_rule(alert.kind, rule, &group, now_ms, alert.evidence.clone());
-                    book.fire(alert.continued_as(edited));
+                    if edited.annotations != alert.annotations {
+                        book.fire(alert.continued_as(edited));
+                    }
                     continue;
                 }
             };
