@@ -5,17 +5,17 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
-use axum::routing::{MethodRouter, get};
+use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use reqwest::Url;
-use safezone_notify::{Health, News, Notifier, NotifyArgs, Source};
+use safezone_notify::{Counts, Health, News, Notifier, NotifyArgs, Source};
 use safezone_protocol::store::{Rules, Stored};
 use safezone_protocol::{Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status, Term, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -38,6 +38,8 @@ struct Store {
     loses_deliveries: AtomicBool,
     /// How long it takes to read the history from its start.
     replay_ms: AtomicU64,
+    /// How often it has been asked for a group's counts.
+    lookups: AtomicU64,
     changes: Mutex<Vec<Arc<Change>>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
 }
@@ -112,6 +114,11 @@ impl Source for Leader {
     }
 
     fn health(&self) -> Option<Health> {
+        None
+    }
+
+    fn latest_counts(&self, _: &Rule, _: &Group) -> Option<(Tick, Counts)> {
+        self.store.lookups.fetch_add(1, SeqCst);
         None
     }
 
@@ -360,4 +367,38 @@ async fn a_flood_of_one_rule_holds_up_no_other_and_a_new_leader_loses_none_of_th
         ids.insert(pages[pages.len() - 1]["id"].clone());
     }
     assert!(pages.is_sorted_by_key(|page| page["epoch"].as_u64()));
+}
+
+#[tokio::test]
+async fn a_flood_is_not_ranked_anew_for_each_request_and_another_rules_alert_still_overtakes_it() {
+    const KEYS: u32 = 10_000;
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    (0..KEYS).for_each(|key| store.commit("keyed", Some(key), true));
+    let (shared, (sender, mut requests)) = (store.clone(), mpsc::unbounded_channel());
+    let is_first = Arc::new(AtomicBool::new(true));
+    // A plain rule fires during the first request, which is answered once the leader has taken that in.
+    let take = async move |Json(alerts): Json<Vec<Value>>| {
+        if is_first.swap(false, SeqCst) {
+            shared.commit("slow", None, true);
+            let has_it = |saved: &Vec<u8>| String::from_utf8_lossy(saved).contains("slow");
+            while !shared.saved.lock().unwrap().values().any(has_it) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+        let _ = sender.send(alerts);
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    let began = Instant::now();
+    store.elect(&NotifyArgs { alertmanager: vec![url], ..NotifyArgs::default() });
+
+    let (mut keys, mut has_plain) = (HashSet::new(), Vec::new());
+    while keys.len() < KEYS as usize {
+        let alerts = timeout(10 * PATIENCE, requests.recv()).await.expect("a request comes").unwrap();
+        keys.extend(alerts.iter().filter_map(|alert| Some(alert["labels"]["key"].as_str()?.to_owned())));
+        has_plain.push(alerts.iter().any(|alert| alert["labels"]["rule"] == "slow"));
+    }
+    assert!(has_plain[..2].contains(&true), "it waited behind the flood: {has_plain:?}");
+    // Once at first, once for the change, once after the last request, and otherwise at most once a second.
+    let rankings = store.lookups.load(SeqCst) / u64::from(KEYS);
+    assert!(rankings <= 3 + began.elapsed().as_secs(), "{rankings} rankings in {:?}", began.elapsed());
 }
