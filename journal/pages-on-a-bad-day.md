@@ -34,6 +34,53 @@ The webhook is the slow one: each page waits for a read of the store, and for th
 since it is what makes a repeat follow its original directly. With coordinators 70 ms apart it would be about seven pages a second; that is
 arithmetic, and was not measured. Batches would be faster, but would change the body that receivers parse.
 
+## A flood of keys still delays other rules' pages
+
+**This is not mended.** [The outside check](independent-check.md) found it, as AK. Four waves of 25,000 made-up keys fire, 5 s apart, and each resolves
+after 10 s. The webhook takes 10 ms a page. Then a plain rule crosses. Once that has paged, a second one crosses as the leader is killed.
+The figures are seconds from the crossing, in a release build, with three coordinators, etcd, three sites and the receivers all on the same cores.
+
+| Cores | Alertmanager | Webhook | Terms before the kill (1 is right) | With the kill: Alertmanager | Webhook |
+|---|--:|--:|--:|--:|--:|
+| Four, before | 8.9, 10.7, 6.0 | 10.7, 13.7, 11.0 | 7, 4, 5 | 3.6, 2.5, 2.7 | 5.5, 2.7, 2.8 |
+| Four, after | 14.8, 4.8, 3.8 | 16.0, 5.3, 4.7 | 16, 7, 5 | 2.1, 1.9, 3.4 | 2.3, 2.4, 4.0 |
+| Two, before | 10.5, 11.9, 13.3 | 13.5, 13.0, 17.4 | 7, 16, 11 | 2.2, 1.3, 1.9 | 2.4, 1.5, 2.0 |
+| Two, after | 10.8, 12.6, 7.4 | 11.3, 13.2, 8.9 | 10, 15, 11 | 2.4, 2.0, 1.6 | 2.6, 2.2, 1.8 |
+
+A compiler shared those cores throughout, so they were worth about half their number. We had thought that it would yield under `SCHED_IDLE`, but the kernel's
+automatic groups gave it an equal share. "Before" is edac5d3, and "after" is that with the changes below and with timers around the costly steps.
+Three earlier runs on four shared cores took 10.2 and 11.5 s (before, under `perf`), 6.3 and 8.0 s (with the first change alone), and 8.8 and 9.6 s (after).
+The webhook now follows Alertmanager more closely. **The runs do not show that Alertmanager is told sooner**, and the worst of them is an "after".
+
+The delay follows the number of terms. These are the largest costs that the timers showed:
+
+| Where | Longest on the CPU | Longest by the clock |
+|---|--:|--:|
+| One step of the leader | 0.27 s | 0.93 s |
+| A commit of a wave | | 1.6 s |
+| Loading the saved pages, which reach 128 MB of JSON | | 2.1 s |
+| Taking in the changes that a new leader restates | 0.8 s | 2.2 s |
+| Ranking the alerts for Alertmanager, with the first change alone | 0.4 s | 0.7 s |
+| Saving the pages, which a webhook may wait for twice | | 2.2 s |
+
+One step decides a whole wave, and no heartbeat leaves during it. With a third of a core, that outlasts the 400 ms after which a standby takes over.
+The next leader restates every key in one step, and goes the same way. Each of them also begins to load the pages and to catch up, which takes longer than
+its term lasts and takes the cores from its successor. So statuses get through, within 2.8 s in every run, while pages wait until some term lasts about 4 s.
+
+Paging took 61% of the coordinators' CPU in the one profile, so we began there:
+
+- Every request of 500 alerts ranked all the alerts again, which is quadratic. A ranking now serves until an alert changes, or for a second.
+- Each request of a save waited for the task that also ranks and catches up. Saving now has a task of its own.
+- A plain rule's page no longer waits for the storms to be described, and a rule that has not asked for pacing keeps no pace.
+- A new leader, or an edit, no longer replaces an alert whose annotations are unchanged.
+
+Our guess that these were the largest causes was wrong. What is left to try is, first, a bound on the statuses that one step publishes, and then a saved state
+for each rule, so that a plain rule's page need not wait for another's to be loaded. We did not send heartbeats from another thread, since a leader that
+hangs would then keep its place. Nor did we lower the priority of paging, which on a busy machine would delay every page.
+
+Of the 24 paging tests on real processes, three missed their deadlines when we ran twelve at once on four cores. Those three passed when run once
+with four cores each, as the test profile asks. The crowded run was not repeated without the changes.
+
 ## The inhibition
 
 The example routes let a rule's alert inhibit its partial finding, so as not to wake anyone twice. But only SAFE resolves that alert, and
