@@ -52,7 +52,7 @@ automatic groups gave it an equal share. "Before" is edac5d3, and "after" is tha
 Three earlier runs on four shared cores took 10.2 and 11.5 s (before, under `perf`), 6.3 and 8.0 s (with the first change alone), and 8.8 and 9.6 s (after).
 The webhook now follows Alertmanager more closely. **The runs do not show that Alertmanager is told sooner**, and the worst of them is an "after".
 
-The delay follows the number of terms. These are the largest costs that the timers showed:
+The runs with the most terms tend to be the latest, and none was free of needless terms. These are the largest costs that the timers showed:
 
 | Where | Longest on the CPU | Longest by the clock |
 |---|--:|--:|
@@ -65,7 +65,7 @@ The delay follows the number of terms. These are the largest costs that the time
 
 One step decides a whole wave, and no heartbeat leaves during it. With a third of a core, that outlasts the 400 ms after which a standby takes over.
 The next leader restates every key in one step, and goes the same way. Each of them also begins to load the pages and to catch up, which takes longer than
-its term lasts and takes the cores from its successor. So statuses get through, within 2.8 s in every run, while pages wait until some term lasts about 4 s.
+its term lasts and takes the cores from its successor. So the status got through within 3 s in all runs but one (3.5 s, on two cores, after), while pages wait until some term lasts a few seconds.
 
 Paging took 61% of the coordinators' CPU in the one profile, so we began there:
 
