@@ -60,12 +60,14 @@ async fn a_leader_that_alerts_through_standbys_and_then_tears_a_reference_leaves
     tokio::time::sleep(ROUTES_ARE_DIRECT).await;
     let cluster = &flood.trial.cluster;
     let mut last = Heard::by(cluster, 0).await;
+    let mut before_last = last;
     let has_reference = async || {
         let now = Heard::by(cluster, 0).await;
         let has_order = now.plan > last.plan;
         // One scrape may read the bytes before the order comes, and the plan after.
         let now = if has_order { Heard::by(cluster, 0).await } else { now };
-        let before = std::mem::replace(&mut last, now);
+        // Another may read the bytes after it has come, and the plan before the site has taken it in.
+        let before = std::mem::replace(&mut before_last, std::mem::replace(&mut last, now));
         (has_order && now.bytes >= before.bytes + LEAST_REFERENCE_BYTES).then_some(now)
     };
     let first = wait_until("the first region has a reference", WINDOW, has_reference).await.unwrap();
