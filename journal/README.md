@@ -63,7 +63,8 @@ Older entries use the names that the code had then:
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |
 | [the late seeds](late-seeds.md) | The seeds that are late with no loss, by cause |
 | [missing sites](missing-sites.md) | One rule, in place of six, for how long a new leader waits for a site |
-| [every failing seed](triage.md) | The wrong answers of 50,000 seeds by cause, the rule that each lacked, and what still fails |
+| [every failing seed](triage.md) | The wrong answers of 50,000 seeds by cause, and the rule that each lacked |
+| [the last wrong answers](last-wrong-answers.md) | The rare causes that were left, the latest sweeps, and what still fails |
 | [the edges](edges.md) | Seeds with string keys, tiny bounds and edits, and how many it takes to find each known fault |
 | [network model](network-model.md) | TCP packet by packet, and how close it comes to real machines |
 | [blind rules](blind-rules.md) | Learning that no site has a key, without a message from the quiet ones |

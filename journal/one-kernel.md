@@ -151,7 +151,7 @@ The cure is that bulk never delays a heartbeat, and that a new leader need not a
 
 ## What still fails
 
-This section is from before these seeds were traced. [Their causes, and the latest sweeps](triage.md), have a page of their own.
+This section is from before these seeds were traced. [Their causes](triage.md) and [the latest sweeps](last-wrong-answers.md) have pages of their own.
 
 Fresh seeds at 5c04668, as they first came out: `safezone-lab sim --seeds A..B --policy P`. None crashed. A seed counts under each promise that it broke.
 

@@ -78,7 +78,7 @@ About a third of the causes were the checker's or the simulated world's. Those m
 - **That an excuse which mends a seed is about as wide as that seed.** A review found that five of them also passed failures that had nothing to do with it, such as any group of a rule that had ever fired. Each is now held to its own sites, keys and faults.
 - **That the plans in the tests would show a change's effect on failovers.** Looking back moved the dice of seed 177, which showed a slow takeover that had been there under 1 timing in 160.
 
-## What still fails
+## The sweeps
 
 Fresh seeds, 50,016 under each policy, as they first came out. Many changes besides these landed between the rows.
 
@@ -87,14 +87,6 @@ Fresh seeds, 50,016 under each policy, as they first came out. Many changes besi
 | 5c04668 | 154 | 97 | 113 |
 | d07fec6 | 38 | 19 | 15 |
 | bbf9f78 | 2 | 1 | 1 |
+| f6a0d66 | 6 | 1 | 1 |
 
-The last row is from **before** five excuses were narrowed. After that, 6,000 fresh seeds under the shipped policy had three wrong answers, so its first figure is too kind.
-
-| Class | Seeds | What is known |
-|---|---|---|
-| With tiny bounds, a key that is across is SAFE for a moment after a change of the fleet | 42200038, 32502330 | It needs only the start of a maintenance. Probably a key that had been given up loses that state. Not confirmed |
-| `keep_firing_for` ends too soon after a site's disk has hung | 32500702 | Shrunk to a slow disk and a restart. Not traced |
-| Sites go missing behind a full line, which starts a wait again | 42133672 | No site goes missing any more. The wait still starts again under 1 timing in 20: see [large updates](large-updates.md#what-is-left) |
-| An alert is 0.3 s late, with no advice | 42043728 | Not read |
-
-The other [known failures](../crates/lab/plans/README.md#known-failures) are only late, and most now name their cause.
+The row of bbf9f78 is from **before** five excuses were narrowed, so it is too kind. [The last wrong answers](last-wrong-answers.md) goes on from f6a0d66, and has what fails now.
