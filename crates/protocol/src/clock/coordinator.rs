@@ -164,7 +164,9 @@ impl CoordinatorClock {
         let mut times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
         // A fleet of two has no majority. A site that has kept the fleet's time knows best, and else the coordinator.
         let is_pair = nodes == 2 && times.len() == 1;
-        if is_pair && has_waited && self.votes.values().all(|vote| !vote.is_set) {
+        // But not with a wall clock that is behind what the store has seen. See the plan `52013162-shrunk`.
+        if is_pair && has_waited && machine.unix_ms >= last_ms && self.votes.values().all(|vote| !vote.is_set)
+        {
             times.clear();
         }
         if !is_pair || self.votes.values().all(|vote| !vote.is_set) {
