@@ -132,10 +132,10 @@ fn gaps_at_site(
 ) -> Result<Vec<Gap>, Failure> {
     let (record, is_whole) = (case.record, seen.status.status != State::Uncertain);
     // A duplicate passes for the site itself, on a new disk or an old one, until both have been heard. A site whose
-    // disk hangs can be heard.
+    // disk hangs can be heard, and a coordinator needs no majority to hear one.
     let muffles = |kind: &FaultKind| {
-        let is_hidden =
-            kind.muffles(site) && ![FaultKind::Unreachable(site), FaultKind::SlowDisk(site)].contains(kind);
+        let others = [FaultKind::Unreachable(site), FaultKind::SlowDisk(site), FaultKind::TooFewCoordinators];
+        let is_hidden = kind.muffles(site) && !others.contains(kind);
         is_hidden || [FaultKind::Moving(site), FaultKind::NewLog(site)].contains(kind)
     };
     let since_ms = tick.end_ms() - DEADLINE_MS;

@@ -69,6 +69,10 @@ pub fn check(case: &Case, alerts: &[Alert], past: &Past, evidence: &Evidence, ve
     let mut by_gaps = HashMap::<Vec<Gap>, BTreeMap<Tick, Vec<Finding>>>::new();
     for alert in alerts {
         for (seen, before) in changes(case, alert, past) {
+            if is_false_blind_recovery(case, alert, past, seen, before) {
+                let why = "it stopped firing while its rule was blind, and was not back".into();
+                report(verdict, alert, seen, (Promise::IncidentLasts, why));
+            }
             match evidence.cut_behind(case, seen) {
                 Ok(None) => {}
                 // Some site may have had no room for the key, and the cut does not say which.
@@ -100,6 +104,19 @@ pub fn check(case: &Case, alerts: &[Alert], past: &Past, evidence: &Evidence, ve
         });
         verdict.cuts_unjudged += findings.values().map(|left| left.len() as u64).sum::<u64>();
     }
+}
+
+/// A blind rule's recovery names no cut, so it is judged at the next whole one. If an edit may come first, it must be judged
+/// here, while the limit that it was made under is known.
+fn is_false_blind_recovery(case: &Case, alert: &Alert, past: &Past, seen: &Sighting, before: Before) -> bool {
+    let status = &seen.status;
+    case.definition.period_ms().end < case.record.until_ms
+        && (before.was_firing, before.was_across) == (Some(true), Some(true))
+        && !seen.is_current()
+        && matches!(status.reason_code, Some(ReasonCode::LateRecords | ReasonCode::NoKeys))
+        && status.partial.is_none()
+        && status.missing_sites.is_empty()
+        && !past.may_have_recovered(alert, Tick::at(status.changed_at_unix_ms).0)
 }
 
 /// A cut of no site makes nothing SAFE, and nothing fire whose sites are only away on maintenance.

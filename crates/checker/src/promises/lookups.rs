@@ -13,7 +13,7 @@ use super::ranges;
 use super::served::Ban;
 use super::timeline::Timeline;
 use super::timing::report_late;
-use super::{Alert, Case, FaultKind, Promise, Question, Sighting, Verdict, fires};
+use super::{Alert, Case, DEADLINE_MS, FaultKind, Promise, Question, Sighting, Verdict, fires};
 
 /// A group is asked for this many times while one answer would be wrong, and then more often if it gets one.
 const CLOSELY: usize = 8;
@@ -65,6 +65,23 @@ pub fn ask_for(
     }
     answers.sort_by_key(|seen| seen.at_ms);
     answers
+}
+
+/// Checks that replicas which answer for a rule do not go on refusing one of its groups. They may for a moment.
+pub fn check_answered(case: &Case, ask: Ask, alert: &Alert, polls: &[&Sighting], verdict: &mut Verdict) {
+    let is_answered = |poll: &Sighting| {
+        ask(Question { rule: &poll.status.rule, group: &alert.group, at_ms: poll.at_ms }).is_some()
+    };
+    let served = polls.iter().step_by(CLOSELY).filter(|poll| case.definition.served(poll));
+    let answers: Vec<(u64, bool)> = served.map(|poll| (poll.at_ms, is_answered(poll))).collect();
+    for spell in answers.chunk_by(|a, b| a.1 == b.1 && b.0 < a.0 + DEADLINE_MS / 2) {
+        let when_ms = spell[0].0..spell[spell.len() - 1].0;
+        if !spell[0].1 && when_ms.end >= when_ms.start + DEADLINE_MS {
+            let evidence = format!("{} got only 503s from replicas that answered for its rule", alert.name);
+            let when_ms = when_ms.start + DEADLINE_MS..when_ms.end;
+            report_late(case, Promise::UncertainOnlyWithCause, when_ms, evidence, verdict);
+        }
+    }
 }
 
 /// Checks that a key that is watched is not UNCERTAIN while its own sites are healthy. It is given the answers that

@@ -138,6 +138,12 @@ impl Judge<'_> {
                 asked.into_iter().filter(|seen| case.definition.served(seen)).map(|seen| (alert, seen)),
             );
         }
+        // A key that has changed is answered for from its change, so the calmest is the first to be refused.
+        if let Some((ask, calmest)) =
+            self.ask.zip(alerts.iter().filter(|it| it.is_key).min_by_key(|it| it.sightings.len()))
+        {
+            lookups::check_answered(case, ask, calmest, &self.polls, &mut self.verdict);
+        }
         self.verdict.counts.lookups_checked += looked_up.len() as u64;
         looked_up.sort_by_key(|(_, seen)| seen.at_ms);
 

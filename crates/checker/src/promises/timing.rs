@@ -284,9 +284,10 @@ impl<'a> Held<'a> {
                 // A blind rule's recovery is UNCERTAIN, and names no cut.
                 let is_blind =
                     matches!(status.reason_code, Some(ReasonCode::LateRecords | ReasonCode::NoKeys));
+                let is_new = Tick::at(status.changed_at_unix_ms).0 >= tick;
                 let is_back = |sides: &Sides| sides.at(self.alert.key, tick).keeps_firing == Some(false);
                 !self.case.oracle.rule.is_grouped() && sides.is_some_and(has_no_value)
-                    || is_blind && due == Due::Firing && sides.is_some_and(is_back)
+                    || is_blind && is_new && due == Due::Firing && sides.is_some_and(is_back)
             }
         }
     }

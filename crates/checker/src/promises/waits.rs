@@ -70,11 +70,11 @@ impl<'a> Past<'a> {
                 last = tick;
                 continue;
             }
-            let partial = self.partial_findings(alert, tick, grace_ms);
+            let partial = self.made_findings(alert, tick, grace_ms);
             if partly_counts(&partial, tick) && (wait != Wait::Recovery || partial.is_none()) {
                 let may_start = match wait {
                     Wait::Alert => false,
-                    Wait::Partial => partly_counts(&self.partial_findings(alert, tick, DEADLINE_MS), tick),
+                    Wait::Partial => partly_counts(&self.made_findings(alert, tick, DEADLINE_MS), tick),
                     Wait::Recovery | Wait::PartialRecovery => true,
                 };
                 if is_long_enough && may_start {
@@ -209,15 +209,27 @@ impl<'a> Past<'a> {
             && ticks.into_iter().all(is_found_across)
     }
 
-    /// Every partial finding that a leader may have made at a tick, if it judged it up to `later_ms` later. `None` if
-    /// there is no telling.
+    /// The same as [`Self::made_findings`], but `None` also where there may have been no leader to make any.
     fn partial_findings(&self, alert: &Alert, tick: u64, later_ms: u64) -> Option<Vec<Rc<Sides>>> {
+        if self.may_lack_leader(tick, later_ms) { None } else { self.made_findings(alert, tick, later_ms) }
+    }
+
+    fn may_lack_leader(&self, tick: u64, later_ms: u64) -> bool {
+        let at_ms = Tick(tick).end_ms();
+        self.case
+            .has_fault(at_ms - DEADLINE_MS, at_ms + later_ms, |kind| *kind == FaultKind::TooFewCoordinators)
+    }
+
+    /// Every partial finding that a leader may have made at a tick, if it judged it up to `later_ms` later. `None` if
+    /// there is no telling. A lack of coordinators makes no finding, and so ends no wait sooner.
+    fn made_findings(&self, alert: &Alert, tick: u64, later_ms: u64) -> Option<Vec<Rc<Sides>>> {
         let (case, at_ms) = (self.case, Tick(tick).end_ms());
         let near_ms = at_ms - DEADLINE_MS..at_ms + later_ms;
         let mut sites = BTreeSet::new();
         for fault in case
             .faults
             .iter()
+            .filter(|fault| fault.kind != FaultKind::TooFewCoordinators)
             .filter(|fault| fault.kind.interrupts() && fault.touches(near_ms.start, near_ms.end))
         {
             sites.insert(fault.kind.site().filter(|_| fault.kind.is_silence())?);
@@ -265,6 +277,7 @@ impl<'a> Past<'a> {
             case.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)));
         (0..=farthest.round_trip_ms()).step_by(10).all(is_due)
             && tick >= case.judged_ticks().start + DEADLINE_MS / TICK_MS
+            && !self.may_lack_leader(tick, case.grace_ticks() * TICK_MS)
             && !losses.any(|fault| is_in_failover(fault.from_ms) || is_in_failover(fault.until_ms))
     }
 }

@@ -14,6 +14,8 @@ use crate::promises::{FaultKind, FaultSpan};
 const MARKED_MS: u64 = 11_000;
 /// A site that is back has linked and been heard after this long.
 const RELINK_MS: u64 = 2000;
+/// A site has told a coordinator the time and the last term this long after its first message.
+const GREETING_MS: u64 = 500;
 
 /// How far one site's honest reports have come.
 #[derive(Clone, Copy, Default)]
@@ -132,8 +134,11 @@ impl World<'_> {
         };
         let after_start = |span: Range<u64>| {
             let mut starts_ms = self.restarts_ms.iter().copied().chain([self.outside.agenda.start_ms]);
-            let start_ms =
-                starts_ms.find(|ms| span.start <= ms.saturating_add(RELINK_MS) && *ms < span.end)?;
+            let has_heard = |start_ms: u64| {
+                self.outside.first_heard_ms.iter().any(|ms| start_ms <= *ms && ms + GREETING_MS <= span.start)
+            };
+            let start_ms = starts_ms
+                .find(|ms| span.start <= ms.saturating_add(RELINK_MS) && *ms < span.end && !has_heard(*ms))?;
             Some(start_ms..span.end)
         };
         if self.replicas.len() == 1 {

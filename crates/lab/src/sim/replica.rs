@@ -54,6 +54,7 @@ pub struct Process {
     election: (u64, u64),
     /// When it last looked whether the store has gone backward.
     checked_store_ms: u64,
+    has_heard_a_site: bool,
     /// The copy as the state machine last heard of it.
     told: Stamp,
     request: Option<(u64, Request)>,
@@ -107,6 +108,7 @@ impl Replica {
             stream_grace,
             election: (outside.store.elections, now.steady_ms),
             checked_store_ms: now.steady_ms,
+            has_heard_a_site: false,
             told,
             request,
             sent,
@@ -348,6 +350,9 @@ impl Process {
                     format_args!("from site-{site}, {} bytes: {report:?}", bytes.len()),
                 );
                 outside.reached.see_report(site, &report);
+                if !std::mem::replace(&mut self.has_heard_a_site, true) {
+                    outside.first_heard_ms.push(outside.agenda.now_ms);
+                }
                 outside.deliveries[site.index()].note(outside.agenda.now_ms, &report);
                 if let Some(reply) = self.machine.handle_message(now, site, report) {
                     link.send(&mut outside.network, &mut outside.agenda, &reply);

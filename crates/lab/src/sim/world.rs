@@ -76,6 +76,8 @@ pub struct Outside<'a> {
     pub site_of_host: Vec<usize>,
     /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
     pub lost_votes: Vec<(usize, Range<u64>)>,
+    /// Each time that a coordinator's process first read a message from a site.
+    pub first_heard_ms: Vec<u64>,
     /// How many processes have stopped on each node.
     deaths: BTreeMap<Node, u32>,
     /// Everything that sites have sent, with when and by whom.
@@ -164,6 +166,7 @@ impl<'a> World<'a> {
             deliveries: vec![Deliveries::default(); sites],
             site_of_host,
             lost_votes: Vec::new(),
+            first_heard_ms: Vec::new(),
             deaths: BTreeMap::new(),
             #[cfg(test)]
             reports: Vec::new(),
@@ -218,9 +221,9 @@ impl<'a> World<'a> {
             self.handle(event);
             self.follow_cue();
         }
+        self.prolong_believed_duplicates();
         self.excuse_lost_majority();
         self.excuse_lone_start();
-        self.prolong_believed_duplicates();
         self.prolong_doubts();
         self.settle_losses();
         self.drop_slow_standbys();

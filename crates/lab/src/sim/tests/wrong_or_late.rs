@@ -321,6 +321,15 @@ fn a_recovery_that_is_claimed_while_a_site_is_late_must_be_true() {
 }
 
 #[test]
+fn a_lost_majority_does_not_hide_a_recovery_that_comes_too_soon() {
+    let record = sound(&flood("keep_firing_for = '1s'"));
+    let mut record = with_other_rules(&record, "keep_firing_for = '1s'", "keep_firing_for = '5s'");
+    let safe_ms = seen_ms(&record, 2);
+    add_fault(&mut record, safe_ms - 6000..safe_ms - 2000, FaultKind::TooFewCoordinators);
+    find(&promises::check(&record), Promise::NeverSooner, Wrong);
+}
+
+#[test]
 fn a_blind_spell_does_not_hide_a_false_recovery() {
     // The recovery comes after 1 s, and is judged as if the rule had asked for 9.
     let mut record = sound(&flood("keep_firing_for = '1s'"));
@@ -376,6 +385,17 @@ fn a_group_is_asked_when_its_wait_began_just_before_it_fires() {
         is_last.then(|| RuleStatus { status: State::Safe, pending_since_tick, ..fired.status.clone() })
     });
     find(&verdict, Promise::NeverSooner, Wrong);
+}
+
+#[test]
+fn a_group_that_gets_only_503s_while_its_rule_is_served_is_late() {
+    let record = sound(&keyed("1e9", ""));
+    let own = &record.sightings.iter().find(|seen| seen.status.rule == "keyed").unwrap().status;
+    let verdict = promises::check_asking(&record, &|Question { group, at_ms, .. }| {
+        let is_refused = (9000..15_000).contains(&at_ms.saturating_sub(record.from_ms));
+        (!is_refused).then(|| RuleStatus { group: group.iter().cloned().collect(), ..own.clone() })
+    });
+    find(&verdict, Promise::UncertainOnlyWithCause, Late);
 }
 
 #[test]
