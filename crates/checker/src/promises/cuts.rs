@@ -192,7 +192,7 @@ fn splits_a_tick(case: &Case, cut: &Cut, gap: &Gap) -> bool {
 }
 
 /// Whether a cut's last batch of some site is ambiguous: the site lost that batch and gave its position to another,
-/// while a clone that still has it was running. It is not if the cut names the id that only the site itself has had.
+/// while a clone that still has it was running. It is not if the cut names an id that only one of the two batches has.
 fn has_forked(case: &Case, seen: &Sighting, cut: &Cut, gap: &Gap) -> bool {
     let Some(inputs) = cut.sites.iter().find(|inputs| inputs.site == format!("site-{}", gap.site)) else {
         return false;
@@ -200,7 +200,7 @@ fn has_forked(case: &Case, seen: &Sighting, cut: &Cut, gap: &Gap) -> bool {
     let rows = case.record.ledger.rows(gap.site).iter();
     let named: Vec<_> = rows.filter(|row| Some(row.position) == inputs.last).collect();
     let [lost, kept] = named[..] else { return false };
-    if lost.log != kept.log && kept.log.to_string() == inputs.log {
+    if lost.log != kept.log && [lost, kept].iter().any(|row| row.log.to_string() == inputs.log) {
         return false;
     }
     let lost = lost.tick;
