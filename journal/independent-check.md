@@ -448,3 +448,37 @@ The same change made the test of a changing fleet fail, since seven of its eight
 |---|---|---|
 | `a_region_fires_waits_and_pages…` | The test's. It asked for a region's status within 100 ms of its label, when a replica's read lease may be older than the label. The guarantees allow that doubt | 4 of 120 runs failed, all there, with SAFE already stored. It now allows 3 s before it sends, and 120 of 120 pass |
 | `a_bad_day_with_800_sites…` | The test's. Its 797 stand-ins need up to 0.4 cores on one thread. When that starves, the leader rightly calls them missing | With that thread on a core beside six busy loops, 2 of 2 runs fail. With the whole coordinator there instead, 2 of 2 pass. They now have eight threads. **That is not shown to be a cure**: beside 24 busy loops on four cores one run passed, and one failed for a reason that was not kept |
+
+## A review of the changes to tests and to the checker since f6a0d66
+
+A reviewer who had written none of them read each change to a test, the checker, the simulator's excuses, `checks/`, the plans' marks and guarantees.md.
+The question for each was what real failure it would now let through. Seven had an answer, and were narrowed.
+
+| The change | What it let through | Now |
+|---|---|---|
+| A lost majority excuses lateness | It also kept waits from being judged, so an alert that fired or resolved too soon within 3 s of it passed | It makes no finding, and so ends no wait sooner |
+| The same | A whole cut over a duplicate's input, and a window of doubt where a lease is allowed | It hides no site from the coordinators |
+| A lone coordinator that has heard no site is excused | One that had heard its sites for up to 2 s, and then lost them for any time | Only if it had heard none, or for under 0.5 s |
+| A group's lookup may wait for the leader's view | A 503 that never ended, since no refusal was judged | 3 s of them beside answers for the rule are late |
+| A blind recovery before an edit is not judged by the new limit | A false one, which no limit judged | It is judged by the limit of its time |
+| A blind recovery may be of the tick that is just ending | A blind status of any age, in place of an alert that was due for one tick | It must have been made in that tick or later |
+| A cut is not judged where a clone's log has forked | One that names the only log which has that batch | It is judged |
+
+The first and the fourth have a test that falsifies a record. The other five have none.
+
+**One excuse is new, and stays.** A lone coordinator that starts and hears no site now answers 503, where the checker used to hold it to UNCERTAIN. "What is not promised" already
+allowed that, but the table of lateness did not. It is a second exception beside the lost majority, and it is the price of epochs that rise on an emptied store and a slow clock.
+
+**Accepted**, because the old check asked for what the documents do not:
+
+- The page of a removed rule may resolve after the rule is added again. A recovery that nobody could read in an outage may be paged under a later epoch, or be overtaken by the next incident.
+- A wait may begin on a duplicate that passes for a site. A region's blind spell counts for its rule. A doubt about lost input runs from when a majority is back.
+- A cut of a clone that has been given a log id of its own is not judged if the site has reused its position. An untrue value there would pass, as at any fork.
+- The tests that wanted a status from a minority now want none, and the right one within 3 s of the majority's return.
+- The model of TCP starts slowly after a timeout, as Linux does. A surge is bounded. No plan gained a mark.
+
+The new judge in `checks/` replaces none. It matches no webhook page in a run in which any was dropped, which is more than the documents excuse.
+
+**The tests that waited for a short crossing** are as strict as before. Added up again from the traffic, every crossing with the window of 15 s lasts 4.9 to 5.1 s, with 2, 3, 4, 6 or 8 sites.
+Without the paused site, the other seven are across for 5.9 s or more and back for 4.1 s, and the other 799 are across for 5 s. The tests that keep the window of 10 s wait only for its first two
+crossings, unless the machine is over 5 s behind.
