@@ -13,7 +13,6 @@ use safezone_simnet::{Link, Node, Segment, Socket};
 
 use super::agenda::{Clock, Detail};
 use super::plan::Cue;
-use super::sometimes::Sometimes;
 use super::store::{Append, RETRY_MS, Stamp, State};
 use super::world::{Event, Input, Outside};
 
@@ -339,7 +338,6 @@ impl Process {
                     node,
                     format_args!("site-{site} has sent {} bytes, which is too many", bytes.len()),
                 );
-                outside.reached.note(Sometimes::ReportTooLarge, true);
                 self.hang_up(outside, now, site, socket);
             }
             (Segment::Data(bytes), Some(link)) => {

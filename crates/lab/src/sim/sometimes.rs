@@ -56,8 +56,6 @@ pub enum Sometimes {
     KeyGivenUp,
     /// a query has no room for one more key
     QueryAtBound,
-    /// a report is too large for its link
-    ReportTooLarge,
     /// a rule is edited while it fires
     FiringRuleEdited,
     /// a rule is edited during a wait
@@ -79,9 +77,7 @@ impl Sometimes {
             | EndsWithMajority => &[],
             WaitAcrossFailover | WaitWithSiteMissing => &[Feature::Options],
             NoKeys | SilentKeyFires | Storm | SteppedWindowFires | OffsetFires => &[Feature::Customers],
-            SiteHasNoRoom | KeyGivenUp | QueryAtBound | ReportTooLarge => {
-                &[Feature::Customers, Feature::Bounds]
-            }
+            SiteHasNoRoom | KeyGivenUp | QueryAtBound => &[Feature::Customers, Feature::Bounds],
             FiringRuleEdited | LeaseEditedInIncident => &[Feature::Edits],
             WaitingRuleEdited | LabelEditedInIncident => &[Feature::Options, Feature::Edits],
             CloneNoticed => &[Feature::Clones],
