@@ -73,7 +73,7 @@ We then believed that nothing more could be owed. Four excuses were still wider 
 | A slow standby is only a lost one | 0.61% | 0.44% |
 | All excuses | 6.54% | 4.81% |
 
-Seeds 2000..4000 gave 5.38%, so over all 3,000 it is **5.2%, and the aim is still missed**. Eleven of them broke some promise anew, and two of those had passed before.
+(Since only a majority leads it is [6.5%](last-wrong-answers.md#the-sweeps).) Seeds 2000..4000 gave 5.38%, so over all 3,000 it is **5.2%, and the aim is still missed**. Eleven of them broke some promise anew, and two of those had passed before.
 We read eight. Four were a finding that came 0.1 to 0.6 s late after a site had restarted or its duplicate had stopped. The other four were a flood of keys, a flooded leader, or a site
 that was missing without cause, in seeds that failed anyway.
 

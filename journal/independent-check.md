@@ -442,7 +442,7 @@ f6a0d66 only takes excuses away. By reading, the simulator's checker was then st
 
 With a window of 10 s, the traffic of the fleet's tests crosses for 5.0 and 4.4 s, and then for only 2.8 and 1.9 s. Six tests needed a third alert, and
 four more would have on a slow machine. They now have a window of 15 s, with which every crossing lasts 5 s, and the harness refuses to time a fault by a shorter one.
-The same change made the test of a changing fleet fail, since seven of its eight sites then never cross. It now reads the cut that clients hold 3 s after each edit.
+The same change made the test of a changing fleet fail, since seven of its eight sites then never cross. It was changed to read the cut that clients hold 3 s after each edit. That was wrong, since a status that does not change keeps its old cut, and it failed in the suite. The test is as it was before, so it still waits for a change that nothing promises.
 
 | Failed now and then | Whose fault | Evidence |
 |---|---|---|

@@ -26,6 +26,7 @@ What was left had one or two seeds for each cause.
 | A key of another region was UNCERTAIN for a few milliseconds | 45021314 | A replica waits for the view that speaks of the rule's last change. That removed its two guesses at what the view would say |
 | No wait could start for 22 minutes | 44240361 | A fleet that is dated in the future is stored again |
 | A restarted site was called a duplicate | 51011050 | A report that was held up says nothing against a process that is known only from the store |
+| A site stayed missing after a lone coordinator's clock had stepped back | 52013162 | No time is set by a wall clock that is behind the store |
 | A slow new leader started its pager again and again | the outside check | The pager looks whether it leads before it looks at the time |
 | A second incident paged nobody | the outside check | A partial finding that a new leader restates still counts for a turn |
 
@@ -43,7 +44,7 @@ but a slow transfer would then start again at every beat. So the leader says whi
 
 ## Where the checker was wrong
 
-Each of these excuses something that was not excused before, and each was [reviewed](independent-check.md). The checker also became stricter: about `keep_firing_for` while a site is missing, about an alert's
+Each of these excuses something that was not excused before, and was [reviewed](independent-check.md). The checker also became stricter: about `keep_firing_for` while a site is missing, about an alert's
 first change after a rollback, and about a slow rule once a silent site is heard.
 
 | It asked for | Seed |
@@ -61,6 +62,7 @@ first change after a rollback, and about a slow rule once a silent site is heard
   Neither showed in the 3,000 seeds that were run before they landed.
 - **That the early resolve of 32500702 was only about `recover_at`.** The outside check found the wider fault under it, which the checker had allowed too.
 - **That a site's return from maintenance needed no word to the next leader.** That gap was about 1 seed in 100,000.
+- **That a sweep with no failing seed had passed.** Each one of 2,000 seeds or more exited with an error, since it waited for a report too large for its link, which no site can send any more.
 - **That a sweep which did not end had hung in the product.** The generator had let a tiny site surge to billions of records.
 
 ## The sweeps
@@ -75,6 +77,9 @@ first change after a rollback, and about a slow rule once a silent site is heard
 | ca69d0f | 100,800 | not run | 5 | 2 | |
 | be516c5 | 100,000 | 32 | 41 | 71 | 22 |
 | d46a5e4 | 76,800 | 2 | 1 | 4 | 23 |
+| **72d823e**, from seeds 53000000, 53100000 and 53200000 | 50,000 | **3** | **2** | **0** | **15** |
+
+At 72d823e, 123 of 182,517 changes were late under loss, key by key. Lateness was excused for 6.5% of the time, where it had been 5.1% before only a majority could lead.
 
 ## What still fails
 
@@ -86,8 +91,10 @@ Each sweep finds a few causes that no earlier one did, so the rate has stayed ne
 | With tiny queries, a key that was given up fires for too long | 52473336 (random) | Probably as 50061303, but floors cannot keep a wait going under `recover_at` |
 | A silent key that a site had turned away is SAFE after an edit | 52450428 (random) | Probably the checker goes by the edited bounds. Not confirmed |
 | A new leader leaves out a site that has leave and has just returned, under loss | 51213563 (none) | The site has 0.35 s, and one packet is lost |
-| A site stays missing after a lone coordinator's clock has stepped back | 52013162 | Not traced |
-| Lost input is reported for too long | 51080021, 52066112 | In the first, the store and the only coordinator forget that it had been noticed |
+| A blind rule's key is SAFE for one poll as one site is added and another retired | 53131976 (none) | Probably blindness ends with the site that it names, before another's report is counted |
+| An epoch goes backward | 53106178 (none) | The store, the only coordinator and the only site have all forgotten the term, and the clock is 20 days behind. Promise 3 assumes otherwise, and the checker does not excuse it |
+| With tiny bounds, a key does not fire after the store has gone backward | 53030267 | Shrunk to that one fault, and not traced |
+| Lost input is reported for too long | 51080021, 52066112, 53000699, 53008797 | In the first, the store and the only coordinator forget that it had been noticed. The others were not traced |
 | A lease runs from a clone's last message | 51063004 | No design could know. The checker does not excuse it |
 | State is larger than the line | 42133672 (random), `flooded-leader` | Wrong under about one timing in twenty. A new leader would have to move less |
 

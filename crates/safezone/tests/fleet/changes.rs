@@ -7,13 +7,13 @@ use std::time::Duration;
 use safezone_coordinator::json::{Cut, ReasonCode, RuleStatus, State};
 use safezone_lab::bench::{Fault, Signal, Trial};
 use safezone_lab::clock;
-use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
+use safezone_lab::cluster::{Cluster, Node, Spec, wait_until};
 use safezone_lab::load::Format;
 use safezone_lab::promises::{Applied, DEADLINE_MS, FaultKind};
 
 use crate::harness::{
-    any_coordinator, audit, client, crossing_traffic, is_certain, judge, lone, next_cut, replicated,
-    safezone, sight, start,
+    any_coordinator, audit, crossing_traffic, is_certain, judge, lone, next_cut, replicated, safezone, sight,
+    start,
 };
 
 /// Its sums are new to the sites, so they must fill its window from their logs.
@@ -38,32 +38,23 @@ fn covers(cut: &Cut, site: &str) -> bool {
     cut.sites.iter().any(|inputs| inputs.site == site)
 }
 
-/// The cut behind the status that clients hold at an instant. The traffic is steered for all eight sites, so no crossing of
-/// fewer is sure to last long enough to bring a change.
-async fn cut_held_at(trial: &mut Trial, at_ms: u64) -> Cut {
-    trial.run_until(at_ms).await.unwrap();
-    let epoch = sight(trial, "the status is certain", is_certain).await.status.epoch;
-    client(&trial.cluster.urls(Role::Coordinator)).get(&format!("/v1/cuts/{epoch}")).await.unwrap()
-}
-
 #[tokio::test]
 async fn each_cut_covers_the_fleet_of_its_time_as_sites_are_added_and_retired() {
     let traffic = crossing_traffic(8);
     let mut trial = start(Spec { sites: 7, ..replicated(&traffic) }, &traffic).await;
-    let first = cut_held_at(&mut trial, clock::unix_ms() + DEADLINE_MS).await;
+    let first = next_cut(&trial, "a cut of the first fleet", is_certain).await;
 
     let newcomer = trial.cluster.add_site("site-7").unwrap();
     trial.restart(newcomer).await.unwrap();
     trial.feed(7).unwrap();
     let joining = change_fleet(&mut trial, "add", 7);
     trial.note_fault(FaultKind::NotInFleet(7), 0..joining.start);
-    let grown = cut_held_at(&mut trial, joining.end).await;
+    let grown = next_cut(&trial, "a cut with the new site", is_certain).await;
 
     let leaving = change_fleet(&mut trial, "retire", 2);
     trial.note_fault(FaultKind::NotInFleet(2), leaving.end..u64::MAX);
-    let shrunk = cut_held_at(&mut trial, leaving.end).await;
-    // The checker judges whatever the last fleet does in one more period of the traffic.
-    trial.run_until(leaving.end + 10_000).await.unwrap();
+    trial.run_until(leaving.end).await.unwrap();
+    let shrunk = next_cut(&trial, "a cut without the old site", is_certain).await;
 
     assert_eq!(
         [&first, &grown, &shrunk].map(|cut| (covers(cut, "site-7"), covers(cut, "site-2"))),
