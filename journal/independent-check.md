@@ -410,7 +410,7 @@ The judge has no mutations. It has failed on real defects only for the stream, t
 | AG | wrong | Partial findings that were back kept the alert's own `keep_firing_for` going, though the missing site was the one that failed. With a wait of 10 s, a page resolved 1.2 s after a crossing of 10 s | Fixed in 70c025d. At 600b333 the same experiment resolves after 11.1 s |
 | AH | stuck | A new leader that took over 2 s to load its pages took that for an outage, and began again. With 25,000 made-up keys firing it did so four times, and no rule paged for 11 s after the last fault (seed 11) | Fixed in b9dbc65. It needs a starved machine, and was not reproduced on purpose |
 | AI | late | A stream stayed for 2.3 s on a leader that was cut off, so changes reached its client up to 0.7 s late (seeds 10 and 26) | Fixed in 7de1eae, and not run again |
-| AJ | lost page | While a site is missing, a failover restates a partial finding that only `keep_firing_for` holds across. Its turn is then not seen, and a second failure pages nobody (seed 25, twice). The first page is still open | **Open** when this was written |
+| AJ | lost page | While a site is missing, a failover restates a partial finding that only `keep_firing_for` holds across. Its turn is then not seen, and a second failure pages nobody (seed 25, twice). The first page is still open | Mended in be516c5 and c1d7a00. [The last check](#the-repeat-after-the-last-fixes) shows it before and after |
 | AK | late | Tens of thousands of made-up keys that fire delay other pages. With four waves of 25,000, a plain rule's page took 16 s to reach a webhook, and two terms began with no fault. Waves of 10,000 were in time. In the flooded rule, real customers' recoveries reached Alertmanager 7 to 38 s late, behind a stand-in that takes 2,000 alerts a second (seeds 27 and 31) | **Open**. At 600b333, on two cores, the plain rule's page took 6.5 s to Alertmanager and 8.7 s to the webhook |
 | AL | late | In `storm.py`, on two cores, 1,035 of 3,000 customers that failed across a kill of the leader were up to 0.05 s late on the stream, and 1,750 up to 0.23 s at Alertmanager. Its other 14 promises held. After a cold start, changes were 0.2 s late (seed 13) and no replica answered for 3.3 s (seed 19). Seed 11 was 0.14 s late during AH | **Open**, and not told apart from the machine's load |
 | AM | late | Customers that were older than a flood were UNCERTAIN after a site had restarted in it: for about 2 s in seed 29, which was not traced, and in one poll of seed 27. groups.md allows that for a restarted site, and guarantees.md does not | **Open** |
@@ -482,3 +482,40 @@ The new judge in `checks/` replaces none. It matches no webhook page in a run in
 **The tests that waited for a short crossing** are as strict as before. Added up again from the traffic, every crossing with the window of 15 s lasts 4.9 to 5.1 s, with 2, 3, 4, 6 or 8 sites.
 Without the paused site, the other seven are across for 5.9 s or more and back for 4.1 s, and the other 799 are across for 5 s. The tests that keep the window of 10 s wait only for its first two
 crossings, unless the machine is over 5 s behind.
+
+## The repeat after the last fixes
+
+A checker who had written none of the product ran this at 72d823e, once each, with no judge, seed or limit changed. **It did not pass**: AN, AO and AP are open.
+No SAFE or FIRING was found to be untrue, and no page was lost.
+
+    python3 checks/promises.py --seed 8261 --duration 130       # but its trials in three batches, and then --judge
+    python3 checks/groups.py NEW_FOLDER --seed N --seconds 180   # 81, 82 and 83; and 25 for the default 240 s
+
+| Check | Size | Result |
+|---|---|---|
+| `promises.py`, all 20 trials, on 7 cores (load up to 53) | 106 million records, 419 outages, 279 crossings. The worst delay of a status was 1.87 s | 8 checks failed, all in `partitions` and at one instant (AN). All 59 mutations were caught |
+| `groups.py`, four trials | 9.3 million records, 325,000 changes, 113,000 pages, 43 outages, 37 edits, 8 floods | Seeds 81 and 25 broke nothing. 14 checks failed in seed 82 (AO), and 81 in seed 83 (AP) |
+| The 20 scripts that showed faults at fc11f08 | | All pass. As they stand, the four about liars exit with 2, because their proxy does not compile. They pass once it sets the field `pieces` |
+| AJ, on purpose: a site is killed, `keep_firing_for` holds the partial finding, the leader is killed, the finding turns, and the key fails again | Once on each commit | The second failure pages nobody at 600b333, and pages at 72d823e |
+
+| | Kind | Found |
+|---|---|---|
+| AN | late page | The leader was cut off from etcd 6 ms after it had published two alerts. Streams had them at once, but it did not page them. The next term began after 3.7 s, and the webhook and Alertmanager heard after **3.9 s**. The machine's worst stall near it was 149 ms. Why the first leader's request failed, and why the takeover took so long, was not traced |
+| AO | not settled | Twice, as a lone coordinator's links healed, it published partial findings that were across, over the few sites that had reconnected, at a tick up to 1.5 s old. The one that was traced paged, and resolved 0.2 s later. The judge calls them too soon. But the rule of both that were looked at has no `for`, and every value is true at its cut, so the judge may not expect those sites to be missing. Either way, on-call gets a page for a fleet that was not across |
+| AP | late | After a site's restart that overlapped a failover, groups of a rule that silence fires were UNCERTAIN (`too_many_groups`) for about 5 s, though no flood was near. A FIRING came 4.0 s late on the stream. The key that was traced stayed across, and its page stayed open. It looks like AM, but the reason names a site that had not restarted |
+
+Not checked: `storm.py`, floods of AK's size, and all that [`checks/` leaves out](../checks/README.md#what-is-promised-and-not-checked-here). Trials of 130 s are about half the default.
+
+### The last changes to the checker and the tests
+
+**The checker at 72d823e is looser in one case.** It is right that a blind recovery must not be judged by a later `keep_firing_for`, which is what the old checker did to seed 52442577.
+But the later definition now takes every earlier blind recovery on trust, and the earlier one judges it only if the last finding was across and no site is missing.
+A falsified record shows the gap: FIRING, UNCERTAIN for another reason, a blind recovery 8 s or so before `keep_firing_for` is over, an edit of `for` alone, and SAFE.
+The old checker calls that too soon, and the new one finds nothing. Without the UNCERTAIN between, both catch it. To close the gap, `is_false_blind_recovery` should
+judge every blind recovery of an alert that was firing. The change has no test of its own.
+
+**Removing `ReportTooLarge` lets no wrong answer through**, since it was a state that a sweep had to reach, and not a judge. But "no report can be that large" is asserted nowhere:
+the simulator now hangs up on such a report without counting it. It should fail the run if the site is honest.
+
+**The test that a flood is ranked once (f04bb1d) is sound**, and changes no earlier assertion. It fails if every request ranks anew (21 rankings), and if a change does not
+interrupt the backlog. It still passes if a backlog is never ranked again after a second. Its bound grows by one each second, so it is weak on a starved machine, and it would pass with no lookups at all.
