@@ -501,7 +501,7 @@ No SAFE or FIRING was found to be untrue, and no page was lost.
 | | Kind | Found |
 |---|---|---|
 | AN | late page | The leader was cut off from etcd 6 ms after it had published two alerts. Streams had them at once, but it did not page them. The next term began after 3.7 s, and the webhook and Alertmanager heard after **3.9 s**. The machine's worst stall near it was 149 ms. Why the first leader's request failed, and why the takeover took so long, was not traced |
-| AO | not settled | Twice, as a lone coordinator's links healed, it published partial findings that were across, over the few sites that had reconnected, at a tick up to 1.5 s old. The one that was traced paged, and resolved 0.2 s later. The judge calls them too soon. But the rule of both that were looked at has no `for`, and every value is true at its cut, so the judge may not expect those sites to be missing. Either way, on-call gets a page for a fleet that was not across |
+| AO | the judge's, by reading | Twice, as a lone coordinator's links healed, it published partial findings that were across, over the few sites that had reconnected, at a tick up to 1.5 s old. The one that was traced paged, and resolved 0.2 s later. The judge calls them too soon. But the rule of both that were looked at has no `for`, and every value is true at its cut, and the judge lets a site be missing only near its own outage, not when its coordinator is cut off. The judge is unchanged. Still, on-call gets a page for a fleet that was not across |
 | AP | late | After a site's restart that overlapped a failover, groups of a rule that silence fires were UNCERTAIN (`too_many_groups`) for about 5 s, though no flood was near. A FIRING came 4.0 s late on the stream. The key that was traced stayed across, and its page stayed open. It looks like AM, but the reason names a site that had not restarted |
 
 Not checked: `storm.py`, floods of AK's size, and all that [`checks/` leaves out](../checks/README.md#what-is-promised-and-not-checked-here). Trials of 130 s are about half the default.
