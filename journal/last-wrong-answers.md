@@ -51,7 +51,7 @@ first change after a rollback, and about a slow rule once a silent site is heard
 |---|---|
 | The page of a removed rule to stay open, when it was added again before any coordinator ran | 44230603 |
 | SAFE from a rule whose new region had only records without keys | 30004976 |
-| An earlier recovery to hold by a `recover_at` or `keep_firing_for` that came with a later edit | 48237116, 52442577 |
+| An earlier recovery to hold by a `recover_at` that came with a later edit | 48237116 |
 | A true `pending_since_tick` while a clone passed for a site that could not be heard | 48038639 |
 | A page to resolve at a SAFE that no coordinator could read before the next change | 50220091, 51285215 |
 | One value of a cut that either a site or its clone could have given | 48082344 |
@@ -92,10 +92,11 @@ Each sweep finds a few causes that no earlier one did, so the rate has stayed ne
 | A silent key that a site had turned away is SAFE after an edit | 52450428 (random) | Probably the checker goes by the edited bounds. Not confirmed |
 | A new leader leaves out a site that has leave and has just returned, under loss | 51213563 (none) | The site has 0.35 s, and one packet is lost |
 | A blind rule's key is SAFE for one poll as one site is added and another retired | 53131976 (none) | Probably blindness ends with the site that it names, before another's report is counted |
+| The checker holds a blind recovery to a `keep_firing_for` that came with a later edit | 52442577 (random), 52219416 (none) | The complaint is false. Its mend in 72d823e also passed a falsified record, and was taken back. The last sweep ran with that mend |
 | An epoch goes backward | 53106178 (none) | The store, the only coordinator and the only site have all forgotten the term, and the clock is 20 days behind. Promise 3 assumes otherwise, and the checker does not excuse it |
 | With tiny bounds, a key does not fire after the store has gone backward | 53030267 | Shrunk to that one fault, and not traced |
 | Lost input is reported for too long | 51080021, 52066112, 53000699, 53008797 | In the first, the store and the only coordinator forget that it had been noticed. The others were not traced |
 | A lease runs from a clone's last message | 51063004 | No design could know. The checker does not excuse it |
 | State is larger than the line | 42133672 (random), `flooded-leader` | Wrong under about one timing in twenty. A new leader would have to move less |
 
-On real processes, [a flood of 25,000 keys that fire](pages-on-a-bad-day.md) still delays other rules' pages by seconds.
+On real processes, [a flood of 25,000 keys that fire](pages-on-a-bad-day.md) still delays other rules' pages by seconds, and [the last outside check](independent-check.md) did not pass.

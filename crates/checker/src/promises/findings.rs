@@ -152,11 +152,8 @@ fn changes<'a>(case: &Case, alert: &Alert<'a>, past: &Past) -> Vec<(&'a Sighting
             before.was_across = None;
         }
         changes.extend(case.definition.made(&seen.status).then_some((seen, before)));
-        // A recovery from before an edit is judged under the definition that made it.
-        let may_have_recovered = || {
-            !case.definition.made(&seen.status)
-                || past.may_have_recovered(alert, Tick::at(seen.status.changed_at_unix_ms).0)
-        };
+        let may_have_recovered =
+            || past.may_have_recovered(alert, Tick::at(seen.status.changed_at_unix_ms).0);
         // A poll gives the reason that holds now, and only the change itself says why it was made.
         let is_change = |it: &&&Sighting| it.status.epoch == seen.status.epoch && !it.is_current();
         let change = (seen.is_current() && seen.status.status == State::Uncertain)

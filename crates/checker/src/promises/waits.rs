@@ -129,7 +129,10 @@ impl<'a> Past<'a> {
     /// Whether a change that was made at a tick can have ended the alert's firing, on a cut from within its deadline.
     pub fn may_have_recovered(&self, alert: &Alert, now: u64) -> bool {
         (now.saturating_sub(self.case.grace_ticks())..=now).any(|cut| {
-            self.whole(alert, cut).keeps_firing != Some(true) && self.may_be_over(alert, Wait::Recovery, cut)
+            // Before an edit of the limit at which it recovers, another was in force.
+            let is_back = now < self.case.definition.judges_waits_from(true)
+                || self.whole(alert, cut).keeps_firing != Some(true);
+            is_back && self.may_be_over(alert, Wait::Recovery, cut)
         })
     }
 
