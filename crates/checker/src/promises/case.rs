@@ -6,7 +6,7 @@ use std::ops::Range;
 use safezone_coordinator::json::RuleStatus;
 use safezone_protocol::{Epoch, TICK_MS, Tick};
 
-use super::definition::Definition;
+use super::definition::{self, Definition};
 use super::faults::{self, Health};
 use super::ranges::{self, Ranges};
 use super::scope::Scope;
@@ -107,7 +107,7 @@ impl<'a> Case<'a> {
 
     /// How long after its wait a change may take.
     pub fn grace_ticks(&self) -> u64 {
-        (if self.is_slow() { 2 * self.oracle.lease_ms } else { DEADLINE_MS }) / TICK_MS
+        definition::grace_ticks(self.oracle.rule, self.oracle.lease_ms)
     }
 
     /// Whether some fault that passes a test was in force at some instant of a span.

@@ -7,14 +7,10 @@ use super::Verdict;
 
 /// The part that may be late. `docs/guarantees.md` gives it too.
 const ALLOWED: f64 = 0.01;
-/// A run counts for at most this many changes. Nearly four in five have no more.
-const CHANGES_PER_RUN_MAX: f64 = 10.0;
 
 /// How often deadlines were missed under random loss. It takes many runs to tell.
 ///
-/// The changes of one run are not late one by one: 1,000 keys that cross together wait for the same packet. Counted
-/// singly, they would outweigh every other run, whether they were late or in time. So a run with many changes counts
-/// as one with a few, and with the same part of them late.
+/// Each key has every promise, so each key's change counts as one, even if 1,000 wait for the same packet.
 #[derive(Clone, Debug, Default)]
 pub struct LossRate {
     /// How many runs had so many misses, and so many changes that fell due.
@@ -41,28 +37,22 @@ impl LossRate {
         self.total(|late, _| late) <= (expected + 2.0 * expected.sqrt()).ceil()
     }
 
-    /// The sum over all runs of something that follows from a run's weighted misses and changes.
+    /// The sum over all runs of something that follows from a run's misses and changes.
     fn total(&self, of_run: impl Fn(f64, f64) -> f64) -> f64 {
-        let term = |(&(late, owed), &runs): (&(u64, u64), &u64)| {
-            let weight = (CHANGES_PER_RUN_MAX / late.max(owed) as f64).min(1.0);
-            runs as f64 * of_run(weight * late as f64, weight * owed as f64)
-        };
-        self.runs.iter().map(term).sum()
+        self.runs.iter().map(|(&(late, owed), &runs)| runs as f64 * of_run(late as f64, owed as f64)).sum()
     }
 }
 
 impl fmt::Display for LossRate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let changes = self.total(|_, owed| owed).max(1.0);
-        let rate = self.total(|late, _| late) / changes;
+        let (late, owed) = (self.total(|late, _| late), self.total(|_, owed| owed));
+        let (changes, runs) = (owed.max(1.0), self.runs.values().sum::<u64>());
+        let rate = late / changes;
         // Two standard errors of a ratio, of which the runs are the samples.
         let error = 2.0 * self.total(|late, owed| (late - rate * owed).powi(2)).sqrt() / changes;
-        let (runs, late, owed) = self.runs.iter().fold((0, 0, 0), |(all, late, owed), (run, count)| {
-            (all + count, late + count * run.0, owed + count * run.1)
-        });
         write!(
             f,
-            "under loss, {:.1}% ± {:.1} of the changes were late, in {runs} runs (key by key, {late} of {owed})",
+            "under loss, {:.1}% ± {:.1} of the changes were late, in {runs} runs ({late} of {owed})",
             100.0 * rate,
             100.0 * error
         )
@@ -87,16 +77,16 @@ mod tests {
     }
 
     #[test]
-    fn one_run_with_many_late_keys_does_not_outweigh_the_others() {
+    fn keys_that_are_late_together_count_one_by_one() {
         let one = rate(&[(398, 0, 5), (1, 1000, 1000)]);
-        assert!(one.is_allowed());
-        let text = "under loss, 0.5% ± 1.0 of the changes were late, in 399 runs (key by key, 1000 of 2990)";
+        assert!(!one.is_allowed());
+        let text = "under loss, 33.4% ± 44.6 of the changes were late, in 399 runs (1000 of 2990)";
         assert_eq!(one.to_string(), text);
-        assert!(!rate(&[(398, 0, 5), (4, 1000, 1000)]).is_allowed());
     }
 
     #[test]
-    fn one_run_with_many_keys_in_time_does_not_hide_the_others() {
-        assert!(!rate(&[(180, 0, 5), (20, 1, 5), (1, 0, 5000)]).is_allowed());
+    fn one_change_in_a_hundred_may_be_late() {
+        assert!(rate(&[(190, 0, 5), (10, 1, 5)]).is_allowed());
+        assert!(!rate(&[(180, 0, 5), (20, 1, 5)]).is_allowed());
     }
 }

@@ -40,7 +40,7 @@ pub use self::leases::SLACK_MS;
 pub use self::lookups::Ask;
 pub use self::loss::LossRate;
 pub use self::record::{
-    Applied, Channel, FaultKind, FaultSpan, Maintenance, Page, Question, Record, Relabel, Sighting,
+    Applied, Channel, FaultKind, FaultSpan, Maintenance, Oversized, Page, Question, Record, Relabel, Sighting,
 };
 pub use self::verdict::{Broken, Counts, Excuse, Promise, Severity, Verdict};
 
@@ -68,6 +68,10 @@ fn judge(record: &Record, evidence: &Evidence, ask: Option<Ask>) -> Verdict {
     epochs::check(record, &mut verdict);
     cuts::check_positions(record, &mut verdict);
     pages::check_orphans(record, &mut verdict);
+    for &Oversized { site, at_ms, bytes } in &record.oversized {
+        let evidence = format!("site-{site} lost a link over an honest report of {bytes} bytes");
+        verdict.wrong(Promise::ReportsFit, at_ms..at_ms, evidence);
+    }
     let (faults, definitions) = (faults::with_consequences(record), Definition::all(record));
     let parts = definitions.par_iter().map(|definition| rule::judge(definition, &faults, evidence, ask));
     parts.collect::<Vec<_>>().into_iter().for_each(|part| verdict.add(part));

@@ -49,6 +49,9 @@ pub struct Record {
     /// How many bytes one rule may take in a report, if the names of its keys may not fit.
     #[serde(default)]
     pub report_bytes: Option<usize>,
+    /// The reports of honest sites that cost them a link, because they were too large.
+    #[serde(default)]
+    pub oversized: Vec<Oversized>,
     /// Whether the kernel had other advice than the shipped policy's. Lateness is then never wrong, however long it lasts.
     #[serde(default)]
     pub has_bad_advice: bool,
@@ -74,9 +77,21 @@ impl Record {
             pages: None,
             room: None,
             report_bytes: None,
+            oversized: Vec::new(),
             has_bad_advice: false,
         }
     }
+}
+
+/// A report that was larger than its coordinator takes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Oversized {
+    /// The site that sent it.
+    pub site: usize,
+    /// When it came.
+    pub at_ms: u64,
+    /// Its size.
+    pub bytes: usize,
 }
 
 /// An edit of one site's labels.

@@ -36,6 +36,10 @@ pub enum Promise {
     NeverSafeWhileBlind,
     /// An alert that fires goes on until its incident is over, whatever is edited.
     IncidentLasts,
+    /// No finding undoes another on an older cut, whatever is edited and whoever leads.
+    CutsInOrder,
+    /// An honest site sends no report that a coordinator must refuse for its size.
+    ReportsFit,
     /// Each incident is paged once, and nothing else is paged.
     OnePage,
 }

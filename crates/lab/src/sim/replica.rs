@@ -12,9 +12,11 @@ use safezone_protocol::{CoordinatorId, Now, SiteId, Term, View};
 use safezone_simnet::{Link, Node, Segment, Socket};
 
 use super::agenda::{Clock, Detail};
-use super::plan::Cue;
+use super::lies::Lie;
+use super::plan::{Cue, Fault};
 use super::store::{Append, RETRY_MS, Stamp, State};
 use super::world::{Event, Input, Outside};
+use crate::promises::Oversized;
 
 /// How long a transaction can wait in a stalled store and still take effect.
 const APPEND_PATIENCE_MS: u64 = 500;
@@ -84,11 +86,6 @@ impl Replica {
 
     pub fn start(&mut self, outside: &mut Outside) {
         let Some(copy) = outside.read_store(self.index).cloned() else {
-            // A process that cannot reach the store does not start, and so is still down.
-            if !outside.network.joins(self.node(), Node::Store) {
-                let now_ms = outside.agenda.now_ms;
-                outside.lost_votes.push((self.index, now_ms..now_ms + RETRY_MS.end()));
-            }
             return outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Boot));
         };
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
@@ -338,6 +335,11 @@ impl Process {
                     node,
                     format_args!("site-{site} has sent {} bytes, which is too many", bytes.len()),
                 );
+                let inflates = Fault::Hostile(site.index(), Lie::HugeCaveat);
+                if !outside.plan.episodes.iter().any(|episode| episode.fault == inflates) {
+                    let (site, at_ms) = (site.index(), outside.agenda.now_ms);
+                    outside.record.oversized.push(Oversized { site, at_ms, bytes: bytes.len() });
+                }
                 self.hang_up(outside, now, site, socket);
             }
             (Segment::Data(bytes), Some(link)) => {

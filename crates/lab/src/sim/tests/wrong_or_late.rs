@@ -14,37 +14,43 @@ use crate::promises::{
 };
 
 /// The flood's rule is SAFE, FIRING from about 55 s to 65 s, and SAFE again. Those are its changes 0, 1 and 2.
-fn flood(options: &str) -> Plan {
+pub(super) fn flood(options: &str) -> Plan {
     let mut plan = plan(1, 3, FLOOD).0;
     plan.rules = RuleSet::parse(&format!("{}\n{options}", plan.rules.source())).unwrap().into();
     plan
 }
 
-fn sound(plan: &Plan) -> Record {
+pub(super) fn sound(plan: &Plan) -> Record {
     let Outcome { record, verdict, .. } = run(plan);
     assert_eq!(verdict.broken, []);
     record
 }
 
 #[track_caller]
-fn find(verdict: &Verdict, promise: Promise, severity: Severity) -> Broken {
+pub(super) fn find(verdict: &Verdict, promise: Promise, severity: Severity) -> Broken {
     let found = verdict.broken.iter().find(|broken| (broken.promise, broken.severity) == (promise, severity));
     found.unwrap_or_else(|| panic!("{:#?}", verdict.broken)).clone()
 }
 
 /// When a change was first seen.
-fn seen_ms(record: &Record, nth: usize) -> u64 {
+pub(super) fn seen_ms(record: &Record, nth: usize) -> u64 {
     record.sightings.iter().find(|seen| seen.status.epoch == record.cuts[nth].epoch).unwrap().at_ms
 }
 
-fn add_fault(record: &mut Record, when_ms: Range<u64>, kind: FaultKind) {
+pub(super) fn add_fault(record: &mut Record, when_ms: Range<u64>, kind: FaultKind) {
     record.faults.push(FaultSpan { from_ms: when_ms.start, until_ms: when_ms.end, kind });
 }
 
 /// Holds the alert back for 6 s. Meanwhile polls get the old SAFE, or else a 503.
 fn delay_alert(serves_safe: bool) -> (Record, u64) {
-    let mut record = sound(&flood(""));
-    let (from_ms, safe) = (seen_ms(&record, 1), record.sightings[0].status.clone());
+    delay_alert_of(&flood(""), serves_safe)
+}
+
+pub(super) fn delay_alert_of(plan: &Plan, serves_safe: bool) -> (Record, u64) {
+    let mut record = sound(plan);
+    let fired = record.sightings.iter().position(|seen| seen.status.status == State::Firing).unwrap();
+    let before = record.sightings[..fired].iter().max_by_key(|seen| seen.status.epoch).unwrap();
+    let (from_ms, safe) = (record.sightings[fired].at_ms, before.status.clone());
     record.pages = None;
     record.sightings.retain_mut(|seen| match seen.channel {
         _ if !(from_ms..from_ms + 6000).contains(&seen.at_ms) => true,
@@ -94,7 +100,7 @@ fn a_silent_site_excuses_safe_only_while_it_is_silent_and_within_its_lease() {
 }
 
 /// The same record, as if the rules had said something else.
-fn with_other_rules(record: &Record, said: &str, says: &str) -> Record {
+pub(super) fn with_other_rules(record: &Record, said: &str, says: &str) -> Record {
     let quoted = |text: &str| {
         let json = serde_json::to_string(text).unwrap();
         json[1..json.len() - 1].to_owned()
@@ -350,14 +356,14 @@ fn a_blind_spell_does_not_hide_a_false_recovery() {
 }
 
 /// A rule with a group for each of the three origins, all of which fire or none of which does.
-fn keyed(limit: &str, options: &str) -> Plan {
+pub(super) fn keyed(limit: &str, options: &str) -> Plan {
     flood(&format!(
         "[[rule]]\nname = 'keyed'\nvalue = 'count()'\nby = ['origin']\nabove = {limit}\n{options}"
     ))
 }
 
 /// Judges a record in which each group is answered for with a status that a function chooses.
-fn asking(record: &Record, answer: impl Fn(&str, u64) -> State + Sync) -> Verdict {
+pub(super) fn asking(record: &Record, answer: impl Fn(&str, u64) -> State + Sync) -> Verdict {
     let own = &record.sightings.iter().find(|seen| seen.status.rule == "keyed").unwrap().status;
     promises::check_asking(record, &|Question { group, at_ms, .. }| {
         let (status, group) = (answer(&group[0].1, at_ms), group.iter().cloned().collect());
