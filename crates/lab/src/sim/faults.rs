@@ -226,6 +226,7 @@ impl World<'_> {
                 self.operator.added += 1;
             }
             Fault::RetireSite(site) => self.begin_edit(Edit::Retire(*site)),
+            Fault::ReturnSite(site) => self.begin_edit(Edit::Add(*site)),
             Fault::Maintenance(site) => self.begin_edit(Edit::Excuse(*site, when.end)),
             _ => unreachable!("{fault:?} has a target"),
         }

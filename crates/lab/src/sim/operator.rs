@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use safezone_protocol::Term;
 use safezone_protocol::store::{Maintenance, Stored};
+use safezone_protocol::{SiteId, Term};
 use safezone_simnet::Node;
 
 use super::agenda::Detail;
+use super::plan::id_of;
 use super::world::{Event, World};
 use crate::promises::{self, Applied, FaultKind};
 
@@ -19,6 +20,7 @@ pub enum Edit {
     /// Applies the first of the run's configurations that is not yet in the record.
     ApplyRules,
     Relabel(usize, BTreeMap<String, String>),
+    /// Adds a site that is new, or was retired.
     Add(usize),
     Retire(usize),
     /// Gives a site leave to be away until this instant.
@@ -51,14 +53,15 @@ impl World<'_> {
     pub fn handle_operator(&mut self) {
         let Some((edit, asked_ms)) = self.operator.edits.front().cloned() else { return };
         let stored = self.outside.store.head().stored.clone();
+        let member = |site| id_of(&stored.fleet, site).map(|id| &stored.fleet.sites[id.index()]);
         let is_done = match edit {
             Edit::ApplyRules => {
                 self.outside.record.configs.last().is_some_and(|last| stored.rules.version > last.version)
             }
-            Edit::Relabel(site, ref labels) => stored.fleet.sites[site].labels == *labels,
-            Edit::Add(site) => site < stored.fleet.sites.len(),
-            Edit::Retire(site) => stored.fleet.sites[site].retired,
-            Edit::Excuse(site, _) => stored.fleet.sites[site].maintenance.is_some(),
+            Edit::Relabel(site, ref labels) => member(site).is_some_and(|it| it.labels == *labels),
+            Edit::Add(site) => member(site).is_some_and(|it| !it.retired),
+            Edit::Retire(site) => member(site).is_some_and(|it| it.retired),
+            Edit::Excuse(site, _) => member(site).is_some_and(|it| it.maintenance.is_some()),
         };
         if is_done {
             self.finish_edit(edit, asked_ms, &stored);
@@ -78,16 +81,22 @@ impl World<'_> {
             replica.process.as_mut().filter(|_| !self.paused.contains_key(&Node::Coordinator(index)))?;
         let mut fleet = (*stored.fleet).clone();
         fleet.version += 1;
+        let place = |site| id_of(&stored.fleet, site).map(SiteId::index);
         match edit {
             Edit::ApplyRules => {
                 let rules = self.outside.configs.0[self.outside.record.configs.len()].clone();
                 return process.machine.apply_rules(now, rules).ok().map(drop);
             }
-            Edit::Relabel(site, labels) => fleet.sites[site].labels = labels,
-            Edit::Add(site) => fleet.sites.push(self.outside.plan.member(site)),
-            Edit::Retire(site) => fleet.sites[site].retired = true,
+            Edit::Relabel(site, labels) => fleet.sites[place(site)?].labels = labels,
+            Edit::Add(site) => {
+                let mut member = self.outside.plan.member(site);
+                place(site).inspect(|old| member.labels = fleet.sites[*old].labels.clone());
+                fleet.sites.push(member);
+            }
+            Edit::Retire(site) => fleet.sites[place(site)?].retired = true,
             Edit::Excuse(site, until_unix_ms) => {
-                fleet.sites[site].maintenance = Some(Maintenance { until_unix_ms, reason: String::new() });
+                fleet.sites[place(site)?].maintenance =
+                    Some(Maintenance { until_unix_ms, reason: String::new() });
             }
         }
         process.machine.apply_fleet(now, Arc::new(fleet)).ok()
@@ -119,9 +128,9 @@ impl World<'_> {
             Edit::Add(site) => {
                 let mut faults = self.outside.record.faults.iter_mut();
                 faults
-                    .find(|fault| fault.kind == FaultKind::NotInFleet(site))
+                    .find(|fault| fault.kind == FaultKind::NotInFleet(site) && fault.until_ms == u64::MAX)
                     .into_iter()
-                    .for_each(|fault| fault.until_ms = asked_ms);
+                    .for_each(|fault| fault.until_ms = asked_ms.max(fault.from_ms));
                 self.note_fault(asked_ms..now_ms, FaultKind::Moving(site));
             }
             Edit::Excuse(site, until_ms) => {

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use safezone_protocol::store::Member;
-use safezone_protocol::{Bounds, TICK_MS};
+use safezone_protocol::store::{Fleet, Member};
+use safezone_protocol::{Bounds, SiteId, TICK_MS};
 use safezone_rules::RuleSet;
 use safezone_simnet::Links;
 use serde::{Deserialize, Serialize};
@@ -112,11 +112,18 @@ impl Plan {
 
     /// A site as it joins the fleet.
     pub(super) fn member(&self, site: usize) -> Member {
-        Member {
-            labels: self.labels.get(site).cloned().unwrap_or_default(),
-            ..Member::new(format!("site-{site}"))
-        }
+        Member { labels: self.labels.get(site).cloned().unwrap_or_default(), ..Member::new(name_of(site)) }
     }
+}
+
+fn name_of(site: usize) -> String {
+    format!("site-{site}")
+}
+
+/// The last id that a fleet gave a site. That is the site's own number until some site has retired and returned.
+pub(super) fn id_of(fleet: &Fleet, site: usize) -> Option<SiteId> {
+    let name = name_of(site);
+    fleet.sites.iter().rposition(|member| member.name == name).map(|index| SiteId(index as u32))
 }
 
 /// All the configurations of one run.
@@ -262,6 +269,8 @@ pub enum Fault {
     AddSite,
     /// The operator retires a site.
     RetireSite(usize),
+    /// The operator adds a retired site again. It gets a new id, and keeps its labels.
+    ReturnSite(usize),
     /// The operator gives a site leave to be away until the episode ends.
     Maintenance(usize),
 }

@@ -13,7 +13,7 @@ use safezone_simnet::{Link, Node, Segment, Socket};
 
 use super::agenda::{Clock, Detail};
 use super::lies::Lie;
-use super::plan::{Cue, Fault};
+use super::plan::{Cue, Fault, id_of};
 use super::store::{Append, RETRY_MS, Stamp, State};
 use super::world::{Event, Input, Outside};
 use crate::promises::Oversized;
@@ -64,6 +64,8 @@ pub struct Process {
     claimed: Option<Term>,
     /// Each process that uses a site's name has a link of its own.
     sites: BTreeMap<SiteId, BTreeMap<Socket, Link<ToSite, FromSite>>>,
+    /// The member that each of those links speaks for.
+    ids: BTreeMap<Socket, SiteId>,
     /// The largest message that it takes from a site. As in the daemon, that never falls.
     max_report_bytes: usize,
     dialed: BTreeMap<usize, (Link<PeerMessage, PeerMessage>, bool)>,
@@ -110,6 +112,7 @@ impl Replica {
             sent,
             claimed,
             sites,
+            ids: BTreeMap::new(),
             dialed,
             accepted,
         });
@@ -320,7 +323,14 @@ impl Process {
         socket: Socket,
         segment: Segment,
     ) {
-        let site = SiteId(outside.site_of_host[host] as u32);
+        let number = outside.site_of_host[host];
+        // A link stays with the id that its site had when it dialed.
+        if matches!(segment, Segment::Hello) {
+            self.ids.extend(id_of(&self.copy.stored.fleet, number).map(|id| (socket, id)));
+        }
+        let Some(&site) = self.ids.get(&socket) else {
+            return outside.network.close(&mut outside.agenda, socket);
+        };
         let is_member = self.is_member(site);
         let links = self.sites.entry(site).or_default();
         match (segment, links.get_mut(&socket)) {
@@ -333,12 +343,12 @@ impl Process {
                 outside.agenda.tell(
                     Detail::Story,
                     node,
-                    format_args!("site-{site} has sent {} bytes, which is too many", bytes.len()),
+                    format_args!("site-{number} has sent {} bytes, which is too many", bytes.len()),
                 );
-                let inflates = Fault::Hostile(site.index(), Lie::HugeCaveat);
+                let inflates = Fault::Hostile(number, Lie::HugeCaveat);
                 if !outside.plan.episodes.iter().any(|episode| episode.fault == inflates) {
-                    let (site, at_ms) = (site.index(), outside.agenda.now_ms);
-                    outside.record.oversized.push(Oversized { site, at_ms, bytes: bytes.len() });
+                    let at_ms = outside.agenda.now_ms;
+                    outside.record.oversized.push(Oversized { site: number, at_ms, bytes: bytes.len() });
                 }
                 self.hang_up(outside, now, site, socket);
             }
@@ -347,19 +357,19 @@ impl Process {
                 outside.agenda.tell(
                     Detail::Messages,
                     node,
-                    format_args!("from site-{site}, {} bytes: {report:?}", bytes.len()),
+                    format_args!("from site-{number}, {} bytes: {report:?}", bytes.len()),
                 );
                 outside.reached.see_report(site, &report);
                 if !std::mem::replace(&mut self.has_heard_a_site, true) {
                     outside.first_heard_ms.push(outside.agenda.now_ms);
                 }
-                outside.deliveries[site.index()].note(outside.agenda.now_ms, &report);
+                outside.deliveries[number].note(outside.agenda.now_ms, &report);
                 if let Some(reply) = self.machine.handle_message(now, site, report) {
                     link.send(&mut outside.network, &mut outside.agenda, &reply);
                 }
             }
             (_, Some(_)) => {
-                outside.agenda.tell(Detail::Messages, node, format_args!("link to site-{site} is down"));
+                outside.agenda.tell(Detail::Messages, node, format_args!("link to site-{number} is down"));
                 self.hang_up(outside, now, site, socket);
             }
             (_, None) => outside.network.close(&mut outside.agenda, socket),

@@ -66,6 +66,8 @@ pub enum Sometimes {
     LabelEditedInIncident,
     /// a clone of a site is noticed
     CloneNoticed,
+    /// a retired site returns
+    SiteReturns,
 }
 
 impl Sometimes {
@@ -74,7 +76,7 @@ impl Sometimes {
         use Sometimes::*;
         match self {
             AlertOwedInFailover | PartialFinding | LostInput | LateRecords | LineFull | TakeoverAmongFive
-            | EndsWithMajority => &[],
+            | EndsWithMajority | SiteReturns => &[],
             WaitAcrossFailover | WaitWithSiteMissing => &[Feature::Options],
             NoKeys | SilentKeyFires | Storm | SteppedWindowFires | OffsetFires => &[Feature::Customers],
             SiteHasNoRoom | KeyGivenUp | QueryAtBound => &[Feature::Customers, Feature::Bounds],
@@ -153,6 +155,9 @@ impl Reached {
                 self.note(Sometimes::WaitingRuleEdited, waiting().any(|rule| rule == edited));
             }
         }
+        if let Some(added) = new.fleet.sites.get(old.fleet.sites.len()) {
+            self.note(Sometimes::SiteReturns, old.fleet.sites.iter().any(|member| member.name == added.name));
+        }
         if is_incident && new.fleet.version != old.fleet.version {
             let mut sites = old.fleet.sites.iter().zip(&new.fleet.sites);
             self.note(Sometimes::LabelEditedInIncident, sites.any(|(old, new)| old.labels != new.labels));
@@ -228,7 +233,10 @@ impl Coverage {
             |state: &&Sometimes| !state.needs().iter().any(|feature| generator.without.contains(feature));
         let mut missed =
             Sometimes::value_variants().iter().filter(is_drawn).filter(|state| self.count(**state) == 0);
-        match missed.next().filter(|_| self.runs >= SEEDS_TO_REACH_ALL && !generator.is_large) {
+        match missed
+            .next()
+            .filter(|_| self.runs >= SEEDS_TO_REACH_ALL && !generator.is_large && !generator.is_crowded)
+        {
             Some(state) => anyhow::bail!(
                 "in none of {} seeds did it happen that {state}. Either the generator has lost its reach, or the state no longer exists",
                 self.runs

@@ -71,6 +71,9 @@ struct Generator {
     /// Draw fleets of 800 sites
     #[arg(long)]
     large: bool,
+    /// Give every seed over 500 keys under a long `for`, with edits, restarts and takeovers
+    #[arg(long, conflicts_with = "large")]
+    crowded: bool,
 }
 
 impl Generator {
@@ -79,7 +82,7 @@ impl Generator {
     }
 
     fn plans(&self) -> sim::Generator {
-        sim::Generator { is_large: self.large, without: self.without.clone() }
+        sim::Generator { is_large: self.large, is_crowded: self.crowded, without: self.without.clone() }
     }
 
     /// A name for a seed's file, which differs from that of the same seed under other arguments.
@@ -92,7 +95,14 @@ impl Generator {
         let features: String =
             self.without.iter().map(|feature| format!("-{feature:?}").to_lowercase()).collect();
         let without = if features.is_empty() { "" } else { "-without" };
-        format!("{seed}{}{policy}{without}{features}", if self.large { "-large" } else { "" })
+        let size = if self.large {
+            "-large"
+        } else if self.crowded {
+            "-crowded"
+        } else {
+            ""
+        };
+        format!("{seed}{size}{policy}{without}{features}")
     }
 }
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 use safezone_protocol::{Bounds, TICK_MS};
 use toml::{Table, toml};
 
-use super::config::{Config, duration};
+use super::config::{Config, duration, set_wait};
 use super::options::{self, REGION};
 use super::{Dice, Plan};
 use crate::sim::flows::{CUSTOMER, Flow};
@@ -17,14 +17,23 @@ pub const RULE_PREFIX: &str = "customer-";
 /// Flows go on for this long after the story, which is about as long as a run does.
 const AFTERMATH_MS: i64 = 60_000;
 const CROWD: u32 = 1000;
+/// More keys than the shipped policy cuts at every heartbeat.
+const LASTING_CROWD: u32 = 560;
 const OK: i64 = 200;
 const FAILED: i64 = 502;
 
 /// Adds rules about customers to `config`, and their requests to the plan.
-pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bool) {
+pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bool, is_crowded: bool) {
     // A crowd makes a run slow, and is worth that only where it can fill a line.
-    let has_crowd = !has_bounds && (5..=24).contains(&plan.members) && plan.links.intake_kbit_s.is_some();
-    let seconds = if has_crowd { &[600][..] } else { &[1, 3, 5, 10, 10, 20, 20, 30, 60, 600, 900, 3600] };
+    let has_crowd =
+        !has_bounds && !is_crowded && (5..=24).contains(&plan.members) && plan.links.intake_kbit_s.is_some();
+    let seconds: &[u64] = if has_crowd {
+        &[600]
+    } else if is_crowded {
+        &[60, 60, 120, 900, 3600]
+    } else {
+        &[1, 3, 5, 10, 10, 20, 20, 30, 60, 600, 900, 3600]
+    };
     let window_ms = 1000 * dice.pick(seconds);
     let mut market = Market {
         sites: plan.members,
@@ -44,6 +53,9 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
     if has_crowd {
         market.add_crowd();
     }
+    if is_crowded {
+        market.add_lasting_crowd();
+    }
     let max_groups = has_bounds.then(|| market.max_groups());
     if let Some(max_groups) = max_groups {
         for _ in 0..market.dice.pick(&[0, 1, 1, 3]) {
@@ -54,9 +66,12 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
         market.lose_names();
     }
     for nth in 0..market.dice.pick(&[1, 1, 2]) {
-        let mut rule = market.rule(max_groups);
+        let mut rule = market.rule(max_groups, is_crowded && nth == 0);
         rule.insert("name".into(), format!("{RULE_PREFIX}{nth}").into());
         options::vary(market.dice, &mut rule, plan.rules.lease_ms());
+        if is_crowded && nth == 0 {
+            set_wait(&mut rule, "for", plan.rules.lease_ms() * market.dice.pick(&[2, 4, 8, 10]));
+        }
         config.rules.push(rule);
     }
     plan.flows = market.flows;
@@ -175,6 +190,25 @@ impl Market<'_> {
         }
     }
 
+    /// Many steady customers that each fail now and then. A few fall silent, and a few begin to fail in earnest.
+    fn add_lasting_crowd(&mut self) {
+        let (leavers, failing) = (self.dice.pick(&[1, 5, 30]), self.dice.pick(&[1, 5, 30]));
+        let steady = Flow {
+            every_ms: self.window_ms / 2,
+            records: self.usual / 2,
+            sites: (0..self.sites).collect(),
+            ..self.flow("crowd-", leavers..LASTING_CROWD)
+        };
+        let leaving =
+            Flow { customers: 0..leavers, when_ms: steady.when_ms.start..self.instant(), ..steady.clone() };
+        let flaky = Flow { every_ms: self.window_ms, records: 1, status: FAILED, ..steady.clone() };
+        let at_ms = self.dice.within(self.story_ms.start..self.story_ms.end - 45_000);
+        let customers = leavers..leavers + failing;
+        let incident =
+            Flow { customers, when_ms: at_ms..flaky.when_ms.end, records: self.usual, ..flaky.clone() };
+        self.flows.extend([steady, leaving, flaky, incident]);
+    }
+
     /// One customer fails, or a few, or all at once. It comes in one burst or lasts, and may come back after a dip.
     fn add_incident(&mut self) {
         let count = self.dice.pick(&[1, 1, self.regulars.div_ceil(4), self.regulars]);
@@ -221,7 +255,7 @@ impl Market<'_> {
     }
 
     /// A rule with no name and no waits. Most are grouped by customer.
-    fn rule(&mut self, max_groups: Option<u32>) -> Table {
+    fn rule(&mut self, max_groups: Option<u32>, is_for_crowd: bool) -> Table {
         let by = self.dice.pick(&[
             &[CUSTOMER][..],
             &[CUSTOMER],
@@ -231,11 +265,14 @@ impl Market<'_> {
             &[REGION],
             &[],
         ]);
+        let by = if is_for_crowd && !by.contains(&CUSTOMER) { &[CUSTOMER] } else { by };
         let is_keyed = by.contains(&CUSTOMER);
         let usual = f64::from(self.usual * if is_keyed { 1 } else { self.regulars + self.quiet / 4 });
         let (window_ms, errors) = (self.window_ms, if is_keyed { 0.35 } else { 0.15 });
         let (few, short_ms) = ((0.4 * usual).floor() + 0.5, (window_ms / 4).next_multiple_of(TICK_MS));
-        let (value, side, limit) = match self.dice.within(0..9) {
+        // A crowd is mostly near the limit of its rule about errors, so that the leader knows of all its keys.
+        let kinds = if is_for_crowd && self.dice.one_in(2) { 2 } else { 9 };
+        let (value, side, limit) = match self.dice.within(0..kinds) {
             0 | 1 => ("mean(status >= 500)".into(), "above", errors),
             2..5 => ("sum(status >= 500)".into(), "above", self.dice.pick(&[1.5, 2.5, few])),
             5 => ("count()".into(), "below", few),

@@ -9,21 +9,44 @@ use super::{Dice, Plan, Troubles, options};
 use crate::sim::Fault;
 use crate::sim::flows::CUSTOMER;
 
+/// What one edit may change.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    Any,
+    /// Only the text of one rule's pages.
+    Annotation,
+    /// Only a label that no rule reads.
+    OtherLabel,
+}
+
 /// Adds the edits' episodes, and gives the configurations that they apply.
 pub fn add(dice: &mut Dice, plan: &Plan, troubles: &mut Troubles) -> Vec<String> {
-    let mut moments: Vec<_> = (0..dice.pick(&[1, 1, 2, 4])).map(|_| troubles.during_incident()).collect();
+    let moments: Vec<_> = (0..dice.pick(&[1, 1, 2, 4])).map(|_| troubles.during_incident()).collect();
+    let mut moments: Vec<_> = moments.into_iter().map(|(at_ms, name)| (at_ms, name, Effect::Any)).collect();
+    moments.extend(run_of_edits(dice, plan, troubles));
     moments.sort();
     let first = Config::of(&plan.rules);
     let (mut config, mut sources) = (first.clone(), Vec::new());
-    for (at_ms, name) in moments {
-        if !plan.labels.is_empty() && dice.one_in(4) {
-            let fault = Fault::Relabel(dice.within(0..plan.members), options::site_labels(dice));
-            troubles.add_edit(at_ms, fault);
+    let mut labels: Vec<_> = (0..plan.members).map(|site| plan.member(site).labels).collect();
+    for (at_ms, name, effect) in moments {
+        if effect == Effect::OtherLabel {
+            let site = dice.within(0..plan.members);
+            labels[site].insert("rack".into(), at_ms.to_string());
+            troubles.add_edit(at_ms, Fault::Relabel(site, labels[site].clone()));
+            continue;
+        }
+        if effect == Effect::Any && !plan.labels.is_empty() && dice.one_in(4) {
+            let site = dice.within(0..plan.members);
+            labels[site] = options::site_labels(dice);
+            troubles.add_edit(at_ms, Fault::Relabel(site, labels[site].clone()));
             continue;
         }
         // Some edits change nothing, and the product refuses some, such as a rule with bounds on keys and no keys.
         let valid = (0..10).find_map(|_| {
-            let next = edit(dice, &config, &first, &name, &plan.rules);
+            let next = match effect {
+                Effect::Annotation => annotated(dice, &config),
+                _ => edit(dice, &config, &first, &name, &plan.rules),
+            };
             Some((next.parse().filter(|_| next != config)?, next))
         });
         if let Some((rules, next)) = valid {
@@ -33,6 +56,28 @@ pub fn add(dice: &mut Dice, plan: &Plan, troubles: &mut Troubles) -> Vec<String>
         }
     }
     sources
+}
+
+/// Perhaps a script's edits, which come faster than a leader can take a cut, for some seconds around a crossing.
+fn run_of_edits(dice: &mut Dice, plan: &Plan, troubles: &mut Troubles) -> Vec<(u64, String, Effect)> {
+    if !dice.one_in(4) {
+        return Vec::new();
+    }
+    let (effect, count) = dice.pick(&[(Effect::OtherLabel, 30), (Effect::Annotation, 12), (Effect::Any, 4)]);
+    let (from_ms, gap_ms) = (troubles.instant(), dice.span(100, plan.rules.lease_ms() / 4));
+    let name = troubles.during_incident().1;
+    (0..count).map(|nth| (from_ms + nth * gap_ms, name.clone(), effect)).collect()
+}
+
+fn annotated(dice: &mut Dice, config: &Config) -> Config {
+    let mut next = config.clone();
+    next.rules.last_mut().into_iter().for_each(|rule| annotate(dice, rule));
+    next
+}
+
+fn annotate(dice: &mut Dice, rule: &mut Table) {
+    let summary = Table::from_iter([("summary".into(), format!("Take {}", dice.within(0..100)).into())]);
+    rule.insert("annotations".into(), summary.into());
 }
 
 /// Changes the file, or the rule of this name. If an earlier edit has removed that, the first file comes back.
@@ -82,10 +127,12 @@ fn edit_rule(dice: &mut Dice, rule: &mut Table, name: &str, rules: &RuleSet) {
         7 if rule.contains_key("max_groups") => {
             drop(rule.insert("max_groups".into(), dice.within(1..100).into()))
         }
-        _ => {
-            let summary =
-                Table::from_iter([("summary".into(), format!("Take {}", dice.within(0..100)).into())]);
-            rule.insert("annotations".into(), summary.into());
+        7 if name.starts_with(RULE_PREFIX) => {
+            let bounds =
+                [("max_groups", dice.within(2000..200_000).into()), ("forget_after", duration(20_000))];
+            let (name, value) = dice.pick(&bounds);
+            rule.insert(name.into(), value);
         }
+        _ => annotate(dice, rule),
     }
 }

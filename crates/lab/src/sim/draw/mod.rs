@@ -37,13 +37,20 @@ pub enum Feature {
     Edits,
     /// A second process on a copy of a site's disk
     Clones,
+    /// Over 500 keys under a long `for`, with edits, restarts and takeovers
+    Crowds,
 }
+
+/// One seed in so many has [`Feature::Crowds`]. It takes as long as ten others.
+const CROWDS_ONE_IN: u32 = 50;
 
 /// Which plans seeds stand for.
 #[derive(Clone, Debug, Default)]
 pub struct Generator {
     /// Whether fleets have 800 sites, and not 1 to 24.
     pub is_large: bool,
+    /// Whether every seed has [`Feature::Crowds`].
+    pub is_crowded: bool,
     /// What is never drawn.
     pub without: Vec<Feature>,
 }
@@ -67,7 +74,14 @@ impl Generator {
             (Feature::Clones, 2),
         ]
         .map(|(feature, times)| dice.one_in(times) && !self.without.contains(&feature));
-        let mut plan = self.fleet(&mut dice.fork(), seed, has_customers);
+        let allows = |feature| !self.without.contains(&feature);
+        let is_crowded = self.is_crowded
+            || Dice::new(!seed).one_in(CROWDS_ONE_IN)
+                && !self.is_large
+                && [Feature::Crowds, Feature::Customers, Feature::Options].into_iter().all(allows);
+        let (has_customers, has_bounds) = (has_customers || is_crowded, has_bounds && !is_crowded);
+        let has_edits = has_edits || is_crowded && allows(Feature::Edits);
+        let mut plan = self.fleet(&mut dice.fork(), seed, has_customers, is_crowded);
 
         let (mut config, mut rolls) = (Config::of(&plan.rules), dice.fork());
         if has_options || has_customers {
@@ -78,7 +92,7 @@ impl Generator {
             options::vary_story_rules(&mut rolls, &plan, &mut config);
         }
         if has_customers {
-            customers::add(&mut rolls, &mut plan, &mut config, has_bounds);
+            customers::add(&mut rolls, &mut plan, &mut config, has_bounds, is_crowded);
         }
         plan.rules = config.parse().expect("the drawn rules are valid");
         if has_customers && has_bounds && rolls.one_in(2) {
@@ -89,7 +103,10 @@ impl Generator {
         crossings.extend(scout::customers(&plan));
         let mut troubles = Troubles::new(dice.fork(), &plan, &crossings, culprit);
         troubles.add_failover();
-        troubles.add_faults(has_clones);
+        // Most other faults would excuse a wait that starts again.
+        if !is_crowded || rolls.one_in(4) {
+            troubles.add_faults(has_clones);
+        }
         troubles.add_membership();
         if has_options {
             troubles.add_maintenance();
@@ -98,11 +115,16 @@ impl Generator {
             if has_edits { edits::add(&mut dice.fork(), &plan, &mut troubles) } else { Vec::new() };
         troubles.add_lasting_losses();
         troubles.add_late_input();
+        troubles.add_return();
+        troubles.add_slow_healing();
+        if is_crowded {
+            troubles.add_restarts();
+        }
         Plan { episodes: troubles.into_episodes(), next_configs, ..plan }
     }
 
     /// A fleet with its network and its story, and no faults.
-    fn fleet(&self, dice: &mut Dice, seed: u64, has_customers: bool) -> Plan {
+    fn fleet(&self, dice: &mut Dice, seed: u64, has_customers: bool, is_crowded: bool) -> Plan {
         let seconds = |choices: &[u64], dice: &mut Dice| Some(Duration::from_secs(dice.pick(choices)));
         let sites =
             if self.is_large { 800 } else { dice.pick(&[1, 2, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 8, 8, 12, 24]) };
@@ -117,6 +139,10 @@ impl Generator {
             lease: seconds(&[3, 5, 10, 10], dice),
             ..Options::default()
         };
+        if is_crowded {
+            (options.sites, options.rate) = (Some(sites.clamp(3, 5)), Some(20.0));
+            (options.duration, options.lease) = (seconds(&[90], dice), seconds(&[3, 3, 5], dice));
+        }
         // Under restless traffic the protocol is mostly pushing or taking cuts. Under quiet traffic it is mostly
         // silent, so that one lost message is all that stands for a crossing. Sites forecast from their past, so they
         // are quiet only once most of that has had a full window.
@@ -124,6 +150,7 @@ impl Generator {
         options.fill = options.window.filter(|_| is_quiet).map(|window| 3 * window);
         let mut plan = Plan::new(seed, stories::traffic(dice, &options, is_quiet));
         plan.boot_ms = if is_quiet { plan.traffic.fill_ticks() * TICK_MS } else { 0 };
+        let sites = plan.traffic.sites();
         plan.members = sites - usize::from(sites > 2 && dice.one_in(6));
         plan.coordinators = dice.pick(&[1, 3, 3, 3, 3, 3, 5]);
         plan.round_trip_ms = dice.pick(&[2..=10, 20..=200, 20..=200, 180..=200]);

@@ -190,6 +190,47 @@ impl<'a> Troubles<'a> {
         }
     }
 
+    /// Half of the sites that retire come back. One that has leave stays away, since its leave would not come back with it.
+    pub fn add_return(&mut self) {
+        let retired = self.episodes.iter().find_map(|episode| match episode.fault {
+            Fault::RetireSite(site) => Some((episode.at_ms, site)),
+            _ => None,
+        });
+        if let Some((at_ms, site)) = retired
+            && !self.episodes.iter().any(|episode| episode.fault == Fault::Maintenance(site))
+            && self.dice.one_in(2)
+        {
+            let away_ms = self.dice.span(500, 30_000);
+            self.add_edit(at_ms + away_ms, Fault::ReturnSite(site));
+        }
+    }
+
+    /// Now and then all sites are cut off at once, and their links heal one by one.
+    pub fn add_slow_healing(&mut self) {
+        if !(2..=24).contains(&self.plan.members) || !self.dice.one_in(10) {
+            return;
+        }
+        let (least_ms, spread_ms) = (self.dice.span(1000, 2 * self.lease_ms()), self.dice.span(300, 6000));
+        let cut_off = |site| Episode {
+            at_ms: 0,
+            cue: None,
+            for_ms: least_ms + self.dice.within(0..spread_ms),
+            fault: Fault::IsolateSites(vec![site], Way::Both),
+        };
+        let cluster = (0..self.plan.members).map(cut_off).collect();
+        self.place(cluster);
+    }
+
+    /// Restarts of sites and of the leader, which lose nothing, at instants when a rule is likely to be waiting or firing.
+    pub fn add_restarts(&mut self) {
+        for _ in 0..self.dice.pick(&[1, 2, 4]) {
+            let site = Target::Site(self.dice.within(0..self.plan.members));
+            let fault = Fault::Kill(self.dice.pick(&[site, site, Target::Leader]), Disk::Intact);
+            let (at_ms, for_ms) = (self.during_incident().0, self.dice.span(200, 2 * self.lease_ms()));
+            self.episodes.push(Episode { at_ms, cue: None, for_ms, fault });
+        }
+    }
+
     pub fn add_edit(&mut self, at_ms: u64, fault: Fault) {
         self.episodes.push(Episode { at_ms, cue: None, for_ms: 0, fault });
     }
@@ -219,7 +260,7 @@ impl<'a> Troubles<'a> {
     }
 
     /// Mostly an instant around a crossing, the end of its wait, or its recovery.
-    fn instant(&mut self) -> u64 {
+    pub fn instant(&mut self) -> u64 {
         let Some(crossing) = self.crossing().filter(|_| !self.dice.one_in(5)) else {
             return self.dice.within(self.story_ms.clone());
         };

@@ -163,6 +163,7 @@ fn sites_of(fault: &mut Fault) -> &mut [usize] {
         | Clone(site)
         | Relabel(site, _)
         | RetireSite(site)
+        | ReturnSite(site)
         | Maintenance(site) => std::slice::from_mut(site),
         _ => list_of(fault).map_or(&mut [], Vec::as_mut_slice),
     }

@@ -90,6 +90,15 @@ fn no_advice_and_random_advice_cause_no_wrong_status() {
 }
 
 #[test]
+fn crowds_of_keys_keep_their_sums_and_waits_through_edits_restarts_and_takeovers() {
+    let generator = Generator { is_crowded: true, ..Generator::default() };
+    (0..24).into_par_iter().for_each(|seed| {
+        let (name, arguments) = (format!("{seed}-crowded"), format!("--seed {seed} --crowded"));
+        assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments);
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let [first, second] = [(); 2].map(|()| serde_json::to_string(&run(&Plan::draw(7)).record).unwrap());
     assert!(first == second);
