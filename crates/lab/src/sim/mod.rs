@@ -59,20 +59,22 @@ pub struct Outcome {
 
 /// Runs a plan until everything has healed and settled, and judges it.
 pub fn run(plan: &Plan) -> Outcome {
-    judge(World::new(plan, None))
+    judge(World::new(plan, None), |_| {})
 }
 
 /// The same, telling the story as it goes.
 pub fn replay(plan: &Plan, detail: Detail, out: Box<dyn Write>) -> Outcome {
-    judge(World::new(plan, Some(Trace { detail, out })))
+    judge(World::new(plan, Some(Trace { detail, out })), |_| {})
 }
 
-fn judge(mut world: World) -> Outcome {
+/// Tests may falsify the record before it is judged.
+fn judge(mut world: World, falsify: impl FnOnce(&mut Record)) -> Outcome {
     world.run();
     world.note_unseen_changes();
     let (mut record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
     let visits = &world.clients.visits;
     record.pages = Some(visits::pages(visits));
+    falsify(&mut record);
     let mut verdict = promises::check_asking(&record, &|question| visits::look_up(visits, question));
     network::name_full_lines(&record, &mut verdict);
     // Under bad advice a status may be late, as long as the old one is not served.

@@ -1,5 +1,6 @@
 mod blind;
 mod edges;
+mod excuses;
 mod hand_overs;
 mod planted;
 mod saved;

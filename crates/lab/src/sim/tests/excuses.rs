@@ -1,0 +1,37 @@
+//! Each plan named `checker-*` passes because of one excuse. Here its record is falsified, so that the excuse does not fit.
+
+use safezone_coordinator::json::State;
+
+use super::wrong_or_late::find;
+use super::*;
+use crate::promises::Severity::{Late, Wrong};
+use crate::promises::{FaultKind, Promise};
+
+/// The verdict on a saved plan, whose record is falsified first.
+fn falsified(name: &str, falsify: impl FnOnce(&mut Record)) -> Verdict {
+    let saved = Saved::load(&saved::folder().join(format!("checker-{name}.toml"))).unwrap();
+    judge(World::new(&saved.plan, None), falsify).verdict
+}
+
+/// Says that the faults which pass a test ended this much sooner than they did.
+fn end_sooner(record: &mut Record, by_ms: u64, test: impl Fn(&FaultKind) -> bool) {
+    for fault in record.faults.iter_mut().filter(|fault| test(&fault.kind)) {
+        fault.until_ms = fault.until_ms.saturating_sub(by_ms).max(fault.from_ms);
+    }
+}
+
+#[track_caller]
+fn assert_says(verdict: &Verdict, evidence: &str) {
+    assert!(verdict.broken.iter().any(|broken| broken.evidence.contains(evidence)), "{:#?}", verdict.broken);
+}
+
+#[test]
+fn a_key_that_was_not_firing_when_a_site_went_missing_is_owed_safe_after_a_blind_spell() {
+    let verdict = falsified("alert-fires-on-behind-a-partial-finding", |record| {
+        let blind = record.faults.iter().find(|it| matches!(it.kind, FaultKind::RefusingLate(_))).unwrap();
+        let before = record.sightings.iter_mut().filter(|seen| seen.at_ms < blind.from_ms);
+        let firing = before.filter(|seen| seen.status.status == State::Firing);
+        firing.for_each(|seen| seen.status.status = State::Safe);
+    });
+    assert_says(&verdict, "keyed [\"east\"] is watched");
+}

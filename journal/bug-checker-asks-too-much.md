@@ -1,0 +1,11 @@
+# The simulator's checker failed runs that kept every promise
+
+**Fixed.**
+
+**How it showed.** A few seeds in 100,000 failed although the product did what [the guarantees](../docs/guarantees.md) say. They are shrunk into the plans named
+`checker-*`. Each was read against the guarantees, and the checker was changed only where it asked for more. No promise was changed, and the product pays nothing.
+Each row has a test in [`excuses.rs`](../crates/lab/src/sim/tests/excuses.rs), with a falsified record that still fails.
+
+| Plans, after `checker-` | What the checker overlooked | What it now allows |
+|---|---|---|
+| `alert-fires-on-behind-a-partial-finding` | An alert goes on firing while a site is missing, even if its partial finding is back | If its last whole status was FIRING, it counts as having fired in a blind spell |
