@@ -35,3 +35,13 @@ fn a_key_that_was_not_firing_when_a_site_went_missing_is_owed_safe_after_a_blind
     });
     assert_says(&verdict, "keyed [\"east\"] is watched");
 }
+
+#[test]
+fn a_fault_prolongs_the_doubt_after_a_blind_spell_only_from_its_own_end() {
+    for name in ["fault", "outage"].map(|what| format!("{what}-breaks-the-wait-after-a-blind-spell")) {
+        let verdict = falsified(&name, |record| {
+            end_sooner(record, 9000, |kind| !matches!(kind, FaultKind::RefusingLate(_)));
+        });
+        assert_says(&verdict, "LateRecords");
+    }
+}
