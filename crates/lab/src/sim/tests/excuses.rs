@@ -45,3 +45,12 @@ fn a_fault_prolongs_the_doubt_after_a_blind_spell_only_from_its_own_end() {
         assert_says(&verdict, "LateRecords");
     }
 }
+
+#[test]
+fn a_blind_recovery_is_held_to_the_wait_that_was_in_force() {
+    let verdict = falsified("blind-recovery-held-to-a-later-wait", |record| {
+        // The edit that lengthened the wait is said to have come before the recovery.
+        (record.configs[1].asked_ms, record.configs[1].settled_ms) = (record.from_ms, record.from_ms);
+    });
+    find(&verdict, Promise::NeverSooner, Wrong);
+}
