@@ -54,3 +54,11 @@ fn a_blind_recovery_is_held_to_the_wait_that_was_in_force() {
     });
     find(&verdict, Promise::NeverSooner, Wrong);
 }
+
+#[test]
+fn a_region_that_keeps_a_site_is_not_excused_by_another_that_is_on_leave() {
+    for name in ["region-left-to-a-site-on-leave", "plain-region-left-to-a-site-on-leave"] {
+        let verdict = falsified(name, |record| record.relabels.clear());
+        assert_says(&verdict, "clients hold UNCERTAIN (Some(Maintenance)");
+    }
+}
