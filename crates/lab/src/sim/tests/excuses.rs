@@ -62,3 +62,14 @@ fn a_region_that_keeps_a_site_is_not_excused_by_another_that_is_on_leave() {
         assert_says(&verdict, "clients hold UNCERTAIN (Some(Maintenance)");
     }
 }
+
+#[test]
+fn a_clone_hides_a_loss_for_only_a_lease_after_it_has_stopped() {
+    let verdict = falsified("lease-runs-from-the-clone", |record| {
+        let hiding = |kind: &FaultKind| matches!(kind, FaultKind::Impaired(_) | FaultKind::Duplicate { .. });
+        end_sooner(record, 1500, hiding);
+        let away = record.faults.iter_mut().filter(|fault| fault.kind == FaultKind::Unreachable(0));
+        away.for_each(|fault| fault.from_ms -= 1500);
+    });
+    assert_says(&verdict, "into InputLost");
+}
