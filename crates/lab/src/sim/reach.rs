@@ -198,6 +198,12 @@ impl World<'_> {
                 let until_ms = std::mem::replace(until_ms, heard_ms);
                 let kind = FaultKind::Suspected(site);
                 self.outside.record.faults.push(FaultSpan { from_ms: heard_ms, until_ms, kind });
+            } else {
+                // A site that is told soon afterward to take a new log id is in doubt for a window from then.
+                let soon_ms = heard_ms..heard_ms + self.outside.configs.longest_lease_ms() + RELINK_MS;
+                let mut renewals = self.outside.renewals.iter();
+                let renewal = renewals.find(|(site, ms)| kind.site() == Some(*site) && soon_ms.contains(ms));
+                *until_ms += renewal.map_or(0, |(_, ms)| ms - heard_ms);
             }
         }
     }

@@ -401,6 +401,7 @@ impl SiteHost {
                 }
                 Output::RenewLog(id) if id == self.log.id => {
                     self.log.id = LogId(outside.agenda.rng.random());
+                    outside.renewals.push((self.site, outside.agenda.now_ms));
                     let tick = process.sequencer.renew_log(self.log.id);
                     self.log.lost_through = self.log.lost_through.max(Some(tick));
                 }

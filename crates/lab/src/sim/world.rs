@@ -78,6 +78,8 @@ pub struct Outside<'a> {
     pub lost_votes: Vec<(usize, Range<u64>)>,
     /// Each time that a coordinator's process first read a message from a site.
     pub first_heard_ms: Vec<u64>,
+    /// Each time that a site took a new log id.
+    pub renewals: Vec<(usize, u64)>,
     /// How many processes have stopped on each node.
     deaths: BTreeMap<Node, u32>,
     /// Everything that sites have sent, with when and by whom.
@@ -167,6 +169,7 @@ impl<'a> World<'a> {
             site_of_host,
             lost_votes: Vec::new(),
             first_heard_ms: Vec::new(),
+            renewals: Vec::new(),
             deaths: BTreeMap::new(),
             #[cfg(test)]
             reports: Vec::new(),
