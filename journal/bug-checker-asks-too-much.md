@@ -14,3 +14,4 @@ Each row has a test in [`excuses.rs`](../crates/lab/src/sim/tests/excuses.rs), w
 | `region-left-to-a-site-on-leave`, `plain-region-left-to-a-site-on-leave` | A region whose only site is on maintenance is blind at once. The checker saw that only if it lasted 3 s | A region need not be SAFE while some of its sites are out of the fleet and all the others are moving |
 | `lease-runs-from-the-clone` | A second process that is heard while the first cannot be looks like a restart, so the lease runs from its last message | A loss of input may stay hidden for that lease, if the site stays away |
 | `doubt-runs-from-the-new-log-id`, `doubt-runs-from-the-return-of-a-cloned-site` | A site is not trusted within a window of getting a new log id, which may come a little after its return | The window runs from the first new id, if that comes within a lease and 2 s of the return |
+| `two-long-names-fill-a-report` | A report holds its window and framing too, so two names of 1,000 bytes do not fit in 2,048 | Keys may go unwatched once they come within 96 bytes of the bound, which is 4 MiB outside the simulator |

@@ -84,3 +84,9 @@ fn the_doubt_after_a_new_log_id_is_no_longer_than_it_has_to_be() {
         assert_says(&verdict, "clients hold UNCERTAIN (Some(LostInput)");
     }
 }
+
+#[test]
+fn names_that_fit_a_report_with_its_framing_are_owed_a_status() {
+    let verdict = falsified("two-long-names-fill-a-report", |record| record.report_bytes = Some(2048 + 100));
+    find(&verdict, Promise::UncertainOnlyWithCause, Late);
+}
