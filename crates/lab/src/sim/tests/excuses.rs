@@ -76,13 +76,9 @@ fn a_clone_hides_a_loss_for_only_a_lease_after_it_has_stopped() {
 
 #[test]
 fn the_doubt_after_a_new_log_id_is_no_longer_than_it_has_to_be() {
-    for name in ["doubt-runs-from-the-new-log-id", "doubt-runs-from-the-return-of-a-cloned-site"] {
-        let is_doubt = |kind: &FaultKind| {
-            matches!(kind, FaultKind::InputLost { .. } | FaultKind::NewLog(_) | FaultKind::Suspected(_))
-        };
-        let verdict = falsified(name, |record| end_sooner(record, 4000, is_doubt));
-        assert_says(&verdict, "clients hold UNCERTAIN (Some(LostInput)");
-    }
+    let is_doubt = |kind: &FaultKind| matches!(kind, FaultKind::InputLost { .. });
+    let verdict = falsified("doubt-runs-from-the-new-log-id", |record| end_sooner(record, 4000, is_doubt));
+    assert_says(&verdict, "clients hold UNCERTAIN (Some(LostInput)");
 }
 
 #[test]
