@@ -2,7 +2,7 @@
 
 use safezone_coordinator::json::State;
 
-use super::wrong_or_late::find;
+use super::wrong_or_late::{find, with_other_rules};
 use super::*;
 use crate::promises::Severity::{Late, Wrong};
 use crate::promises::{FaultKind, Promise};
@@ -37,13 +37,11 @@ fn a_key_that_was_not_firing_when_a_site_went_missing_is_owed_safe_after_a_blind
 }
 
 #[test]
-fn a_fault_prolongs_the_doubt_after_a_blind_spell_only_from_its_own_end() {
-    for name in ["fault", "outage"].map(|what| format!("{what}-breaks-the-wait-after-a-blind-spell")) {
-        let verdict = falsified(&name, |record| {
-            end_sooner(record, 9000, |kind| !matches!(kind, FaultKind::RefusingLate(_)));
-        });
-        assert_says(&verdict, "LateRecords");
-    }
+fn a_fault_prolongs_the_doubt_after_a_blind_spell_by_only_one_more_wait() {
+    let verdict = falsified("outage-breaks-the-wait-after-a-blind-spell", |record| {
+        *record = with_other_rules(record, "for = \"6000ms\"", "for = \"1000ms\"");
+    });
+    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
 }
 
 #[test]
