@@ -6,10 +6,12 @@
 mod cursor;
 mod deliver;
 mod follower;
+mod gzip;
 mod rotations;
 mod source;
 #[cfg(test)]
 mod tests;
+mod trail;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -77,7 +79,7 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
             None => {}
         }
         // Lines that trickle in are gathered, or each would cost an fsync here and one at the site.
-        if (batch.lines.len() as u64) < cursor::BATCH_BYTES / 2 {
+        if (batch.lines.len() as u64) < source::BATCH_BYTES / 2 {
             sleep(POLL).await;
         }
     }
@@ -87,6 +89,8 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
 fn to_json(format: &LogFormat, lines: &[u8], flaws: &mut Flaws) -> Vec<u8> {
     let (mut records, mut start) = (Vec::with_capacity(lines.len()), 0);
     for end in memchr::memchr_iter(b'\n', lines) {
+        // A power loss can leave zeros where lines had been, and the next line follows those.
+        start += lines[start..end].iter().take_while(|&&byte| byte == 0).count();
         flaws.unmatched += u64::from(!format.write_json(&lines[start..end], &mut records));
         records.push(b'\n');
         start = end + 1;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -246,4 +247,178 @@ fn a_log_that_is_written_compressed_is_followed_as_it_grows() {
         bench.drain(&mut follower);
     }
     assert!(bench.drain(&mut bench.start()) == lines.join(" ") + " z");
+}
+
+/// Lines that sort in the order of their numbers.
+fn numbered(numbers: Range<u32>) -> String {
+    numbers.map(|number| format!("{number:05}-{:x}\n", number.wrapping_mul(2_654_435_761))).collect()
+}
+
+impl Bench {
+    /// A log with these lines, all of which have been sent.
+    fn having_sent(text: impl AsRef<[u8]>) -> (Self, Follower) {
+        let mut bench = Self::new();
+        let mut follower = bench.start();
+        bench.write("log", text);
+        bench.drain(&mut follower);
+        (bench, follower)
+    }
+
+    fn cut(&self, bytes: usize) {
+        File::options().write(true).open(self.path("log")).unwrap().set_len(bytes as u64).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_counts(&mut self, follower: &mut Follower, numbers: Range<u32>) {
+        let (counted, wanted) = (self.drain(follower), numbered(numbers).trim_end().replace('\n', " "));
+        assert!(counted == wanted, "{} lines of {}", counted.split(' ').count(), wanted.split(' ').count());
+    }
+}
+
+#[test]
+fn a_log_that_lost_its_end_goes_on_with_the_new_lines_however_many_came_before_the_start() {
+    for (kept, before_start) in [(2900, 0), (2900, 50), (2900, 400), (10, 0)] {
+        let (mut bench, _) = Bench::having_sent(numbered(0..3000));
+        bench.cut(numbered(0..kept).len());
+        bench.write("log", numbered(3000..3000 + before_start));
+        let mut follower = bench.start();
+        bench.drain(&mut follower);
+        bench.write("log", numbered(3000 + before_start..3500));
+        bench.assert_counts(&mut follower, 0..3500);
+    }
+}
+
+#[test]
+fn a_log_that_was_cut_inside_a_line_spoils_no_new_one() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..1000));
+    bench.cut(8192);
+    let mut follower = bench.start();
+    bench.drain(&mut follower);
+    bench.write("log", numbered(1000..1100));
+    bench.assert_counts(&mut follower, 0..1100);
+}
+
+#[test]
+fn what_is_left_of_a_batch_in_flight_goes_under_its_number() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..500));
+    bench.write("log", numbered(500..600));
+    bench.send_one(&mut follower);
+    bench.cut(numbered(0..550).len());
+    bench.write("log", numbered(600..700));
+    bench.assert_counts(&mut bench.start(), 0..700);
+}
+
+#[test]
+fn a_log_that_lost_its_end_is_not_sent_again_beside_a_backup_that_has_it() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..1000));
+    bench.copy("log", "log-20270104");
+    bench.cut(numbered(0..900).len());
+    bench.write("log", numbered(1000..1200));
+    bench.assert_counts(&mut bench.start(), 0..1200);
+}
+
+#[test]
+fn a_compressed_log_that_lost_its_end_goes_on_with_the_new_lines() {
+    let kept = gzip(&numbered(0..900));
+    for is_running in [false, true] {
+        let (mut bench, running) = Bench::having_sent([kept.clone(), gzip(&numbered(900..1000))].concat());
+        bench.cut(kept.len());
+        bench.write("log", gzip(&numbered(1000..1050)));
+        bench.assert_counts(&mut if is_running { running } else { bench.start() }, 0..1050);
+    }
+}
+
+#[test]
+fn a_copy_that_replaces_the_log_is_read_from_where_the_log_had_come_to() {
+    let edits = [numbered(0..2000), numbered(700..2000), numbered(0..1500) + &numbered(1600..2000)];
+    for (copy, is_running) in edits.iter().flat_map(|copy| [(copy, false), (copy, true)]) {
+        let (mut bench, running) = Bench::having_sent(numbered(0..2000));
+        bench.write("log", numbered(2000..2010));
+        bench.write("copy", copy.clone() + &numbered(2000..2010));
+        bench.rename("copy", "log");
+        bench.write("log", numbered(2010..2020));
+        bench.assert_counts(&mut if is_running { running } else { bench.start() }, 0..2020);
+        bench.write("log", numbered(2020..2030));
+        bench.assert_counts(&mut bench.start(), 0..2030);
+    }
+}
+
+#[test]
+fn a_server_that_writes_on_to_the_replaced_log_is_still_followed() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+    let mut server = File::options().append(true).open(bench.path("log")).unwrap();
+    bench.copy("log", "copy");
+    bench.rename("copy", "log");
+    server.write_all(numbered(100..110).as_bytes()).unwrap();
+    bench.drain(&mut follower);
+    server.write_all(numbered(110..120).as_bytes()).unwrap();
+    bench.write("log", numbered(120..130));
+    bench.assert_counts(&mut follower, 0..130);
+}
+
+#[test]
+fn a_log_that_is_emptied_and_filled_again_is_not_sent_again() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+    bench.cut(0);
+    bench.drain(&mut follower);
+    bench.write("log", numbered(0..110));
+    bench.assert_counts(&mut follower, 0..110);
+}
+
+#[test]
+fn a_new_log_whose_lines_are_like_the_old_ones_is_no_copy() {
+    let (mut bench, mut follower) = Bench::having_sent("a\n".repeat(20));
+    bench.compress("log", "log.1.gz");
+    bench.write("log", "a\n".repeat(30));
+    assert_eq!(bench.drain(&mut follower).split(' ').count(), 50);
+}
+
+#[test]
+fn a_file_that_is_compressed_while_it_waits_for_its_turn_is_read() {
+    let (mut bench, _) = Bench::having_sent("a\n");
+    bench.write("log", "b\n");
+    bench.rename("log", "log.2");
+    bench.write("log.1", "c\n");
+    let waiting = File::options().write(true).open(bench.path("log.1")).unwrap();
+    bench.write("log", "d\n");
+    let modified = waiting.metadata().unwrap().modified().unwrap();
+    File::options()
+        .write(true)
+        .open(bench.path("log"))
+        .unwrap()
+        .set_modified(modified + Duration::from_secs(9))
+        .unwrap();
+    bench.send_one(&mut bench.start());
+    bench.compress("log.1", "log.1.gz");
+    assert_eq!(bench.drain(&mut bench.start()), "a b c d");
+}
+
+#[test]
+fn a_gzip_member_that_is_cut_short_costs_only_its_own_last_lines() {
+    let (cut, logged) = (gzip(&numbered(100..200)), numbered(0..400));
+    for (length, zeros) in (2..cut.len()).step_by(37).flat_map(|length| [(length, 0), (length, 600)]) {
+        let (mut bench, mut follower) = Bench::having_sent(gzip(&numbered(0..100)));
+        for part in [[&cut[..length], &vec![0; zeros]].concat(), gzip(&numbered(200..300))] {
+            bench.write("log", part);
+            bench.drain(&mut follower);
+        }
+        bench.write("log", gzip(&numbered(300..400)));
+        let counted = bench.drain(&mut bench.start());
+        let (mut whole, halves): (Vec<_>, Vec<_>) =
+            counted.split_whitespace().partition(|counted| logged.lines().any(|line| line == *counted));
+        assert!(halves.len() <= 1 && whole.is_sorted_by(|a, b| a < b), "cut at {length}: {counted}");
+        whole.retain(|line| !line.starts_with("001"));
+        assert_eq!(whole.len(), 300, "cut at {length}");
+    }
+}
+
+#[test]
+fn a_state_that_has_no_hashes_of_lines_is_read() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..1000));
+    let mut state: serde_json::Value =
+        serde_json::from_slice(&fs::read(bench.path("state")).unwrap()).unwrap();
+    state["cursors"][0].as_object_mut().unwrap().retain(|name, _| name != "end" && !name.ends_with("_lines"));
+    fs::write(bench.path("state"), state.to_string()).unwrap();
+    bench.write("log", numbered(1000..1100));
+    bench.assert_counts(&mut bench.start(), 0..1100);
 }

@@ -1,0 +1,185 @@
+//! The text of a gzip file that may still be growing, as it does under nginx's `access_log … gzip`.
+//!
+//! Such a file is a row of members, one for each flush. A full disk or a kill leaves one of them cut short, and the
+//! next is written right after it. A decoder would take that next one for more of the same, and make up text from it,
+//! earlier lines included. So a member that is not whole is read only up to the next header.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use flate2::bufread::GzDecoder;
+
+const CHUNK_BYTES: u64 = 64 << 10;
+const HEADER_BYTES: usize = 10;
+
+#[derive(Default)]
+pub struct Inflater {
+    /// Text that has been inflated and may be asked for again, and where in the whole text it begins.
+    text: Vec<u8>,
+    text_offset: u64,
+    /// Where the current member begins, in the file and in the text.
+    member_offsets: (u64, u64),
+    member: Option<Member>,
+    /// The file's length at the last read.
+    file_bytes: u64,
+    /// Whether it had no more to give at that length.
+    is_exhausted: bool,
+    /// Where in the file the last member begins that was found damaged.
+    damaged_at: Option<u64>,
+}
+
+struct Member {
+    decoder: GzDecoder<BufReader<Part>>,
+    /// Where in the whole text it has come to.
+    text_offset: u64,
+    /// The file's length when it was begun.
+    file_bytes: u64,
+    /// Where the next one begins, if this one is not whole and another follows it.
+    next: Option<u64>,
+}
+
+impl Inflater {
+    /// Up to `limit_bytes` of the text of the file's first `file_bytes`. It is cheap at offsets that never fall.
+    pub fn read(
+        &mut self,
+        file: &Arc<File>,
+        file_bytes: u64,
+        offset: u64,
+        limit_bytes: u64,
+    ) -> io::Result<Vec<u8>> {
+        if offset < self.text_offset {
+            *self = Self::default();
+        }
+        self.is_exhausted &= file_bytes <= self.file_bytes;
+        self.file_bytes = self.file_bytes.max(file_bytes);
+        loop {
+            let passed = self.index_of(offset);
+            self.text.drain(..passed);
+            self.text_offset += passed as u64;
+            if self.text_end() >= offset + limit_bytes || self.is_exhausted {
+                return Ok(self.text[..self.index_of(offset + limit_bytes)].to_vec());
+            }
+            self.is_exhausted = !self.inflate_some(file)?;
+        }
+    }
+
+    /// How long the file has been seen to be.
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    pub fn damaged_at(&self) -> Option<u64> {
+        self.damaged_at
+    }
+
+    fn text_end(&self) -> u64 {
+        self.text_offset + self.text.len() as u64
+    }
+
+    /// The place in `text` that is nearest to an offset in the whole text.
+    fn index_of(&self, offset: u64) -> usize {
+        usize::try_from(offset.saturating_sub(self.text_offset)).unwrap_or(usize::MAX).min(self.text.len())
+    }
+
+    /// False at the end of the file. A member that is cut short there is begun again when the file has grown.
+    fn inflate_some(&mut self, file: &Arc<File>) -> io::Result<bool> {
+        let (start, text_start) = self.member_offsets;
+        let rest = Part { file: Arc::clone(file), start, end: self.file_bytes };
+        let mut member = match self.member.take() {
+            Some(member) => member,
+            None if start >= rest.end => return Ok(false),
+            None => Member::begin(rest.clone(), text_start)?,
+        };
+        let mut more = Vec::new();
+        let outcome = (&mut member.decoder).take(CHUNK_BYTES).read_to_end(&mut more);
+        let known = usize::try_from(self.text_end() - member.text_offset).unwrap_or(usize::MAX);
+        self.text.extend(more.iter().skip(known));
+        member.text_offset += more.len() as u64;
+        match (outcome, member.next) {
+            (Ok(0), _) => {
+                let reader = member.decoder.into_inner();
+                self.member_offsets =
+                    (reader.get_ref().start - reader.buffer().len() as u64, self.text_end());
+            }
+            (Ok(_), _) => self.member = Some(member),
+            (Err(error), _) if error.raw_os_error().is_some() => return Err(error),
+            (Err(_), Some(next)) => {
+                // Half a line must not spoil the next one. The site rejects it, and counts that.
+                self.text.push(b'\n');
+                (self.damaged_at, self.member_offsets) = (Some(start), (next, self.text_end()));
+            }
+            (Err(error), None) => {
+                if error.kind() != io::ErrorKind::UnexpectedEof {
+                    self.damaged_at = Some(start);
+                }
+                // The file may have grown since this member was begun.
+                return Ok(member.file_bytes < rest.end);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Member {
+    /// The member that `rest` begins with.
+    fn begin(mut rest: Part, text_offset: u64) -> io::Result<Self> {
+        let decode = |part: &Part| GzDecoder::new(BufReader::new(part.clone()));
+        let (file_bytes, mut next) = (rest.end, None);
+        match io::copy(&mut decode(&rest), &mut io::sink()) {
+            Ok(_) => {}
+            Err(error) if error.raw_os_error().is_some() => return Err(error),
+            Err(_) => (rest.end, next) = rest.clone().first_member()?,
+        }
+        Ok(Self { decoder: decode(&rest), text_offset, file_bytes, next })
+    }
+}
+
+/// A range of a file's bytes.
+#[derive(Clone)]
+struct Part {
+    file: Arc<File>,
+    start: u64,
+    end: u64,
+}
+
+impl Part {
+    /// Where the bytes of its first member end, and where the second begins, going by headers alone.
+    /// The zeros that a power loss leaves between them belong to neither.
+    fn first_member(mut self) -> io::Result<(u64, Option<u64>)> {
+        self.start += 1;
+        let mut end = self.start;
+        loop {
+            let (start, mut bytes) = (self.start, Vec::new());
+            (&mut self).take(CHUNK_BYTES).read_to_end(&mut bytes)?;
+            let header = memchr::memchr_iter(0x1f, &bytes).find(|&at| may_be_header(&bytes[at..]));
+            let last = bytes[..header.unwrap_or(bytes.len())].iter().rposition(|&byte| byte != 0);
+            end = last.map_or(end, |last| start + last as u64 + 1);
+            match header {
+                Some(at) if at + HEADER_BYTES <= bytes.len() => return Ok((end, Some(start + at as u64))),
+                _ if (bytes.len() as u64) < CHUNK_BYTES => return Ok((end, None)),
+                Some(at) => self.start = start + at as u64,
+                None => {}
+            }
+        }
+    }
+}
+
+impl Read for Part {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let left = usize::try_from(self.end.saturating_sub(self.start)).unwrap_or(usize::MAX);
+        let length = left.min(buffer.len());
+        self.file.read_at(&mut buffer[..length], self.start).inspect(|&read| self.start += read as u64)
+    }
+}
+
+/// Whether the bytes begin as a member does (RFC 1952), as far as they go.
+fn may_be_header(bytes: &[u8]) -> bool {
+    bytes.iter().take(HEADER_BYTES).enumerate().all(|(at, byte)| {
+        matches!(
+            (at, byte),
+            (0, 0x1f) | (1, 0x8b) | (2, 8) | (3, ..32) | (4..8, _) | (8, 0 | 2 | 4) | (9, ..14 | 255)
+        )
+    })
+}
