@@ -42,7 +42,11 @@ impl Metrics {
         };
         Self {
             records_accepted: counter(registry, "records_accepted", "Records made durable"),
-            records_rejected: counter(registry, "records_rejected", "Malformed records in durable batches"),
+            records_rejected: counter(
+                registry,
+                "records_rejected",
+                "Malformed records, with an estimate for each body that was refused for good",
+            ),
             records_late: counter(registry, "records_late", "Records turned away as older than max_age"),
             fields_unreadable: counter(
                 registry,

@@ -63,5 +63,6 @@ fn unescape<'a>(written: &[u8], content: &'a [u8]) -> Cow<'a, [u8]> {
     if !content.contains(&b'\\') {
         return Cow::Borrowed(content);
     }
-    Jiter::new(written).next_str().map_or(Cow::Borrowed(content), |text| Cow::Owned(text.into()))
+    let written = String::from_utf8_lossy(written);
+    Jiter::new(written.as_bytes()).next_str().map_or(Cow::Borrowed(content), |text| Cow::Owned(text.into()))
 }

@@ -1,10 +1,13 @@
 //! OTLP's messages in JSON.
 
-use jiter::{Jiter, Peek};
+use std::borrow::Cow;
+
+use jiter::Jiter;
 use serde_json::json;
 
 use super::{Item, Member, Syntax, Walk, malformed};
-use crate::json::text_of;
+use crate::DecodeError;
+use crate::json::{skip_space, text_of, value_length};
 
 pub(crate) struct Json;
 
@@ -14,34 +17,64 @@ impl Syntax for Json {
         wanted: &[Member],
         mut visit: impl FnMut(Member, Item<'a>) -> Walk,
     ) -> Walk {
-        let find = |key: &str| wanted.iter().copied().find(|member| member.1 == key);
-        let mut json = Jiter::new(message);
-        let mut next = json.next_object().map_err(malformed)?.map(find);
-        while let Some(member) = next {
-            match member {
-                Some(member) => visit_values(&mut json, |item| visit(member, item))?,
-                None => json.next_skip().map_err(malformed)?,
+        let after = each_element(skip_space(message), *b"{}", |rest| {
+            let key = take_value(rest).ok().filter(|key| key.starts_with(b"\""));
+            let (key, value) =
+                key.zip(rest.strip_prefix(b":")).ok_or_else(|| malformed("expected a key and `:`"))?;
+            let key = content(key)?;
+            *rest = skip_space(value);
+            // A repeated member is an array, and a null one is not there.
+            match wanted.iter().find(|member| *member.1.as_bytes() == *key) {
+                Some(&member) if rest.starts_with(b"[") => {
+                    *rest = each_element(rest, *b"[]", |rest| {
+                        visit(member, Item::Bytes(content(take_value(rest)?)?))
+                    })?;
+                    Ok(())
+                }
+                Some(&member) if !rest.starts_with(b"null") => {
+                    visit(member, Item::Bytes(content(take_value(rest)?)?))
+                }
+                _ => take_value(rest).map(drop),
             }
-            next = json.next_key().map_err(malformed)?.map(find);
-        }
-        json.finish().map_err(malformed)
+        })?;
+        if after.is_empty() { Ok(()) } else { Err(malformed("there is more after the end of a message")) }
     }
 }
 
-/// A repeated member is an array, and a null one is not there.
-fn visit_values<'a>(json: &mut Jiter<'a>, mut visit: impl FnMut(Item<'a>) -> Walk) -> Walk {
-    match json.peek().map_err(malformed)? {
-        Peek::Null => json.known_null().map_err(malformed),
-        Peek::Array => {
-            let mut next = json.known_array().map_err(malformed)?;
-            while let Some(peek) = next {
-                visit(Item::Bytes(text_of(json, peek).map_err(malformed)?))?;
-                next = json.array_step().map_err(malformed)?;
-            }
-            Ok(())
-        }
-        peek => visit(Item::Bytes(text_of(json, peek).map_err(malformed)?)),
+/// Has `take` take each element of the object or array that `text` starts with, and gives what follows that.
+fn each_element<'a>(
+    text: &'a [u8],
+    [open, close]: [u8; 2],
+    mut take: impl FnMut(&mut &'a [u8]) -> Walk,
+) -> Result<&'a [u8], DecodeError> {
+    let past = |text: &'a [u8], byte: u8| {
+        text.strip_prefix(&[byte])
+            .map(skip_space)
+            .ok_or_else(|| malformed(format!("expected `{}`", char::from(byte))))
+    };
+    let mut rest = past(text, open)?;
+    let mut more = !rest.starts_with(&[close]);
+    while more {
+        take(&mut rest)?;
+        more = rest.starts_with(b",");
+        rest = skip_space(&rest[usize::from(more)..]);
     }
+    past(rest, close)
+}
+
+/// A value as it is written. A flaw inside it is found only by whoever reads it, and so costs one record at most.
+fn take_value<'a>(rest: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
+    let (value, after) = rest.split_at(value_length(rest).map_err(malformed)?);
+    *rest = skip_space(after);
+    Ok(value)
+}
+
+/// A string's content, or any other value as it is written.
+fn content(value: &[u8]) -> Result<Cow<'_, [u8]>, DecodeError> {
+    if !value.starts_with(b"\"") {
+        return Ok(Cow::Borrowed(value));
+    }
+    text_of(&mut Jiter::new(value), jiter::Peek::String).map_err(malformed)
 }
 
 /// An `ExportLogsServiceResponse`, which is empty unless it has a `partialSuccess`.

@@ -79,8 +79,12 @@ pub(crate) fn decode<S: Syntax>(
         S::each(resource_logs, SCOPE_LOGS, |scope_logs| {
             let mut of_scope = of_resource.clone();
             S::each(scope_logs, SCOPE, |scope| entries::<S>(scope, SCOPE_ATTRIBUTES, root, &mut of_scope))?;
-            S::each(scope_logs, LOG_RECORDS, |log| {
-                records.push(records.next_number(), &log_record::<S>(log, &of_scope)?)
+            S::each(scope_logs, LOG_RECORDS, |log| match log_record::<S>(log, &of_scope) {
+                Ok(row) => records.push(records.next_number(), &row),
+                Err(error) => records.reject(records.next_number(), || match error {
+                    DecodeError::Malformed { reason, .. } => reason,
+                    other => other.to_string(),
+                }),
             })
         })
     })?;
@@ -115,7 +119,8 @@ fn log_record<'a, S: Syntax>(log: &[u8], inherited: &Row<'a>) -> Result<Row<'a>,
 fn body<S: Syntax>(value: &[u8], row: &mut Row) -> Walk {
     S::visit(value, &[STRING, MAP], |member, item| match (member, item) {
         (MAP, Item::Bytes(map)) => entries::<S>(&map, MAP_ENTRIES, row.decoder.paths.root(), row),
-        (STRING, Item::Bytes(text)) if text.starts_with(b"{") => {
+        (STRING, Item::Bytes(mut text)) if text.starts_with(b"{") => {
+            crate::json::mend_surrogates(&mut text);
             let mut with_body = row.clone();
             if crate::json::read_record(&text, &mut with_body).is_ok() {
                 *row = with_body;

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test makes its own data")]
 
+mod bad_records;
 mod bounds;
 mod clients;
 mod json;

@@ -249,7 +249,17 @@ impl Api {
     }
 
     fn count(&self, error: ApiError) -> ApiError {
-        self.shared.metrics.refusals.get_or_create(&[("code", error.status.as_u16())]).inc();
+        let metrics = &self.shared.metrics;
+        // A shipper drops such a body. Its records cannot be counted, so it stands for as many as a usual batch has.
+        if matches!(
+            error.status,
+            StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE | StatusCode::UNSUPPORTED_MEDIA_TYPE
+        ) {
+            metrics
+                .records_rejected
+                .inc_by((metrics.records_accepted.get() / metrics.batches.get().max(1)).max(1));
+        }
+        metrics.refusals.get_or_create(&[("code", error.status.as_u16())]).inc();
         error
     }
 }

@@ -117,3 +117,14 @@ async fn large_batches_cost_the_memory_of_one() {
     }
     assert!(peak_mib() < before_mib + 30, "from {before_mib} MiB to {} MiB", peak_mib());
 }
+
+#[tokio::test]
+async fn a_refused_body_counts_as_a_usual_batch_of_rejected_records() {
+    let cluster = fleet(CONFIG, &[]).await;
+    answer(post(&cluster, "/v1/records").body("{\"x\": 1}\n".repeat(40))).await;
+    let broken = post(&cluster, "/v1/records").header("content-type", "application/json").body("[{\"x\": 1");
+    refusal(broken, StatusCode::BAD_REQUEST, "JSON").await;
+    let fleet_view = async || cluster.get(COORDINATOR, "/v1/sites").await;
+    let shows_it = async || fleet_view().await.filter(|fleet| fleet["sites"][0]["input"]["rejected"] == 40);
+    wait_until("the fleet view shows the refused body", PATIENCE, shows_it).await.unwrap();
+}

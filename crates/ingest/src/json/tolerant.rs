@@ -1,0 +1,75 @@
+//! What keeps the flaws of one record from spoiling the body that it is in.
+//!
+//! A visitor chooses some of a record's bytes, and a shipper does not send a refused body again.
+
+use std::borrow::Cow;
+
+use jiter::{Jiter, JiterError, JsonErrorType};
+
+/// Turns each half of a surrogate pair that stands alone into U+FFFD. JSON allows those, and the parser does not.
+/// JavaScript writes one for a string that was cut inside an emoji, and Python for a byte that is not UTF-8.
+pub(crate) fn mend_surrogates(text: &mut Cow<'_, [u8]>) {
+    const ESCAPE_BYTES: usize = br"\u0000".len();
+    let unit = |text: &[u8], at: usize| {
+        let digits = text.get(at..at + ESCAPE_BYTES)?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let mut at = 0;
+    while let Some(found) = text.get(at..).and_then(|rest| memchr::memchr(b'\\', rest)) {
+        at += found;
+        at += match unit(text, at) {
+            Some(0xD800..0xDC00) if matches!(unit(text, at + ESCAPE_BYTES), Some(0xDC00..0xE000)) => {
+                2 * ESCAPE_BYTES
+            }
+            Some(0xD800..0xE000) => {
+                text.to_mut()[at..at + ESCAPE_BYTES].copy_from_slice(br"\ufffd");
+                ESCAPE_BYTES
+            }
+            _ => 2,
+        };
+    }
+}
+
+/// The length of the value that `text` starts with, whether or not its strings and numbers can be read.
+pub(crate) fn value_length(text: &[u8]) -> Result<usize, JiterError> {
+    let mut json = Jiter::new(text);
+    match json.next_skip() {
+        Ok(()) => Ok(json.current_index()),
+        Err(error) => length_in_spite_of(&error, text).ok_or(error),
+    }
+}
+
+/// The same for a value that could not be read. None if the error is in its punctuation, so that its end is unknown.
+pub(super) fn length_in_spite_of(error: &JiterError, text: &[u8]) -> Option<usize> {
+    use JsonErrorType::*;
+    let jiter::JiterErrorType::JsonError(kind) = &error.error_type else { return None };
+    let is_in_one_token = match kind {
+        // Python writes `NaN` and `Infinity`.
+        ExpectedSomeValue => text.get(error.index).is_some_and(u8::is_ascii_alphabetic),
+        InvalidEscape | InvalidUnicodeCodePoint | ControlCharacterWhileParsingString => true,
+        ExpectedSomeIdent | InvalidNumber | NumberOutOfRange | RecursionLimitExceeded => true,
+        _ => false,
+    };
+    is_in_one_token.then(|| length_by_brackets(text)).flatten()
+}
+
+fn length_by_brackets(text: &[u8]) -> Option<usize> {
+    let (mut at, mut depth) = (0, 0usize);
+    loop {
+        match text.get(at)? {
+            b'"' => loop {
+                at += 1 + memchr::memchr2(b'"', b'\\', text.get(at + 1..)?)?;
+                if text[at] == b'"' {
+                    break;
+                }
+                at += 1;
+            },
+            b',' | b']' | b'}' if depth == 0 => return Some(at),
+            b'[' | b'{' => depth += 1,
+            b']' | b'}' if depth == 1 => return Some(at + 1),
+            b']' | b'}' => depth -= 1,
+            _ => {}
+        }
+        at += 1;
+    }
+}
