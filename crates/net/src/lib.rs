@@ -10,6 +10,6 @@ mod process;
 mod security;
 mod socket;
 
-pub use client::{Client, ClientArgs, ClientError};
+pub use client::{Client, ClientArgs, ClientError, read_within};
 pub use process::{init_logging, machine_now, now, share_fleet_time, shutdown_signal};
-pub use security::{Scope, Security, SecurityArgs, TokenName};
+pub use security::{NodeClient, Scope, Security, SecurityArgs, TokenName};

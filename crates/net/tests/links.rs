@@ -186,3 +186,24 @@ fn another_authoritys_revocation_list_is_not_taken() {
     std::fs::copy(other.1.path().join("revoked.pem"), pki.0.node_dir("hub").join("revoked.pem")).unwrap();
     assert!(format!("{:#}", pki.load("hub").unwrap_err()).contains("not of one authority"));
 }
+
+#[tokio::test]
+async fn a_link_closes_when_a_certificate_ends() {
+    let mut pki = Pki::new();
+    pki.0.renew(&["hub".into(), "west".into()], 30).unwrap();
+    let mut hub = Hub::start(&pki.of("hub"));
+    let dialed = (
+        hub.dial(&pki.of("east"), site("east")).await.unwrap(),
+        hub.dial(&pki.of("west"), site("west")).await.unwrap(),
+    );
+    let (_, mut from_east) = hub.links.recv().await.unwrap().split();
+    let (_, mut from_west) = hub.links.recv().await.unwrap().split();
+    let (_to_hub, mut at_east) = dialed.0.split();
+
+    tokio::time::pause();
+    let (hour, day) = (Duration::from_secs(3600), Duration::from_secs(86_400));
+    assert!(timeout(day - hour, from_east.recv()).await.is_err());
+    assert!(matches!(timeout(2 * hour, from_east.recv()).await, Ok(Err(LinkError::Revoked(_)))));
+    assert!(matches!(timeout(hour, at_east.recv()).await, Ok(Err(LinkError::Revoked(_)))));
+    assert!(timeout(day, from_west.recv()).await.is_err());
+}

@@ -16,6 +16,7 @@ use crate::window;
 
 const SITES_AT_ONCE: usize = 64;
 /// A site reads its whole window, and perhaps another auditor's first.
+const MAX_TESTIMONY_BYTES: usize = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 /// How far a reported value may be from the exact one, relatively.
 const TOLERANCE: f64 = 1e-9;
@@ -126,7 +127,8 @@ pub async fn audit(claim: &Claim, client: &Client, heard: impl Fn()) -> anyhow::
 async fn ask(client: &Client, witness: &Witness, question: &Question) -> anyhow::Result<Testimony> {
     let site =
         client.at_advertised(witness.url.as_deref().context("the leader does not know its address")?)?;
-    Ok(site.send(site.post("/v1/audit").json(question).timeout(ANSWER_TIMEOUT)).await?.json().await?)
+    let answer = site.send(site.post("/v1/audit").json(question).timeout(ANSWER_TIMEOUT)).await?;
+    Ok(serde_json::from_slice(&safezone_net::read_within(answer, MAX_TESTIMONY_BYTES).await?)?)
 }
 
 impl Question {

@@ -41,8 +41,8 @@ pub enum LinkError {
     /// The listener would not have the dialer, for this reason.
     #[error("refused: {0}")]
     Refused(String),
-    /// The other end's certificate was good when the link began, and no longer is.
-    #[error("the other end's certificate is no longer good: {0}")]
+    /// A certificate of one end was good when the link began, and no longer is.
+    #[error("a certificate of this link is no longer good: {0}")]
     Revoked(rustls::Error),
     /// Connecting or greeting took too long.
     #[error("no answer in time")]

@@ -14,6 +14,7 @@ use crate::Answer;
 use crate::http::retries::{BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDEMPOTENCY_KEY};
 
 const RETRY: Duration = Duration::from_millis(500);
+const MAX_ANSWER_BYTES: usize = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub enum Delivery {
@@ -42,7 +43,10 @@ pub async fn deliver(client: &Client, batch: &Batch, records: Bytes) -> anyhow::
         }
         let sent = Instant::now();
         let error = match client.send(request.body(records.clone())).await {
-            Ok(response) => return Ok(Delivery::Done(response.json().await.ok())),
+            Ok(response) => {
+                let answer = safezone_net::read_within(response, MAX_ANSWER_BYTES).await.unwrap_or_default();
+                return Ok(Delivery::Done(serde_json::from_slice(&answer).ok()));
+            }
             Err(error) => error,
         };
         match &error {

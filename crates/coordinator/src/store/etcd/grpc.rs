@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use prost::Message;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, TE};
-use safezone_net::now;
+use safezone_net::{NodeClient, now};
 use tokio::time::timeout;
 
 use super::messages::{
@@ -43,15 +43,15 @@ pub enum Failure {
 #[derive(Clone)]
 pub struct Member {
     pub url: String,
-    http: reqwest::Client,
+    http: NodeClient,
     /// Its last round trip, in microseconds. The largest value stands for a member that did not answer.
     round_trip_us: Arc<AtomicU64>,
     /// The Raft term of its last answer, and since when on the steady clock it has answered in that term.
     raft_term: Arc<Mutex<Option<(u64, u64)>>>,
 }
 
-/// Makes the client that members are called with.
-pub fn client(builder: reqwest::ClientBuilder) -> reqwest::Result<reqwest::Client> {
+/// The settings of the client that members are called with.
+pub fn settings(builder: reqwest::ClientBuilder) -> reqwest::ClientBuilder {
     #[cfg(target_os = "linux")]
     let builder = builder.tcp_user_timeout(CONNECTION_PATIENCE);
     builder
@@ -59,11 +59,10 @@ pub fn client(builder: reqwest::ClientBuilder) -> reqwest::Result<reqwest::Clien
         .http2_initial_stream_window_size(WINDOW_BYTES)
         .http2_initial_connection_window_size(WINDOW_BYTES)
         .connect_timeout(CONNECTION_PATIENCE / 2)
-        .build()
 }
 
 impl Member {
-    pub fn new(url: &str, http: reqwest::Client) -> Self {
+    pub fn new(url: &str, http: NodeClient) -> Self {
         Self {
             url: url.trim_end_matches('/').to_owned(),
             http,
@@ -133,7 +132,7 @@ impl Member {
     }
 
     async fn send(&self, method: &str, body: reqwest::Body) -> Result<reqwest::Response, Failure> {
-        let request = self.http.post(format!("{}/etcdserverpb.{method}", self.url));
+        let request = self.http.request(reqwest::Method::POST, format!("{}/etcdserverpb.{method}", self.url));
         let request = request.header(CONTENT_TYPE, "application/grpc").header(TE, "trailers").body(body);
         let response = request.send().await.and_then(reqwest::Response::error_for_status);
         let response = response.map_err(anyhow::Error::from)?;

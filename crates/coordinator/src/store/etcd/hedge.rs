@@ -111,7 +111,7 @@ mod tests {
     use super::*;
 
     fn members() -> Members {
-        let http = reqwest::Client::new();
+        let http = safezone_net::Security::default().peer_client().unwrap();
         Members::new(["dead", "b", "c"].map(|url| Member::new(url, http.clone())).into())
     }
 

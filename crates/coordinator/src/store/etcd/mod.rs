@@ -59,8 +59,8 @@ impl Keys {
 
 impl Etcd {
     /// The cluster with these members, of which there is at least one.
-    pub fn new(urls: &[String], prefix: &str, http: reqwest::ClientBuilder) -> anyhow::Result<Self> {
-        let http = grpc::client(http).context("cannot make a client for etcd")?;
+    pub fn new(urls: &[String], prefix: &str, security: &safezone_net::Security) -> anyhow::Result<Self> {
+        let http = security.etcd_client(grpc::settings).context("cannot make a client for etcd")?;
         let members = urls.iter().map(|url| Member::new(url, http.clone())).collect();
         Ok(Self { members: Members::new(members), keys: Keys(prefix.to_owned()) })
     }

@@ -26,7 +26,7 @@ pub async fn start(cluster: &mut Cluster) {
 
 pub async fn replica(cluster: &Cluster, id: u8, seed: Stored) -> Author {
     let store = Store::etcd(
-        Etcd::new(&cluster.urls(Role::Etcd), "test/", reqwest::Client::builder().no_proxy()).unwrap(),
+        Etcd::new(&cluster.urls(Role::Etcd), "test/", &safezone_net::Security::default()).unwrap(),
         seed,
         AMPLE,
     );

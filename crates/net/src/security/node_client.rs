@@ -1,0 +1,170 @@
+//! A node's HTTP client for other nodes, which follows its credentials.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use reqwest::{Client, ClientBuilder, Method, RequestBuilder};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{ResolvesClientCert, Resumption, WebPkiServerVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::sign::CertifiedKey;
+use rustls::{DigitallySignedStruct, SignatureScheme};
+
+use super::Credentials;
+use super::tls::{Following, client_builder, provider};
+
+/// Whom a client calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Callee {
+    Peers,
+    Etcd,
+}
+
+type Settings = fn(ClientBuilder) -> ClientBuilder;
+
+/// Each handshake goes by the latest authority and revocation list. Once a certificate that it has accepted is revoked,
+/// it also gives up the connections that it has, so that no request goes over one that was opened before.
+#[derive(Clone)]
+pub struct NodeClient {
+    trust: Option<Arc<Trust>>,
+    settings: Settings,
+    http: Arc<Mutex<Client>>,
+}
+
+impl NodeClient {
+    pub(super) fn new(
+        following: Option<Following>,
+        callee: Callee,
+        settings: Settings,
+    ) -> reqwest::Result<Self> {
+        let trust = following.map(|following| {
+            let checked = following.borrow().clone();
+            Arc::new(Trust { following, callee, accepted: Mutex::new((checked, Vec::new())) })
+        });
+        Ok(Self { http: Arc::new(Mutex::new(build(trust.as_ref(), settings)?)), trust, settings })
+    }
+
+    /// Begins a request.
+    pub fn request(&self, method: Method, url: String) -> RequestBuilder {
+        let mut http = lock(&self.http);
+        if self.trust.as_ref().is_some_and(|trust| trust.take_back()) {
+            tracing::warn!("a node that this one has called is no longer trusted; connecting afresh");
+            *http =
+                build(self.trust.as_ref(), self.settings).expect("the same settings have been taken before");
+        }
+        http.request(method, url)
+    }
+}
+
+fn build(trust: Option<&Arc<Trust>>, settings: Settings) -> reqwest::Result<Client> {
+    let builder = settings(crate::client::builder());
+    let Some(trust) = trust else { return builder.build() };
+    let tls = client_builder().dangerous().with_custom_certificate_verifier(trust.clone());
+    let mut tls = tls.with_client_cert_resolver(trust.clone());
+    // A resumed session skips the check of the certificate.
+    tls.resumption = Resumption::disabled();
+    if trust.callee == Callee::Etcd {
+        tls.alpn_protocols = vec![b"h2".to_vec()];
+    }
+    builder.use_preconfigured_tls(tls).https_only(true).build()
+}
+
+/// A certificate chain, and the name that it was accepted for.
+type Shown = (Vec<CertificateDer<'static>>, ServerName<'static>);
+
+struct Trust {
+    following: Following,
+    callee: Callee,
+    /// What the open connections may have shown, and the credentials that all of it was last checked against.
+    accepted: Mutex<(Arc<Credentials>, Vec<Shown>)>,
+}
+
+impl Trust {
+    fn verifier(&self) -> Result<Arc<WebPkiServerVerifier>, rustls::Error> {
+        let credentials = self.following.borrow();
+        let verifier = match self.callee {
+            Callee::Peers => Some(&credentials.server_verifier),
+            Callee::Etcd => credentials.etcd.as_ref().map(|etcd| &etcd.verifier),
+        };
+        verifier.cloned().ok_or_else(|| rustls::Error::General("the credentials for etcd are gone".into()))
+    }
+
+    fn check(&self, (chain, name): &Shown, now: UnixTime) -> Result<ServerCertVerified, rustls::Error> {
+        self.verifier()?.verify_server_cert(&chain[0], &chain[1..], name, &[], now)
+    }
+
+    /// Whether a reload since the last call refuses a certificate that was accepted. All are then forgotten.
+    fn take_back(&self) -> bool {
+        let (checked, accepted) = &mut *lock(&self.accepted);
+        let before = std::mem::replace(checked, self.following.borrow().clone());
+        let is_refused = !Arc::ptr_eq(&before, checked)
+            && accepted.iter().any(|shown| self.check(shown, UnixTime::now()).is_err());
+        if is_refused {
+            accepted.clear();
+        }
+        is_refused
+    }
+}
+
+impl fmt::Debug for Trust {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Trust").field("callee", &self.callee).finish_non_exhaustive()
+    }
+}
+
+impl ServerCertVerifier for Trust {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let chain = [own].into_iter().chain(intermediates).map(|it| it.clone().into_owned());
+        let shown: Shown = (chain.collect(), name.to_owned());
+        let (_, accepted) = &mut *lock(&self.accepted);
+        let verified = self.check(&shown, now)?;
+        if !accepted.iter().any(|known| known.0[0] == shown.0[0]) {
+            accepted.push(shown);
+        }
+        Ok(verified)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.verifier()?.verify_tls12_signature(message, own, signed)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.verifier()?.verify_tls13_signature(message, own, signed)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        provider().signature_verification_algorithms.supported_schemes()
+    }
+}
+
+/// Only etcd is shown a certificate.
+impl ResolvesClientCert for Trust {
+    fn resolve(&self, _authorities: &[&[u8]], _schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        self.following.borrow().etcd.as_ref().filter(|_| self.has_certs()).map(|etcd| etcd.key.clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        self.callee == Callee::Etcd
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
