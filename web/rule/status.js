@@ -15,6 +15,7 @@ const ADVICE = {
   short_log: "Wait until the log is as long as the window, plus forget_after if the rule fires for a silent key.",
   too_many_groups: "Raise the rule's max_groups or max_key_bytes, or keep the stray keys out with where.",
   key_too_long: "Raise the rule's max_key_bytes.",
+  store_behind: "See \"The store\" in the runbook. Sites keep their rules and their sums meanwhile.",
   no_sites: "Compare the rule's sites and by with the sites' labels.",
   maintenance: "This clears when one of its sites is back.",
   no_keys: "Compare a line of that site's log with the names of the fields in the rule's by.",

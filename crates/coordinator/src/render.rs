@@ -163,6 +163,7 @@ fn code(reason: &Reason) -> ReasonCode {
         Reason::LateRecords(_) => ReasonCode::LateRecords,
         Reason::NoKeys(_) => ReasonCode::NoKeys,
         Reason::KeyTooLong => ReasonCode::KeyTooLong,
+        Reason::StoreBehind(_) => ReasonCode::StoreBehind,
         Reason::Unrecognized => ReasonCode::Unrecognized,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
         Reason::Undefined(Undefined::NoVariance) => ReasonCode::NoVariance,
@@ -204,6 +205,11 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
         Reason::KeyTooLong => {
             "its key is longer than the rule's `max_key_bytes`, so it is not watched".into()
         }
+        Reason::StoreBehind(site) => format!(
+            "the store has lost an edit of the rules or the fleet that {} has followed; put both right with \
+             `safezone rules apply` and `safezone sites`, and then run `safezone store confirm`",
+            name(site)
+        ),
         Reason::Unrecognized => "the leader runs a newer release; ask it why".into(),
         Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),
         Reason::Undefined(Undefined::NoVariance) => "a field that must vary has no variance".into(),

@@ -120,7 +120,12 @@ impl Inspector {
                 now_ms,
                 Evidence { summary, ..Evidence::default() },
             );
-            let delay_ms = if kind == Kind::SiteMissing { self.site_missing_after_ms } else { 0 };
+            let delay_ms = match kind {
+                // Every site that runs the lost rules is missing, and none is at fault. Tickets that are open stay so.
+                Kind::SiteMissing if stored.lineage.lost.is_some() => u64::MAX,
+                Kind::SiteMissing => self.site_missing_after_ms,
+                _ => 0,
+            };
             troubles.push(Trouble { alert, delay_ms });
         }
         troubles.extend(health.too_far_apart.clone().map(|summary| {
@@ -183,7 +188,12 @@ fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trou
     let grace_ms = if matches!(reason, Reason::Incomplete(_, Caveat::Filling)) { FILL_GRACE_MS } else { 0 };
     Trouble {
         alert: Alert::of_rule(Kind::Uncertain, rule, &Group::default(), now_ms, evidence),
-        delay_ms: rule.uncertain_for_ms.max(grace_ms),
+        // A store that is behind does not mend by itself.
+        delay_ms: if matches!(reason, Reason::StoreBehind(_)) {
+            0
+        } else {
+            rule.uncertain_for_ms.max(grace_ms)
+        },
     }
 }
 

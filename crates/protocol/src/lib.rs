@@ -14,6 +14,7 @@ mod group_sums;
 mod ids;
 mod key_set;
 mod leader;
+mod lineage;
 mod link_probes;
 pub mod lookup;
 pub mod message;
@@ -37,6 +38,7 @@ pub use event::{Cause, CutTimes, Departure, Event};
 pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use key_set::KeySet;
+pub use lineage::{Edition, Lineage};
 pub use sealed::{Caveat, InputHealth, NoKeys, SealedTick, Span, Uncounted};
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status,

@@ -161,6 +161,8 @@ pub enum Reason {
     NoKeys(SiteId),
     /// The group's key is longer than the rule's `max_key_bytes`.
     KeyTooLong,
+    /// This site has followed an edit of the rules or the fleet that the store has lost. Others may have too.
+    StoreBehind(SiteId),
     /// The store holds a reason that a newer release wrote, and that this one does not know.
     Unrecognized,
 }
@@ -172,6 +174,7 @@ impl Reason {
             Self::DuplicateSite(site)
             | Self::Incomplete(site, _)
             | Self::LateRecords(site)
+            | Self::StoreBehind(site)
             | Self::NoKeys(site) => Some(*site),
             _ => None,
         }

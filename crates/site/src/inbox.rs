@@ -3,7 +3,7 @@
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-use safezone_protocol::{LogId, Term, Tick};
+use safezone_protocol::{Edition, LogId, Term, Tick};
 use safezone_rules::RuleSet;
 use tokio::sync::oneshot;
 
@@ -53,6 +53,7 @@ pub enum Refusal {
 pub struct Requests {
     pub batches: Vec<Submission>,
     pub term: Option<Term>,
+    pub edition: Option<Option<Edition>>,
     pub rules: Option<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
     pub lost_through: Option<Tick>,

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use safezone_protocol::message::Start;
-use safezone_protocol::{LogId, Term, Tick};
+use safezone_protocol::{Edition, LogId, Term, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -21,6 +21,8 @@ pub struct State {
     pub log: LogId,
     /// The highest term that a leader has told of.
     pub term: Term,
+    /// The edition of the rules and the fleet that a leader last told of.
+    pub edition: Option<Edition>,
     /// The boot of the machine that `horizon` was measured in.
     pub boot: Option<String>,
     pub horizon: Horizon,

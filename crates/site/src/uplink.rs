@@ -174,6 +174,9 @@ impl Uplink {
                 Output::SaveTerm(term) => {
                     self.shared.inbox.ask(|requests| requests.term = requests.term.max(Some(term)))
                 }
+                Output::SaveEdition(edition) => {
+                    self.shared.inbox.ask(|requests| requests.edition = Some(edition))
+                }
                 Output::Heard => self.shared.inbox.ask(|requests| requests.is_heard = true),
                 Output::NoteLoss(tick) => {
                     self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))

@@ -87,16 +87,21 @@ async fn replace(
         let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
         api.announce(Subject::Rules, version + 1, author, clauses);
         let wanted = rules.clone();
-        version = api.lead(|machine, now| machine.apply_rules(now, wanted)).await?;
+        version = api.edit(&before, |machine, now| machine.apply_rules(now, wanted)).await?;
         let done =
             |stored: &Stored| stored.rules.version == version && stored.rules.set.source() == rules.source();
         api.stored(&before, done).await?;
     }
+    let held_back = Vec::from_iter(api.replica.store.stored().lineage.lost.map(|_| {
+        "the store has lost edits, so sites keep the rules that they run until `safezone store confirm`"
+            .to_owned()
+    }));
     Ok(Applied {
         version,
         already_running,
         differences,
-        warnings: [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules)].concat(),
+        warnings: [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules), held_back]
+            .concat(),
     })
 }
 

@@ -37,6 +37,19 @@ pub struct Applied {
     pub warnings: Vec<String>,
 }
 
+/// The outcome of `POST /v1/store/confirm`: what every site is now to follow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Confirmed {
+    /// The version of the configuration.
+    pub rules_version: u64,
+    /// How many rules it has.
+    pub rules: usize,
+    /// The version of the fleet.
+    pub fleet_version: u64,
+    /// How many members it has.
+    pub sites: usize,
+}
+
 /// One change of the rules or of the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Edit {

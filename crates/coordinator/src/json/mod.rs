@@ -6,7 +6,7 @@ mod fleet;
 mod status;
 mod trend;
 
-pub use admin::{Applied, Author, Config, Edit, Leader, Subject};
+pub use admin::{Applied, Author, Config, Confirmed, Edit, Leader, Subject};
 pub use coverage::{Coverage, GroupReading, GroupSeries, GroupValue, Keys, RuleCoverage};
 pub use fleet::{
     FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, Site, SiteDetail, Sites,

@@ -64,6 +64,8 @@ pub enum ReasonCode {
     NoKeys,
     /// The group's key is longer than the rule's `max_key_bytes`.
     KeyTooLong,
+    /// Sites run rules, or belong to a fleet, that the store has lost.
+    StoreBehind,
     /// A reason that a newer release has added.
     #[serde(other)]
     Unrecognized,

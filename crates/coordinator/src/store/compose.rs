@@ -51,6 +51,7 @@ impl Base {
         let mut draft = self.draft(stamp);
         draft.set_rules(&self.stored.rules, Vec::new());
         draft.set_fleet(&self.stored.fleet);
+        draft.set_lineage(&self.stored.lineage);
         draft.set_marks(&self.stored.marks);
         draft.pack()
     }
@@ -110,6 +111,9 @@ impl Base {
         if let Some(fleet) = commit.fleet.as_ref().filter(|fleet| **fleet != self.stored.fleet) {
             draft.set_fleet(fleet);
             credit(draft, Subject::Fleet, fleet.version);
+        }
+        if let Some(lineage) = commit.lineage.as_ref().filter(|lineage| **lineage != self.stored.lineage) {
+            draft.set_lineage(lineage);
         }
         if let Some(marks) = commit.marks.as_ref().filter(|marks| **marks != self.stored.marks) {
             draft.set_marks(marks);

@@ -43,6 +43,7 @@ impl SharedCopy {
             edits: BTreeMap::new(),
             checkpoints: Checkpoints::default(),
             fleet_record: Stamp::default(),
+            lineage_record: Stamp::default(),
             marks_record: Stamp::default(),
             retention,
         };
@@ -110,6 +111,7 @@ pub struct LocalCopy {
     edits: BTreeMap<Subject, VecDeque<(Stamp, Edit)>>,
     checkpoints: Checkpoints,
     fleet_record: Stamp,
+    lineage_record: Stamp,
     marks_record: Stamp,
     retention: Retention,
 }
@@ -151,7 +153,8 @@ impl LocalCopy {
 
     /// The records from which a replica that starts would get this same copy.
     pub(super) fn needed_records(&self) -> BTreeSet<Stamp> {
-        let mut needed = BTreeSet::from([self.stamp, self.fleet_record, self.marks_record]);
+        let mut needed =
+            BTreeSet::from([self.stamp, self.fleet_record, self.lineage_record, self.marks_record]);
         needed.extend(self.retained().map(|published| published.stamp));
         needed.extend(self.configs.values().map(|(stamp, _)| stamp));
         needed.extend(self.edits.values().flatten().map(|(stamp, _)| stamp));
@@ -194,6 +197,9 @@ impl LocalCopy {
         }
         if let Some(fleet) = record.fleet {
             (self.stored.fleet, self.fleet_record) = (fleet, stamp);
+        }
+        if let Some(lineage) = record.lineage {
+            (self.stored.lineage, self.lineage_record) = (lineage, stamp);
         }
         if let Some(marks) = record.marks {
             (self.stored.marks, self.marks_record) = (marks, stamp);

@@ -8,7 +8,7 @@ use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 use safezone_protocol::message::{FromSite, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
-use safezone_protocol::{CoordinatorId, LogId, Now, Span, Term, Tick};
+use safezone_protocol::{CoordinatorId, Edition, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
 use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::sequencer::{Horizon, Sequencer, Unsynced};
@@ -71,6 +71,7 @@ struct Log {
     lost_through: Option<Tick>,
     unheard_start: Option<Start>,
     term: Term,
+    edition: Option<Edition>,
     rules: Arc<RuleSet>,
 }
 
@@ -196,6 +197,7 @@ impl SiteHost {
             lost_through: log.lost_through,
             unheard_start: log.unheard_start,
             term: log.term,
+            edition: log.edition,
             rules,
         });
         self.log.unheard_start.get_or_insert(Start { tick, position });
@@ -394,6 +396,7 @@ impl SiteHost {
                     }
                 }
                 Output::SaveTerm(term) => self.log.term = term,
+                Output::SaveEdition(edition) => self.log.edition = edition,
                 Output::Heard => self.log.unheard_start = None,
                 Output::Install(rules) => {
                     self.log.rules = rules.clone();
@@ -476,6 +479,7 @@ impl Log {
             lost_through: None,
             unheard_start: None,
             term: Term(0),
+            edition: None,
             rules,
         }
     }

@@ -43,6 +43,7 @@ impl State {
         (stored.term, stored.leader) = (commit.term, Some(author));
         stored.rules = commit.rules.clone().unwrap_or_else(|| stored.rules.clone());
         stored.fleet = commit.fleet.clone().unwrap_or_else(|| stored.fleet.clone());
+        stored.lineage = commit.lineage.clone().unwrap_or_else(|| stored.lineage.clone());
         stored.marks = commit.marks.clone().unwrap_or_else(|| stored.marks.clone());
         stored.update_alerts(commit.alerts.iter().cloned());
         for change in commit.changes.iter().cloned().map(Arc::new) {

@@ -28,7 +28,7 @@ use crate::cadence::Cadence;
 use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, Start, ToSite};
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
-use crate::{Bounds, Caveat, CoordinatorId, LogId, Now, SealedTick, Term, Tick, Uncounted};
+use crate::{Bounds, Caveat, CoordinatorId, Edition, LogId, Now, SealedTick, Term, Tick, Uncounted};
 
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
 const MAX_ASK_AHEAD_TICKS: u64 = 50;
@@ -49,6 +49,8 @@ pub struct Boot {
     pub unheard_start: Option<Start>,
     /// The last term that it saved.
     pub term: Term,
+    /// The last edition that it saved.
+    pub edition: Option<Edition>,
     /// The last rules that it saved, or else its configuration file's.
     pub rules: Arc<RuleSet>,
 }
@@ -61,6 +63,8 @@ pub enum Output {
     Send(CoordinatorId, Report),
     /// Save this term for the next [`Boot`]. Nothing waits for it.
     SaveTerm(Term),
+    /// The same for an edition.
+    SaveEdition(Option<Edition>),
     /// A leader has checked the log. Forget the start that was saved for [`Boot::unheard_start`].
     Heard,
     /// Save these rules, and seal ticks with them as soon as can be. Sealing must not pause meanwhile.
@@ -77,6 +81,7 @@ pub struct Site {
     process: Process,
     is_heard: bool,
     term: Term,
+    edition: Option<Edition>,
     plan: SitePlan,
     history: History,
     keyed: KeyedRules,
@@ -124,6 +129,7 @@ impl Site {
             },
             is_heard: false,
             term: boot.term,
+            edition: boot.edition,
             plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
             history: History::default(),
             keyed: KeyedRules::default(),
@@ -308,6 +314,7 @@ impl Site {
         }
         if order.rules_digest == self.plan.rules.digest() {
             if order.version >= self.plan.version {
+                self.take_edition(order);
                 self.keyed.handle_order(None, &self.plan.rules, order);
             } else {
                 self.keyed.handle_overtaken(&self.plan.rules, order);
@@ -321,6 +328,15 @@ impl Site {
             self.report(now, Occasion::Probed, &[from]);
         }
         self.answer(now, (self.keyed.urgency() > Urgency::Silent).then_some(Occasion::Due));
+    }
+
+    /// Its own edition may be all that is left of an edit, so it keeps that until the leader has seen it.
+    fn take_edition(&mut self, order: &Order) {
+        let may_replace = order.replaces_edition || self.edition.is_none() || order.edition.is_none();
+        if may_replace && self.edition != order.edition {
+            self.edition = order.edition;
+            self.outputs.push_back(Output::SaveEdition(order.edition));
+        }
     }
 
     /// Switches to the rules that an order carries. Without them, the next report tells the leader.
@@ -419,6 +435,7 @@ impl Site {
             process: self.process,
             term: self.term,
             rules_digest: self.plan.rules.digest(),
+            edition: self.edition,
             through: latest.tick,
             log: latest.log,
             position: latest.position,

@@ -39,6 +39,8 @@ pub(super) fn order(leader: u8, have: u64) -> Order {
         distance: Default::default(),
         rules_digest: 0,
         rules: None,
+        edition: None,
+        replaces_edition: false,
         version: 1,
         since: 0,
         directives: Vec::new(),
@@ -68,6 +70,7 @@ impl Rig {
             position: 0,
             lost_through: None,
             unheard_start: None,
+            edition: None,
             term,
             rules: rules.clone(),
         };

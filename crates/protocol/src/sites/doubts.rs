@@ -12,6 +12,8 @@ pub(crate) struct Doubts {
     pub missing: Vec<SiteId>,
     /// A site that keeps dropping out.
     pub flapping: Option<SiteId>,
+    /// A site that has followed an edit which the store lacks.
+    pub(super) ahead: Option<SiteId>,
     pub(super) duplicate: Option<SiteId>,
     /// The latest loss of input.
     pub(super) loss: Option<(Tick, SiteId)>,
@@ -26,7 +28,8 @@ impl Doubts {
         let lost = self.lost_input(reach_ticks, tick).map(|site| Reason::Incomplete(site, Caveat::LostInput));
         let caveat =
             || self.caveats.get(&rule).map(|(site, caveat)| Reason::Incomplete(*site, caveat.clone()));
-        self.duplicate.map(Reason::DuplicateSite).or(missing).or(lost).or_else(caveat)
+        let duplicate = self.duplicate.map(Reason::DuplicateSite);
+        self.ahead.map(Reason::StoreBehind).or(duplicate).or(missing).or(lost).or_else(caveat)
     }
 
     /// A site whose lost input still matters at `tick` to a rule that reaches back so far.

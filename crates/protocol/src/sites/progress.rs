@@ -14,7 +14,7 @@ use crate::message::{LogRepair, Report, RuleIndex, ToSite};
 use crate::route::Route;
 use crate::store::HighWaterMark;
 use crate::timing::PATIENCE_MS;
-use crate::{Caveat, CoordinatorId, InputHealth, Now, Term, Tick};
+use crate::{Caveat, CoordinatorId, Edition, InputHealth, Lineage, Now, Term, Tick};
 
 /// An absent site that answers, but not in time, is asked again after this long. It has no way to tell that it is late.
 const RECHECK_MS: u64 = 800;
@@ -23,6 +23,7 @@ const RECHECK_MS: u64 = 800;
 #[derive(Clone, Debug)]
 pub(super) struct Expected {
     pub rules: Arc<RuleSet>,
+    pub lineage: Arc<Lineage>,
     /// A candidate has none.
     pub term: Option<Term>,
     /// The highest version of the plan that any site has been given.
@@ -36,8 +37,10 @@ pub(crate) struct Addressee {
     pub via: Option<CoordinatorId>,
     /// The version of the plan that it last confirmed.
     pub version: u64,
-    /// Whether it is known to follow other rules.
+    /// Whether it is known to follow other rules, and may be given these.
     pub needs_rules: bool,
+    /// Whether it is known not to have followed an edit that the store lacks.
+    pub replaces_edition: bool,
     pub repair: Option<LogRepair>,
 }
 
@@ -71,6 +74,9 @@ pub(super) struct SiteProgress {
     /// The tick that it has confirmed its checks through.
     pub through: Tick,
     rules_digest: Option<u64>,
+    edition: Option<Edition>,
+    /// Its edition, if the store lacks that.
+    pub lost_edition: Option<Edition>,
     pub caveats: Vec<(RuleIndex, Caveat)>,
     pub reported: Reported,
     pub input: Option<InputHealth>,
@@ -107,6 +113,12 @@ impl SiteProgress {
         if is_impossible || (!timely && self.confirmed.incarnation != Some(incarnation)) {
             return None;
         }
+        self.edition = report.edition;
+        self.lost_edition = report.edition.filter(|edition| expected.lineage.lacks(*edition));
+        // It keeps the rules that it runs, and so can give no sums for the store's.
+        if self.lost_edition.is_some() && !same_rules {
+            return None;
+        }
         (self.spoke_ms, self.input) = (now.steady_ms, Some(report.input));
         // A site also sends routine reports through standbys, to test those links. That is no reason to reroute.
         if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {
@@ -140,7 +152,7 @@ impl SiteProgress {
             is_news |= self.attend(now, report, expected);
         }
         let samples = same_rules && self.lease.heard_ms.is_some();
-        let wants_probe = timely && expected.term.is_some() && self.is_unsettled(now, rules);
+        let wants_probe = timely && expected.term.is_some() && self.is_unsettled(now, expected);
         Some(Accepted { samples, floors, ack, wants_probe, is_news })
     }
 
@@ -163,19 +175,25 @@ impl SiteProgress {
     pub fn addressee(&self, rules: &RuleSet) -> Addressee {
         let reach_ticks = rules.rules().iter().map(Rule::reach_ticks).max().unwrap_or(0);
         let repair = |incarnation| self.log.repair(incarnation, !self.caveats.is_empty(), reach_ticks);
+        let replaces_edition = self.rules_digest.is_some() && self.lost_edition.is_none();
         Addressee {
             via: self.route.via,
             version: self.confirmed.version,
-            needs_rules: self.rules_digest.is_some_and(|digest| digest != rules.digest()),
+            needs_rules: replaces_edition && self.rules_digest != Some(rules.digest()),
+            replaces_edition,
             repair: self.confirmed.incarnation.and_then(repair),
         }
     }
 
     /// Whether it has just spoken, and lacks something that a probe would bring.
-    fn is_unsettled(&self, now: Now, rules: &RuleSet) -> bool {
-        let Addressee { needs_rules, repair, .. } = self.addressee(rules);
+    fn is_unsettled(&self, now: Now, expected: &Expected) -> bool {
+        let Addressee { needs_rules, replaces_edition, repair, .. } = self.addressee(&expected.rules);
+        // A site that has yet to confirm the last order may find the edition in that.
+        let needs_edition = replaces_edition
+            && self.confirmed.is_up_to_date()
+            && self.edition.is_some_and(|edition| Some(edition) != expected.lineage.current());
         let is_behind = self.confirmed.owes_version(now) || self.lease.presence == Presence::Joining;
-        self.may_be_probed(now) && (is_behind || needs_rules || repair.is_some())
+        self.may_be_probed(now) && (is_behind || needs_rules || needs_edition || repair.is_some())
     }
 
     /// Whether it is time to ask it for a report.

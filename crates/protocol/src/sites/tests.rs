@@ -70,6 +70,7 @@ impl Coordinator {
             process,
             term: TERM,
             rules_digest: self.stored.rules.set.digest(),
+            edition: None,
             through: at(ms).tick() - 1,
             log: LogId(7),
             position,

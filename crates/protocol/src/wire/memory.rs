@@ -64,6 +64,8 @@ pub enum Place {
     LookupTick,
     KeyHash,
     Allowance,
+    EditionSince,
+    EditionDigest,
 
     /// A number that is expected to be near 0, and is not remembered.
     None,

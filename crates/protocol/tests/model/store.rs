@@ -45,6 +45,7 @@ impl Content {
         };
         let Some(commit) = commit else { return Some(Reply::Refused(copy.stored.clone())) };
         (copy.stamp, copy.stored.term, copy.stored.leader) = ((commit.term, now_ms), commit.term, Some(id));
+        copy.stored.lineage = commit.lineage.unwrap_or_else(|| copy.stored.lineage.clone());
         copy.stored.marks = commit.marks.unwrap_or_else(|| copy.stored.marks.clone());
         copy.stored.rules = commit.rules.unwrap_or_else(|| copy.stored.rules.clone());
         copy.stored.update_alerts(commit.alerts);

@@ -8,6 +8,7 @@ mod floors;
 mod groups;
 mod keyed_waits;
 mod lookups;
+mod lost_store;
 mod pages;
 mod regions;
 mod room;

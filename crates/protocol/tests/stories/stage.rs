@@ -115,6 +115,8 @@ pub struct Stage {
     pub stalled: Option<usize>,
     /// Alters each report of the last site.
     pub forgery: Option<fn(&mut Report)>,
+    /// How often a site has switched to other rules.
+    pub installs: usize,
     last_probe: Option<(u8, usize, ToSite)>,
     advice: Arc<Mutex<Option<Advice>>>,
     transcript: String,
@@ -145,6 +147,7 @@ impl Stage {
             epoch: Epoch(0),
             rules: Rules { version: 1, set: set.clone() },
             fleet: Arc::new(Fleet::of((0..3).map(|site| format!("site-{site}")))),
+            lineage: Arc::default(),
             marks: Arc::default(),
             alerts: Arc::default(),
         };
@@ -154,6 +157,7 @@ impl Stage {
             position: 0,
             lost_through: None,
             unheard_start: None,
+            edition: None,
             term: Term(0),
             rules: set.clone(),
         };
@@ -183,6 +187,7 @@ impl Stage {
             lost_reports: [0; 3],
             stalled: None,
             forgery: None,
+            installs: 0,
             last_probe: None,
             advice: Arc::default(),
             transcript: String::new(),
@@ -282,10 +287,33 @@ impl Stage {
             position: 0,
             lost_through: None,
             unheard_start: None,
+            edition: None,
             term: self.store.term,
             rules: self.store.rules.set.clone(),
         });
         self.redial(site);
+    }
+
+    /// The store as it is now.
+    pub fn back_up(&self) -> Stored {
+        self.store.clone()
+    }
+
+    /// Every coordinator starts again, on this store. Those that it does not have as members cannot link.
+    pub fn restore(&mut self, backup: Stored) {
+        let (now, count) = (self.now(), self.coordinators.len() as u8);
+        self.store = backup;
+        self.in_flight.clear();
+        for id in 0..count {
+            let mut coordinator = Coordinator::new(now, CoordinatorId(id), count, self.store.clone());
+            for (site, _) in self.store.fleet.members() {
+                coordinator.handle_links(now, site, 1);
+                [false, true]
+                    .into_iter()
+                    .for_each(|up| self.sites[site.index()].handle_link(now, CoordinatorId(id), up));
+            }
+            self.coordinators[usize::from(id)] = coordinator.trusting_its_clock();
+        }
     }
 
     /// A copy of the last probe arrives, as it would from a standby that was paused while it relayed it.
@@ -443,6 +471,9 @@ impl Stage {
         for site in 0..self.sites.len() {
             self.sites[site].handle_timeout(now);
             while let Some(output) = self.sites[site].poll_output() {
+                if let site::Output::Install(_) = output {
+                    self.installs += 1;
+                }
                 if let site::Output::Send(CoordinatorId(to), report) = output {
                     self.note(&format!("site-{site} → c{to}  {}", tell::report(&report)));
                     let bytes = encode(&report).len();
@@ -495,6 +526,7 @@ impl Stage {
                 self.store.update_alerts(commit.alerts);
                 self.store.rules = commit.rules.unwrap_or_else(|| self.store.rules.clone());
                 self.store.fleet = commit.fleet.unwrap_or_else(|| self.store.fleet.clone());
+                self.store.lineage = commit.lineage.unwrap_or_else(|| self.store.lineage.clone());
                 for change in commit.changes {
                     self.note(&format!("*** {}", tell::change(&change)));
                     self.store.epoch = change.epoch;

@@ -27,6 +27,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         },
         term: TERM,
         rules_digest: DIGEST,
+        edition: None,
         through: tick,
         log: LogId(0x9f2c_55aa_1234),
         position,
@@ -111,6 +112,8 @@ pub fn ask(nth: u64, distance: Distance) -> Order {
         distance,
         rules_digest: DIGEST,
         rules: None,
+        edition: None,
+        replaces_edition: false,
         version: 3 + nth,
         since: 2 + nth,
         directives: Vec::new(),
@@ -264,4 +267,15 @@ pub fn flooded_view(hashes: std::ops::Range<u32>) -> PeerMessage {
         rules[0].unwatched = Some(Unwatched { rule: 77, regions: vec![SiteId(3)], keys: KeySet::of(hashes) });
     }
     message
+}
+
+const EDITION: Option<Edition> = Some(Edition { since: Tick(17_989_000_000), digest: !DIGEST });
+
+/// From a site that has followed an edit.
+pub fn report_with_an_edition() -> Report {
+    Report { edition: EDITION, ..pushed(0, Vec::new()) }
+}
+
+pub fn order_with_an_edition() -> ToSite {
+    ToSite::Order(Order { edition: EDITION, replaces_edition: true, ..ask(0, Distance::Local) })
 }

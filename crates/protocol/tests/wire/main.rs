@@ -54,6 +54,14 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
             ("why a rule is blind", send(version, examples::BLIND_REASONS.map(examples::heartbeat_with))),
         ]);
     }
+    if version >= Version::V6 {
+        let behind = examples::heartbeat_with(Reason::StoreBehind(safezone_protocol::SiteId(3)));
+        conversations.extend([
+            ("an edition, from a site", send(version, [(); 2].map(|()| examples::report_with_an_edition()))),
+            ("an edition, to a site", send(version, [examples::order_with_an_edition()])),
+            ("a store that is behind", send(version, [behind])),
+        ]);
+    }
     conversations
 }
 

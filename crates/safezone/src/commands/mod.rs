@@ -11,6 +11,7 @@ mod rules;
 mod site;
 mod sites;
 mod status;
+mod store;
 mod tail;
 mod watch;
 
@@ -27,6 +28,7 @@ safezone_cli::commands! {
     Watch => watch,
     Rules => rules,
     Sites => sites,
+    Store => store,
     Audit => audit,
     Certs => certs,
 

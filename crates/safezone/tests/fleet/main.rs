@@ -15,6 +15,7 @@ mod failover;
 mod harness;
 mod history;
 mod labels;
+mod lost_store;
 mod operations;
 mod package;
 mod pages;

@@ -63,7 +63,13 @@ impl Writer {
         );
         let end = Some(Place { tick: now, position: self.durable_position() });
         self.state.save(|state| {
-            *state = State { term: state.term, removed: end, lost: end, ..State::default() };
+            *state = State {
+                term: state.term,
+                edition: state.edition,
+                removed: end,
+                lost: end,
+                ..State::default()
+            };
             state.renew_log();
         })?;
         self.recover_again()

@@ -16,7 +16,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use prost::Message;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark};
-use safezone_protocol::{AlertId, Change, Epoch, SiteId};
+use safezone_protocol::{AlertId, Change, Epoch, Lineage, SiteId};
 
 pub use self::draft::Draft;
 pub use self::inputs::PackedInputs;
@@ -42,6 +42,7 @@ pub struct Record {
     /// The rules that `config` removes or gives another meaning.
     pub ended_rules: BTreeSet<String>,
     pub fleet: Option<Arc<Fleet>>,
+    pub lineage: Option<Arc<Lineage>>,
     pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
     pub alerts: Vec<(AlertId, Option<AlertState>)>,
     pub checkpoint: Option<CheckpointPart>,

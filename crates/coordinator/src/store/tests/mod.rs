@@ -35,6 +35,7 @@ fn seed(sites: u32) -> Stored {
         epoch: Epoch(0),
         rules: rules(1),
         fleet: Arc::new(Fleet::of((0..sites).map(|index| format!("site-{index}")))),
+        lineage: Arc::default(),
         marks: Arc::default(),
         alerts: Arc::default(),
     }

@@ -1,0 +1,120 @@
+//! How a leader finds out that its store has lost an edit.
+//!
+//! A store that is empty, or is restored from a backup, looks sound by itself. But each site remembers the edition of the
+//! rules and the fleet that it last followed, and the store lists those that led up to its own. A site with any other
+//! has followed an edit that the store lacks. Giving it the store's rules would destroy sums, and a status over the
+//! store's fleet could leave out the site that fails. See the stories in `lost_store.rs`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{SiteId, Tick};
+
+/// A store lists this many editions. A site that has missed more edits than that is taken to be behind, and not ahead.
+const EDITIONS_MAX: usize = 256;
+
+/// The rules, the members and their labels, as one edit left them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Edition {
+    /// When that edit was made, or 0 for what a store began with. It tells an edit from one that it took back.
+    pub since: Tick,
+    /// See [`crate::store::Fleet::digest_with`].
+    pub digest: u64,
+}
+
+/// The editions that a store knows of.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Lineage {
+    /// The last is the one in force. A store that has had no edit lists none.
+    pub editions: Vec<Edition>,
+    /// Any edition from before this tick counts as known.
+    pub known_before: Tick,
+    /// The latest edition that sites run and the store lacks, with one such site. While there is one, the store is behind.
+    pub lost: Option<(SiteId, Edition)>,
+}
+
+impl Lineage {
+    /// The edition in force.
+    pub(crate) fn current(&self) -> Option<Edition> {
+        self.editions.last().copied()
+    }
+
+    /// Whether a site that follows this edition has seen an edit that the store lacks.
+    pub(crate) fn lacks(&self, edition: Edition) -> bool {
+        self.current().is_some_and(|current| current.digest != edition.digest)
+            && edition.since >= self.known_before
+            && !self.editions.contains(&edition)
+    }
+
+    /// The rules and the fleet have this digest from `tick` on. If that is what was lost, the store has been mended.
+    pub(crate) fn note_edit(&mut self, tick: Tick, digest: u64) {
+        if self.current().is_none_or(|current| current.digest != digest) {
+            self.editions.push(Edition { since: tick, digest });
+        }
+        if let Some((_, lost)) = self.lost.filter(|(_, lost)| lost.digest == digest) {
+            self.confirm(lost.since.min(tick));
+        }
+        for dropped in self.editions.drain(..self.editions.len().saturating_sub(EDITIONS_MAX)) {
+            self.known_before = self.known_before.max(tick.min(dropped.since + 1));
+        }
+    }
+
+    /// A site runs this edition. Nothing changes unless the store lacks it, and has heard of no later one.
+    pub(crate) fn note_lost(&mut self, site: SiteId, edition: Edition) {
+        if self.lacks(edition) && self.lost.is_none_or(|(_, lost)| lost < edition) {
+            self.lost = Some((site, edition));
+        }
+    }
+
+    /// The edition in force is to replace all from before `tick`, and the lost one whatever its date.
+    pub(crate) fn confirm(&mut self, tick: Tick) {
+        self.known_before = self.known_before.max(tick);
+        if let Some((_, lost)) = self.lost.take() {
+            self.editions.insert(self.editions.len().saturating_sub(1), lost);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn edition(since: u64, digest: u64) -> Edition {
+        Edition { since: Tick(since), digest }
+    }
+
+    fn of(edits: impl IntoIterator<Item = (u64, u64)>) -> Lineage {
+        let mut lineage = Lineage::default();
+        edits.into_iter().for_each(|(tick, digest)| lineage.note_edit(Tick(tick), digest));
+        lineage
+    }
+
+    #[test]
+    fn a_lost_edit_is_told_from_the_earlier_rules_that_it_brought_back() {
+        let lineage = of([(0, 1), (10, 2)]);
+        assert!(!lineage.lacks(edition(0, 1)) && lineage.lacks(edition(20, 1)));
+    }
+
+    #[test]
+    fn a_later_edit_does_not_hide_a_lost_one_from_a_site_that_dials_late() {
+        assert!(of([(0, 1), (30, 3)]).lacks(edition(20, 2)));
+    }
+
+    #[test]
+    fn a_site_that_has_missed_very_many_edits_is_not_ahead() {
+        let lineage = of((0..1_000).map(|nth| (nth / 3, nth)));
+        assert_eq!(lineage.editions.len(), EDITIONS_MAX);
+        assert!((0..1_000).all(|nth| !lineage.lacks(edition(nth / 3, nth))));
+        assert!(lineage.lacks(edition(400, 5)));
+    }
+
+    #[test]
+    fn only_the_latest_lost_edition_mends_a_store() {
+        let mut lineage = of([(0, 1)]);
+        [edition(20, 3), edition(10, 2)].into_iter().for_each(|lost| lineage.note_lost(SiteId(0), lost));
+        lineage.note_edit(Tick(30), 2);
+        assert!(lineage.lost.is_some());
+        lineage.note_edit(Tick(40), 3);
+        assert_eq!((lineage.lost, lineage.current()), (None, Some(edition(40, 3))));
+        assert!(!lineage.lacks(edition(10, 2)) && lineage.lacks(edition(25, 4)));
+    }
+}

@@ -1,0 +1,42 @@
+//! `safezone store`.
+
+use std::io::Write;
+
+use safezone_coordinator::client::Client;
+use safezone_coordinator::json::Confirmed;
+use safezone_net::ClientArgs;
+
+use crate::print;
+
+/// Mend the coordinators' store after it was lost, or restored from a backup
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make the store's rules and fleet replace those that the sites run. Put them right first: sites drop the sums and
+    /// the fields that these rules do not need
+    Confirm {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        client: ClientArgs,
+    },
+}
+
+pub fn run(Args { action: Action::Confirm { json, client } }: Args) -> anyhow::Result<()> {
+    let confirmed: Confirmed =
+        crate::runtime::block_on(async { Ok(Client::new(&client)?.ask("/v1/store/confirm").await?) })?;
+    if json {
+        return print::json(&confirmed);
+    }
+    let Confirmed { rules_version, rules, fleet_version, sites } = confirmed;
+    Ok(writeln!(
+        std::io::stdout(),
+        "confirmed version {rules_version} of the rules, with {rules} rules, and version {fleet_version} of the fleet, with {sites} sites"
+    )?)
+}

@@ -1,0 +1,99 @@
+//! Follows "The store" in docs/guides/runbook.md: a backup, a restore, and the move from one coordinator to three.
+
+use std::fs;
+use std::time::Duration;
+
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
+use serde_json::Value;
+
+use crate::harness::{BINARY, any_coordinator, on_etcd, safezone};
+
+const FIRST: &str = "[[rule]]\nname = 'busy'\nvalue = 'count()'\nabove = 1000\n";
+const ADDED: &str = "[[rule]]\nname = 'errors'\nvalue = 'sum(status >= 500)'\nwindow = '1d'\nabove = 5\n\
+                     [fields]\nstatus = { type = 'number' }\n";
+const COORDINATOR: Node = Node::Coordinator(0);
+
+fn run(cluster: &Cluster, arguments: &[&str]) -> String {
+    safezone(&[arguments, &["--url", &any_coordinator(cluster)]].concat())
+}
+
+fn apply(cluster: &Cluster, source: &str) {
+    let file = cluster.dir().join("applied.toml");
+    fs::write(&file, source).unwrap();
+    run(cluster, &["rules", "apply", file.to_str().unwrap()]);
+}
+
+async fn until(cluster: &Cluster, rule: &str, field: &str, wanted: &str) -> Value {
+    let path = format!("/v1/rules/{rule}");
+    let look = async || cluster.get(COORDINATOR, &path).await.filter(|status| status[field] == wanted);
+    wait_until(&format!("{rule} is {wanted}"), Duration::from_secs(60), look).await.unwrap()
+}
+
+fn rules_of_a_site(cluster: &Cluster) -> String {
+    fs::read_to_string(cluster[Node::Site(0)].entry.data.join("rules.toml")).unwrap()
+}
+
+/// Applies a second rule, and labels a site.
+async fn edit(cluster: &Cluster) {
+    run(cluster, &["sites", "label", "site-0", "region=eu"]);
+    apply(cluster, &format!("{FIRST}{ADDED}"));
+    until(cluster, "errors", "status", "SAFE").await;
+    let is_saved = async || rules_of_a_site(cluster).contains(ADDED).then_some(());
+    wait_until("the site has saved its rules", Duration::from_secs(60), is_saved).await.unwrap();
+}
+
+/// The store is behind. Errors come meanwhile, and count once the rules are those that a site has on its disk.
+async fn recover_the_rules(cluster: &Cluster) {
+    let status = until(cluster, "busy", "reason_code", "store_behind").await;
+    assert!(status["reason"].as_str().unwrap().contains("safezone store confirm"), "{status}");
+    let post = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
+    let post = post.header("content-type", "application/x-ndjson").body("{\"status\": 502}\n".repeat(10));
+    post.send().await.unwrap().error_for_status().unwrap();
+    apply(cluster, &rules_of_a_site(cluster));
+    until(cluster, "errors", "reason_code", "store_behind").await;
+}
+
+#[tokio::test]
+async fn a_restored_store_destroys_nothing_and_serves_once_it_is_confirmed() {
+    let mut cluster = Cluster::start(Spec::new(BINARY, FIRST, 2)).await.unwrap();
+    let (store, backup) = (cluster[COORDINATOR].entry.data.join("store.redb"), cluster.dir().join("backup"));
+    cluster[COORDINATOR].kill();
+    fs::copy(&store, &backup).unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    edit(&cluster).await;
+
+    cluster[COORDINATOR].kill();
+    fs::copy(&backup, &store).unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    until(&cluster, "busy", "reason_code", "store_behind").await;
+    cluster.restart(Node::Site(0)).await.unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    recover_the_rules(&cluster).await;
+    run(&cluster, &["store", "confirm"]);
+    assert_eq!(until(&cluster, "errors", "status", "FIRING").await["value"], 10.0);
+}
+
+#[tokio::test]
+async fn a_fleet_goes_from_one_coordinator_to_three_and_loses_no_record() {
+    let dir = tempfile::tempdir().unwrap();
+    let spec = || Spec { dir: Some(dir.path().into()), ..Spec::new(BINARY, FIRST, 2) };
+    let one = Cluster::start(spec()).await.unwrap();
+    edit(&one).await;
+    let saved: Value = serde_json::from_str(&run(&one, &["sites", "list", "--json"])).unwrap();
+    one.stop().await;
+
+    let mut three = Cluster::lay_out(on_etcd(spec())).unwrap();
+    for node in [Role::Etcd, Role::Coordinator, Role::Site].map(|role| three.nodes(role)).concat() {
+        three.spawn(node).unwrap();
+    }
+    three.answering(Node::Site(0)).await.unwrap();
+    recover_the_rules(&three).await;
+    for site in saved["sites"].as_array().unwrap() {
+        let name = site["name"].as_str().unwrap();
+        run(&three, &["sites", "add", name]);
+        for (label, value) in site["labels"].as_object().unwrap() {
+            run(&three, &["sites", "label", name, &format!("{label}={}", value.as_str().unwrap())]);
+        }
+    }
+    assert_eq!(until(&three, "errors", "status", "FIRING").await["value"], 10.0);
+}

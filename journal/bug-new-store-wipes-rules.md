@@ -1,0 +1,22 @@
+# On an empty or old store, sites dropped their sums, and a forgotten site's page resolved
+
+**Fixed.** This covers `new_store_wipes_rules` and `new_store_forgets_sites`.
+
+**How it showed.** A coordinator's store was moved aside, as the guide said. It handed every site the rules from its flags, and the sites dropped a day's
+sums and stopped logging a field. It also refused a site that had been added since, said SAFE without it, and resolved its page.
+
+**The cause.** Nothing in a store says that it is old, and a site adopted whatever rules it was sent.
+
+**The fix.** Sites remember the edition of the rules and the fleet that they last followed, and the store lists the editions that led to its own.
+[The store](../docs/internals/store.md#when-the-store-goes-backward) has the details. The leader sends no rules to a site whose edition the store lacks, and gives
+the reason `store_behind`, with a ticket at once. Making the edits again ends that, and so does the new `safezone store confirm`.
+
+**What would not do.** These were rejected on paper. A site's term cannot show the loss: a backup from the same term has the same one, and a store that lost only
+a claim would need an operator. Version numbers repeat once the old store is edited, so a site that dials late would be overwritten.
+
+**The tests.** The stories in `crates/protocol/tests/stories/lost_store.rs`, and on real processes `crates/safezone/tests/fleet/lost_store.rs`, which follows the runbook.
+
+**The cost.** A few bits in each report and order, one more save of a site's state for each edit, and up to 5 KB in each claim and edit. Until the operator acts, a site that
+runs lost rules is not watched.
+
+**What it cannot see.** A lost grant or end of maintenance. An edit that no member of the old fleet had heard of. And anything at a site that still runs a release before wire version 6.
