@@ -336,3 +336,25 @@ fn input_is_lost_up_to_the_moment_that_a_duplicate_is_left_alone() {
     assert!(coordinator.hears(7400, clone, 5));
     assert_eq!(coordinator.tracker.marks(at(7400))[&SITE].lost_through, Some(at(6300).tick()));
 }
+
+#[test]
+fn a_start_in_the_future_does_not_lock_out_the_next_process() {
+    let (mut coordinator, mended) = (Coordinator::new(), process(2, 5000, 5));
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    let far = 1 << 40;
+    let lie = coordinator.report(far, process(1, far, 0), 5);
+    assert!(!coordinator.takes(2000, &lie));
+    assert!(!coordinator.hears(5100, mended, 5));
+    coordinator.tracker.probe_sent(at(5100), SITE);
+    assert!(coordinator.hears(5100 + PATIENCE_MS, mended, 5));
+}
+
+#[test]
+fn the_return_of_a_site_is_stored_at_once() {
+    let (mut coordinator, site) = (Coordinator::new(), process(1, 0, 0));
+    assert!(coordinator.hears(1000, site, 5));
+    assert_eq!(coordinator.doubt(20_000), Some(Reason::MissingSites));
+    coordinator.tracker.take_urgent_marks();
+    assert!(coordinator.hears(21_000, site, 5));
+    assert!(coordinator.tracker.is_present(SITE) && coordinator.tracker.take_urgent_marks());
+}
