@@ -215,7 +215,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
             sent_unix_ms: START.end_ms() + 100,
             view: Some(Arc::new(view)),
         },
-        PeerMessage::Up(SiteId(17), pushed(0, vec![1_000, 2_000])),
+        PeerMessage::Up(SiteId(17), pushed(0, vec![1_000, 2_000]), Default::default()),
         PeerMessage::Down(SiteId(17), ToSite::Order(ask(0, Distance::Local))),
     ]
 }

@@ -9,10 +9,10 @@ mod lookup_examples;
 use std::fmt::Debug;
 
 use proptest::prelude::*;
-use safezone_protocol::message::{Floor, FromSite, Goal, PeerMessage, Promise, Report, ToSite};
+use safezone_protocol::message::{Floor, FromSite, Goal, PeerMessage, Promise, Relayed, Report, ToSite};
 use safezone_protocol::timing::Distance;
 use safezone_protocol::wire::{Codec, Message, Version};
-use safezone_protocol::{Reason, Tick};
+use safezone_protocol::{Reason, SiteId, Tick};
 use safezone_zones::Side;
 
 use self::examples::pushed;
@@ -61,6 +61,9 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
             ("an edition, to a site", send(version, [examples::order_with_an_edition()])),
             ("a store that is behind", send(version, [behind])),
         ]);
+        let relayed =
+            PeerMessage::Up(SiteId(17), pushed(0, Vec::new()), Relayed { sent: Some(Tick(18_000_000_140)) });
+        conversations.extend([("a relayed sign of life", send(version, [relayed]))]);
     }
     conversations
 }
