@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use safezone_protocol::message::Report;
-use safezone_protocol::message::keyed::{KeyFloor, Update};
+use safezone_protocol::message::keyed::{KeyFloor, Part, Piece, Update};
 use safezone_protocol::{Bounds, KeySet, SiteId};
 use safezone_rules::GroupKey;
 
@@ -259,4 +259,23 @@ fn a_site_that_does_not_answer_is_not_sent_many_names_with_every_probe() {
     let orders: Vec<_> = told.lines().filter(|line| line.contains("→ site-1")).collect();
     let large = orders.iter().filter(|order| order.len() > 20_000).count();
     assert!(orders.len() > 6 && (1..=2).contains(&large), "{large} of {} orders", orders.len());
+}
+
+#[test]
+fn a_site_that_announces_large_updates_and_never_sends_them_is_missing_after_ten_seconds() {
+    let others = (0..3).map(|nth| {
+        format!("[[rule]]\nname = 'r{nth}'\nby = ['customer']\nvalue = 'count()'\nabove = 9{nth}\n")
+    });
+    let mut stage = settled(&String::from_iter(others), Bounds::default());
+    stage.forgery = Some(|report| {
+        for (_, section) in &mut report.keyed {
+            let announce =
+                |number| Piece { part: Part::Update(number), length: 1 << 20, offset: 0, bytes: Vec::new() };
+            section.pieces = section.updates.drain(..).map(|update| announce(update.number)).collect();
+            section.answer = None;
+        }
+    });
+    stage.edit_fleet(|_| ());
+    let found = changes(&stage.run(14_000));
+    assert!(found.iter().any(|change| change.contains("MissingSites")), "{found:?}");
 }

@@ -14,7 +14,7 @@ use safezone_protocol::{
     Bounds, Caveat, Change, CoordinatorId, Epoch, GroupSums, KeySet, LogId, Now, SealedTick, SiteId, Status,
     Term, Tick,
 };
-use safezone_rules::{GroupKey, RuleSet};
+use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use crate::tell;
 
@@ -400,10 +400,14 @@ impl Stage {
             let spans = vec![None; rules.rules().len()];
             let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
             let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));
-            let has_groups = rules.rules()[0].is_keyed() && site.wants_groups(&rules.rules()[0], tick);
-            let groups = Vec::from_iter(has_groups.then(|| {
-                (0, Arc::new(GroupSums::from_rows(2, rows).with_turned_away(self.turned_away.clone())))
-            }));
+            let table = |(nth, rule): (usize, &Rule)| {
+                // Every keyed rule with two sums is about the same customers. Any other matches no record.
+                let dims = rule.condition.dims();
+                let table = GroupSums::from_rows(dims, rows.clone().filter(|_| dims == 2));
+                (nth, Arc::new(table.with_turned_away(self.turned_away.clone())))
+            };
+            let wanted = |(_, rule): &(usize, &Rule)| rule.is_keyed() && site.wants_groups(rule, tick);
+            let groups = rules.rules().iter().enumerate().filter(wanted).map(table).collect();
             site.handle_sealed(
                 now,
                 SealedTick {
