@@ -5,15 +5,19 @@ mod entry;
 mod statements;
 mod stream;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_rules::{Rule, RuleSet};
 
 use self::stream::Stream;
 use super::history::History;
-use crate::message::keyed::{Fetch, KeyedReport};
+use crate::message::keyed::{Fetch, KeyedReport, PACKED_BYTES};
 use crate::message::{Order, RuleIndex};
 use crate::{Bounds, CoordinatorId, Tick};
+
+/// All keyed rules together take no more of one report than this. A coordinator closes the link at a message of over
+/// 16 MiB, or one whose lists take more memory than [`PACKED_BYTES`], and a part counts for an eighth of its memory or more.
+const REPORT_BYTES: usize = PACKED_BYTES / 8;
 
 /// Who a stream is for: a candidate, or with `None` the leader.
 type Asker = Option<CoordinatorId>;
@@ -133,8 +137,11 @@ impl KeyedRules {
         copies: usize,
     ) -> Vec<(RuleIndex, KeyedReport)> {
         let link_of = |asker: Asker| self.links.get(&asker?).copied();
+        let rules = BTreeSet::from_iter(self.streams.keys().map(|(_, fingerprint)| fingerprint)).len();
+        let mut left = self.bounds.report_bytes.saturating_mul(rules).min(REPORT_BYTES);
         let streams = self.streams.iter_mut().filter(|((asker, _), _)| link_of(*asker) == link);
-        let mut sections: Vec<_> = streams.filter_map(|(_, it)| it.take_report(repeat, copies)).collect();
+        let mut sections: Vec<_> =
+            streams.filter_map(|(_, it)| it.take_report(repeat, copies, &mut left)).collect();
         sections.sort_by_key(|(index, _)| *index);
         sections
     }
@@ -150,8 +157,15 @@ impl KeyedRules {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use safezone_rules::GroupKey;
+
     use super::*;
+    use crate::message::keyed::KeyedOrder;
     use crate::site::tests::order;
+    use crate::timing::Schedule;
+    use crate::{GroupSums, LogId, SealedTick};
 
     const RULES: &str = "fields.customer = { type = 'string' }
         rule = [{ name = 'busy', value = 'rate()', above = 1, by = ['customer'] }]";
@@ -173,5 +187,41 @@ mod tests {
         let reports = keyed.take_reports(None, false, 1);
         let update = &reports[0].1.updates[0];
         assert!(update.start.is_some() && update.number > held);
+    }
+
+    /// Each of five rules has 3.5 MB to state, which is within its own bound.
+    #[test]
+    fn the_rules_of_one_report_fit_into_a_message_together() {
+        let rule =
+            |nth| format!("{{ name = 'r{nth}', value = 'count()', above = 0.{nth}, by = ['customer'] }},");
+        let all = String::from_iter((1..=5).map(rule));
+        let rules = RuleSet::parse(&format!("fields.customer.type = 'string'\nrule = [{all}]")).unwrap();
+        let rows = (0..14_000).map(|nth| (GroupKey::new([format!("{nth}-{}", "x".repeat(240))]), [9]));
+        let (rules, table) = (Arc::new(rules), Arc::new(GroupSums::from_rows(1, rows)));
+        let mut history = History::default();
+        let sealed = SealedTick {
+            tick: Tick(0),
+            rules: rules.clone(),
+            sums: Vec::new(),
+            groups: (0..5).map(|rule| (rule, table.clone())).collect(),
+            spans: vec![None; 5],
+            caveats: Vec::new(),
+            log: LogId(7),
+            position: 0,
+            input: Default::default(),
+            uncounted: Default::default(),
+        };
+        history.push(sealed, Schedule::set_by(&rules));
+        // A leader that cannot fetch gives no allowance. It gets one rule with each report.
+        for (allowance, updates) in [(Some(4 << 20), [1, 0]), (None, [1, 1])] {
+            let (mut keyed, mut order) = (KeyedRules::default(), order(0, 0));
+            order.keyed =
+                (0..5).map(|rule| (rule, KeyedOrder { allowance, ..order.keyed[0].1.clone() })).collect();
+            keyed.handle_order(None, &rules, &order);
+            keyed.advance(&history, &rules);
+            let mut report =
+                || keyed.take_reports(None, false, 1).iter().map(|it| it.1.updates.len()).sum::<usize>();
+            assert_eq!([report(), report()], updates);
+        }
     }
 }

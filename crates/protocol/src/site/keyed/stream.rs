@@ -291,7 +291,15 @@ impl Stream {
     /// announced, and so is any of more than [`COPY_BYTES`] that has been offered before. Asking again thus never multiplies the load.
     ///
     /// With `repeat` it has the last update in any case, which shows the leader any that it lacks.
-    pub fn take_report(&mut self, repeat: bool, copies: usize) -> Option<(RuleIndex, KeyedReport)> {
+    ///
+    /// It takes its bytes from what is `left` of the report. A leader that is too old to fetch a part is sent what does not
+    /// fit with the next report, at the next tick.
+    pub fn take_report(
+        &mut self,
+        repeat: bool,
+        copies: usize,
+        left: &mut usize,
+    ) -> Option<(RuleIndex, KeyedReport)> {
         let mut report = KeyedReport { session: self.session?, ..KeyedReport::default() };
         let sent = self.sent.min(self.number.saturating_sub(repeat.into()));
         let updates =
@@ -301,17 +309,19 @@ impl Stream {
             });
         let answer = self.answer.iter().filter(|kept| kept.is_owed);
         let answer = answer.map(|kept| (Part::Answer(kept.answer.id), kept.bytes, kept.was_offered, 0));
-        let mut used = 0;
+        let (mut room, mut put_off) = (self.max_bytes, None);
         for (part, most_bytes, was_offered, expected) in updates.chain(answer) {
             let limit =
                 |allowance| if was_offered { COPY_BYTES } else { (allowance + expected) / copies.max(1) };
             let is_small = |limit: usize| most_bytes <= limit || self.bytes_of(part).len() <= limit;
-            if self
-                .allowance
-                .map(limit)
-                .is_none_or(|limit| used + most_bytes <= self.max_bytes && is_small(limit))
-            {
-                used += most_bytes;
+            // A part is over the rule's bound only if it could not be made any smaller.
+            let bytes = if self.allowance.is_some() { most_bytes } else { most_bytes.min(self.max_bytes) };
+            let fits = bytes <= room.min(*left);
+            if !fits && self.allowance.is_none() {
+                put_off = Some(part);
+                break;
+            } else if fits && self.allowance.map(limit).is_none_or(is_small) {
+                (room, *left) = (room - bytes, *left - bytes);
                 self.add(part, &mut report);
             } else {
                 report.pieces.push(Piece {
@@ -322,10 +332,12 @@ impl Stream {
                 });
             }
         }
-        if let Some(kept) = &mut self.answer {
+        if let Some(kept) = self.answer.as_mut().filter(|_| put_off.is_none()) {
             (kept.is_owed, kept.was_offered) = (false, true);
         }
-        (self.sent, self.offered, self.urgency) = (self.number, self.number, Urgency::Silent);
+        self.sent = if let Some(Part::Update(number)) = put_off { number - 1 } else { self.number };
+        self.offered = self.offered.max(self.sent);
+        self.urgency = if put_off.is_some() { Urgency::Due } else { Urgency::Silent };
         (!report.is_empty()).then_some((self.index, report))
     }
 
