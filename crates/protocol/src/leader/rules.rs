@@ -205,9 +205,7 @@ fn start(rules: &RuleSet, index: RuleIndex, names: Names, scope: &Scope, setting
     let watched_since = watched_since.max(scope.fleet.same_sites_since(&rule, names.labels()));
     let subject = Subject { names, index, lease_ms, cadence, watched_since };
     if rule.is_keyed() {
-        let keyed_rules = rules.rules().iter().filter(|rule| rule.is_keyed()).count();
-        let prover =
-            KeyedProver::new(&subject, schedule, session, (scope.members.len(), keyed_rules), bounds);
+        let prover = KeyedProver::new(&subject, schedule, session, scope.members.len(), bounds);
         let monitor = Monitor::new(now, subject, prover, scope, saved);
         return Kind::Keyed(Box::new(Keyed { monitor, policy: KeyedPolicy::new() }));
     }

@@ -31,6 +31,7 @@ pub(super) fn order(leader: u8, have: u64) -> Order {
         directives: Default::default(),
         query: None,
         allowance: None,
+        space: None,
     };
     Order {
         leader: CoordinatorId(leader),

@@ -10,11 +10,11 @@ use safezone_rules::GroupKey;
 use crate::stage::Stage;
 use crate::tell::changes;
 
-const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.1\nmin_records = 100\n";
+pub const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.1\nmin_records = 100\n";
 const ACME_FIRES: &str = "{customer=\"acme\"} FIRING";
 const SITE_2_IS_CROWDED: &str = "UNCERTAIN (Incomplete(SiteId(2), TooManyGroups))";
 
-fn settled(options: &str, bounds: Bounds) -> Stage {
+pub fn settled(options: &str, bounds: Bounds) -> Stage {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}{options}"));
     stage.set_bounds(bounds);
     stage.run(15_000);
@@ -22,12 +22,12 @@ fn settled(options: &str, bounds: Bounds) -> Stage {
 }
 
 /// A made-up name that shares next to nothing with its neighbours, and comes after those of the real customers.
-fn junk(nth: usize, bytes: usize) -> String {
+pub fn junk(nth: usize, bytes: usize) -> String {
     format!("z{nth}-{}", "0".repeat(bytes))
 }
 
 /// Whether acme fires, whole, within 3 s of failing at a site.
-fn acme_fires_in_time(stage: &mut Stage, site: usize) -> bool {
+pub fn acme_fires_in_time(stage: &mut Stage, site: usize) -> bool {
     stage.set(site, "acme", [2_000, 1_000]);
     changes(&stage.run(3_000)).iter().any(|change| change == ACME_FIRES)
 }

@@ -9,6 +9,8 @@ mod groups;
 mod keyed_waits;
 mod lookups;
 mod lost_store;
+mod message_sizes;
+mod old_keys;
 mod pages;
 mod regions;
 mod room;

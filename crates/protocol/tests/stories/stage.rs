@@ -8,11 +8,11 @@ use safezone_protocol::advice::{Advice, Advise, Adviser, Situation};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
-use safezone_protocol::store::{Fleet, Reply, Request, Rules, Stored};
+use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored, Track};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    Bounds, Caveat, Change, CoordinatorId, Epoch, GroupSums, KeySet, LogId, Now, SealedTick, SiteId, Status,
-    Term, Tick,
+    AlertId, Bounds, Caveat, Change, CoordinatorId, Epoch, Group, GroupSums, KeySet, LogId, Now, SealedTick,
+    SiteId, Status, Term, Tick,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
@@ -94,6 +94,8 @@ pub struct Stage {
     pub filling: bool,
     /// With a keyed rule, each site's window instead: requests and errors for each customer.
     pub customers: [BTreeMap<String, [i128; 2]>; 3],
+    /// The tick at which each site first had each customer.
+    arrivals: [BTreeMap<String, Tick>; 3],
     /// A site that has more customers than it watches.
     pub crowded: Option<usize>,
     /// The customers that it has turned away.
@@ -135,7 +137,9 @@ impl Stage {
 
     /// Sets a customer's requests and errors in a site's window.
     pub fn set(&mut self, site: usize, customer: &str, sums: [i128; 2]) {
-        self.customers[site].insert(customer.into(), sums);
+        if self.customers[site].insert(customer.into(), sums).is_none() {
+            self.arrivals[site].insert(customer.into(), self.now().tick());
+        }
     }
 
     pub fn with_config(coordinators: u8, config: &str) -> Self {
@@ -176,6 +180,7 @@ impl Stage {
             dead: None,
             filling: false,
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
+            arrivals: Default::default(),
             crowded: None,
             turned_away: KeySet::ALL,
             longest_report: 0,
@@ -258,6 +263,15 @@ impl Stage {
         // A row is a key's number and its two sums, at each of the three sites.
         self.set_bounds(Bounds { sums: rows * 3 * 3, ..Bounds::default() });
         self
+    }
+
+    /// Has the store say that these customers fire. Call it before the first step.
+    pub fn store_firing(&mut self, customers: impl Iterator<Item = String>) {
+        let state = AlertState { whole: Track { firing: true, wait: None }, ..AlertState::default() };
+        let id = |name| AlertId { rule: "by-customer".into(), group: Group(vec![("customer".into(), name)]) };
+        self.store.alerts = Arc::new(customers.map(|name| (id(name), state)).collect());
+        let now = self.now();
+        self.coordinators.iter_mut().for_each(|it| it.handle_stored(now, self.store.clone()));
     }
 
     pub fn advise(&mut self, advice: Advice) {
@@ -404,6 +418,9 @@ impl Stage {
                 // Every keyed rule with two sums is about the same customers. Any other matches no record.
                 let dims = rule.condition.dims();
                 let table = GroupSums::from_rows(dims, rows.clone().filter(|_| dims == 2));
+                let arrival = |name| self.arrivals[index].get(name).copied().unwrap_or_default();
+                let table =
+                    table.with_arrivals(Arc::new(self.customers[index].keys().map(arrival).collect()));
                 (nth, Arc::new(table.with_turned_away(self.turned_away.clone())))
             };
             let wanted = |(_, rule): &(usize, &Rule)| rule.is_keyed() && site.wants_groups(rule, tick);

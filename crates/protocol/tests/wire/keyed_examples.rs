@@ -42,6 +42,8 @@ pub fn report() -> FromSite {
         pushed: vec![5],
         moved: vec![0],
         differences: vec![70, -1],
+        aged: Vec::new(),
+        ages: Vec::new(),
     };
     let windows = caveats().map(|caveat| Window { caveat: Some(caveat), ..Window::default() }).into();
     let answer = Some(Arc::new(Answer { id: 9, windows, sums: vec![1 << 40, 0, -3] }));
@@ -96,7 +98,20 @@ pub fn orders(allowance: Option<usize>) -> [ToSite; 3] {
             directives: if stance == Stance::Lend { directives.clone() } else { Arc::default() },
             query: (stance == Stance::Push).then(|| query.clone()),
             allowance,
+            space: None,
         };
         ToSite::Order(Order { keyed: vec![(2, keyed)], ..ask(0, Distance::Local) })
     })
+}
+
+pub fn order_when_short_of_room() -> ToSite {
+    let [ToSite::Order(mut order), ..] = orders(Some(4_200)) else { unreachable!("they are orders") };
+    order.keyed[0].1.space = Some(Space::Short);
+    ToSite::Order(order)
+}
+
+pub fn report_with_ages() -> FromSite {
+    let update = Update { aged: vec![2, 5], ages: vec![Age::of(36_000), Age::of(7)], ..Update::default() };
+    let section = KeyedReport { session: SESSION, updates: vec![Arc::new(update)], ..KeyedReport::default() };
+    FromSite::Report(Report { keyed: vec![(2, section)], ..pushed(0, vec![1]) })
 }

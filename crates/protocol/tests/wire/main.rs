@@ -63,7 +63,11 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ]);
         let relayed =
             PeerMessage::Up(SiteId(17), pushed(0, Vec::new()), Relayed { sent: Some(Tick(18_000_000_140)) });
-        conversations.extend([("a relayed sign of life", send(version, [relayed]))]);
+        conversations.extend([
+            ("a relayed sign of life", send(version, [relayed])),
+            ("a leader that is short of room", send(version, [keyed_examples::order_when_short_of_room()])),
+            ("the ages of keys", send(version, [keyed_examples::report_with_ages()])),
+        ]);
     }
     conversations
 }

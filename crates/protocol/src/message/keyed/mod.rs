@@ -3,6 +3,7 @@
 //! A site holds one **statement** about every key. By default it is that the key's margin is at least 0, which
 //! takes no words. The site sends a **stream** of numbered updates with the statements that differ from that.
 
+mod age;
 mod floor;
 mod packed;
 mod piece;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use safezone_rules::{GroupKey, KeyLimits};
 use serde::{Deserialize, Serialize};
 
+pub use self::age::Age;
 pub use self::floor::KeyFloor;
 pub(crate) use self::packed::PACKED_BYTES;
 pub(crate) use self::piece::PACKET_BYTES;
@@ -54,6 +56,22 @@ pub struct KeyedOrder {
     /// the site then sends everything.
     #[serde(skip)]
     pub allowance: Option<usize>,
+    /// How the leader stands for room. A link before version 6 leaves this out, and the site then gives no ages.
+    #[serde(skip)]
+    pub space: Option<Space>,
+}
+
+/// Whether the leader has room for all the keys that sites name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Space {
+    /// It has yet to hear the sites, which go by what the last leader said.
+    Unknown,
+    /// It has room to ask for all of them at once. A stream that starts need give only the ages under [`Age::PRESUMED`].
+    Ample,
+    /// It has room to hold them, and no more.
+    Tight,
+    /// It has refused some. Sites are to drop the keys that have left them, and to name a lent key again when it needs more.
+    Short,
 }
 
 impl KeyedOrder {
@@ -210,6 +228,10 @@ pub struct Update {
     pub moved: Vec<u32>,
     /// …and how far each of their sums has.
     pub differences: Vec<i128>,
+    /// Keys of which the stream says more than a lent floor for the first time…
+    pub aged: Vec<KeyNumber>,
+    /// …and for how long the site has had each. They are given only if the order has a [`KeyedOrder::space`].
+    pub ages: Vec<Age>,
 }
 
 impl Update {

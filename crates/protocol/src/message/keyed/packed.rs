@@ -82,6 +82,11 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Whether only the zeros that fill the last byte are left.
+    pub fn is_at_end(&self) -> bool {
+        self.pending == 0 && self.bytes.len() == 0
+    }
+
     pub fn bits(&mut self, count: u32) -> Option<u128> {
         let (mut bits, mut read) = (0, 0);
         while read < count {

@@ -3,7 +3,7 @@
 use serde::{Serialize, Serializer};
 
 use super::packed::{KEY_OVERHEAD, Reader, Writer};
-use super::{KeyFloor, Stance, Update, Window, bytes_of};
+use super::{Age, KeyFloor, Stance, Update, Window, bytes_of};
 use crate::{Caveat, Span};
 
 const STANCES: [Stance; 3] = [Stance::Exceptions, Stance::Lend, Stance::Push];
@@ -31,6 +31,13 @@ impl Serialize for Update {
         writer
             .list(&self.floors, |writer, floor| floor.0.iter().for_each(|&byte| writer.bits(byte.into(), 8)));
         writer.signed(&self.differences);
+        // Only an order of version 6 or later asks for ages, so the bytes of the earlier versions end here.
+        if !self.aged.is_empty() {
+            writer.ascending(&self.aged);
+            let mut last = 0;
+            let step = |age: &Age| i128::from(age.0) - std::mem::replace(&mut last, age.0.into());
+            writer.signed(&Vec::from_iter(self.ages.iter().map(step)));
+        }
         (&self.window.caveat, writer.finish()).serialize(serializer)
     }
 }
@@ -43,11 +50,12 @@ impl Update {
 
     /// The memory that its lists take.
     pub(crate) fn memory(&self) -> usize {
-        let numbers = [&self.dropped, &self.named, &self.listed, &self.floored, &self.pushed, &self.moved];
-        let numbers = numbers.map(|list| size_of_val(&list[..]));
+        let numbers = self.lists_of_numbers().map(|list| size_of_val(&list[..]));
         let names = self.names.iter().map(|key| size_of_val(key) + key.as_bytes().len() + KEY_OVERHEAD);
         let others = [&self.serials, &self.differences].map(|list| size_of_val(&list[..]));
-        numbers.into_iter().chain(names).chain(others).sum::<usize>() + size_of_val(&self.floors[..])
+        // Ages are read as steps first.
+        let ages = self.ages.len() * size_of::<i128>();
+        numbers.into_iter().chain(names).chain(others).sum::<usize>() + size_of_val(&self.floors[..]) + ages
     }
 
     /// What it counts for against [`Bounds::report_bytes`](crate::Bounds::report_bytes).
@@ -57,9 +65,12 @@ impl Update {
 
     /// Whether no list speaks of more than this many keys, each with `dims` sums.
     pub(crate) fn fits(&self, keys: usize, dims: usize) -> bool {
-        let numbers = [&self.dropped, &self.named, &self.listed, &self.floored, &self.pushed, &self.moved];
         let others = [self.names.len(), self.serials.len(), self.floors.len(), self.differences.len() / dims];
-        numbers.map(Vec::len).into_iter().chain(others).all(|length| length <= keys)
+        self.lists_of_numbers().map(Vec::len).into_iter().chain(others).all(|length| length <= keys)
+    }
+
+    fn lists_of_numbers(&self) -> [&Vec<u32>; 7] {
+        [&self.dropped, &self.named, &self.listed, &self.floored, &self.pushed, &self.moved, &self.aged]
     }
 }
 
@@ -69,7 +80,7 @@ fn read(caveat: Option<Caveat>, reader: &mut Reader<'_>) -> Option<Update> {
     let (again, crowded, size) = (reader.bits(1)? == 1, reader.bits(1)? == 1, reader.byte()?);
     let start = reader.list(Reader::small)?.pop();
     let span = reader.list(|reader| Some(Span { first: reader.small()?, last: reader.small()? }))?.pop();
-    Some(Update {
+    let mut update = Update {
         number,
         start,
         ticks,
@@ -89,5 +100,17 @@ fn read(caveat: Option<Caveat>, reader: &mut Reader<'_>) -> Option<Update> {
         serials: reader.signed()?,
         floors: reader.list(|reader| Some(KeyFloor([reader.byte()?, reader.byte()?])))?,
         differences: reader.signed()?,
-    })
+        aged: Vec::new(),
+        ages: Vec::new(),
+    };
+    if !reader.is_at_end() {
+        update.aged = reader.ascending()?;
+        let mut age = 0_i128;
+        let next = |step| {
+            age = age.checked_add(step)?;
+            age.try_into().ok().map(Age)
+        };
+        update.ages = reader.signed()?.into_iter().map(next).collect::<Option<_>>()?;
+    }
+    Some(update)
 }

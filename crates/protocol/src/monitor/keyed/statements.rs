@@ -4,8 +4,8 @@ use safezone_rules::GroupKey;
 
 use super::directory::Directory;
 use super::refused::Refused;
-use super::table::{Refusal, Slot, Table};
-use crate::message::keyed::{KeyFloor, KeyNumber, Stance, Update, Window};
+use super::table::{Naming, Refusal, Slot, Table};
+use crate::message::keyed::{Age, KeyFloor, KeyNumber, Stance, Update, Window};
 use crate::{KeySet, LogId, SiteId, Span, Tick};
 
 /// An update that names no more keys than this is not part of a flood.
@@ -20,7 +20,7 @@ pub(super) struct Malformed;
 pub(super) struct Room {
     /// How many key numbers the stream may have, now that the other streams have theirs.
     pub for_names: usize,
-    /// How many it may have for the keys that the leader has it push, and for those that it names a few at a time.
+    /// How many it may have for the keys that the leader has it push, for old ones, and for those that it names a few at a time.
     pub for_few_names: usize,
     /// The most keys whose sums the stream may state.
     pub for_sums: usize,
@@ -107,6 +107,7 @@ impl Statements {
         let is_sound = update.named.len() == update.names.len()
             && update.listed.len() == update.serials.len()
             && update.floored.len() == update.floors.len()
+            && update.aged.len() == update.ages.len()
             && update.moved.len() * dims == update.differences.len()
             && update.floors.iter().all(|floor| floor.is_valid() && !self.pushes_all);
         if !is_sound {
@@ -119,11 +120,9 @@ impl Statements {
         for (&number, difference) in update.listed.iter().zip(&update.serials) {
             serial = serial.wrapping_add(*difference);
             let slot = serial.try_into().ok().and_then(|serial| directory.slot(serial)).ok_or(Malformed)?;
-            self.name(number, &table.key(slot).clone(), room, true, table)?;
+            self.name(number, &table.key(slot).clone(), room, (self.tick, true), table)?;
         }
-        for (&number, key) in update.named.iter().zip(&update.names) {
-            self.name(number, key, room, update.names.len() <= FEW_NAMES, table)?;
-        }
+        self.name_oldest_first(update, room, table)?;
         self.stop_pushing(&update.floored, table);
         update
             .floored
@@ -162,29 +161,48 @@ impl Statements {
         (0..).take(self.numbers()).for_each(|number| self.drop_number(number, table));
     }
 
-    /// Gives a number to a key, if there is room for both. There is more for one that comes `among_few`.
+    /// Takes in the names and the ages of an update. If the room runs out, it is the newest keys that go without.
+    fn name_oldest_first(&mut self, update: &Update, room: Room, table: &mut Table) -> Result<(), Malformed> {
+        let (tick, presumed) =
+            (self.tick, if update.start.is_some() { Age::PRESUMED } else { Age::default() });
+        let since = |number: &KeyNumber| {
+            tick - update.aged.binary_search(number).map_or(presumed, |nth| update.ages[nth]).ticks()
+        };
+        let mut names = Vec::from_iter(update.named.iter().zip(&update.names).map(|it| (since(it.0), it)));
+        names.sort_by_key(|(since, _)| *since);
+        for (since, (&number, key)) in names {
+            self.name(number, key, room, (since, update.names.len() <= FEW_NAMES), table)?;
+        }
+        for (slot, number) in update.aged.iter().filter_map(|number| Some((self.slot(*number)?, number))) {
+            table.change(slot).0.note_since(since(number));
+        }
+        Ok(())
+    }
+
+    /// Gives a number to a key, if there is room for both. There is more for one that is old, or comes among few.
     fn name(
         &mut self,
         number: KeyNumber,
         key: &GroupKey,
         room: Room,
-        among_few: bool,
+        (since, is_among_few): (Tick, bool),
         table: &mut Table,
     ) -> Result<(), Malformed> {
         if self.slot(number).is_some() || self.pushed.binary_search(&number).is_ok() {
             return Err(Malformed);
         }
-        let limit = if among_few { room.for_few_names } else { room.for_names };
-        let has_number = (number as usize) < limit.max(self.numbers());
-        let slot =
-            match if has_number { table.admit(key, self.site, among_few) } else { Err(Refusal::NoRoom) } {
-                Ok(slot) => slot,
-                Err(Refusal::NoRoom) => {
-                    self.refused.add(number, key);
-                    return Ok(());
-                }
-                Err(Refusal::Impossible) => return Ok(()),
-            };
+        let is_under = |limit: usize| (number as usize) < limit.max(self.numbers());
+        let has_number = is_under(room.for_names)
+            || (is_under(room.for_few_names) && (is_among_few || table.is_old(since)));
+        let naming = Naming { site: self.site, since, is_among_few };
+        let slot = match if has_number { table.admit(key, naming) } else { Err(Refusal::NoRoom) } {
+            Ok(slot) => slot,
+            Err(Refusal::NoRoom) => {
+                self.refused.add(number, key, room.for_few_names);
+                return Ok(());
+            }
+            Err(Refusal::Impossible) => return Ok(()),
+        };
         table.change(slot).0.names += 1;
         self.by_number.resize(self.numbers().max(number as usize + 1), Named::default());
         self.by_number[number as usize].slot = Some(slot.try_into().expect("`max_groups` fits 32 bits"));

@@ -5,7 +5,7 @@ use safezone_rules::GroupKey;
 use super::entry::{Entry, Said};
 use crate::KeySet;
 use crate::group_sums::Seniority;
-use crate::message::keyed::{KeyFloor, KeyNumber, Update};
+use crate::message::keyed::{Age, KeyFloor, KeyNumber, Update};
 
 /// Why a key is in an update. When there is no room for all, the last kinds are put off first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +32,8 @@ pub(super) struct Statement<'a> {
     pub is_default_true: bool,
     pub occasion: Occasion,
     pub seniority: Seniority,
+    /// The key's age, if the leader is to be told it.
+    pub age: Option<Age>,
     pub is_put_off: bool,
 }
 
@@ -71,6 +73,8 @@ impl Statement<'_> {
                 update.names.push(key.clone());
             }
         }
+        update.aged.extend(self.age.map(|_| self.number));
+        update.ages.extend(self.age);
         if let Some(floor) = self.floor {
             update.floored.push(self.number);
             update.floors.push(floor);

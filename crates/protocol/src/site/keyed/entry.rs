@@ -50,6 +50,8 @@ pub(super) struct Reading {
 pub(super) struct Entry {
     pub said: Said,
     pub serial: Option<Serial>,
+    /// Whether the stream has given its age.
+    pub is_aged: bool,
     /// The leader's directive, and when it ends.
     directive: Option<(Mode, Tick)>,
     /// How far under the margin the floor was put. It is `None` if the floor is to be chosen afresh.
@@ -116,7 +118,7 @@ impl Entry {
 
     /// A new stream starts, in which a floor is stated only if it is needed.
     pub fn unsay(&mut self) {
-        (self.said, self.gap) = (Said::Nothing, None);
+        (self.said, self.gap, self.is_aged) = (Said::Nothing, None, false);
     }
 
     fn floor(&self) -> KeyFloor {
@@ -197,6 +199,6 @@ impl Entry {
 
     /// There was no room to state the floor that was chosen, so the next check chooses afresh.
     pub fn put_off(&mut self) {
-        self.gap = None;
+        (self.gap, self.is_aged) = (None, false);
     }
 }

@@ -10,7 +10,9 @@ use safezone_zones::{Condition, DefaultZone};
 
 use super::draft::{Draft, Occasion, Statement};
 use super::entry::{Entry, Reading, Said};
-use crate::message::keyed::{Answer, KeyNumber, KeyedOrder, Query, Serial, Stance, Update, Window};
+use crate::message::keyed::{
+    Age, Answer, KeyFloor, KeyNumber, KeyedOrder, Query, Serial, Space, Stance, Update, Window,
+};
 use crate::site::history::Snapshot;
 use crate::{Bounds, GroupSlots, GroupSums, KeySet, Tick};
 
@@ -27,6 +29,7 @@ pub(super) struct Statements {
     max_bytes: usize,
     share: u32,
     room: usize,
+    space: Option<Space>,
     stance: Stance,
     /// Whether the stream states the sums of every key. One that does cannot state floors, and the reverse.
     pushes_all: bool,
@@ -50,6 +53,7 @@ impl Statements {
             max_bytes: bounds.report_bytes,
             share: 0,
             room: 0,
+            space: None,
             stance: Stance::default(),
             pushes_all: false,
             version: 0,
@@ -84,6 +88,7 @@ impl Statements {
     /// Takes on an order's directives, unless they are old or build on ones that never came.
     pub fn adopt(&mut self, order: &KeyedOrder, now: Tick) {
         let directives = &order.directives;
+        self.space = order.space.map(|space| self.space.filter(|_| space == Space::Unknown).unwrap_or(space));
         if directives.version < self.version || directives.since > self.version {
             return;
         }
@@ -135,11 +140,13 @@ impl Statements {
         }
         let slots = self.admit(table, tick, &mut update);
         // A rare key that comes back need not be spelled out again. But where a silent key fires, the window says when to forget it.
-        let keeps_absent = !self.fires_when_silent && self.keys.occupied() < self.room / 2;
+        let is_short = self.space == Some(Space::Short);
+        let keeps_absent = !self.fires_when_silent && !is_short && self.keys.occupied() < self.room / 2;
         // Entries outlive their keys for a while, but not in a flood, which bounds their number. Nor may they take the
         // leader's room from keys that would fit without them.
         let (entries, live) = (self.keys.occupied(), table.iter().count());
-        let is_crowded = entries > self.max_groups || (entries > self.room && live <= self.room);
+        let is_crowded = is_short || entries > self.max_groups || (entries > self.room && live <= self.room);
+        let presumes_age = starts && self.space == Some(Space::Ample) && live <= self.room;
         let zeros = vec![0; self.condition.dims()];
         let (mut statements, mut idle) = (Vec::new(), Vec::new());
         for (index, slot) in slots.into_iter().enumerate() {
@@ -180,9 +187,9 @@ impl Statements {
             // The leader may have refused this number when it came among many, which does no harm while the key only lends.
             // Now that it needs more, it is named again. The leader keeps a reserve for keys that come a few at a time.
             let only_lent = matches!(entry.said, Said::Floor(said) if said.value() >= 0.0);
-            if index >= self.room && only_lent && floor.is_none_or(|floor| floor.value() < 0.0) {
+            if (is_short || index >= self.room) && only_lent && needs_room(floor) {
                 update.dropped.push(number);
-                entry.said = Said::Nothing;
+                (entry.said, entry.is_aged) = (Said::Nothing, false);
                 was_named = false;
             }
             let occasion = match (entry.has_said(floor, sums), floor) {
@@ -195,6 +202,12 @@ impl Statements {
             };
             let (is_default_true, seniority) =
                 (stance != Stance::Push && margin >= 0.0, table.seniority(slot));
+            let age = Age::of(tick.since(seniority.0));
+            entry.is_aged |= presumes_age && age >= Age::PRESUMED && needs_room(floor);
+            // A key that the leader has asked for has its room already.
+            let is_due =
+                (needs_room(floor) && occasion != Occasion::Unmoved) || (starts && age < Age::PRESUMED);
+            let gives_age = self.space.is_some() && is_due && !entry.is_aged && !entry.is_wanted();
             statements.push(Statement {
                 number,
                 floor,
@@ -202,6 +215,7 @@ impl Statements {
                 is_default_true,
                 occasion,
                 seniority,
+                age: gives_age.then_some(age),
                 is_put_off: false,
             });
         }
@@ -219,6 +233,7 @@ impl Statements {
         let (update, bytes, unwatched) = draft.finish(|number| (key(number), &self.entries[number as usize]));
         for statement in draft.statements {
             let entry = &mut self.entries[statement.number as usize];
+            entry.is_aged |= statement.age.is_some() && !statement.is_put_off;
             match statement.is_put_off {
                 false => entry.say(statement.floor, statement.sums),
                 true if statement.is_withdrawn() => entry.unsay(),
@@ -304,6 +319,11 @@ impl Statements {
             given /= 2;
         }
     }
+}
+
+/// Whether a key is unwatched if the leader has no room for this floor, or with `None` for its sums.
+fn needs_room(floor: Option<KeyFloor>) -> bool {
+    floor.is_none_or(|floor| floor.value() < 0.0)
 }
 
 /// A window as an answer gives it: of the keys that are not watched, it lists only those that were asked for.

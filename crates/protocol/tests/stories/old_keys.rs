@@ -1,0 +1,56 @@
+//! A flood that the leader has no room for costs the keys that came before it nothing, and nobody anything once it is over.
+
+use safezone_protocol::Bounds;
+
+use crate::floods::{ERRORS, junk, settled};
+use crate::stage::Stage;
+use crate::tell::changes;
+
+const OLD_KEYS: usize = 30;
+
+/// The sites have had some healthy customers for a while, and are then each sent more failing keys than the leader takes.
+fn flooded(coordinators: u8, sites: &[usize]) -> Stage {
+    let mut stage = Stage::keyed(coordinators, &format!("{ERRORS}max_groups = 10"));
+    // Their names come after the flood's, and the site is too small to be asked to lend.
+    (0..OLD_KEYS).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [1, 0]));
+    stage.run(15_000);
+    for &site in sites {
+        (0..200).for_each(|nth| stage.set(site, &junk(1_000 * site + nth, 0), [1, 1]));
+        stage.run(3_000);
+    }
+    stage
+}
+
+fn fail_old_keys(stage: &mut Stage) {
+    (0..OLD_KEYS).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [200, 100]));
+}
+
+fn firing(transcript: &str) -> usize {
+    transcript.matches("\"} FIRING").count()
+}
+
+#[test]
+fn old_keys_fire_in_time_whichever_sites_are_flooded() {
+    for sites in [&[0, 1][..], &[2], &[0, 1, 2]] {
+        let mut stage = flooded(1, sites);
+        fail_old_keys(&mut stage);
+        assert_eq!(firing(&stage.run(3_000)), OLD_KEYS, "with a flood at {sites:?}");
+    }
+}
+
+#[test]
+fn a_new_leader_finds_room_for_old_keys_whichever_site_it_hears_first() {
+    let mut stage = flooded(3, &[0, 1, 2]);
+    fail_old_keys(&mut stage);
+    stage.dead = Some(0);
+    assert_eq!(firing(&stage.run(3_000)), OLD_KEYS);
+}
+
+#[test]
+fn the_doubt_ends_with_the_flood_although_the_leader_refused_more_keys_than_it_has_hashes_for() {
+    let mut stage = settled("max_groups = 40000", Bounds { key_numbers: 300, ..Bounds::default() });
+    (0..34_000).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
+    assert!(changes(&stage.run(4_500)).iter().any(|change| change.contains("TooManyGroups")));
+    stage.customers[2].retain(|name, _| !name.starts_with('z'));
+    assert_eq!(changes(&stage.run(6_000)), ["SAFE"]);
+}
