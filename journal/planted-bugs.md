@@ -23,7 +23,8 @@ That made a stricter check cheap: a test must also pass with its bug switched of
 **The leader that trusts its wall clock** breaks several properties of the model check, and the threads race to find one, so its entry had been loosened to accept any. It now has the
 check go on until it finds the wrong SAFE.
 
-## One that is no longer caught
+## One that was not caught for a while
 
-After [plain rules came to look back](last-wrong-answers.md), `scripts/plant-bugs.py` catches 23 of 24. As it is planted, `only-the-last-of-several-cuts-is-published` makes its story fail for another reason.
-Planted so that a step publishes once, at its end, it passes that story. Probably the ticks that a woken leader has missed no longer come as cuts of their own. It needs a story in which two cuts complete in one step.
+After [plain rules came to look back](last-wrong-answers.md), `only-the-last-of-several-cuts-is-published` escaped. The ticks that a woken leader has missed no longer come
+as cuts of their own, so its story never had two cuts in one step. It is now planted so that a step publishes once, at its end, and has a story of its own:
+in `each_of_two_cuts_that_complete_together_is_published`, one site's answers for the end of a wait and for the next beat arrive together.

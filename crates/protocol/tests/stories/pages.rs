@@ -97,18 +97,39 @@ fn a_status_that_keep_firing_for_ends_names_a_cut_that_shows_why() {
             stage.run_to(wake);
             stage.dead = stage.dead.filter(|_| coordinators > 1);
             stage.run_to(90.0);
-            let condition = &stage.rules().rules()[0].condition;
-            let is_unexplained = |change: &&Change| match &change.status {
-                Status::Safe(decision) if decision.value.is_some() => {
-                    condition.judge(&decision.sums).side() == Some(safezone_zones::Side::Across)
-                }
-                _ => false,
-            };
-            // Only the first SAFE of an alert ends its firing. A later one may be pending again.
-            let first = stage.changes.iter().find(|change| matches!(change.status, Status::Safe(_)));
-            assert_eq!(first.filter(is_unexplained), None, "woken at {wake} s");
+            assert_eq!(unexplained_recovery(&stage), None, "woken at {wake} s");
         }
     }
+}
+
+/// The value has been back for long enough just before a beat, and is across again at that beat. One site's reports are held up,
+/// so both cuts complete in the same step.
+#[test]
+fn each_of_two_cuts_that_complete_together_is_published() {
+    for config in configs("for = '1s'\nkeep_firing_for = '1200ms'") {
+        for beat in [12.1, 13.6, 15.1] {
+            let mut stage = Stage::with_config(1, &config);
+            set_across(&mut stage, true);
+            assert!(stage.run_to(beat - 0.5).contains("FIRING"));
+            set_across(&mut stage, false);
+            stage.run_to(beat + 1.1);
+            (stage.held_up, stage.changes) = (Some(2), Vec::new());
+            stage.run_to(beat + 1.4);
+            set_across(&mut stage, true);
+            stage.run_to(beat + 1.8);
+            stage.held_up = None;
+            stage.run_to(beat + 5.0);
+            assert_eq!(unexplained_recovery(&stage), None, "back since {beat} s");
+        }
+    }
+}
+
+/// The change that ended an alert's firing, if its cut is across. A later SAFE may be pending again.
+fn unexplained_recovery(stage: &Stage) -> Option<&Change> {
+    let condition = &stage.rules().rules()[0].condition;
+    let first = stage.changes.iter().find(|change| matches!(change.status, Status::Safe(_)))?;
+    let decision = first.status.decision().filter(|decision| decision.value.is_some())?;
+    (condition.judge(&decision.sums).side() == Some(safezone_zones::Side::Across)).then_some(first)
 }
 
 #[test]

@@ -113,6 +113,8 @@ pub struct Stage {
     pub changes: Vec<Change>,
     /// How many of each site's next reports are lost, with no sign to either end.
     pub lost_reports: [usize; 3],
+    /// A site whose reports are held up on their way. They arrive together once it is no longer named here.
+    pub held_up: Option<usize>,
     /// A site that seals no ticks. Those that it has missed are skipped.
     pub stalled: Option<usize>,
     /// Alters each report of the last site.
@@ -190,6 +192,7 @@ impl Stage {
             last_change: None,
             changes: Vec::new(),
             lost_reports: [0; 3],
+            held_up: None,
             stalled: None,
             forgery: None,
             installs: 0,
@@ -220,7 +223,10 @@ impl Stage {
             if now.tick() != Tick::at(self.now_ms - STEP_MS) {
                 self.seal(now, now.tick() - 1);
             }
-            let (due, later) = self.in_flight.drain(..).partition(|(at_ms, _)| *at_ms <= now.steady_ms);
+            let is_held_up =
+                |packet: &Packet| matches!(packet, Packet::Up(site, ..) if self.held_up == Some(*site));
+            let is_due = |(at_ms, packet): &(u64, Packet)| *at_ms <= now.steady_ms && !is_held_up(packet);
+            let (due, later) = self.in_flight.drain(..).partition(is_due);
             self.in_flight = later;
             due.into_iter().for_each(|(_, packet)| self.deliver(now, packet));
             self.drive_sites(now);
