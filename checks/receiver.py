@@ -19,6 +19,10 @@ class Receiver:
         receiver = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
+            def handle(self):
+                if receiver.hears(self.client_address):
+                    super().handle()
+
             def do_POST(self):
                 body = self.rfile.read(length := int(self.headers["Content-Length"]))
                 if len(body) == length:
@@ -42,6 +46,9 @@ class Receiver:
         url = f"http://127.0.0.1:{server.server_port}/"
         self.flags = ["--webhook", url, "--alertmanager", url]
 
+    def hears(self, _sender):
+        return True
+
     def take(self, path, body):
         if path == "/api/v2/alerts":
             self.record.add("alerts", at=now_ms(), ends={alert["labels"]["alertname"]: alert["endsAt"] for alert in body})
@@ -49,7 +56,8 @@ class Receiver:
                 key = frozenset(alert["labels"].items())
                 before, self.alerts[key] = self.alerts.get(key), alert
                 if before is None or fires(before) != fires(alert):
-                    self.record.add("alertmanager_turn", at=now_ms(), labels=alert["labels"], fires=fires(alert))
+                    cut_tick = alert.get("annotations", {}).get("cut_tick")
+                    self.record.add("alertmanager_turn", at=now_ms(), labels=alert["labels"], fires=fires(alert), cut_tick=cut_tick)
         elif self.is_refusing:
             return 500
         else:

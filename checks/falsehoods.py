@@ -1,0 +1,172 @@
+"""Shows that the judges of judge_operations.py can fail: each is given a real record with one falsehood put into it."""
+
+import copy
+
+import judge_operations as judges
+from customers import LEASE_S, SLOW_FOR_S
+from mutations import middle
+from owed import History
+
+
+def pages_of(record, rule, customer, state):
+    labels = {"rule": rule, "customer": customer}
+    return [it for it in record["page"] if labels.items() <= it["page"]["alert"]["labels"].items() and it["page"]["state"] == state]
+
+
+def forge_a_page(record, original, **changes):
+    forged = copy.deepcopy(original)
+    forged["page"] |= {"id": "forged", **changes}
+    record["page"].insert(record["page"].index(original) + 1, forged)
+    return forged["page"]
+
+
+def misreport(record, history, truly, word, applies):
+    middle(poll for poll in judges.answers(record, history, applies) if poll["status"]["status"] == truly)["status"]["status"] = word
+
+
+def a_batch_is_logged_twice(record, _):
+    site = record["ack"][0]["site"]
+    for ack in [ack for ack in record["ack"] if ack["site"] == site][50:]:
+        ack["answer"]["position"] += 1
+
+
+def a_repeated_key_counts_again(record, _):
+    middle(record["repeat"])["answer"]["position"] += 1
+
+
+def one_record_is_lost(record, history):
+    if any(complaint for _, complaint in judges.every_record_is_counted_once(record, history)):
+        raise IndexError("some are lost already")
+    record["ack"][0]["shapes"]["calm"][1] += 1
+
+
+def true_cut(record, history):
+    cuts = (it["cut"] for it in record["cut"] if it["code"] == 200 and it["cut"]["tick"] > history.begin)
+    return [cut for cut in cuts if cut["rule"] == "customers" and cut["value"] and not cut["partial"]][0]
+
+
+def a_value_is_a_little_off(record, history):
+    true_cut(record, history)["value"] *= 1 + 1e-8
+
+
+def a_cut_leaves_out_a_member(record, history):
+    true_cut(record, history)["sites"].pop()
+
+
+def a_cut_names_a_batch_too_few(record, history):
+    true_cut(record, history)["sites"][0]["last"] -= 1
+
+
+def a_slow_alert_is_safe_past_its_deadline(record, history):
+    misreport(record, history, "FIRING", "SAFE", lambda alert, tick: alert.name == "slow" and tick in alert.not_safe)
+
+
+def a_silent_key_is_forgotten(record, history):
+    misreport(record, history, "FIRING", "SAFE", lambda alert, tick: alert.group == "gone-0" and tick in alert.not_safe)
+
+
+def a_recovered_key_still_fires(record, history):
+    misreport(record, history, "SAFE", "FIRING", lambda alert, tick: tick in alert.not_firing)
+
+
+def a_calm_key_is_uncertain(record, history):
+    misreport(record, history, "SAFE", "UNCERTAIN", lambda alert, tick: tick not in alert.may_be_uncertain)
+
+
+def nobody_answers_for_5_s(record, _):
+    for poll in record["poll"]:
+        poll["code"] = 503 if poll["at"] > record["end"][0]["at"] - 5000 else poll["code"]
+
+
+def an_event_comes_twice(record, _):
+    record["event"].append(record["event"][-1] | {"after": record["event"][-1]["id"]})
+
+
+def an_epoch_goes_back_at_the_webhook(record, _):
+    forge_a_page(record, record["page"][-1], epoch=1)
+
+
+def delay(entries):
+    for entry in entries:
+        entry["at"] += 3000
+
+
+def events_come_3_s_later(record, _):
+    delay(record["event"])
+
+
+def the_webhook_is_told_3_s_later(record, _):
+    delay(record["page"])
+
+
+def alertmanager_is_told_3_s_later(record, _):
+    delay(record["alertmanager_turn"])
+
+
+def a_page_resolves_while_it_fails(record, _):
+    forge_a_page(record, pages_of(record, "customers", "stuck-0", "firing")[0], state="resolved")
+
+
+def a_calm_customer_is_paged(record, _):
+    forge_a_page(record, pages_of(record, "customers", "stuck-0", "firing")[0])["alert"]["labels"]["customer"] = "calm-0"
+
+
+def a_wait_is_a_lease_short(record, history):
+    pages_of(record, "slow", "stuck-0", "firing")[0]["page"]["alert"]["evidence"]["cut_tick"] = history.begin + 10 * (SLOW_FOR_S - LEASE_S)
+
+
+def a_page_is_repeated_after_its_resolution(record, _):
+    record["page"].append(pages_of(record, "customers", "stuck-0", "firing")[0])
+
+
+def an_incident_that_is_over_pages_again(record, _):
+    first, last = pages_of(record, "customers", "stuck-0", "firing")[0], pages_of(record, "customers", "stuck-0", "resolved")[-1]
+    forge_a_page(record, last, state="firing", alert=first["page"]["alert"])
+
+
+def a_made_up_key_never_resolves(record, _):
+    forge_a_page(record, pages_of(record, "customers", "stuck-0", "firing")[0])["alert"]["labels"]["customer"] = "junk-0"
+
+
+def a_node_dies(record, _):
+    record.add("trouble", what="site-0 died by itself")
+
+
+FALSEHOODS = {
+    a_batch_is_logged_twice: judges.acknowledgements_hold,
+    a_repeated_key_counts_again: judges.acknowledgements_hold,
+    one_record_is_lost: judges.every_record_is_counted_once,
+    a_value_is_a_little_off: judges.changes_are_true_at_their_cuts,
+    a_cut_leaves_out_a_member: judges.changes_are_true_at_their_cuts,
+    a_cut_names_a_batch_too_few: judges.changes_are_true_at_their_cuts,
+    a_slow_alert_is_safe_past_its_deadline: judges.nothing_is_safe_over_a_failure,
+    a_silent_key_is_forgotten: judges.nothing_is_safe_over_a_failure,
+    a_recovered_key_still_fires: judges.nothing_fires_after_its_recovery,
+    a_calm_key_is_uncertain: judges.a_healthy_fleet_is_never_uncertain,
+    nobody_answers_for_5_s: judges.some_replica_answers_in_any_3_s,
+    an_event_comes_twice: judges.epochs_rise,
+    an_epoch_goes_back_at_the_webhook: judges.epochs_rise,
+    events_come_3_s_later: judges.the_stream_keeps_each_deadline,
+    the_webhook_is_told_3_s_later: judges.the_webhook_is_told_by_each_deadline,
+    alertmanager_is_told_3_s_later: judges.alertmanager_is_told_by_each_deadline,
+    a_page_resolves_while_it_fails: judges.no_page_resolves_in_its_incident,
+    a_calm_customer_is_paged: judges.no_page_is_false_or_early,
+    a_wait_is_a_lease_short: judges.no_page_is_false_or_early,
+    an_incident_that_is_over_pages_again: judges.one_incident_is_one_page,
+    a_page_is_repeated_after_its_resolution: judges.no_repeat_follows_a_later_page,
+    a_made_up_key_never_resolves: judges.no_page_of_a_flood_stays_open,
+    a_node_dies: judges.nothing_else_went_wrong,
+}
+
+
+def outcomes(load, counts):
+    """Whether each falsehood that the record has room for is caught. `load` reads the record afresh, and `counts` has its complaints."""
+    caught, history = {}, History(load())
+    for falsehood, judge in FALSEHOODS.items():
+        try:
+            falsehood(record := load(), history)
+        except IndexError:
+            continue
+        truth = History(record) if judge in (judges.acknowledgements_hold, judges.every_record_is_counted_once) else history
+        caught[falsehood.__name__] = sum(1 for _, complaint in judge(record, truth) if complaint) > counts[judge]
+    return caught

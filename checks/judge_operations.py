@@ -1,0 +1,266 @@
+"""Holds a record of operations.py against the promises. Each judge yields, for each check, when it was and any complaint."""
+
+import bisect
+import itertools
+from collections import Counter, defaultdict
+
+from clients import alerts, is_made_up
+from customers import RULES
+from judge_groups import DEADLINE, tick_at, ticks_in
+from owed import History, span
+from record import PROMISE_MS, TICK_MS
+
+
+def group_of(labels):
+    return labels.get("customer") or labels.get("site.region") or labels.get("site_region")
+
+
+def is_raised(status):
+    return status["status"] == "FIRING" or bool((status.get("partial") or {}).get("across"))
+
+
+def acknowledgements_hold(record, history):
+    for site, answers in history.batches.items():
+        for before, answer in itertools.pairwise(answers):
+            is_next = answer["log"] == before["log"] and answer["position"] == before["position"] + 1 and answer["tick"] >= before["tick"]
+            yield answer["tick"] * TICK_MS, not is_next and f"{site} answered {answer} after {before}"
+    for ack in record["ack"]:
+        yield ack["at"], ack["answer"]["accepted"] != sum(size * count for size, count, _ in ack["shapes"].values()) and f"not all were accepted: {ack}"
+    for repeat in record["repeat"]:
+        yield repeat["at"], repeat["answer"] != repeat["first"] and f"a repeated key got another answer: {repeat}"
+
+
+def every_record_is_counted_once(record, history):
+    ledger, statuses = history.alert("ledger", None), [it["status"] for it in record["event"] if it["status"]["rule"] == "ledger"]
+    last = statuses[-1] if statuses else {"status": None}
+    true = last["status"] == "FIRING" and ledger.value(last["cut_tick"], ledger.members(last["cut_tick"])[0])
+    yield record["end"][0]["at"], not (true and last["value"] == true) and f"the acknowledged records add up to {true or 'more than the limit'}: {last}"
+
+
+def changes_are_true_at_their_cuts(record, history):
+    for entry in (it for it in record["cut"] if it["code"] == 200):
+        cut, group = entry["cut"], group_of(entry["cut"].get("group") or {})
+        if bool(group) != ("by" in RULES[cut["rule"]]) or cut["tick"] < history.begin:
+            continue
+        alert, tick, sites = history.alert(cut["rule"], group), cut["tick"], {site["site"] for site in cut["sites"]}
+        value, (sure, possible) = alert.value(tick, sites), alert.members(tick)
+        is_equal = abs((cut["value"] or 0) - (value or 0)) <= 1e-9 * (value or 0)
+        yield entry["at"], not is_equal and f"the value was {value}: {cut}"
+        yield entry["at"], not (sites <= possible and (cut["partial"] or sure <= sites)) and f"{cut['rule']} {group} has the sites {sorted(sure)}, and its cut {sorted(sites)}"
+        for site in cut["sites"]:
+            inside = [answer["position"] for answer in history.batches[site["site"]] if tick - alert.window < answer["tick"] <= tick] or [None]
+            yield entry["at"], (site["first"], site["last"]) != (inside[0], inside[-1]) and f"the batches were {inside[0]} to {inside[-1]}: {site} of {cut['rule']} at {tick}"
+
+
+def answers(record, history, applies):
+    for poll in record["poll"]:
+        alert, ticks = history.alert(poll["rule"], poll["group"]), range(tick_at(poll["sent"]), tick_at(poll["at"]) + 2)
+        if poll["code"] == 200 and all(history.begin < tick < history.end and applies(alert, tick) for tick in ticks):
+            yield poll
+
+
+def never(word, polls):
+    for poll in polls:
+        status = poll["status"]
+        facts = {key: status[key] for key in ("epoch", "reason", "pending_since_tick") if status.get(key)}
+        yield poll["at"], status["status"] == word and f"{poll['rule']} {poll['group']} was {word} at {poll['node']}: {facts}"
+
+
+def nothing_is_safe_over_a_failure(record, history):
+    return never("SAFE", answers(record, history, lambda alert, tick: tick in alert.not_safe))
+
+
+def nothing_fires_after_its_recovery(record, history):
+    return never("FIRING", answers(record, history, lambda alert, tick: tick in alert.not_firing))
+
+
+def a_healthy_fleet_is_never_uncertain(record, history):
+    return never("UNCERTAIN", answers(record, history, lambda alert, tick: tick not in alert.may_be_uncertain))
+
+
+def some_replica_answers_in_any_3_s(record, history):
+    """Only the rules with many groups are asked for often enough to be judged one by one."""
+    excused = history.during("blackout", "lost store", after=0)
+    for rules in list(RULES), ["customers"], ["slow"]:
+        times = sorted(it["at"] for it in record["poll"] if it["code"] == 200 and it["rule"] in rules)
+        for before, at in itertools.pairwise([*times, history.end * TICK_MS]):
+            ticks = range(max(tick_at(before), history.begin), tick_at(at))
+            gap = max((len(list(run)) for is_excused, run in itertools.groupby(ticks, excused.__contains__) if not is_excused), default=0)
+            yield before, gap > DEADLINE and f"no replica answered for any of {rules} for {at - before:.0f} ms"
+
+
+def epochs_rise(record, _):
+    for before, event in itertools.pairwise(sorted(record["event"], key=lambda event: event["client"])):
+        is_fresh = event["client"] != before["client"] or event["after"] is None and before["after"] is not None
+        yield event["at"], int(event["id"]) <= int(before["id"]) and not is_fresh and f"the stream gave {event['id']} after {before['id']}"
+    for before, page in itertools.pairwise(record["page"]):
+        yield page["at"], page["page"]["epoch"] < before["page"]["epoch"] and f"the webhook got {page['page']['epoch']} after {before['page']['epoch']}"
+
+
+def told(record, whom):
+    """For each alert, what that client heard: (when, which of its alerts, whether it is open, at which cut, whether it wakes anybody)."""
+    heard, ids = defaultdict(list), set()
+    if whom.startswith("stream"):
+        for event in sorted((it for it in record["event"] + record["gone"] if it["client"] == whom), key=lambda it: it["at"]):
+            status = event.get("status")
+            for which in [(status["rule"], group_of(status.get("group") or {}))] if status else heard:
+                heard[which].append((event["at"], None, bool(status) and is_raised(status), None, False))
+        return heard
+    for entry in record["page" if whom == "webhook" else "alertmanager_turn"]:
+        if page := entry.get("page"):
+            if page["id"] in ids:
+                continue
+            ids.add(page["id"])
+            entry = {"at": entry["at"], "labels": page["alert"]["labels"], "fires": page["state"] == "firing", "cut_tick": (page["alert"].get("evidence") or {}).get("cut_tick")}
+        labels, cut = entry["labels"], entry["cut_tick"] and int(entry["cut_tick"])
+        if labels.get("rule") in RULES and labels["alertname"] in (labels["rule"], "SafezonePartialFinding"):
+            heard[labels["rule"], group_of(labels)].append((entry["at"], (labels["alertname"], labels.get("paged_as")), entry["fires"], cut, "paged_as" not in labels))
+    return heard
+
+
+def keeps_each_deadline(record, history, whom):
+    heard = told(record, whom)
+    for rule, group in alerts():
+        refusals = [it for it in history.deeds["refusal"] if it["whom"] == whom or whom == "webhook" and it["whom"] == group]
+        excused, alert, times, states, is_open = ticks_in(map(span, refusals)), history.alert(rule, group), [0], {}, [False]
+        for at, name, fires, *_ in heard[rule, group]:
+            states[name] = fires
+            times.append(at)
+            is_open.append(any(states.values()))
+        for owed, run in itertools.groupby(range(history.begin, history.end), lambda tick: None if tick in excused else alert.owed.get(tick)):
+            if owed is not None:
+                ticks = list(run)
+                due, until = (ticks[0] + 1) * TICK_MS, (ticks[-1] + 1) * TICK_MS
+                held = range(bisect.bisect(times, due) - 1, bisect.bisect(times, until))
+                # A store that is lost cannot resolve a webhook's alert that it never knew of.
+                unknown = [it["began"] for it in history.deeds["lost store"] if whom == "webhook" and not owed and it["began"] < due]
+                wrong = next((max(due, times[nth]) for nth in held if is_open[nth] != owed and times[nth] >= max(unknown, default=0)), None)
+                mended = wrong and next((f"{at - wrong:.0f} ms late" for at, state in zip(times, is_open) if at > wrong and state == owed), "never")
+                yield wrong or due, wrong and f"{rule} {group} was due to be {'open' if owed else 'over'}, and that came {mended}"
+
+
+def the_stream_keeps_each_deadline(record, history):
+    """A stream on a replica that is lost takes up to 2 s to end, so it is enough that one of them was in time."""
+    for verdicts in zip(*(keeps_each_deadline(record, history, client) for client in {event["client"] for event in record["event"]})):
+        yield min(verdicts, key=lambda verdict: bool(verdict[1]))
+
+
+def the_webhook_is_told_by_each_deadline(record, history):
+    return keeps_each_deadline(record, history, "webhook")
+
+
+def alertmanager_is_told_by_each_deadline(record, history):
+    return keeps_each_deadline(record, history, "alertmanager")
+
+
+def pages_by_alert(record, history):
+    for whom in "webhook", "alertmanager":
+        for (rule, group), pages in told(record, whom).items():
+            if not is_made_up(group):
+                yield f"{whom}: {rule} {group}", history.alert(rule, group), pages
+
+
+def no_page_resolves_in_its_incident(record, history):
+    for words, alert, pages in pages_by_alert(record, history):
+        fired = {}
+        for at, name, fires, cut, _ in pages:
+            if fires:
+                fired.setdefault(name, cut or tick_at(at))
+            elif since := fired.pop(name, None):
+                yield at, not alert.may_have_been_back(since, tick_at(at)) and f"{words} resolved, and has been across ever since it fired"
+
+
+def no_page_is_false_or_early(record, history):
+    for words, alert, pages in pages_by_alert(record, history):
+        for at, _, fires, cut, _ in pages:
+            if fires:
+                yield at, not alert.may_have_waited(cut or tick_at(at)) and f"{words} fired at tick {cut}, when it had not been across for all of its `for`"
+
+
+def one_incident_is_one_page(record, history):
+    """After a blackout, what still fires may be paged again. What is over may not."""
+    repeats = history.during("blackout", "lost store", after=100)
+    for words, alert, pages in pages_by_alert(record, history):
+        last, states = None, {}
+        for at, name, fires, cut, wakes in pages:
+            if fires and wakes:
+                cut = cut or tick_at(at)
+                is_allowed = last is None or alert.may_have_been_back(last, cut) or any(states.values()) and tick_at(at) in repeats
+                yield at, not is_allowed and f"{words} paged for tick {cut}, after a page for tick {last} and with no recovery between them"
+                last = max(cut, last or 0)
+            states[name] = fires
+
+
+def no_repeat_follows_a_later_page(record, _):
+    ids = defaultdict(list)
+    for entry in record["page"]:
+        page, labels = entry["page"], entry["page"]["alert"]["labels"]
+        earlier = ids[frozenset(labels.items())]
+        yield entry["at"], page["id"] in earlier and page["id"] != earlier[-1] and f"an old page came again as {page['state']}: {labels}"
+        earlier.append(page["id"])
+
+
+def no_page_of_a_flood_stays_open(record, _):
+    for whom in "webhook", "alertmanager":
+        for (rule, group), pages in told(record, whom).items():
+            if is_made_up(group):
+                yield pages[-1][0], any({name: fires for _, name, fires, *_ in pages}.values()) and f"{whom}: {rule} {group} is open at the end"
+
+
+def nothing_else_went_wrong(record, _):
+    """No node died or hung, and the faults were real."""
+    yield from ((trouble.get("at", record["end"][0]["at"]), trouble["what"]) for trouble in record["trouble"])
+    yield from ((loss["at"], not loss["is_real"] and f"the check failed to cut the power of {loss['node']}") for loss in record["power_loss"])
+    for deed in (it for it in record["deed"] if it["what"] == "leader cut off from its receivers"):
+        yield deed["at"], not any(deed["began"] < it["at"] < deed["at"] for it in record["hang_up"]) and "the check failed to cut the leader off"
+    yield record["end"][0]["at"], None
+
+
+JUDGES = [
+    acknowledgements_hold,
+    every_record_is_counted_once,
+    changes_are_true_at_their_cuts,
+    nothing_is_safe_over_a_failure,
+    nothing_fires_after_its_recovery,
+    a_healthy_fleet_is_never_uncertain,
+    some_replica_answers_in_any_3_s,
+    epochs_rise,
+    the_stream_keeps_each_deadline,
+    the_webhook_is_told_by_each_deadline,
+    alertmanager_is_told_by_each_deadline,
+    no_page_resolves_in_its_incident,
+    no_page_is_false_or_early,
+    one_incident_is_one_page,
+    no_repeat_follows_a_later_page,
+    no_page_of_a_flood_stays_open,
+    nothing_else_went_wrong,
+]
+
+
+def diagnosis(record, at):
+    """The latest deeds before a complaint, and the machine's stalls around it."""
+    deeds = [(it["began"], it["at"], " ".join(str(it[key]) for key in it if key not in ("began", "at"))) for it in record["deed"]]
+    deeds += [(it["began"], it["back"], f"{it['node']} {it['how']}") for it in record["outage"] if it["role"] != "etcd"]
+    words = [f"{what} {(began - at) / 1000:+.1f}..{(end - at) / 1000:+.1f}" for began, end, what in sorted(deeds) if began < at + 500][-3:]
+    stalls = [stall for stall in record["stall"] if -PROMISE_MS - stall["ms"] < stall["at"] - at < 500]
+    return ", ".join(words + [f"{it['what']} stalled {it['ms']} ms" for it in sorted(stalls, key=lambda it: -it["ms"])[:2]])
+
+
+def report(record):
+    """The lines to print, and how many checks of each judge failed."""
+    history, counts, began = History(record), {}, record["begin"][0]["at"]
+    deeds = Counter(deed["what"] for deed in record["deed"]) + Counter(outages=len(record["outage"]), power_losses=len(record["power_loss"]))
+    lines = [f"{record.setup['name']}, seed {record.setup['seed']}"]
+    lines += [f"  {sum(ack['answer']['accepted'] for ack in record['ack']):,} records, {len(record['page']):,} pages, {dict(deeds)}"]
+    lines += [f"  {len(record['stall'])} stalls over 100 ms, the worst of {max((stall['ms'] for stall in record['stall']), default=0)} ms"]
+    for judge in JUDGES:
+        verdicts = list(judge(record, history))
+        complaints, shown = sorted(verdict for verdict in verdicts if verdict[1]), 0
+        counts[judge] = len(complaints)
+        outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
+        lines.append(f"  {judge.__name__.replace('_', ' '):<44}{len(verdicts):>7} checks  {outcome}")
+        for at, complaint in complaints:
+            if at - shown > 10_000:
+                shown = at
+                lines.append(f"      at {(at - began) / 1000:.1f} s: {complaint[:400]}\n        after: {diagnosis(record, at)}")
+    return lines, counts
