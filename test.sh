@@ -12,6 +12,9 @@ scripts/check-links.py
 scripts/plant-bugs.py --check
 cargo deny --locked check --hide-inclusion-graph licenses bans sources
 cargo clippy --workspace --all-targets --locked -- -D warnings
+# The fuzz targets are a workspace of their own, which takes its versions from ours.
+cp Cargo.lock fuzz/
+RUSTFLAGS="--cfg fuzzing" cargo check --manifest-path fuzz/Cargo.toml --no-default-features --target-dir "${CARGO_TARGET_DIR:-target}/fuzz"
 if command -v cargo-nextest >/dev/null; then
     cargo nextest run --workspace --locked "$@"
     cargo test --workspace --locked --doc
