@@ -2,7 +2,7 @@
 
 use std::io::IsTerminal;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 use safezone_protocol::Now;
@@ -41,13 +41,20 @@ pub fn share_fleet_time(now: Now) {
 
 /// Reads the machine's wall clock and its steady clock.
 pub fn machine_now() -> Now {
-    let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let steady = clock_gettime(STEADY);
-    Now {
-        unix_ms: u64::try_from(unix.as_millis()).unwrap_or(u64::MAX),
-        steady_ms: u64::try_from(steady.tv_sec * 1000 + steady.tv_nsec / 1_000_000)
-            .expect("the steady clock counts up from 0"),
-    }
+    let steady = || Duration::try_from(clock_gettime(STEADY)).expect("the steady clock counts up from 0");
+    read_together(steady, || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default())
+}
+
+/// A node takes the fleet's time from the difference of the two clocks, and keeps it. If the thread is put aside between
+/// the two readings, that time is behind by as long, and a site stamps batches with ticks that had ended.
+fn read_together(steady: impl Fn() -> Duration, wall: impl Fn() -> Duration) -> Now {
+    const ATTEMPTS: usize = 5;
+    const CLOSE: Duration = Duration::from_micros(50);
+    let mut readings = (0..ATTEMPTS).map(|_| (steady(), wall(), steady()));
+    let close = readings.find(|(before, _, after)| after.saturating_sub(*before) <= CLOSE);
+    let (_, unix, steady) = close.unwrap_or_else(|| (Duration::ZERO, wall(), steady()));
+    let ms = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
+    Now { unix_ms: ms(unix), steady_ms: ms(steady) }
 }
 
 /// Sends logs to standard error: as text to a terminal, and as JSON lines to anything else.
@@ -82,4 +89,23 @@ pub fn shutdown_signal() -> CancellationToken {
         });
     }
     shutdown
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_pause_between_reading_the_two_clocks_does_not_shift_their_difference() {
+        for paused_after in 0..3 {
+            let (reads, elapsed_ms) = (Cell::new(0), Cell::new(0));
+            let read = |start_ms: u64| {
+                let pause_ms = if reads.replace(reads.get() + 1) == paused_after { 8 } else { 0 };
+                Duration::from_millis(start_ms + elapsed_ms.replace(elapsed_ms.get() + pause_ms))
+            };
+            assert_eq!(read_together(|| read(1000), || read(5000)).offset_ms(), 4000);
+        }
+    }
 }
