@@ -167,6 +167,12 @@ impl Keys {
         }
     }
 
+    /// The last tick before `tick` that has a key.
+    pub fn last_tick_before(&self, tick: Tick) -> Option<Tick> {
+        let count = self.entries.partition_point(|(_, receipt)| receipt.tick < tick);
+        count.checked_sub(1).map(|last| self.entries[last].1.tick)
+    }
+
     /// Forgets the batches of ticks before `tick`.
     pub fn forget_before(&mut self, tick: Tick) {
         while let Some((key, _)) = self.entries.pop_front_if(|(_, receipt)| receipt.tick < tick) {

@@ -33,5 +33,8 @@ pub fn contains(data: &Path, source: &str) -> io::Result<bool> {
 }
 
 fn read(data: &Path) -> io::Result<Vec<u8>> {
-    Ok(files::read_if_present(&data.join(FILE))?.unwrap_or_default())
+    match files::read_if_present(&data.join(FILE)) {
+        Err(error) if files::is_unreadable(&error) => Ok(Vec::new()),
+        hashes => Ok(hashes?.unwrap_or_default()),
+    }
 }

@@ -16,6 +16,12 @@ use crate::sequencer::Horizon;
 /// One page, so that a torn write of one slot cannot touch the other.
 const SLOT_BYTES: usize = 4096;
 
+#[cfg(test)]
+thread_local! {
+    /// While this file exists, a save fails as it does on a full disk that copies on write.
+    pub static FULL_WHILE: std::cell::RefCell<Option<std::path::PathBuf>> = const { std::cell::RefCell::new(None) };
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     pub log: LogId,
@@ -36,6 +42,8 @@ pub struct State {
     pub lost: Option<Place>,
     /// The first start since a leader last acknowledged a report.
     pub unheard_start: Option<Start>,
+    /// The tick of the newest batch whose idempotency key may have been forgotten.
+    pub keys_forgotten: Option<Tick>,
 }
 
 impl State {
@@ -63,7 +71,18 @@ impl StateFile {
     /// Opens the file. Where there is none, or neither slot is intact, makes one with a new log id, which
     /// tells the coordinator that nothing about the old log can be taken for granted.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let content = files::read_if_present(path)?.unwrap_or_default();
+        let mut content = Vec::new();
+        let has_bad_sector = match files::read_if_present(path) {
+            Err(error) if files::is_unreadable(&error) => {
+                tracing::error!(%error, file = %path.display(), "a part of the state cannot be read");
+                files::salvage(path, 2 * SLOT_BYTES, &mut content);
+                true
+            }
+            found => {
+                content = found?.unwrap_or_default();
+                false
+            }
+        };
         let slots = content.chunks(SLOT_BYTES).filter_map(|mut slot| frame::take(&mut slot));
         let found = slots.filter_map(|json| serde_json::from_slice::<(u64, State)>(json).ok());
         let newest = found.max_by_key(|(saves, _)| *saves);
@@ -71,7 +90,14 @@ impl StateFile {
         let (saves, mut state) = newest.unwrap_or_default();
         if is_new {
             state.renew_log();
-            files::replace(path, &slot(saves, &state).repeat(2))?;
+        }
+        let write_afresh = || files::replace_for_overwriting(path, &slot(saves, &state).repeat(2));
+        if is_new || has_bad_sector {
+            write_afresh()?;
+        } else if files::is_copied_on_write(path)
+            && let Err(error) = write_afresh()
+        {
+            tracing::warn!(%error, "cannot have the state overwritten in place, so a full disk may stop the seals");
         }
         Ok(Self { file: File::options().write(true).open(path)?, saves, state })
     }
@@ -85,6 +111,10 @@ impl StateFile {
     pub fn save(&mut self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let (saves, mut state) = (self.saves + 1, self.state.clone());
         change(&mut state);
+        #[cfg(test)]
+        if FULL_WHILE.with_borrow(|path| path.as_ref().is_some_and(|path| path.exists())) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.file.write_all_at(&slot(saves, &state), saves % 2 * SLOT_BYTES as u64)?;
         self.file.sync_data()?;
         (self.saves, self.state) = (saves, state);

@@ -36,7 +36,7 @@ pub fn reread(
     for segment in catalog.segments.iter().filter(|s| s.last.tick >= ticks.start && s.first.tick < ticks.end)
     {
         match segment.read(&mut buffer) {
-            Ok(()) => reader.read(segment, &Contents::parse(&buffer))?,
+            Ok(_) => reader.read(segment, &Contents::parse(&buffer))?,
             // It has grown old since the catalog was copied.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 reader.gaps.note(Caveat::ShortLog, segment.last.tick);

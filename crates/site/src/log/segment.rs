@@ -12,6 +12,7 @@ use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 use super::format::Header;
+use crate::files;
 
 /// A batch's place in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,23 +43,31 @@ impl Segment {
         for entry in fs::read_dir(dir)? {
             let entry = entry?;
             if let Some(first) = entry.file_name().to_str().and_then(parse_name) {
-                segments.push(Self {
-                    path: entry.path(),
-                    first,
-                    last: first,
-                    bytes: entry.metadata()?.len(),
-                });
+                let bytes = match entry.metadata() {
+                    // Any length will do for a file that cannot be opened, but for none, which is no damage.
+                    Err(error) if files::is_unreadable(&error) => 1,
+                    metadata => metadata?.len(),
+                };
+                segments.push(Self { path: entry.path(), first, last: first, bytes });
             }
         }
         segments.sort_by_key(|segment| segment.first.position);
         Ok(segments)
     }
 
-    /// Replaces the content of `buffer` with the segment's.
-    pub fn read(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
+    /// Replaces the content of `buffer` with the segment's. A bad sector is given as damaged bytes, and the result is
+    /// where the last of those ends, or 0.
+    pub fn read(&self, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        let bytes = usize::try_from(self.bytes).unwrap_or(0);
         buffer.clear();
-        buffer.reserve_exact(usize::try_from(self.bytes).unwrap_or(0));
-        File::open(&self.path)?.take(self.bytes).read_to_end(buffer).map(drop)
+        buffer.reserve_exact(bytes);
+        match File::open(&self.path).and_then(|file| file.take(self.bytes).read_to_end(buffer)) {
+            Err(error) if files::is_unreadable(&error) => {
+                tracing::error!(%error, segment = %self.path.display(), "the disk cannot read all of a segment");
+                Ok(files::salvage(&self.path, bytes, buffer))
+            }
+            outcome => outcome.map(|_| 0),
+        }
     }
 
     /// The rules that its header names. `known` is tried first, as most segments share theirs.
@@ -78,13 +87,23 @@ impl Segment {
             return self.sync_directory();
         }
         let file = File::options().write(true).open(&self.path)?;
-        file.set_len(self.bytes)?;
+        // Even a cut that removes nothing can need room.
+        if file.metadata()?.len() != self.bytes {
+            file.set_len(self.bytes)?;
+        }
         file.sync_all()
     }
 
     /// Writes the segment's last bytes over themselves. [`Self::trim`] syncs them.
+    ///
+    /// A full disk that copies on write has no room for that, and the site must start all the same. Should those bytes
+    /// then never reach the disk, the next start reports the loss.
     pub fn rewrite_end(&self, end: &[u8]) -> io::Result<()> {
-        File::options().write(true).open(&self.path)?.write_all_at(end, self.bytes - end.len() as u64)
+        let file = File::options().write(true).open(&self.path)?;
+        match file.write_all_at(end, self.bytes - end.len() as u64) {
+            Err(error) if files::is_full(&error) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     pub fn remove(&self) -> io::Result<()> {
@@ -95,7 +114,7 @@ impl Segment {
     }
 
     pub fn sync_directory(&self) -> io::Result<()> {
-        crate::files::sync_parent(&self.path)
+        files::sync_parent(&self.path)
     }
 }
 

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod maintenance;
 mod rewind;
+mod room;
 #[cfg(test)]
 mod tests;
 
@@ -18,12 +19,12 @@ use safezone_rules::RuleSet;
 use self::checkpoints::Checkpoints;
 use crate::inbox::{Outcome, Refusal, Submission};
 use crate::keys::{Keys, Receipt, Seen};
-use crate::lock;
 use crate::log::format::Logged;
 use crate::log::{Log, Segment};
 use crate::sequencer::{Ack, Unsynced};
 use crate::shared::Shared;
 use crate::state::StateFile;
+use crate::{files, lock};
 
 /// How often an idle writer does its maintenance, and how often a task that failed is tried again.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -94,7 +95,7 @@ impl Writer {
                         batch.answer(Ok((self.state.get().log, receipt)));
                     }
                     Seen::Overtaken => batch.answer(Err(Refusal::Overtaken)),
-                    Seen::Unknown if batch.first_sent.is_some_and(|tick| tick < self.oldest_key_needed()) => {
+                    Seen::Unknown if batch.first_sent.is_some_and(|tick| self.may_have_forgotten(tick)) => {
                         batch.answer(Err(Refusal::Forgotten));
                     }
                     Seen::Unknown if self.keys.count() + seen.len() >= self.retention.max_keys => {
@@ -177,13 +178,11 @@ impl Writer {
     }
 
     fn refuse(&mut self, batches: Vec<Submission>, error: &io::Error) {
-        let refusal = match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                // Records that only an audit could need give way to new ones, even if no checkpoint has them.
-                self.remove_old_segments(0, u64::MAX);
-                Refusal::DiskFull
-            }
-            _ => Refusal::Disk(error.to_string()),
+        let refusal = if files::is_full(error) {
+            self.make_room();
+            Refusal::DiskFull
+        } else {
+            Refusal::Disk(error.to_string())
         };
         self.shared.metrics.disk_errors.inc();
         self.shared.set_fault(Some(refusal.to_string()));

@@ -120,3 +120,39 @@ fn a_torn_save_of_the_state_leaves_the_one_before_and_a_lost_state_gives_a_new_l
         assert_eq!((site.window().0, log(&site) == id), (vec![6, 21], keeps_id));
     }
 }
+
+/// Reading this gives EIO, as a bad sector does.
+#[cfg(target_os = "linux")]
+fn make_unreadable(path: &std::path::Path) {
+    let _ = fs::remove_file(path);
+    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_segment_that_the_disk_cannot_read_is_a_loss_and_the_site_starts() {
+    for (unreadable, left) in [(0, 18), (1, 14), (2, 10)] {
+        let mut site = site();
+        make_unreadable(&site.segments()[unreadable]);
+        site.restart();
+        assert_eq!(site.window(), (vec![4, left], Some(Caveat::LostInput)));
+        assert_eq!(site.take_x(0).position, 7);
+    }
+    // The state does not know of this batch yet, and it must not pass for a torn write.
+    let mut site = Site::new(MEAN_OF_X);
+    site.take_x(1);
+    make_unreadable(&site.segments()[0]);
+    site.restart();
+    assert_eq!(site.window().1, Some(Caveat::LostInput));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_site_starts_whichever_other_file_the_disk_cannot_read() {
+    for name in ["state", "rules.toml", "rules.hashes", "checkpoint"] {
+        let mut site = site();
+        make_unreadable(&site.dir.path().join(name));
+        site.restart();
+        assert_eq!(site.window().0, [6, 21], "{name}");
+    }
+}

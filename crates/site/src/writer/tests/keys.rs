@@ -1,8 +1,10 @@
 use safezone_protocol::Tick;
 
+use super::rules::install;
 use super::{MEAN_OF_X, MINUTE_MS, Site};
 use crate::inbox::{Outcome, Refusal};
 use crate::keys::{FlawCounts, Key};
+use crate::writer::Retention;
 
 const RECORD: &str = r#"{"x": 4}"#;
 
@@ -68,4 +70,31 @@ fn a_retry_of_a_batch_whose_key_may_have_been_forgotten_is_not_taken() {
     assert!(matches!(offer_numbered(&mut site, 1, Some(sent)), Err(Refusal::Forgotten)));
     let a_minute_ago = sent + 59 * 600;
     assert!(offer_numbered(&mut site, 2, Some(a_minute_ago)).is_ok());
+}
+
+/// A batch whose key is no longer needed, which a longer window has then brought back from the log.
+fn brought_back(max_keys: usize) -> (Site, Tick) {
+    let mut site = Site::new(&MEAN_OF_X.replace("5m", "2s"));
+    site.writer.retention = Retention { audit_ticks: 0, max_keys, ..site.writer.retention };
+    let sent = offer_numbered(&mut site, 1, None).unwrap().1.tick;
+    for _ in 0..8 {
+        site.take_x(0);
+        site.pass(3000);
+    }
+    install(&mut site, MEAN_OF_X);
+    assert_eq!(site.window().0, [9, 4]);
+    (site, sent)
+}
+
+#[test]
+fn a_retry_does_not_count_twice_after_the_window_is_lengthened() {
+    let (mut site, _) = brought_back(100);
+    assert_eq!(offer_numbered(&mut site, 1, None).unwrap().1.position, 1);
+
+    // With little room for keys, this one has gone.
+    let (mut site, sent) = brought_back(2);
+    assert!(matches!(offer_numbered(&mut site, 1, Some(sent)), Err(Refusal::Forgotten)));
+    assert!(offer_numbered(&mut site, 2, Some(sent + 200)).is_ok());
+    site.restart();
+    assert!(site.writer.may_have_forgotten(sent));
 }

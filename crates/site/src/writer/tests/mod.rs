@@ -5,6 +5,7 @@
 mod checkpoints;
 mod clocks;
 mod damage;
+mod full_disk;
 mod keys;
 mod rules;
 mod silent_keys;
