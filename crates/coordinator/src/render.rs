@@ -200,7 +200,10 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
             format!("{} has turned away most of its records in the last 10 s, as too old", name(site))
         }
         Reason::NoKeys(site) => {
-            format!("records reach {}, but none at any site has the fields in the rule's `by`", name(site))
+            format!(
+                "records reach {}, but none at any site has all the fields that the rule reads",
+                name(site)
+            )
         }
         Reason::KeyTooLong => {
             "its key is longer than the rule's `max_key_bytes`, so it is not watched".into()

@@ -57,7 +57,7 @@ impl GroupSums {
     }
 
     /// A rank that is lower for the keys that came before a flood than for the flood's, and highest for one that has no slot.
-    pub(crate) fn seniority(&self, slot: Option<usize>) -> Seniority {
+    pub fn seniority(&self, slot: Option<usize>) -> Seniority {
         slot.map_or((Tick(u64::MAX), 0), |slot| (self.arrivals.get(slot).copied().unwrap_or_default(), slot))
     }
 

@@ -69,16 +69,16 @@ pub struct InputHealth {
 pub struct Uncounted {
     /// Whether the site has turned away most of the last 10 s's records as late.
     pub is_mostly_late: bool,
-    /// The keyed rules whose window holds no record with a key, by index and in order.
+    /// The rules whose window holds no record with a key or with their other fields, or whose field has gone, by index and in order.
     pub no_keys: Vec<(usize, NoKeys)>,
 }
 
-/// A keyed rule's window that holds no record with a key.
+/// A rule for which a site has no record with the fields that it reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoKeys {
     /// Since when it has held none.
     pub since: Tick,
-    /// Since when it would have held records, had those had the fields in the rule's `by`. It is `None` if it is just empty.
+    /// Since when it would have held records, had those had those fields. It is `None` if it is just empty.
     pub keyless_since: Option<Tick>,
 }
 

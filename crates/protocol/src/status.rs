@@ -157,7 +157,7 @@ pub enum Reason {
     Maintenance,
     /// This site has turned away most of the last 10 s's records as late. Others may have too.
     LateRecords(SiteId),
-    /// Records reach this site that lack the fields in the rule's `by`, and no site has one with them.
+    /// Records reach this site that lack the fields in the rule's `by`, or one that they used to have, and no site has one with them.
     NoKeys(SiteId),
     /// The group's key is longer than the rule's `max_key_bytes`.
     KeyTooLong,

@@ -15,6 +15,8 @@ use crate::sequencer::Horizon;
 
 /// One page, so that a torn write of one slot cannot touch the other.
 const SLOT_BYTES: usize = 4096;
+/// A checkpoint follows an edit within seconds, so few are needed.
+const MAX_EDITS: usize = 64;
 
 #[cfg(test)]
 thread_local! {
@@ -44,11 +46,19 @@ pub struct State {
     pub unheard_start: Option<Start>,
     /// The tick of the newest batch whose idempotency key may have been forgotten.
     pub keys_forgotten: Option<Tick>,
+    /// The first ticks of the last few sets of rules, oldest first. The log shows only their first batches.
+    #[serde(default)]
+    pub edits: Vec<Tick>,
 }
 
 impl State {
     pub fn renew_log(&mut self) {
         self.log = LogId(rand::random());
+    }
+
+    pub fn note_edit(&mut self, from: Tick) {
+        self.edits.push(from);
+        self.edits.drain(..self.edits.len().saturating_sub(MAX_EDITS));
     }
 
     pub fn note_loss(&mut self, loss: Place) {

@@ -60,7 +60,7 @@ pub enum ReasonCode {
     Maintenance,
     /// A site has turned away most of its records in the last 10 s as late.
     LateRecords,
-    /// Records pass the rule's `where`, and none has the fields in its `by`.
+    /// Records pass the rule's `where`, and none has the fields in its `by`; or a field that it reads has gone from the records.
     NoKeys,
     /// The group's key is longer than the rule's `max_key_bytes`.
     KeyTooLong,

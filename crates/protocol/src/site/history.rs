@@ -96,8 +96,7 @@ impl History {
     /// What the latest tick does not count, with the indexes of `rules`. It may have been sealed under others.
     pub fn uncounted(&self, rules: &RuleSet) -> Uncounted {
         let Some(latest) = self.latest() else { return Uncounted::default() };
-        let keyed = rules.rules().iter().enumerate().filter(|(_, rule)| rule.is_keyed());
-        let no_keys = keyed.filter_map(|(index, rule)| {
+        let no_keys = rules.rules().iter().enumerate().filter_map(|(index, rule)| {
             Some((index, latest.uncounted.without_keys(find(latest, index, rule)?)?))
         });
         Uncounted { is_mostly_late: latest.uncounted.is_mostly_late, no_keys: no_keys.collect() }

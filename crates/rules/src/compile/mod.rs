@@ -89,11 +89,10 @@ impl<'a> Compiler<'a> {
             period::check(window, span)?;
             *name += &window.to_string();
         }
-        let by: Vec<_> = self.by.iter().map(|&index| (index, &self.fields[index])).collect();
         let mut other_fields = max_magnitudes.clone();
         other_fields.retain(|index, _| !self.by.contains(index));
         let counted_if_keyed = self.counted(&other_fields, filter);
-        let recipe = Recipe::new(self.graph, counted, counted_if_keyed, tallies, &by);
+        let recipe = Recipe::new(self.graph, counted, counted_if_keyed, tallies, self.fields, &self.by);
         Ok(Compiled { statistic, recipe, sum_names, windows, max_magnitudes })
     }
 

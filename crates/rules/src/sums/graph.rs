@@ -45,7 +45,7 @@ pub enum Arithmetic {
 }
 
 impl Arithmetic {
-    fn name(self) -> &'static str {
+    pub(super) fn name(self) -> &'static str {
         match self {
             Self::Add => "add",
             Self::Subtract => "subtract",
@@ -257,7 +257,7 @@ pub(super) fn key_of(kind: &str, parts: impl Iterator<Item = i128>) -> u64 {
     xxh3_64(&bytes)
 }
 
-fn text_key(text: &str) -> i128 {
+pub(super) fn text_key(text: &str) -> i128 {
     xxh3_64(text.as_bytes()).into()
 }
 

@@ -8,6 +8,7 @@ mod graph;
 mod headroom;
 mod keyed;
 mod mask;
+mod meaning;
 mod merged;
 mod recipe;
 
@@ -15,6 +16,7 @@ pub(crate) use self::graph::Graph;
 use self::graph::key_of;
 pub use self::graph::{Arithmetic, Node, NodeId, Term, Test};
 pub(crate) use self::headroom::Headroom;
+pub use self::meaning::{Derivation, KeyTranslation};
 pub(crate) use self::merged::MergedRecipe;
 pub(crate) use self::recipe::Recipe;
 pub use crate::pattern::{Pattern, WholeRegex};
@@ -55,14 +57,17 @@ impl Tally {
         std::iter::once(test.id()).chain(term)
     }
 
-    fn keys(self, graph: &Graph) -> impl Iterator<Item = u64> {
-        let kind = match self {
+    fn kind(self) -> &'static str {
+        match self {
             Self::Count(_) => "count",
             Self::Total(..) => "total",
             Self::Histogram(..) => "histogram",
-        };
+        }
+    }
+
+    fn keys(self, graph: &Graph) -> impl Iterator<Item = u64> {
         let inputs = move || self.inputs().map(|id| i128::from(graph.key(id)));
-        (0..self.sums()).map(move |bin| key_of(kind, inputs().chain([bin as i128])))
+        (0..self.sums()).map(move |bin| key_of(self.kind(), inputs().chain([bin as i128])))
     }
 
     /// The same tally in another graph, given the place there of each node.

@@ -1,6 +1,7 @@
 //! What one rule adds up, apart from every other rule.
 
 use super::graph::{field_key, key_of};
+use super::meaning::Meanings;
 use super::{Graph, NodeId, Tally, Test};
 use crate::{Field, FieldKind};
 
@@ -20,6 +21,7 @@ pub(crate) struct Recipe {
     pub(super) by: Vec<(usize, FieldKind)>,
     /// For each sum, a hash of what it adds up and of the fields that it is kept by.
     pub keys: Vec<u64>,
+    pub meanings: Meanings,
 }
 
 impl Recipe {
@@ -28,18 +30,21 @@ impl Recipe {
         counted: Test,
         counted_if_keyed: Test,
         tallies: Vec<Tally>,
-        by: &[(usize, &Field)],
+        fields: &[Field],
+        by: &[usize],
     ) -> Self {
         let tests = [counted.id(), counted_if_keyed.id()];
         let steps = graph.needed_by(tallies.iter().flat_map(|tally| tally.inputs()).chain(tests));
-        let by_keys: Vec<i128> = by.iter().map(|(_, field)| field_key(field)).collect();
+        let by_keys: Vec<i128> = by.iter().map(|&index| field_key(&fields[index])).collect();
         let keyed = |key: u64| match by {
             [] => key,
             _ => key_of("by", by_keys.iter().copied().chain([key.into()])),
         };
         let keys = tallies.iter().flat_map(|tally| tally.keys(&graph)).map(keyed).collect();
-        let by = by.iter().map(|&(index, field)| (index, field.kind.clone())).collect();
-        Self { graph, tallies, counted, counted_if_keyed, steps, by, keys }
+        let by_fields = by.iter().map(|&index| fields[index].clone()).collect();
+        let meanings = Meanings::new(&graph, fields, counted, &tallies, by_fields);
+        let by = by.iter().map(|&index| (index, fields[index].kind.clone())).collect();
+        Self { graph, tallies, counted, counted_if_keyed, steps, by, keys, meanings }
     }
 
     /// How many passes over a batch's columns it takes.

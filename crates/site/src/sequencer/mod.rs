@@ -32,6 +32,8 @@ pub struct Sequencer {
     window: Window,
     /// The rules that new batches are summed for. The window follows when it comes to their first tick.
     rules: Arc<RuleSet>,
+    /// The first tick of those rules, if they took over from others.
+    rules_since: Option<Tick>,
     /// Rules that take over with the next tick that has no batch yet.
     next_rules: Option<Arc<RuleSet>>,
     /// Stamped and not yet durable, oldest first.
@@ -68,6 +70,7 @@ impl Sequencer {
     pub fn new(window: Window) -> Self {
         Self {
             rules: Arc::clone(window.rules()),
+            rules_since: None,
             next_rules: None,
             unsynced: VecDeque::new(),
             durable: VecDeque::new(),
@@ -104,9 +107,19 @@ impl Sequencer {
             && let Some(rules) = self.next_rules.take()
         {
             self.durable.push_back((self.open, Entry::Rules(Arc::clone(&rules))));
-            self.rules = rules;
+            (self.rules, self.rules_since) = (rules, Some(self.open));
         }
         &self.rules
+    }
+
+    /// The first tick of the last rules that have taken over from others.
+    pub fn rules_since(&self) -> Option<Tick> {
+        self.rules_since
+    }
+
+    /// Whether a rule is waiting for a fill, or may be once the window has come to the newest rules.
+    pub fn may_need_fill(&self) -> bool {
+        !Arc::ptr_eq(&self.rules, self.window.rules()) || self.window.is_filling()
     }
 
     /// Changes the rules from the first tick that has no batch yet, so that no pane mixes two sets.

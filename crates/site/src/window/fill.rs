@@ -48,7 +48,7 @@ impl Fill {
     /// to do, before the first push.
     pub fn narrow(&mut self) {
         self.generation = Generation::new(Arc::new(self.generation.rules.only(&self.waiting)), Tick(0));
-        self.tables = self.tables.carry_over(&self.generation.rules, None);
+        self.tables = std::mem::take(&mut self.tables).only(&self.generation.rules);
     }
 
     /// The rules that its panes must be made for.

@@ -17,6 +17,32 @@ impl Gaps {
         }
     }
 
+    /// Takes in some more.
+    pub fn merge(&mut self, Self(more): Self) {
+        more.into_iter().for_each(|(caveat, through)| self.note(caveat, through));
+    }
+
+    /// Whether any of them waits for a fill.
+    pub fn is_filling(&self) -> bool {
+        self.0.iter().any(|(caveat, _)| *caveat == Caveat::Filling)
+    }
+
+    /// The same, if the fill that they wait for never comes.
+    #[must_use]
+    pub fn unfilled(&self) -> Self {
+        let mut gaps = Self::default();
+        for (caveat, through) in &self.0 {
+            gaps.note(if *caveat == Caveat::Filling { Caveat::ShortLog } else { caveat.clone() }, *through);
+        }
+        gaps
+    }
+
+    /// The last tick of which whole records are missing, and not just a field.
+    pub fn last_missing(&self) -> Option<Tick> {
+        let missing = self.0.iter().filter(|(caveat, _)| !matches!(caveat, Caveat::LacksField(_)));
+        missing.map(|(_, through)| *through).max()
+    }
+
     /// Those that concern a rule of `set`.
     pub fn of(&self, set: &RuleSet, rule: &Rule) -> Self {
         let concerns = |caveat: &Caveat| match caveat {

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_protocol::{Span, Tick};
+use safezone_protocol::{Caveat, Span, Tick};
+use safezone_rules::sums::Derivation;
 use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use super::Lookback;
 use super::saved_parts::{MAX_COUNT, RuleSets, SavedRules};
-use super::track::{SavedPane, Track};
+use super::track::{SavedPane, Shortfall, Track};
+use super::{Gaps, Lookback};
 
 #[derive(Clone, Debug)]
 pub(super) struct Generation {
@@ -23,14 +24,20 @@ pub(super) struct Generation {
 
 /// Where one rule's sums lie in a generation. A keyed rule has none, but finds its batches here.
 #[derive(Clone, Debug)]
-pub(super) struct Lookup(Vec<Part>);
+pub(super) struct Lookup {
+    parts: Vec<Part>,
+    /// See [`Derivation::unsure`]. Such a rule has one part.
+    unsure: Option<(usize, String)>,
+}
 
-/// Consecutive sums of a rule that have the same lookback.
+/// The sums of a rule that have the same lookback.
 #[derive(Clone, Debug)]
 struct Part {
+    lookback: Lookback,
     track: usize,
     total: usize,
-    indexes: Vec<usize>,
+    /// Each pair is one of the rule's sums, and the index in a pane of one that adds to it.
+    indexes: Vec<(usize, usize)>,
 }
 
 /// A generation as a checkpoint holds it.
@@ -66,36 +73,84 @@ impl Generation {
         self.tracks.iter_mut().for_each(|track| track.slide_to(tick));
     }
 
-    /// Finds the sums of a rule of `set`, if this generation keeps them all over that rule's lookbacks.
-    pub fn lookup(&self, set: &Arc<RuleSet>, rule: &Rule) -> Option<Lookup> {
-        let find = |&index: &usize| match Arc::ptr_eq(set, &self.rules) {
-            true => Some(index),
-            false => self.rules.pane_keys().iter().position(|&key| key == set.pane_keys()[index]),
+    /// Finds the sums of a rule of `set`, if this generation has them all, and begins the totals that the rule's lookbacks
+    /// need. Only an ended generation can lack one. They count from the next slide on.
+    pub fn lookup(&mut self, set: &Arc<RuleSet>, rule: &Rule, tick: Tick) -> Option<Lookup> {
+        let Derivation { parts: indexes, unsure } = self.derive(set, rule)?;
+        let lookbacks: BTreeSet<Lookback> = rule.windows.iter().copied().collect();
+        let best_track = |&lookback: &Lookback| {
+            let tracks = self.tracks.iter().enumerate();
+            let able = tracks.filter_map(|(index, track)| {
+                Some((track.shortfall(lookback, tick)?, track.find(lookback).is_none(), index))
+            });
+            able.min().map(|(.., track)| (lookback, track))
         };
-        let mut indexes = rule.pane_indexes.iter();
-        let part = |same: &[Lookback]| {
-            let mut tracks = self.tracks.iter().enumerate();
-            let (track, total) = tracks.find_map(|(index, track)| Some((index, track.find(same[0])?)))?;
-            Some(Part {
-                track,
-                total,
-                indexes: indexes.by_ref().take(same.len()).map(find).collect::<Option<_>>()?,
-            })
+        let tracks: Vec<_> = lookbacks.iter().map(best_track).collect::<Option<_>>()?;
+        let part = |(lookback, track): (Lookback, usize)| Part {
+            lookback,
+            track,
+            total: self.tracks[track].keep(lookback),
+            indexes: indexes.iter().copied().filter(|(sum, _)| rule.windows[*sum] == lookback).collect(),
         };
-        rule.windows.chunk_by(|a, b| a == b).map(part).collect::<Option<_>>().map(Lookup)
+        Some(Lookup { parts: tracks.into_iter().map(part).collect(), unsure })
+    }
+
+    fn derive(&self, set: &Arc<RuleSet>, rule: &Rule) -> Option<Derivation> {
+        let find = |(sum, &index): (usize, &usize)| match Arc::ptr_eq(set, &self.rules) {
+            true => Some((sum, index)),
+            false => {
+                Some((sum, self.rules.pane_keys().iter().position(|&key| key == set.pane_keys()[index])?))
+            }
+        };
+        let same = rule.pane_indexes.iter().enumerate().map(find).collect::<Option<_>>();
+        same.map(|parts| Derivation { parts, unsure: None }).or_else(|| rule.derive_from_pane(&self.rules))
+    }
+
+    /// What its panes lack for a rule at `tick`.
+    pub fn shortfall(&self, lookup: &Lookup, tick: Tick) -> Shortfall {
+        let parts = lookup.parts.iter().filter_map(|it| self.tracks[it.track].shortfall(it.lookback, tick));
+        let is_inexact = self.unsure_field(lookup).is_some();
+        parts.fold(Shortfall { lacks_through: None, is_inexact }, Shortfall::and)
+    }
+
+    /// Notes what its part of a rule's sums lacks at `tick`.
+    pub fn note_gaps(&self, lookup: &Lookup, tick: Tick, gaps: &mut Gaps) {
+        let lacking =
+            lookup.parts.iter().filter_map(|it| self.tracks[it.track].lacks_through(it.total, tick));
+        lacking.for_each(|through| gaps.note(Caveat::ShortLog, through));
+        if let Some(field) = self.unsure_field(lookup) {
+            gaps.note(Caveat::LacksField(field.into()), tick);
+        }
+    }
+
+    /// The field that was "other" in records of the window that may have a newly listed value.
+    fn unsure_field<'a>(&self, lookup: &'a Lookup) -> Option<&'a str> {
+        let ((index, field), part) = lookup.unsure.as_ref().zip(lookup.parts.first())?;
+        (self.tracks[part.track].sum(part.total, *index) != 0).then_some(field)
     }
 
     /// Adds its part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads.
-    pub fn add_to(&self, Lookup(parts): &Lookup, sums: &mut [i128]) -> Option<Span> {
-        let mut sums = sums.iter_mut();
-        for Part { track, total, indexes } in parts {
-            for (&index, sum) in indexes.iter().zip(&mut sums) {
-                *sum = sum.wrapping_add(self.tracks[*track].sum(*total, index));
+    pub fn add_to(&self, Lookup { parts, .. }: &Lookup, sums: &mut [i128]) -> Option<Span> {
+        for Part { track, total, indexes, .. } in parts {
+            for &(sum, index) in indexes {
+                sums[sum] = sums[sum].wrapping_add(self.tracks[*track].sum(*total, index));
             }
         }
         let first =
             parts.iter().filter_map(|part| self.tracks[part.track].first_position(part.total)).min()?;
         Some(Span { first, last: self.last_position })
+    }
+
+    /// For a checkpoint: how far each track's panes are gone.
+    pub fn save_released(&self) -> Vec<Option<Tick>> {
+        self.tracks.iter().map(Track::save_released).collect()
+    }
+
+    /// Takes back what [`Self::save_released`] gave at `tick`, which an older checkpoint lacks.
+    pub fn restore_released(&mut self, saved: &[Option<Tick>], tick: Tick) {
+        for (index, track) in self.tracks.iter_mut().enumerate() {
+            track.restore_released(saved.get(index).copied(), tick);
+        }
     }
 
     pub fn save(&self) -> SavedGeneration {

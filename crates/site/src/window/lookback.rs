@@ -9,6 +9,17 @@ pub fn round_up(tick: Tick, step_ticks: u64) -> Tick {
     Tick(tick.0.next_multiple_of(step_ticks))
 }
 
+/// The first tick of the step that ends with `until`.
+pub fn first_tick(until: Tick, step_ticks: u64) -> Tick {
+    until - (step_ticks - 1)
+}
+
+/// Whether panes of this length are any use to a lookback. Those that are longer than its step have to leave early, which
+/// only takes records away. With an offset they would have to enter early too.
+pub fn can_use_panes_of(lookback: Lookback, step_ticks: u64) -> bool {
+    step_ticks <= lookback.step_ticks || (lookback.offset_ticks == 0 && lookback.ticks >= step_ticks)
+}
+
 /// A lookback at one tick. Panes are known by the ticks that they end with.
 #[derive(Clone, Copy)]
 pub struct Edges {

@@ -14,6 +14,8 @@ pub struct Pane {
     /// One for each keyed rule, in order; or none at all.
     pub(super) keyed: Vec<Rows>,
     pub(super) offered: Offered,
+    /// For each field, how many of the records have it; or nothing, if only the sums are known.
+    pub(super) with_field: Vec<u64>,
 }
 
 /// One keyed rule's sums by key. They are packed, so that a flood of keys takes about the room that it came in.
@@ -49,6 +51,8 @@ impl Pane {
     pub fn add(&mut self, other: &Self) {
         add(&mut self.sums, &other.sums);
         self.offered += other.offered;
+        self.with_field.resize(self.with_field.len().max(other.with_field.len()), 0);
+        self.with_field.iter_mut().zip(&other.with_field).for_each(|(records, more)| *records += more);
         self.keyed.resize_with(self.keyed.len().max(other.keyed.len()), Rows::default);
         for (rows, more) in self.keyed.iter_mut().zip(&other.keyed) {
             rows.bytes.extend_from_slice(&more.bytes);
@@ -78,6 +82,9 @@ impl Pane {
     fn sum(rules: &RuleSet, batch: &Batch, max_bytes: usize) -> Self {
         let mut pane = Self::from(vec![0; rules.pane_keys().len()]);
         pane.offered.accepted = batch.records as u64;
+        let present =
+            |column: &Vec<i64>| column.iter().filter(|value| **value != Batch::ABSENT).count() as u64;
+        pane.with_field = batch.columns.iter().map(present).collect();
         rules.accumulate(batch, &mut pane.sums);
         for rule in rules.rules().iter().filter(|rule| rule.is_keyed()) {
             let rows = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));

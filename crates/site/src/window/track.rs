@@ -4,7 +4,7 @@ use bytes::Bytes;
 use safezone_protocol::Tick;
 use serde::{Deserialize, Serialize};
 
-use super::lookback::{Edges, round_up};
+use super::lookback::{Edges, can_use_panes_of, first_tick, round_up};
 use super::panes::{Cursor, Head, Panes};
 use super::{Lookback, add};
 use crate::varint;
@@ -16,6 +16,8 @@ pub(super) struct Track {
     open: Option<(Head, Vec<i128>)>,
     panes: Panes,
     totals: Vec<Total>,
+    /// The tick that ends the newest pane that has left every total.
+    released_through: Option<Tick>,
 }
 
 /// Every sum of a pane, over one lookback.
@@ -27,6 +29,27 @@ struct Total {
     waiting: Option<(Cursor, Head)>,
     /// The next pane to leave.
     oldest: Option<(Cursor, Head)>,
+    /// The tick that ends the newest pane that has left, or that was gone before this total was begun.
+    left_through: Option<Tick>,
+}
+
+/// What panes that were kept for other lookbacks cannot say about one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Shortfall {
+    /// The panes up to this tick are gone, and are still in the window.
+    pub lacks_through: Option<Tick>,
+    /// Whether the window has all its panes and may yet be wrong, as when its start comes to lie inside one.
+    pub is_inexact: bool,
+}
+
+impl Shortfall {
+    /// What two parts of one window lack between them.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            lacks_through: self.lacks_through.max(other.lacks_through),
+            is_inexact: self.is_inexact || other.is_inexact,
+        }
+    }
 }
 
 /// A pane as a checkpoint holds it.
@@ -40,13 +63,54 @@ pub(super) struct SavedPane {
 impl Track {
     /// All of `lookbacks` have this step.
     pub fn new(step_ticks: u64, lookbacks: impl Iterator<Item = Lookback>, sums: usize) -> Self {
-        let total = |lookback| Total { lookback, sums: vec![0; sums], waiting: None, oldest: None };
-        Self { step_ticks, open: None, panes: Panes::default(), totals: lookbacks.map(total).collect() }
+        let total = |lookback| Total {
+            lookback,
+            sums: vec![0; sums],
+            waiting: None,
+            oldest: None,
+            left_through: None,
+        };
+        let totals = lookbacks.map(total).collect();
+        Self { step_ticks, open: None, panes: Panes::default(), totals, released_through: None }
     }
 
     /// The number of the total over a lookback, if this track keeps one.
     pub fn find(&self, lookback: Lookback) -> Option<usize> {
         self.totals.iter().position(|total| total.lookback == lookback)
+    }
+
+    /// How well its panes would serve a lookback at `tick`, if at all. Less is better.
+    pub fn shortfall(&self, lookback: Lookback, tick: Tick) -> Option<Shortfall> {
+        // A pane that would have left early anyway is not missed.
+        let is_missed = |gone: &Tick| !Edges::of(lookback, tick).has_left(first_tick(*gone, self.step_ticks));
+        can_use_panes_of(lookback, self.step_ticks).then(|| Shortfall {
+            lacks_through: self.released_through.filter(is_missed),
+            is_inexact: self.step_ticks > lookback.step_ticks,
+        })
+    }
+
+    /// The number of the total over a lookback. If there is none, it begins one with the panes that it still has, and
+    /// must then take no more.
+    pub fn keep(&mut self, lookback: Lookback) -> usize {
+        if let Some(total) = self.find(lookback) {
+            return total;
+        }
+        self.close_through(Tick(u64::MAX));
+        let oldest = self.oldest();
+        let (mut sums, mut waiting) = (vec![0; self.totals[0].sums.len()], oldest);
+        while let Some((cursor, _)) = waiting.filter(|_| lookback.offset_ticks == 0) {
+            waiting = self.panes.apply(cursor, &mut sums, i128::wrapping_add);
+        }
+        self.totals.push(Total { lookback, sums, waiting, oldest, left_through: self.released_through });
+        self.totals.len() - 1
+    }
+
+    /// If a total lacks records that may be in its window, the last tick that those can have had.
+    pub fn lacks_through(&self, total: usize, tick: Tick) -> Option<Tick> {
+        let Total { lookback, left_through, .. } = self.totals[total];
+        // With panes that are too long, the total is whole for one step in each pane. That would make its rule flap.
+        let margin = if self.step_ticks > lookback.step_ticks { lookback.step_ticks } else { 0 };
+        left_through.map(|left| left + margin).filter(|left| !Edges::of(lookback, tick).has_left(*left))
     }
 
     /// Adds the sums of batches of `tick`, of which the first has this position.
@@ -63,15 +127,19 @@ impl Track {
     /// Slides every window so that it ends at `tick`.
     pub fn slide_to(&mut self, tick: Tick) {
         self.close_through(tick);
-        for Total { lookback, sums, waiting, oldest } in &mut self.totals {
+        for Total { lookback, sums, waiting, oldest, left_through } in &mut self.totals {
             let edges = Edges::of(*lookback, tick);
             while let Some((cursor, _)) = waiting.filter(|(_, pane)| edges.has_entered(pane.tick)) {
                 *waiting = self.panes.apply(cursor, sums, i128::wrapping_add);
             }
-            while let Some((cursor, _)) = oldest.filter(|(_, pane)| edges.has_left(pane.tick)) {
+            // A pane that is longer than the lookback's step leaves with its first tick, so that no record counts for too long.
+            let has_left = |pane: &Head| edges.has_left(first_tick(pane.tick, self.step_ticks));
+            while let Some((cursor, pane)) = oldest.filter(|(_, pane)| has_left(pane)) {
                 *oldest = self.panes.apply(cursor, sums, i128::wrapping_sub);
+                *left_through = Some(pane.tick);
             }
         }
+        self.released_through = self.totals.iter().map(|total| total.left_through).min().flatten();
         self.panes.release_before(self.oldest().map(|(cursor, _)| cursor));
     }
 
@@ -106,6 +174,18 @@ impl Track {
         }
         panes.extend(self.open.as_ref().map(|(head, pane)| saved(*head, pane)));
         panes
+    }
+
+    pub fn save_released(&self) -> Option<Tick> {
+        self.released_through
+    }
+
+    /// Takes back what [`Self::save_released`] gave at `tick`. Where a checkpoint lacks that, any pane may have left.
+    pub fn restore_released(&mut self, saved: Option<Option<Tick>>, tick: Tick) {
+        let starts = self.totals.iter().map(|total| total.lookback.ticks_at(tick.0).start);
+        let at_worst = starts.min().map(|start| Tick(start) - 1);
+        self.released_through = saved.unwrap_or(at_worst).min(at_worst);
+        self.totals.iter_mut().for_each(|total| total.left_through = self.released_through);
     }
 
     /// Fills an empty track with what was saved at this tick and position. `None` if that does not fit.

@@ -14,7 +14,7 @@ use crate::sequencer::CATCH_UP_TICKS;
 
 /// A checkpoint is due when a start would read this much of the log, or half a checkpoint's size if that is more.
 const REPLAY_BYTES: u64 = 8 << 20;
-/// Where the rules remember more than the log does, one is also due this often.
+/// Where the rules remember more than the log does, one is also due this often, and after each edit and each fill.
 const INTERVAL_TICKS: u64 = RECORD_TICKS / 2;
 /// How long to wait after a write has failed.
 const RETRY_TICKS: u64 = 300;
@@ -31,6 +31,8 @@ pub struct Saved {
     log: LogId,
     tick: Tick,
     position: u64,
+    /// See [`Window::revision`](crate::window::Window::revision).
+    revision: u64,
     bytes: u64,
 }
 
@@ -50,7 +52,13 @@ enum Progress {
 impl Saved {
     pub fn of(checkpoint: &Checkpoint, bytes: u64) -> Self {
         let window = &checkpoint.window;
-        Self { log: window.log(), tick: window.tick(), position: window.position(), bytes }
+        Self {
+            log: window.log(),
+            tick: window.tick(),
+            position: window.position(),
+            revision: window.revision(),
+            bytes,
+        }
     }
 }
 
@@ -90,9 +98,16 @@ impl Writer {
         self.shared.metrics.checkpoint_bytes.set(self.saved_checkpoint().bytes.cast_signed());
     }
 
-    /// The last batch that may be removed for its age. One that the rules still count must be in a checkpoint first.
+    /// The last batch that may be removed for its age. One that the rules still count must be in a checkpoint first, and
+    /// a fill may need it even then. See `a_new_rule_keeps_its_silent_key_through_a_long_stop`.
     pub(super) fn last_removable_position(&self) -> u64 {
-        if self.rules_outlast_the_log() { self.saved_checkpoint().position } else { u64::MAX }
+        if !self.rules_outlast_the_log() {
+            u64::MAX
+        } else if lock(&self.shared.core).sequencer.may_need_fill() {
+            0
+        } else {
+            self.saved_checkpoint().position
+        }
     }
 
     /// A checkpoint of another log is of no use.
@@ -107,14 +122,16 @@ impl Writer {
                 .iter()
                 .any(|rule| rule.span_ticks() > RECORD_TICKS || rule.key_limits.forget_after_ticks > 0)
         };
-        outlast(&self.rules) || outlast(&self.shared.rules())
+        let misses_a_field = lock(&self.shared.core).sequencer.window().misses_a_field();
+        misses_a_field || outlast(&self.rules) || outlast(&self.shared.rules())
     }
 
     fn is_checkpoint_due(&self) -> bool {
         let saved = self.saved_checkpoint();
-        let (tick, position) = {
+        let (tick, position, revision) = {
             let mut core = lock(&self.shared.core);
-            (core.sequencer.window().tick(), core.sequencer.window().position())
+            let window = core.sequencer.window();
+            (window.tick(), window.position(), window.revision())
         };
         let new_bytes: u64 = {
             let catalog = lock(&self.shared.catalog);
@@ -122,8 +139,8 @@ impl Writer {
             newer.map(|segment| segment.bytes).sum()
         };
         let is_slow_to_replay = position > saved.position && new_bytes >= REPLAY_BYTES.max(saved.bytes / 2);
-        is_slow_to_replay
-            || position > 0 && tick >= saved.tick + INTERVAL_TICKS && self.rules_outlast_the_log()
+        let is_stale = tick >= saved.tick + INTERVAL_TICKS || revision != saved.revision;
+        is_slow_to_replay || position > 0 && is_stale && self.rules_outlast_the_log()
     }
 
     /// The window holds only durable batches, and this thread has noted the keys of all those.

@@ -32,6 +32,26 @@ impl Queue {
         Self { lookback, step_ticks, columns, open, open_until: None, panes, entered: 0, totals }
     }
 
+    /// How many ticks each of its panes covers.
+    pub fn step_ticks(&self) -> u64 {
+        self.step_ticks
+    }
+
+    /// How many sums it has for each slot.
+    pub fn width(&self) -> usize {
+        self.columns.len()
+    }
+
+    /// The tick that ends the newest pane in which the sum at this place is not zero for every slot.
+    pub fn last_pane_with(&self, place: usize) -> Option<Tick> {
+        let has_it = |(_, pane): &(Tick, Bytes)| {
+            let mut is_found = false;
+            cells::visit(pane, self.totals.len(), |index, _| is_found |= index % self.width() == place);
+            is_found
+        };
+        self.panes().rfind(has_it).map(|(until, _)| until)
+    }
+
     /// The first tick at which a record of `tick` is too old for these sums.
     pub fn expiry(&self, tick: Tick) -> Tick {
         round_up(tick, self.step_ticks) + self.lookback.offset_ticks + self.lookback.ticks
@@ -106,7 +126,7 @@ impl Queue {
     }
 
     /// Every pane, the growing one included, oldest first.
-    pub fn panes(&self) -> impl Iterator<Item = (Tick, Bytes)> {
+    pub fn panes(&self) -> impl DoubleEndedIterator<Item = (Tick, Bytes)> {
         let open = self.open_until.map(|until| (until, pack(&self.open)));
         self.panes.iter().cloned().chain(open)
     }

@@ -31,8 +31,7 @@ impl Site {
     /// Checks that the batches numbered 1 to `last` are each counted once, and that their keys are known.
     fn assert_holds(&mut self, last: u64, when: &str) {
         (1..=last).for_each(|x| assert_eq!(self.offer_numbered(x), x, "{when}"));
-        let sealed =
-            std::iter::repeat_with(|| self.try_seal()).flatten().find(|it| !it.groups.is_empty()).unwrap();
+        let sealed = self.seal_groups();
         let sums = |xs: Vec<u64>| [xs.len() as i128, xs.iter().sum::<u64>().into()];
         assert_eq!(
             (&sealed.sums[..], &sealed.caveats[..]),
@@ -206,4 +205,29 @@ fn a_filled_rule_is_not_filled_again_after_a_restart() {
     site.restart();
     let sealed = site.try_seal().unwrap();
     assert_eq!((site.segments().len(), sealed.sums, sealed.caveats), (0, vec![10, 55, 385], vec![]));
+}
+
+#[test]
+fn a_restart_knows_which_keys_were_turned_away_and_how_old_the_others_are() {
+    let mut site = Site::new(&format!("{AN_HOUR}max_groups = 1"));
+    (1..=2).for_each(|x| _ = site.offer_numbered(x));
+    site.idle(30);
+    let known = |site: &mut Site| {
+        let table = site.seal_groups().groups.remove(0).1;
+        (["a", "b", "c"].map(|key| table.turned_away().contains(key.as_bytes())), table.seniority(Some(0)))
+    };
+    let before = known(&mut site);
+    assert_eq!(before.0, [true, false, false]);
+    site.restart_with(&format!("{AN_HOUR}max_groups = 1"));
+    assert_eq!(known(&mut site), before);
+}
+
+#[test]
+fn a_checkpoint_follows_an_edit_and_its_fill_within_seconds() {
+    let mut site = site_with(4);
+    super::rules::install(&mut site, &AN_HOUR.replace("mean(x)", "variance(x)"));
+    site.window();
+    (0..12).for_each(|_| site.seal_after(1000));
+    site.restart();
+    assert_eq!(site.try_seal().unwrap().caveats, []);
 }

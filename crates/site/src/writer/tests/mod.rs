@@ -7,6 +7,8 @@ mod clocks;
 mod damage;
 mod full_disk;
 mod keys;
+mod long_windows;
+mod random;
 mod rules;
 mod silent_keys;
 mod uncounted;
@@ -116,6 +118,26 @@ impl Site {
         let mut core = lock(&self.writer.shared.core);
         let now = core.now();
         std::iter::from_fn(|| core.sequencer.poll_sealed(now, |_, _| true)).last()
+    }
+
+    /// The next tick that is sealed with groups.
+    fn seal_groups(&mut self) -> SealedTick {
+        std::iter::repeat_with(|| self.try_seal()).flatten().find(|it| !it.groups.is_empty()).unwrap()
+    }
+
+    /// Runs on with no input.
+    fn idle(&mut self, minutes: u64) {
+        for _ in 0..minutes {
+            self.pass(MINUTE_MS);
+            self.try_seal();
+        }
+    }
+
+    /// Is killed, and started again so much later.
+    fn stop_for(&mut self, minutes: u64) {
+        lock(&self.now).unix_ms += minutes * MINUTE_MS;
+        lock(&self.now).steady_ms += minutes * MINUTE_MS;
+        self.restart();
     }
 
     /// The sums and the first caveat at the next tick, once any fill is done.

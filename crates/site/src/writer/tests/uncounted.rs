@@ -71,3 +71,63 @@ fn a_checkpoint_holds_them_and_one_of_the_last_release_can_still_be_read() {
     let older = (0..content.len()).find_map(|end| read(&content[..end]));
     assert_eq!(older.map(|it| it.is_mostly_late), Some(false));
 }
+
+const ERRORS: &str = "window = '1m'\n[fields]\nx = { type = 'number' }\nhost = { type = 'string' }\n\
+    [[rule]]\nname = 'r'\nvalue = 'count()'\nwhere = 'x >= 500'\nabove = 10\n";
+const WITH_X: &str = "{\"host\": \"a\", \"x\": 502}\n";
+const RENAMED: &str = "{\"host\": \"a\", \"y\": 502}\n";
+
+impl Site {
+    /// Takes twenty of a record each second, and says whether the rule then misses a field.
+    fn misses_field_after(&mut self, seconds: usize, record: &str) -> bool {
+        for _ in 0..seconds {
+            self.take(&record.repeat(20));
+            self.pass(1000);
+        }
+        self.has_keyless() == Some(true)
+    }
+}
+
+#[test]
+fn a_field_that_records_had_is_missed_once_it_has_gone_and_through_a_restart_long_after() {
+    for config in [ERRORS.to_owned(), format!("{ERRORS}by = ['host']")] {
+        let mut site = Site::new(&config);
+        assert!(!site.misses_field_after(3, WITH_X));
+        assert!(site.misses_field_after(2, RENAMED));
+        site.idle(30);
+        site.restart_with(&config);
+        assert!(site.misses_field_after(1, RENAMED));
+        assert!(!site.misses_field_after(3, WITH_X));
+        assert!(site.misses_field_after(2, RENAMED));
+    }
+}
+
+#[test]
+fn a_field_that_seldom_comes_or_comes_in_bursts_is_never_missed() {
+    let seldom = RENAMED.repeat(9) + WITH_X;
+    for (calm_seconds, burst) in [(0, seldom.as_str()), (2, WITH_X)] {
+        let mut site = Site::new(ERRORS);
+        for _ in 0..3 {
+            assert!(!site.misses_field_after(calm_seconds, RENAMED));
+            assert!(!site.misses_field_after(10, burst));
+            site.pass(2 * MINUTE_MS);
+            assert!(!site.misses_field_after(10, RENAMED));
+        }
+    }
+}
+
+#[test]
+fn a_site_with_no_records_does_not_vouch_for_a_field() {
+    let mut site = Site::new(ERRORS);
+    site.take(WITH_X);
+    assert_eq!(site.has_keyless(), None);
+    site.pass(2 * MINUTE_MS);
+    assert_eq!(site.has_keyless(), Some(false));
+}
+
+#[test]
+fn a_pause_in_one_of_two_kinds_of_log_is_no_field_that_has_gone() {
+    let mut site = Site::new(ERRORS);
+    assert!(!site.misses_field_after(3, "{\"x\": 502}\n"));
+    assert!(!site.misses_field_after(30, RENAMED));
+}

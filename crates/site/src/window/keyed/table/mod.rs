@@ -1,18 +1,21 @@
 //! One keyed rule's window: which groups are watched, and their sums.
 
+mod convert;
+
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use safezone_protocol::{GroupSlots, GroupSums, Tick};
-use safezone_rules::{GroupKey, KeyLimits};
+use safezone_rules::GroupKey;
 use serde::{Deserialize, Serialize};
 
 use super::Shape;
 use super::queue::Queue;
 use super::turned_away::TurnedAway;
-use crate::window::cells;
 use crate::window::pane::Rows;
+use crate::window::{Lookback, cells};
 
 /// A full table looks for groups that have left no more often than this, since that walks every key.
 const SWEEP_TICKS: u64 = 15;
@@ -23,7 +26,7 @@ pub(super) struct Table {
     slots: Arc<GroupSlots>,
     /// For each slot, the ticks at which its group is in the table.
     stays: Vec<Stay>,
-    /// For each slot, the tick of the record that began its stay. A checkpoint lacks this, so its keys count as the oldest.
+    /// For each slot, the tick of the record that began its stay.
     arrivals: Arc<Vec<Tick>>,
     /// One for each of the rule's lookbacks.
     queues: Vec<Queue>,
@@ -31,6 +34,8 @@ pub(super) struct Table {
     places: Vec<(usize, usize)>,
     dropped: Dropped,
     turned_away: TurnedAway,
+    /// The ticks whose records came from an old table with longer panes, and so count as older than they are.
+    blurred: Option<RangeInclusive<Tick>>,
     swept: Tick,
     /// For [`Self::add_dense`], the slot that each of the caller's keys had last time.
     hints: Vec<usize>,
@@ -59,6 +64,14 @@ pub(super) struct SavedTable {
     dropped: Dropped,
 }
 
+/// The rest of a table, which older checkpoints lack. Without it, any key may have been turned away, and all are equally old.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct TableDetails {
+    arrivals: Vec<Tick>,
+    turned_away: TurnedAway,
+    blurred: Option<RangeInclusive<Tick>>,
+}
+
 impl Table {
     pub fn new(shape: Shape) -> Self {
         let (mut queues, mut places) = (Vec::new(), vec![(0, 0); shape.lookbacks.len()]);
@@ -68,8 +81,8 @@ impl Table {
             columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
             queues.push(Queue::new(lookback, shape.pane_ticks, columns));
         }
-        let (slots, stays, arrivals, dropped, turned_away, swept, hints) = Default::default();
-        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, swept, hints }
+        let (slots, stays, arrivals, dropped, turned_away, blurred, swept, hints) = Default::default();
+        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, blurred, swept, hints }
     }
 
     /// Adds rows of sums, all of `tick`.
@@ -118,19 +131,28 @@ impl Table {
         }
     }
 
-    /// Whether its sums at `tick` are just what a table of this shape would hold. Wider bounds change nothing unless it
-    /// has dropped records, and then the log can supply those.
+    /// Whether it holds at `tick` just what a table of this shape would, if their sums mean the same. Narrower bounds
+    /// change nothing if its keys fit them. Nor do wider ones, unless it has dropped records, which the log may supply.
     pub fn can_become(&self, shape: &Shape, tick: Tick) -> bool {
-        let bounds = |limits: KeyLimits| (limits.max_groups, limits.max_key_bytes);
         let (ours, theirs) = (self.shape.limits, shape.limits);
-        let is_wider = theirs.max_groups >= ours.max_groups && theirs.max_key_bytes >= ours.max_key_bytes;
-        Shape { limits: ours, ..shape.clone() } == self.shape
-            && (bounds(theirs) == bounds(ours) || is_wider && !self.is_overflowing(tick))
+        let keys = || self.last_records(tick - 1).map(|(key, _)| key.as_bytes().len());
+        let fits =
+            || keys().count() <= theirs.max_groups && keys().all(|bytes| bytes <= theirs.max_key_bytes);
+        (&shape.lookbacks, shape.pane_ticks) == (&self.shape.lookbacks, self.shape.pane_ticks)
+            && (ours.are_as_wide_as(theirs) || !self.is_overflowing(tick))
+            && (theirs.are_as_wide_as(ours) || fits())
     }
 
     /// Takes on a shape that it [can become](Self::can_become) at `tick`. A key that is forgotten by then stays so.
     pub fn reshape(&mut self, shape: Shape, tick: Tick) {
         let (old, new) = (self.shape.limits.forget_after_ticks, shape.limits.forget_after_ticks);
+        if !self.is_overflowing(tick) {
+            (self.dropped, self.turned_away) = Default::default();
+        }
+        if !shape.limits.are_as_wide_as(self.shape.limits) {
+            self.slide_to(tick - 1);
+            self.sweep(tick - 1);
+        }
         for stay in self.stays.iter_mut().filter(|stay| tick < stay.until) {
             stay.until = stay.until + new - old;
         }
@@ -147,35 +169,81 @@ impl Table {
         self.expiry(tick) + self.shape.limits.forget_after_ticks
     }
 
+    /// The tick of the records that leave the window at `expiry`, rounded up to the end of a pane but not beyond `now`.
+    fn tick_that_expires_at(&self, expiry: Tick, now: Tick) -> Tick {
+        now.min(expiry - self.expiry(Tick(0)).0)
+    }
+
+    /// Each slot whose key it remembers at `now`, that key, and the tick of its last record, rounded up to the end of a pane.
+    fn remembered(&self, now: Tick) -> impl Iterator<Item = (usize, &GroupKey, Tick)> {
+        let reach = self.forgets_at(Tick(0)).0;
+        let stays = self.stays.iter().enumerate().filter(move |(_, stay)| now < stay.until);
+        stays.filter_map(move |(slot, stay)| Some((slot, self.slots.key(slot)?, now.min(stay.until - reach))))
+    }
+
+    /// The same, with the oldest keys first. Those get the room in a smaller table.
+    fn keys_by_age(&self, now: Tick) -> Vec<(usize, &GroupKey, Tick)> {
+        let mut keys: Vec<_> = self.remembered(now).collect();
+        keys.sort_by_key(|(slot, ..)| self.arrivals[*slot]);
+        keys
+    }
+
     /// Each key that it remembers at `now`, and the tick of its last record, rounded up to the end of a pane.
     pub fn last_records(&self, now: Tick) -> impl Iterator<Item = (&GroupKey, Tick)> {
-        let reach = self.forgets_at(Tick(0)).0;
-        let remembered = self.stays.iter().enumerate().filter(move |(_, stay)| now < stay.until);
-        remembered.filter_map(move |(slot, stay)| Some((self.slots.key(slot)?, now.min(stay.until - reach))))
+        self.remembered(now).map(|(_, key, last)| (key, last))
     }
 
     /// Remembers the keys of a table of the same records for as long as if it had seen those itself. It adds no sums.
-    pub fn remember_keys_of(&mut self, other: &Self, now: Tick) {
-        for (key, last) in other.last_records(now) {
-            let until = self.forgets_at(last);
-            if now >= until {
-                continue;
-            }
-            if key.as_bytes().len() > self.shape.limits.max_key_bytes {
-                self.dropped.key_too_long = self.dropped.key_too_long.max(self.expiry(last));
-            } else if let Some(slot) = self.slot_for(key.as_bytes(), now, || Some(key.clone())) {
-                self.stays[slot].until = self.stays[slot].until.max(until);
-                let arrival = other.slots.find(key.as_bytes()).map_or(last, |theirs| other.arrivals[theirs]);
-                let ours = &mut Arc::make_mut(&mut self.arrivals)[slot];
-                *ours = arrival.min(*ours);
+    pub fn remember_keys_of(
+        &mut self,
+        other: &Self,
+        now: Tick,
+        translate: impl Fn(&GroupKey) -> Option<GroupKey>,
+    ) {
+        for (slot, key, last) in other.keys_by_age(now) {
+            if let Some(key) = translate(key).filter(|_| now < self.forgets_at(last)) {
+                self.adopt(key, last, other.arrivals[slot], now);
             }
         }
+    }
+
+    /// Gives a slot at `tick`, if there is room, to a key that another table has had from `arrival` to `last`.
+    fn adopt(&mut self, key: GroupKey, last: Tick, arrival: Tick, tick: Tick) -> Option<usize> {
+        if key.as_bytes().len() > self.shape.limits.max_key_bytes {
+            self.dropped.key_too_long = self.dropped.key_too_long.max(self.expiry(last));
+            return None;
+        }
+        let slot = self.slot_for(key.as_bytes(), tick, || Some(key.clone()))?;
+        self.stays[slot].until = self.stays[slot].until.max(self.forgets_at(last));
+        let ours = &mut Arc::make_mut(&mut self.arrivals)[slot];
+        *ours = arrival.min(*ours);
+        Some(slot)
+    }
+
+    /// Whether it remembers a key, or says that it has dropped it, for as long as a record of `tick` would make it.
+    pub fn accounts_for(&self, key: &GroupKey, tick: Tick) -> bool {
+        let key = key.as_bytes();
+        let is_long = key.len() > self.shape.limits.max_key_bytes;
+        let dropped = if is_long { self.dropped.key_too_long } else { self.turned_away.whole_from(key) };
+        dropped >= self.expiry(tick)
+            || self.slots.find(key).is_some_and(|slot| self.stays[slot].until >= self.forgets_at(tick))
+    }
+
+    /// Whether an end of a window at `tick` lies among records whose ticks are not known well enough to say if they count.
+    pub fn is_blurred(&self, tick: Tick) -> bool {
+        let is_inside =
+            |edge: u64| self.blurred.as_ref().is_some_and(|it| it.start().0 < edge && edge <= it.end().0);
+        let ends = |lookback: &Lookback| {
+            let ticks = lookback.ticks_at(tick.0);
+            is_inside(ticks.start) || (lookback.offset_ticks > 0 && is_inside(ticks.end))
+        };
+        self.blurred.is_some() && self.shape.lookbacks.iter().any(ends)
     }
 
     /// If records that were dropped matter at `now`, the tick of the last of them, rounded up to the end of a pane.
     pub fn last_dropped(&self, now: Tick) -> Option<Tick> {
         let expiry = self.dropped.no_slot.max(self.dropped.key_too_long);
-        self.is_overflowing(now).then(|| now.min(expiry - self.expiry(Tick(0)).0))
+        self.is_overflowing(now).then(|| self.tick_that_expires_at(expiry, now))
     }
 
     /// Notes that records of any key, up to this tick, may have been dropped for want of a slot.
@@ -228,7 +296,10 @@ impl Table {
         for (theirs, stay) in newer.stays.iter().enumerate() {
             slots[theirs] =
                 live(theirs).and_then(|key| self.slot_for(key.as_bytes(), now, || Some(key.clone())));
-            if let Some(ours) = slots[theirs].map(|slot| &mut self.stays[slot]) {
+            if let Some(slot) = slots[theirs] {
+                let arrival = &mut Arc::make_mut(&mut self.arrivals)[slot];
+                *arrival = newer.arrivals[theirs].min(*arrival);
+                let ours = &mut self.stays[slot];
                 *ours = Stay { from: ours.from.max(stay.from), until: ours.until.max(stay.until) };
             }
         }
@@ -263,6 +334,26 @@ impl Table {
         (saved.queues.len() == self.queues.len()).then_some(())?;
         let mut queues = self.queues.iter_mut().zip(saved.queues);
         queues.try_for_each(|(queue, panes)| queue.restore(panes, tick, |slot| self.stays[slot].until))
+    }
+
+    pub fn save_details(&self) -> TableDetails {
+        TableDetails {
+            arrivals: self.arrivals.to_vec(),
+            turned_away: self.turned_away.clone(),
+            blurred: self.blurred.clone(),
+        }
+    }
+
+    /// Goes on from [`Self::restore`]. `None` if these are of another table.
+    pub fn restore_details(
+        &mut self,
+        TableDetails { arrivals, turned_away, blurred }: TableDetails,
+    ) -> Option<()> {
+        (arrivals.len() == self.stays.len()).then_some(())?;
+        (self.arrivals, self.blurred, self.turned_away) =
+            (Arc::new(arrivals), blurred, TurnedAway::default());
+        self.turned_away.merge(&turned_away);
+        Some(())
     }
 
     /// Gets ready for rows of `tick`, and says until when they keep a group in the table.
@@ -303,8 +394,9 @@ impl Table {
             self.sweep(tick - 1);
         }
         if self.slots.occupied() >= self.shape.limits.max_groups {
-            self.dropped.no_slot = self.expiry(tick);
-            self.turned_away.add(key, self.dropped.no_slot);
+            let expiry = self.expiry(tick);
+            self.dropped.no_slot = self.dropped.no_slot.max(expiry);
+            self.turned_away.add(key, expiry);
             return None;
         }
         let slot = Arc::make_mut(&mut self.slots).insert(owned()?);

@@ -1,0 +1,152 @@
+//! What an edit does with the tables.
+//!
+//! A table is kept as it is if the edited rule would have built just the same one. Otherwise a new one begins, and waits
+//! for its older part. That comes from the log or, for a window that is longer than the log, from an old table.
+
+use safezone_protocol::{Caveat, Tick};
+use safezone_rules::{Rule, RuleSet};
+
+use super::table::Table;
+use super::{Entry, Shape, Tables};
+use crate::log::RECORD_TICKS;
+use crate::window::Gaps;
+
+/// The older part of a new table, as far as an old table had it.
+#[derive(Clone, Debug)]
+pub(super) struct Past {
+    pub table: Table,
+    pub gaps: Gaps,
+}
+
+/// The tables from before an edit, and their rules.
+#[derive(Clone, Copy)]
+struct Older<'a>(&'a Tables, &'a RuleSet);
+
+impl<'a> Older<'a> {
+    fn all(self) -> impl Iterator<Item = (&'a Rule, &'a Entry)> {
+        let Self(tables, rules) = self;
+        tables.rules.iter().map(|&(index, entry)| (&rules.rules()[index], &tables.entries[entry]))
+    }
+
+    /// The same rule as it was, if it had keys of the same fields. Labels of sites make no difference to a site.
+    fn own(self, rule: &Rule) -> Option<(&'a Rule, &'a Entry)> {
+        fn key_fields(rule: &Rule) -> impl Iterator<Item = &String> {
+            rule.by_names.iter().zip(&rule.by).filter_map(|(name, entry)| entry.field().map(|_| name))
+        }
+        self.all().find(|(old, _)| rule.name == old.name && key_fields(rule).eq(key_fields(old)))
+    }
+
+    /// The entry that rules of one shape can go on with from `now`, if there is one.
+    fn keep(self, sharers: &[&Rule], shape: &Shape, now: Tick) -> Option<Entry> {
+        let rule = sharers[0];
+        let own = || sharers.iter().filter_map(|rule| Some((*rule, self.own(rule)?)));
+        // Another rule's table knows nothing of the silent keys that only the log can bring back for this one.
+        let will_do = |entry: &Entry| {
+            own().all(|(rule, (old_rule, old))| {
+                std::ptr::eq(entry, old) || !old.leaves_keys_to_log(old_rule, rule, now)
+            })
+        };
+        // A fill reaches up to the newest rules, so a table that still waits for one begins again with them.
+        let able = self.all().filter(|(old_rule, old)| {
+            !old.is_waiting(now)
+                && old.table.can_become(shape, now)
+                && old.table.has_sums_of(rule, old_rule, now)
+                && will_do(old)
+        });
+        let is_own = |entry: &Entry| own().any(|(_, (_, old))| std::ptr::eq(entry, old));
+        let (_, kept) = able.min_by_key(|(_, old)| (old.table.shape != *shape, !is_own(old)))?;
+        let mut entry = Entry { fill_until: None, ..kept.clone() };
+        entry.forget_old_doubts(now);
+        entry.table.reshape(shape.clone(), now);
+        Some(entry)
+    }
+
+    /// The best that an old table can give a rule. The log has all that a short window held, and is read at leisure.
+    fn past(self, rule: &Rule, shape: &Shape, now: Tick) -> Option<Past> {
+        let long = self.all().filter(|(old_rule, _)| old_rule.span_ticks() > RECORD_TICKS);
+        let ranked = long.filter_map(|(old_rule, old)| {
+            let conversion = old.table.plan_conversion(old_rule, rule, shape, now)?;
+            let mut shortfall = conversion.shortfall;
+            let gap = old.gaps.last_tick().filter(|gap| gap.0 >= rule.span_at(now.0).start);
+            shortfall.lacks_through = shortfall.lacks_through.max(gap);
+            Some(((shortfall, old.table.is_overflowing(now), old_rule.name != rule.name), conversion, old))
+        });
+        let (_, conversion, old) = ranked.min_by_key(|(rank, ..)| *rank)?;
+        let (table, mut gaps) = conversion.carry_out(now);
+        gaps.merge(old.gaps.unfilled());
+        Some(Past { table, gaps })
+    }
+}
+
+impl Tables {
+    /// The tables for `rules`, which replace `old_rules` with the tick `from`.
+    pub fn hand_over(mut self, old_rules: &RuleSet, rules: &RuleSet, from: Tick) -> Self {
+        for entry in &mut self.entries {
+            if let Some(past) = entry.past.take() {
+                entry.prepend(*past, from);
+            }
+        }
+        let (older, mut next) = (Older(&self, old_rules), Self::new(rules));
+        for (place, entry) in next.entries.iter_mut().enumerate() {
+            let sharers = next.rules.iter().filter(|(_, its)| *its == place);
+            let sharers: Vec<&Rule> = sharers.map(|(index, _)| &rules.rules()[*index]).collect();
+            match older.keep(&sharers, &entry.table.shape, from) {
+                Some(kept) => *entry = Entry { source: entry.source, ..kept },
+                None => {
+                    entry.past = older.past(sharers[0], &entry.table.shape, from).map(Box::new);
+                    entry.fill_until = Some(from);
+                    entry.gaps.note(Caveat::Filling, from - 1);
+                }
+            }
+            for rule in sharers {
+                if let Some((old_rule, old)) = older.own(rule) {
+                    entry.inherit_keys(rule, old_rule, old, from);
+                }
+            }
+        }
+        next
+    }
+
+    /// Puts the tables of a fill, which ends before `until`, in front of those that wait for them.
+    pub fn take_older(&mut self, older: Self, until: Tick, gaps: impl Fn(usize) -> Gaps, now: Tick) {
+        for Entry { table, mut arrivals, .. } in older.entries {
+            let waits =
+                |entry: &&mut Entry| entry.fill_until == Some(until) && entry.table.shape == table.shape;
+            let Some(entry) = self.entries.iter_mut().find(waits) else { continue };
+            let logged = Past { table, gaps: gaps(self.rules[entry.source].0) };
+            let log_gap = logged.gaps.last_tick();
+            arrivals.append(&entry.arrivals);
+            entry.arrivals = arrivals;
+            // What an old table lacks of a field, the log lacks too.
+            let in_window = |gap: Option<Tick>| gap.filter(|gap| now < logged.table.expiry(*gap));
+            match entry.past.take().filter(|past| in_window(past.gaps.last_missing()) < in_window(log_gap)) {
+                Some(past) => {
+                    entry.prepend(*past, now);
+                    if entry.table.keeps_silent_keys() {
+                        entry.table.remember_keys_of(&logged.table, now, |key| Some(key.clone()));
+                    }
+                    // It may know just which keys were turned away, which the log does not.
+                    entry.turned_away_through.take_if(|last| Some(*last) <= entry.table.last_dropped(now));
+                }
+                None => entry.prepend(logged, now),
+            }
+            entry.end_search(until, log_gap);
+        }
+    }
+}
+
+impl Entry {
+    /// Whether a fill has not come yet, and may hold a record that matters at `tick`. A short window can become whole
+    /// by itself meanwhile, but its silent keys are still in the log alone.
+    pub(super) fn is_waiting(&self, tick: Tick) -> bool {
+        self.fill_until.is_some_and(|until| tick < self.table.forgets_at(until - 1))
+    }
+
+    fn prepend(&mut self, Past { mut table, gaps }: Past, now: Tick) {
+        if let Some(last) = table.last_records(now).map(|(_, last)| last).max() {
+            self.arrivals.note_key(table.expiry(last));
+        }
+        table.append(&self.table, now);
+        (self.table, self.gaps) = (table, gaps);
+    }
+}

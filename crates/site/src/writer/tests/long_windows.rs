@@ -1,0 +1,178 @@
+//! An edit keeps every sum that the site has and that the new rule can use, though the log has long lost the records.
+
+use std::sync::Arc;
+
+use safezone_protocol::{Caveat, SealedTick};
+use safezone_rules::RuleSet;
+
+use super::rules::install;
+use super::{MINUTE_MS, Site};
+use crate::checkpoint::Checkpoint;
+
+const TWO: &str = "{ type = 'category', values = ['east', 'west'] }";
+
+fn config(origin: &str, window: &str, rule: &str) -> String {
+    format!(
+        "window = '{window}'\n[fields]\nwho = {{ type = 'string' }}\nx = {{ type = 'number' }}\norigin = {origin}\n\
+         [[rule]]\nname = 'r'\nabove = 0.5\n{rule}\n"
+    )
+}
+
+fn listing(values: &str) -> String {
+    format!("{{ type = 'category', values = [{values}] }}")
+}
+
+/// A rule's sums, with each group's after its key.
+fn sums_of(sealed: &SealedTick, rule: usize) -> String {
+    let Some((_, table)) = sealed.groups.iter().find(|(index, _)| *index == rule) else {
+        return format!("{:?}", &sealed.sums[sealed.rules.rules()[rule].range.clone()]);
+    };
+    let mut groups: Vec<_> =
+        table.iter().map(|(_, key, sums)| format!("{} {sums:?}", key.values().collect::<String>())).collect();
+    groups.sort();
+    groups.join(" ")
+}
+
+impl Site {
+    /// One that took a record from each of these origins half an hour ago, of the customers a, b, c and so on.
+    fn with_old_records(config: &str, origins: &[&str]) -> Self {
+        let mut site = Self::new(config);
+        for (origin, who) in origins.iter().zip('a'..) {
+            site.take(&format!(r#"{{"who": "{who}", "origin": "{origin}", "x": 10}}"#));
+            site.window();
+        }
+        site.idle(30);
+        assert!(site.segments().is_empty());
+        site
+    }
+
+    /// The first rule's sums and caveat once any fill is done.
+    fn sums(&mut self) -> (String, Option<Caveat>) {
+        let (_, caveat) = self.window();
+        let is_keyed = self.writer.rules.rules()[0].is_keyed();
+        (sums_of(&if is_keyed { self.seal_groups() } else { self.try_seal().unwrap() }, 0), caveat)
+    }
+
+    /// The same after an edit. A restart must not change them, before a checkpoint has the edit or after.
+    fn sums_under(&mut self, edited: &str) -> (String, Option<Caveat>) {
+        install(self, edited);
+        let sums = self.sums();
+        for minutes in [0, 3] {
+            self.idle(minutes);
+            self.restart();
+            assert_eq!(self.sums(), sums, "{minutes} minutes after {edited}");
+        }
+        sums
+    }
+}
+
+fn whole(sums: &str) -> (String, Option<Caveat>) {
+    (sums.into(), None)
+}
+
+#[test]
+fn a_test_of_a_category_keeps_its_sums_whichever_other_values_are_listed() {
+    let lists = ["'west', 'east'", "'east'", "'north', 'east', 'west'"].map(listing);
+    for origin in lists.iter().map(String::as_str).chain(["{ type = 'string' }"]) {
+        for (by, sums) in [("", "[1, 10]"), ("by = ['who']", "a [1, 10]")] {
+            let rule = format!("value = 'sum(x)'\nwhere = \"origin == 'east' and x > 0\"\n{by}");
+            let mut site = Site::with_old_records(&config(TWO, "1d", &rule), &["east", "west", "north"]);
+            assert_eq!(site.sums_under(&config(origin, "1d", &rule)), whole(sums), "{origin} {by}");
+        }
+    }
+}
+
+#[test]
+fn counts_and_groups_of_a_category_follow_their_values_and_only_a_split_of_other_is_unknown() {
+    let cases = [
+        ("'west', 'east'", "north", "[1, 2, 1]", "east [2] other [1] west [1]", None),
+        ("'east'", "north", "[2, 2]", "east [2] other [2]", None),
+        ("'north', 'east', 'west'", "west", "[0, 2, 2, 0]", "east [2] west [2]", None),
+        ("'north', 'east', 'west'", "north", "[0, 2, 1, 0]", "east [2] west [1]", Some("origin")),
+    ];
+    for (values, last, counts, groups, lacks) in cases {
+        for (rule, sums) in
+            [("value = 'entropy(origin)'", counts), ("value = 'count()'\nby = ['origin']", groups)]
+        {
+            let mut site = Site::with_old_records(&config(TWO, "1d", rule), &["east", "east", "west", last]);
+            let expected = (sums.into(), lacks.map(|field| Caveat::LacksField(field.into())));
+            assert_eq!(site.sums_under(&config(&listing(values), "1d", rule)), expected, "{values}");
+        }
+    }
+}
+
+#[test]
+fn a_lower_bound_keeps_the_sums_of_the_oldest_keys() {
+    let rule = "value = 'sum(x)'\nby = ['who']";
+    let cases = [(2, "a [1, 10] b [1, 10]", None), (1, "a [1, 10]", Some(Caveat::TooManyGroups))];
+    for (max_groups, sums, caveat) in cases {
+        let mut site = Site::with_old_records(&config(TWO, "1d", rule), &["east", "west"]);
+        let edited = config(TWO, "1d", &format!("{rule}\nmax_groups = {max_groups}"));
+        assert_eq!(site.sums_under(&edited), (sums.into(), caveat));
+    }
+}
+
+#[test]
+fn a_higher_bound_keeps_the_sums_of_the_keys_that_had_room() {
+    let bounded = |keys| config(TWO, "1d", &format!("value = 'sum(x)'\nby = ['who']\nmax_groups = {keys}"));
+    let mut site = Site::with_old_records(&bounded(1), &["east", "west"]);
+    assert_eq!(site.sums_under(&bounded(9)), ("a [1, 10]".into(), Some(Caveat::TooManyGroups)));
+}
+
+#[test]
+fn another_window_and_a_value_with_fewer_sums_keep_the_sums() {
+    for (by, sums) in [("", "[1, 10]"), ("by = ['who']", "a [1, 10]")] {
+        let rule = |value| format!("value = '{value}'\n{by}");
+        for (window, value) in [("12h", "ratio(x, x > 5)"), ("1h", "sum(x)"), ("1d", "mean(x)")] {
+            let mut site = Site::with_old_records(&config(TWO, "1d", &rule("ratio(x, x > 5)")), &["east"]);
+            let sums = if value == "ratio(x, x > 5)" { sums.replace(']', ", 1]") } else { sums.into() };
+            assert_eq!(site.sums_under(&config(TWO, window, &rule(value))), whole(&sums), "{window} {by}");
+        }
+        // The old window cannot say what came before it, so only that much is missed.
+        let mut site = Site::with_old_records(&config(TWO, "1h", &rule("sum(x)")), &["east"]);
+        assert_eq!(site.sums_under(&config(TWO, "90m", &rule("sum(x)"))).0, sums);
+        site.idle(28);
+        assert_eq!(site.sums(), whole(sums));
+    }
+}
+
+#[test]
+fn a_window_that_starts_inside_a_longer_pane_says_that_it_is_short() {
+    for by in ["", "by = ['who']"] {
+        let rule = format!("value = 'sum(x)'\n{by}");
+        let mut site = Site::with_old_records(&config(TWO, "1d", &rule), &["east"]);
+        install(&mut site, &config(TWO, "1h", &rule));
+        site.sums();
+        site.pass(29 * MINUTE_MS);
+        let mut caveats = Vec::new();
+        for _ in 0..40 {
+            site.pass(5000);
+            caveats.push(site.sums().1);
+        }
+        caveats.dedup();
+        assert_eq!(caveats, [None, Some(Caveat::ShortLog), None], "{by}");
+    }
+}
+
+/// A real site of the last release wrote the file, with the rules that are in it.
+#[test]
+fn a_checkpoint_of_the_last_release_is_read_with_all_of_its_sums_and_can_be_edited() {
+    let none = Arc::new(RuleSet::parse(&config(TWO, "1d", "value = 'count()'")).unwrap());
+    let mut window = Checkpoint::decode(include_bytes!("last-release.checkpoint"), &none).unwrap().window;
+    let edited = window.rules().source().replace("1d", "12h").replace(r#""west"]"#, r#""west", "north"]"#);
+    for mix in ["[2, 1, 0]", "[2, 1, 0, 0]"] {
+        // Its log is gone.
+        if let Some(mut fill) = window.wanted_fill() {
+            fill.gaps.note(Caveat::ShortLog, fill.ticks().end - 1);
+            window.handle_filled(fill);
+        }
+        let sealed = window.seal(window.tick() + (5 - window.tick().0 % 5), |_, _| true);
+        let expected = ["[2, 6]", mix, "aeast [2, 6] bwest [1, 5]", "a [0] b [0]"];
+        assert_eq!([0, 1, 2, 3].map(|rule| sums_of(&sealed, rule)), expected);
+        assert!(
+            sealed.caveats.iter().all(|(rule, _)| *rule == 4),
+            "only the rule that was still filling lacks any"
+        );
+        window.install(Arc::new(RuleSet::parse(&edited).unwrap()), window.tick() + 1);
+    }
+}
