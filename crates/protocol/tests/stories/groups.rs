@@ -17,8 +17,8 @@ pub fn settled(coordinators: u8, rule: &str) -> Stage {
     stage
 }
 
-/// A rule with `for = "1m"`, too many keys to push them all, and nothing left to spend on showing a wait early.
-fn with_keys_that_must_wait() -> Stage {
+/// A rule with `for = "1m"` and too many keys to push them all, of which a few have just been cut.
+pub fn with_many_keys() -> Stage {
     let mut stage = settled(3, &format!("{ERRORS}for = '1m'"));
     for (site, key) in (0..3).flat_map(|site| (0..600).map(move |key| (site, key))) {
         stage.set(site, &format!("calm-{key}"), [1_000, 0]);
@@ -32,7 +32,7 @@ fn with_keys_that_must_wait() -> Stage {
 }
 
 /// The seconds until acme fires.
-fn seconds_to_fire(stage: &mut Stage) -> Option<u64> {
+pub fn seconds_to_fire(stage: &mut Stage) -> Option<u64> {
     (0..90).find(|_| stage.run(1_000).contains("acme\"} FIRING"))
 }
 
@@ -80,7 +80,7 @@ fn a_new_leader_finds_a_pushed_key_in_its_first_round() {
 #[test]
 fn a_wait_that_the_last_leader_had_not_cut_yet_starts_where_the_value_crossed() {
     let fired_after = |death_ms: Option<u64>| {
-        let mut stage = with_keys_that_must_wait();
+        let mut stage = with_many_keys();
         stage.set(1, "acme", [2_000, 1_000]);
         (0..90).find(|second| {
             stage.dead = death_ms.filter(|ms| second * 1_000 >= *ms).map(|_| 0);
@@ -93,7 +93,7 @@ fn a_wait_that_the_last_leader_had_not_cut_yet_starts_where_the_value_crossed() 
 
 #[test]
 fn a_new_leader_does_not_date_a_wait_back_to_before_a_change_of_the_fleet() {
-    let mut stage = with_keys_that_must_wait();
+    let mut stage = with_many_keys();
     // The good requests at site-2 keep acme under its limit, until that site retires.
     stage.set(1, "acme", [2_000, 1_000]);
     stage.set(2, "acme", [100_000, 0]);

@@ -6,6 +6,7 @@
 mod floods;
 mod floors;
 mod groups;
+mod hand_overs;
 mod keyed_waits;
 mod lookups;
 mod lost_store;
@@ -16,6 +17,7 @@ mod regions;
 mod room;
 mod stage;
 mod tell;
+mod unknowns;
 mod waits;
 
 use insta::assert_snapshot;

@@ -385,6 +385,11 @@ impl Stage {
         alerts.any(|(id, state)| id.group.0[0].1 == customer && state.pending_since().is_some())
     }
 
+    /// How many alerts have a state in the store.
+    pub fn stored_alerts(&self) -> usize {
+        self.store.alerts.len()
+    }
+
     pub fn rules(&self) -> &RuleSet {
         &self.store.rules.set
     }

@@ -1,0 +1,82 @@
+//! An edit, a restart and a takeover change no answer.
+
+use safezone_protocol::Status;
+
+use crate::groups::{ERRORS, FAILING, seconds_to_fire, settled, with_many_keys};
+use crate::stage::{KEYED_CONFIG, SKEWED, Stage};
+
+/// Asserts that the one alert which fires goes on doing so, and that no status of it names an older cut than the last.
+#[track_caller]
+fn assert_keeps_firing(stage: &Stage) {
+    let first = stage.changes.iter().position(|it| matches!(it.status, Status::Firing(_))).unwrap();
+    let own = stage.changes[first..].iter().filter(|it| it.group == stage.changes[first].group);
+    let cuts = Vec::from_iter(own.filter_map(|it| it.status.decision()).map(|it| (it.across, it.cut.tick)));
+    assert!(cuts.iter().all(|(across, _)| *across) && cuts.is_sorted(), "{cuts:?}");
+    assert!(matches!(stage.last_change.as_ref().unwrap().status, Status::Firing(_)));
+}
+
+#[test]
+fn a_long_for_over_many_keys_ends_on_time_although_another_site_restarts() {
+    for restart_s in [5, 12, 20, 30, 45] {
+        let mut stage = with_many_keys();
+        // Each key has an error somewhere, so the leader knows of them all.
+        (0..600).for_each(|key| stage.set(key % 3, &format!("calm-{key}"), [1, 1]));
+        for nth in 0..10 {
+            stage.set(0, &format!("small-{nth}"), [1, 1]);
+            stage.run(9_000);
+            stage.set(0, &format!("small-{nth}"), [100, 1]);
+        }
+        // It is only just across, so it does not look like an incident until it is cut.
+        stage.set(1, "acme", [1_000, 301]);
+        stage.run(restart_s * 1_000);
+        eprintln!("{}", stage.is_pending("acme"));
+        stage.restart(2);
+        let seconds = seconds_to_fire(&mut stage).map(|seconds| seconds + restart_s);
+        assert!(seconds.is_some_and(|it| (60..80).contains(&it)), "{seconds:?} after {restart_s}");
+    }
+}
+
+/// The last heartbeat, at which the edited rule is judged first, is from before the failure.
+#[test]
+fn a_longer_for_does_not_resolve_a_key_that_has_just_fired() {
+    for has_takeover in [false, true] {
+        let mut stage = settled(3, ERRORS);
+        stage.run_to(21.5);
+        stage.set(1, "acme", FAILING);
+        stage.run_to(24.0);
+        stage.apply_rules(&format!("{KEYED_CONFIG}{ERRORS}for = '5m'"));
+        stage.run(30);
+        stage.dead = has_takeover.then_some(0);
+        stage.run_to(45.0);
+        assert_keeps_firing(&stage);
+    }
+}
+
+/// Its wait ends between two beats, at 18.6 s.
+#[test]
+fn a_new_leader_does_not_go_back_to_the_beat_before_a_key_fired() {
+    let mut stage = settled(3, &format!("{ERRORS}for = '2s'"));
+    stage.run_to(16.3);
+    stage.set(1, "acme", FAILING);
+    stage.run_to(18.75);
+    assert!(stage.has_paged());
+    stage.dead = Some(0);
+    assert!(stage.run_to(19.7).contains("acme\"} FIRING"), "it is restated at once");
+    assert_keeps_firing(&stage);
+}
+
+#[test]
+fn labels_in_a_row_do_not_resolve_a_rule_that_has_just_fired() {
+    for crossing in 0..15 {
+        let mut stage = Stage::settled(1);
+        for nth in 0..30 {
+            if nth == 6 + crossing {
+                stage.windows[1] = SKEWED;
+            }
+            stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("rack".into(), nth.to_string()));
+            stage.run(230);
+        }
+        stage.run(3_000);
+        assert_keeps_firing(&stage);
+    }
+}

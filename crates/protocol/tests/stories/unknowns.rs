@@ -1,0 +1,108 @@
+//! What is not known is not zero, and not back. It resolves no page, raises none, and counts toward no wait.
+
+use crate::groups::{ERRORS, FAILING, settled};
+use crate::stage::{CALM, SKEWED, Stage, config};
+use crate::tell::{assert_first, changes};
+
+#[test]
+fn a_lull_does_not_count_toward_keep_firing_for() {
+    let mut stage = Stage::with_config(1, &config("10s", "keep_firing_for = '10s'"));
+    stage.windows[1] = SKEWED;
+    stage.run_to(5.0);
+    stage.windows = [[0; 2]; 3];
+    assert_eq!(changes(&stage.run_to(20.0)), ["UNCERTAIN (Undefined(TooFewRecords))"]);
+    stage.windows = [CALM; 3];
+    assert_first(&stage.run_to(40.0), "SAFE", 30.0..=33.0);
+}
+
+/// A customer's sums are its requests and its successes.
+#[test]
+fn a_key_goes_on_firing_when_its_last_success_has_gone() {
+    let mut stage = settled(1, "value = '1 / mean(status < 500)'\nabove = 2\nmin_records = 10\n");
+    for (sums, status) in [([100, 10], "FIRING"), ([100, 0], "FIRING"), ([100, 90], "SAFE")] {
+        stage.set(1, "cove", sums);
+        stage.run(6_000);
+        assert_eq!(stage.answer_for("cove"), Some(status), "with {sums:?}");
+    }
+}
+
+#[test]
+fn a_key_that_was_only_pending_leaves_no_state_behind() {
+    let mut stage = settled(1, &format!("{ERRORS}for = '5s'"));
+    stage.set(1, "cove", FAILING);
+    stage.run(3_000);
+    assert!(stage.is_pending("cove"));
+    stage.set(1, "cove", [0, 0]);
+    stage.run(6_000);
+    assert_eq!(stage.stored_alerts(), 0);
+}
+
+#[test]
+fn keys_that_come_and_go_while_a_site_is_missing_do_not_pile_up() {
+    let mut stage = settled(1, &format!("{ERRORS}max_groups = 20"));
+    stage.cut_off.insert((2, 0));
+    stage.run(12_000);
+    for wave in 0..10 {
+        stage.customers[0].retain(|name, _| !name.starts_with("junk"));
+        (0..10).for_each(|nth| stage.set(0, &format!("junk-{wave}-{nth}"), [1, 1]));
+        stage.run(4_500);
+    }
+    assert!(stage.has_paged() && stage.stored_alerts() <= 30, "{} states", stage.stored_alerts());
+    stage.customers[0].retain(|name, _| !name.starts_with("junk"));
+    stage.cut_off.clear();
+    stage.run(15_000);
+    assert_eq!((stage.stored_alerts(), stage.answer_for("junk-0-0")), (0, Some("SAFE")));
+}
+
+/// Acme is across at site 0 alone, and bolt at sites 0 and 1 together. Neither is over the whole fleet.
+fn with_every_link_cut() -> Stage {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set(0, "acme", [1_000, 150]);
+    stage.set(1, "bolt", [1_000, 250]);
+    stage.run(5_000);
+    stage.cut_off.extend([(0, 0), (1, 0), (2, 0)]);
+    stage.run(15_000);
+    stage
+}
+
+#[test]
+fn the_first_sites_to_return_do_not_page_by_themselves() {
+    let mut stage = with_every_link_cut();
+    for site in 0..3 {
+        stage.cut_off.remove(&(site, 0));
+        stage.redial(site);
+        stage.run(500);
+    }
+    stage.run(3_000);
+    assert_eq!((stage.answer_for("acme"), stage.has_paged()), (Some("SAFE"), false));
+}
+
+#[test]
+fn a_site_that_returns_alone_pages_within_3_s() {
+    let mut stage = with_every_link_cut();
+    stage.cut_off.remove(&(0, 0));
+    stage.redial(0);
+    stage.run(2_000);
+    assert!(stage.has_paged());
+}
+
+#[test]
+fn a_count_over_no_site_pages_nobody() {
+    let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'traffic'\nvalue = 'sum(x)'\nbelow = 100";
+    let mut stage = Stage::with_config(1, rule);
+    stage.run(5_000);
+    stage.cut_off.extend([(0, 0), (1, 0), (2, 0)]);
+    let lost = changes(&stage.run(15_000));
+    assert!(lost.contains(&"UNCERTAIN (MissingSites)".into()) && !stage.has_paged(), "{lost:?}");
+}
+
+#[test]
+fn a_keys_cut_leaves_out_a_site_that_had_no_room_for_it() {
+    let mut stage = settled(1, ERRORS);
+    stage.crowded = Some(2);
+    stage.set(1, "cove", FAILING);
+    stage.run(3_000);
+    let change = stage.changes.iter().rfind(|it| !it.group.is_empty()).unwrap();
+    let sites = change.status.decision().unwrap().cut.inputs.iter().map(|it| it.site.0);
+    assert_eq!(Vec::from_iter(sites), [0, 1]);
+}
