@@ -46,8 +46,8 @@ impl Cadence {
         Self { interval, is_slow, deadline_ms, past: if rule.is_keyed() { past } else { 0 } }
     }
 
-    /// For how long a calm key may go unproved before it must be cut. It cannot fire in that time, as its `for` is
-    /// longer. It is 0 unless the rule is keyed and slow.
+    /// For how long a calm key that finds no room in a query may go unproved. It cannot fire in that time, as its `for`
+    /// is longer. It is 0 unless the rule is keyed and slow.
     pub fn backlog_ticks(self) -> u64 {
         if self.is_slow { self.past * self.interval } else { 0 }
     }
