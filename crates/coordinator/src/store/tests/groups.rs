@@ -165,6 +165,7 @@ fn specimen() -> Commit {
         partial: waiting,
         paged_over: None,
         unconfirmed: None,
+        changed: Tick(4),
     };
     commit.alerts[0].1 = Some(state);
     let mut fleet = Fleet::of(["oslo".to_owned()]);

@@ -135,8 +135,7 @@ impl Story {
             fingerprint,
             whole: firing,
             partial: firing,
-            paged_over: None,
-            unconfirmed: None,
+            ..AlertState::default()
         });
         self.news.stored.update_alerts([(AlertId { rule: "narrow".into(), group: key(value) }, state)]);
     }
