@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use safezone_net::Client;
 use safezone_protocol::Caveat;
 use safezone_rules::{Rule, RuleSet};
-use safezone_zones::Finding;
+use safezone_zones::{Finding, Undefined};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -157,7 +157,13 @@ impl Claim {
     /// Whether the side that is claimed can go with these sums. A wait or `recover_at` may hold a status on either.
     fn side_fits(&self, rule: &Rule, sums: &[i128]) -> bool {
         if self.across {
-            rule.keep_firing_for_ms > 0 || matches!(rule.recovery().judge(sums), Finding::Across(_))
+            rule.keep_firing_for_ms > 0
+                || match rule.recovery().judge(sums) {
+                    Finding::Across(_) => true,
+                    // A group that has its records and loses its value goes on firing.
+                    Finding::Undefined(why) => self.is_of_group && why != Undefined::TooFewRecords,
+                    Finding::Safe(_) => false,
+                }
         } else {
             rule.for_ms > 0 || !matches!(rule.condition.judge(sums), Finding::Across(_))
         }

@@ -10,7 +10,7 @@ mod statistic;
 mod summarizer;
 mod window;
 
-use safezone_zones::{Condition, Limit};
+use safezone_zones::{Condition, Limit, Statistic};
 
 pub use self::keys::{Key, Rows};
 pub use self::ledger::{Ack, Ledger};
@@ -34,6 +34,12 @@ impl Truth {
     pub fn at(condition: &Condition, sums: &[i128]) -> Self {
         let value = statistic::value(&condition.statistic, sums, condition.min_records);
         Self { value, across: value.and_then(|value| is_beyond(value, condition.limit)) }
+    }
+
+    /// Whether these sums have no value for lack of records.
+    pub fn has_too_few_records(condition: &Condition, sums: &[i128]) -> bool {
+        statistic::records(&condition.statistic, sums, condition.min_records).is_none()
+            || matches!(&condition.statistic, Statistic::Totals { divisors, .. } if divisors.iter().any(|it| sums[*it] == 0))
     }
 }
 

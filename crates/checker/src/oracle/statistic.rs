@@ -4,8 +4,8 @@ use dashu_int::UBig;
 use dashu_ratio::Relaxed;
 use safezone_zones::Statistic;
 
-/// The value at a statistic's sums, if it has one.
-pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f64> {
+/// The records behind a statistic's sums, if there are enough for a value.
+pub fn records(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<i128> {
     let is_histogram = matches!(
         statistic,
         Statistic::Entropy { .. }
@@ -15,9 +15,12 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
     );
     let n: i128 = if is_histogram { sums.iter().sum() } else { sums[0] };
     let needs_a_record = !matches!(statistic, Statistic::Totals { .. });
-    if n < min_records.max(needs_a_record.into()).into() {
-        return None;
-    }
+    (n >= min_records.max(needs_a_record.into()).into()).then_some(n)
+}
+
+/// The value at a statistic's sums, if it has one.
+pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f64> {
+    let n = records(statistic, sums, min_records)?;
     let mean = |index: usize, decimals: u32| sums[index] as f64 / n as f64 / unit(decimals);
     let covariance = |x: usize, y: usize, xy: usize| covariance(n, sums[x], sums[y], sums[xy]);
     let exact = |index: usize, decimals: u32| {

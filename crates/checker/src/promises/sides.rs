@@ -38,7 +38,13 @@ impl Side {
 
     pub fn of(rule: &Rule, sums: &[i128]) -> Self {
         let Truth { value: Some(value), across } = Truth::at(&rule.condition, sums) else {
-            return Self { has_status: Some(rule.is_grouped()), ..Self::UNSEEN };
+            // To have no value is not to be back, unless a group has too few records.
+            let is_back = rule.is_grouped() && Truth::has_too_few_records(&rule.condition, sums);
+            return Self {
+                has_status: Some(rule.is_grouped()),
+                across: Some(false),
+                keeps_firing: Some(!is_back),
+            };
         };
         let keeps_firing = match (rule.recover_at, rule.condition.limit) {
             (None, _) => across,

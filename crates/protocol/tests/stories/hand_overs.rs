@@ -29,7 +29,6 @@ fn a_long_for_over_many_keys_ends_on_time_although_another_site_restarts() {
         // It is only just across, so it does not look like an incident until it is cut.
         stage.set(1, "acme", [1_000, 301]);
         stage.run(restart_s * 1_000);
-        eprintln!("{}", stage.is_pending("acme"));
         stage.restart(2);
         let seconds = seconds_to_fire(&mut stage).map(|seconds| seconds + restart_s);
         assert!(seconds.is_some_and(|it| (60..80).contains(&it)), "{seconds:?} after {restart_s}");
