@@ -161,6 +161,7 @@ fn specimen() -> Commit {
     let waiting = Track { firing: false, wait: Some(Wait { since: Tick(5), seen: Tick(8) }) };
     let state = AlertState {
         fingerprint: 77,
+        rule_fingerprint: 78,
         whole: Track { firing: true, wait: None },
         partial: waiting,
         paged_over: None,
