@@ -88,7 +88,11 @@ impl<'a> Timeline<'a> {
         timeline.whole = Sides::join(keys, &parts);
         for stretch in Stretch::all(case) {
             let Health { outsiders, missing, doubted, .. } = &stretch.health;
-            let part = timeline.part(&(outsiders | missing), doubted, stretch.ticks.clone());
+            let away = outsiders | missing;
+            let mut part = timeline.part(&away, doubted, stretch.ticks.clone());
+            if timeline.gaps(&away).len() == case.record.sites && !part.1.is_empty() {
+                part.1.push(Rc::new(Sides::of_no_site(keys, stretch.ticks.clone())));
+            }
             timeline.stretches.push((stretch, Sides::join(keys, &[part])));
         }
         timeline

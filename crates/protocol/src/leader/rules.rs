@@ -133,6 +133,7 @@ impl RunningRule {
             let has_same_sites = scopes[heir.scope].members == old_scopes[old.scope].members;
             // A site that this leader has yet to hear may have moved here, from a region that had no status for that reason.
             heir.monitor_mut().succeed(old.monitor(), has_same_sites, was_ready || has_same_sites);
+            scopes[heir.scope].keep_healing(&old_scopes[old.scope]);
             if is_same {
                 scopes[heir.scope].keep_blindness(
                     heir.monitor().index(),
