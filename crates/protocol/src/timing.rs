@@ -32,6 +32,10 @@ pub const TAKEOVER_MS: u64 = 400;
 /// The longest that one read lease holds: several of the leader's heartbeats, and less than a failover.
 pub const READ_LEASE_MS: u64 = 600;
 
+/// How often the sites' high-water marks are stored. Input that a site took within this time of a failover can be
+/// lost unnoticed.
+pub(crate) const MARKS_MS: u64 = 10_000;
+
 /// The ticks from one beat to the next, unless the lease is shorter or the coordinators are far apart.
 pub const BEAT_TICKS: u64 = 15;
 
