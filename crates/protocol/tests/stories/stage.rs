@@ -92,6 +92,8 @@ pub struct Stage {
     pub dead: Option<u8>,
     /// Whether the sites are still filling the rule's window from their logs.
     pub filling: bool,
+    /// What every site says of its sums otherwise.
+    pub caveat: Option<Caveat>,
     /// With a keyed rule, each site's window instead: requests and errors for each customer.
     pub customers: [BTreeMap<String, [i128; 2]>; 3],
     /// The tick at which each site first had each customer.
@@ -181,6 +183,7 @@ impl Stage {
             cut_off: BTreeSet::new(),
             dead: None,
             filling: false,
+            caveat: None,
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             arrivals: Default::default(),
             crowded: None,
@@ -421,7 +424,7 @@ impl Stage {
                 sums.resize(rule.range.end, 0);
             }
             let caveat = (self.crowded == Some(index)).then_some(Caveat::TooManyGroups);
-            let caveat = self.filling.then_some(Caveat::Filling).or(caveat);
+            let caveat = self.filling.then_some(Caveat::Filling).or(caveat).or(self.caveat.clone());
             let spans = vec![None; rules.rules().len()];
             let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
             let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));

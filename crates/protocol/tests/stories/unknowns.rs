@@ -1,5 +1,7 @@
 //! What is not known is not zero, and not back. It resolves no page, raises none, and counts toward no wait.
 
+use safezone_protocol::Caveat;
+
 use crate::groups::{ERRORS, FAILING, settled};
 use crate::stage::{CALM, SKEWED, Stage, config};
 use crate::tell::{assert_first, changes};
@@ -105,4 +107,16 @@ fn a_keys_cut_leaves_out_a_site_that_had_no_room_for_it() {
     let change = stage.changes.iter().rfind(|it| !it.group.is_empty()).unwrap();
     let sites = change.status.decision().unwrap().cut.inputs.iter().map(|it| it.site.0);
     assert_eq!(Vec::from_iter(sites), [0, 1]);
+}
+
+#[test]
+fn a_window_that_is_known_only_in_part_pages_nobody() {
+    // A sum that is above its limit already would be so with the older records too.
+    for (limit, must_page) in [("below = 1000", false), ("above = 10", true)] {
+        let mut stage = Stage::keyed(1, &format!("value = 'sum(status)'\n{limit}\n"));
+        stage.caveat = Some(Caveat::LacksField("status".into()));
+        stage.set(0, "acme", [10, 100]);
+        stage.run(10_000);
+        assert_eq!((stage.answer_for("acme"), stage.has_paged()), (Some("UNCERTAIN"), must_page), "{limit}");
+    }
 }
