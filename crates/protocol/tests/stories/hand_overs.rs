@@ -79,3 +79,21 @@ fn labels_in_a_row_do_not_resolve_a_rule_that_has_just_fired() {
         assert_keeps_firing(&stage);
     }
 }
+
+#[test]
+fn a_key_that_finds_room_while_no_coordinator_runs_is_not_safe() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '8s'"));
+    (stage.keeps_marks, stage.crowded) = (true, Some(1));
+    stage.run(15_000);
+    (stage.dead, stage.crowded) = (Some(0), None);
+    stage.set(1, "cove", FAILING);
+    stage.run(2_000);
+    stage.cold_start(stage.backup());
+    assert_fires_before_it_is_safe(&mut stage, "cove");
+}
+
+#[track_caller]
+fn assert_fires_before_it_is_safe(stage: &mut Stage, customer: &str) {
+    let mut answers = (0..600).filter_map(|_| (stage.run(100), stage.answer_for(customer)).1);
+    assert_eq!(answers.find(|answer| *answer != "UNCERTAIN"), Some("FIRING"));
+}

@@ -90,6 +90,8 @@ pub struct Stage {
     /// Pairs of a site and a coordinator between which everything is lost.
     pub cut_off: BTreeSet<(usize, u8)>,
     pub dead: Option<u8>,
+    /// Whether the store keeps the sites' high-water marks.
+    pub keeps_marks: bool,
     /// Whether the sites are still filling the rule's window from their logs.
     pub filling: bool,
     /// What every site says of its sums otherwise.
@@ -182,6 +184,7 @@ impl Stage {
             growth: [[0; 2]; 3],
             cut_off: BTreeSet::new(),
             dead: None,
+            keeps_marks: false,
             filling: false,
             caveat: None,
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
@@ -559,6 +562,8 @@ impl Stage {
             }
             Request::Commit(commit) if commit.term == self.store.term => {
                 self.store.update_alerts(commit.alerts);
+                self.store.marks =
+                    commit.marks.filter(|_| self.keeps_marks).unwrap_or_else(|| self.store.marks.clone());
                 self.store.rules = commit.rules.unwrap_or_else(|| self.store.rules.clone());
                 self.store.fleet = commit.fleet.unwrap_or_else(|| self.store.fleet.clone());
                 self.store.lineage = commit.lineage.unwrap_or_else(|| self.store.lineage.clone());

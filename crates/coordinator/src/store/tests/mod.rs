@@ -72,6 +72,7 @@ fn marks(sites: u32) -> Arc<BTreeMap<SiteId, HighWaterMark>> {
         lost_through: None,
         incarnation: 1,
         is_silent: false,
+        crowded_rules: 4,
         duplicate_through: inputs.site.0.is_multiple_of(100).then_some(Tick(17_990_000_000)),
     };
     Arc::new(cut(sites, 0).inputs.iter().map(|inputs| (inputs.site, mark(inputs))).collect())
