@@ -19,6 +19,7 @@ const ADVICE = {
   no_sites: "Compare the rule's sites and by with the sites' labels.",
   maintenance: "This clears when one of its sites is back.",
   no_keys: "Compare a line of that site's log with the names of the fields in the rule's by.",
+  unknown_past: "Treat it as an incident. It fires once its for is over, and this clears if it is back.",
   late_records: "Look at the backlog of that site's shipper, and at the clock that stamps its records.",
   input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",
   lost_input: "Read the site's log for the cause. This clears when the loss has left the window, or forget_after later if the rule fires for a silent key.",

@@ -164,6 +164,7 @@ fn code(reason: &Reason) -> ReasonCode {
         Reason::NoKeys(_) => ReasonCode::NoKeys,
         Reason::KeyTooLong => ReasonCode::KeyTooLong,
         Reason::StoreBehind(_) => ReasonCode::StoreBehind,
+        Reason::UnknownPast => ReasonCode::UnknownPast,
         Reason::Unrecognized => ReasonCode::Unrecognized,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
         Reason::Undefined(Undefined::NoVariance) => ReasonCode::NoVariance,
@@ -204,6 +205,10 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
                 "records reach {}, but none at any site has all the fields that the rule reads",
                 name(site)
             )
+        }
+        Reason::UnknownPast => {
+            "a value is across its limit, and may have been for all of `for` while no leader kept a record"
+                .into()
         }
         Reason::KeyTooLong => {
             "its key is longer than the rule's `max_key_bytes`, so it is not watched".into()

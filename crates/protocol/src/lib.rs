@@ -30,6 +30,7 @@ mod status;
 pub mod store;
 pub mod timing;
 mod tuning;
+mod unknown_past;
 mod view;
 pub mod wire;
 

@@ -163,6 +163,9 @@ pub enum Reason {
     KeyTooLong,
     /// This site has followed an edit of the rules or the fleet that the store has lost. Others may have too.
     StoreBehind(SiteId),
+    /// The value is across, and the store cannot say for how long it has been: it is from before a long time with no
+    /// leader, or has gone backward.
+    UnknownPast,
     /// The store holds a reason that a newer release wrote, and that this one does not know.
     Unrecognized,
 }
@@ -190,6 +193,8 @@ pub enum BlindSpot {
     NoKeys(SiteId),
     /// There was no room for its key, which this site is named for.
     Unwatched(SiteId),
+    /// See [`Reason::UnknownPast`].
+    UnknownPast,
 }
 
 impl From<BlindSpot> for Reason {
@@ -198,6 +203,7 @@ impl From<BlindSpot> for Reason {
             BlindSpot::LateRecords(site) => Self::LateRecords(site),
             BlindSpot::NoKeys(site) => Self::NoKeys(site),
             BlindSpot::Unwatched(site) => Self::Incomplete(site, Caveat::TooManyGroups),
+            BlindSpot::UnknownPast => Self::UnknownPast,
         }
     }
 }

@@ -66,6 +66,8 @@ pub enum ReasonCode {
     KeyTooLong,
     /// Sites run rules, or belong to a fleet, that the store has lost.
     StoreBehind,
+    /// A value was across when the coordinators came back, and the store cannot say for how long it had been.
+    UnknownPast,
     /// A reason that a newer release has added.
     #[serde(other)]
     Unrecognized,

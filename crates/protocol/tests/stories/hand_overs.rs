@@ -88,7 +88,8 @@ fn a_key_that_finds_room_while_no_coordinator_runs_is_not_safe() {
     (stage.dead, stage.crowded) = (Some(0), None);
     stage.set(1, "cove", FAILING);
     stage.run(2_000);
-    stage.cold_start(stage.backup());
+    stage.dead = None;
+    stage.restore(stage.back_up());
     assert_fires_before_it_is_safe(&mut stage, "cove");
 }
 
@@ -96,4 +97,36 @@ fn a_key_that_finds_room_while_no_coordinator_runs_is_not_safe() {
 fn assert_fires_before_it_is_safe(stage: &mut Stage, customer: &str) {
     let mut answers = (0..600).filter_map(|_| (stage.run(100), stage.answer_for(customer)).1);
     assert_eq!(answers.find(|answer| *answer != "UNCERTAIN"), Some("FIRING"));
+}
+
+/// A backup from the term of the incident is known only by its age, and one from an earlier term by what the sites say.
+#[test]
+fn an_alert_that_a_restored_store_has_forgotten_is_not_safe() {
+    for (wait_s, has_later_term) in [(30, false), (8, true)] {
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '{wait_s}s'"));
+        stage.keeps_marks = true;
+        stage.run(5_000);
+        let backup = stage.back_up();
+        if has_later_term {
+            stage.restore(backup.clone());
+        }
+        stage.set(1, "acme", FAILING);
+        assert!(seconds_to_fire(&mut stage).is_some());
+        // The sites keep their past ticks, which would tell the new leader, unless one of them has restarted.
+        stage.restart(2);
+        stage.changes.clear();
+        stage.restore(backup);
+        assert_fires_before_it_is_safe(&mut stage, "acme");
+    }
+}
+
+#[test]
+fn a_coordinator_that_restarts_at_once_calls_a_new_crossing_pending() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '8s'"));
+    stage.keeps_marks = true;
+    stage.run(29_000);
+    stage.set(1, "acme", FAILING);
+    stage.restore(stage.back_up());
+    stage.run(4_000);
+    assert_eq!((stage.answer_for("acme"), stage.is_pending("acme")), (Some("SAFE"), true));
 }
