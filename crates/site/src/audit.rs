@@ -183,7 +183,9 @@ impl Claim {
             }
         }
         let mut recomputed_value = None;
-        if problems.is_empty() && rule.is_grouped() == self.is_of_group {
+        // A group that has lost its sites is resolved on a cut of none, which claims no value.
+        let has_ended = self.is_of_group && self.witnesses.is_empty() && self.value.is_none() && !self.across;
+        if problems.is_empty() && rule.is_grouped() == self.is_of_group && !has_ended {
             let finding = condition.judge(&total);
             if let Finding::Safe(value) | Finding::Across(value) = finding {
                 recomputed_value = Some(value);
@@ -261,6 +263,15 @@ mod tests {
         assert_eq!(verdict(3.0, |_| ()), Verdict::Match);
         assert_eq!(verdict(3.000_001, |_| ()), Verdict::Mismatch);
         assert_eq!(verdict(3.0, |said| said.first = Some(2)), Verdict::Mismatch);
+    }
+
+    #[test]
+    fn a_group_that_has_lost_its_sites_is_not_contradicted_by_a_count_of_nothing() {
+        let config = "[[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['site.region']\nabove = 2\n".into();
+        let question = Question { config, rule: "r".into(), key: Vec::new(), tick: 100 };
+        let claim = Claim { question, value: None, is_of_group: true, across: false, witnesses: Vec::new() };
+        assert_eq!(claim.weigh(Vec::new()).unwrap().verdict, Verdict::Match);
+        assert_eq!(Claim { across: true, ..claim }.weigh(Vec::new()).unwrap().verdict, Verdict::Mismatch);
     }
 
     #[test]

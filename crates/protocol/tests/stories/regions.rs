@@ -56,6 +56,16 @@ fn an_alert_moves_with_the_site_that_causes_it() {
 }
 
 #[test]
+fn a_region_that_has_lost_its_sites_is_resolved_and_then_uncertain() {
+    let mut stage = with_regions("by = ['site.region']");
+    stage.windows[2] = SKEWED;
+    stage.run_to(8.0);
+    stage.edit_fleet(|fleet| fleet.sites[2].retired = true);
+    let expected = [format!("{US} SAFE"), format!("{US} UNCERTAIN (NoSites)"), "SAFE".into()];
+    assert_eq!(changes(&stage.run_to(11.0)), expected);
+}
+
+#[test]
 fn a_new_label_does_not_interrupt_a_grouped_rules_partial_finding() {
     let mut stage = with_regions("by = ['site.region']");
     stage.windows[0] = SKEWED;

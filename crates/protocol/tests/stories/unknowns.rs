@@ -112,11 +112,12 @@ fn a_keys_cut_leaves_out_a_site_that_had_no_room_for_it() {
 #[test]
 fn a_window_that_is_known_only_in_part_pages_nobody() {
     // A sum that is above its limit already would be so with the older records too.
-    for (limit, must_page) in [("below = 1000", false), ("above = 10", true)] {
-        let mut stage = Stage::keyed(1, &format!("value = 'sum(status)'\n{limit}\n"));
-        stage.caveat = Some(Caveat::LacksField("status".into()));
-        stage.set(0, "acme", [10, 100]);
+    for (limit, sum, must_page) in [("below = 1000", 100, false), ("above = 200000", 100_000, true)] {
+        let rule = format!("fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\n{limit}");
+        let mut stage = Stage::with_config(1, &rule);
+        stage.run(5_000);
+        (stage.caveat, stage.windows) = (Some(Caveat::LacksField("x".into())), [[10, sum]; 3]);
         stage.run(10_000);
-        assert_eq!((stage.answer_for("acme"), stage.has_paged()), (Some("UNCERTAIN"), must_page), "{limit}");
+        assert_eq!((stage.was_uncertain_since(5.0), stage.has_paged()), (true, must_page), "{limit}");
     }
 }
