@@ -161,12 +161,12 @@ fn specimen() -> Commit {
     let waiting = Track { firing: false, wait: Some(Wait { since: Tick(5), seen: Tick(8) }) };
     let state = AlertState {
         fingerprint: 77,
-        rule_fingerprint: 78,
+        rule_fingerprint: 77,
         whole: Track { firing: true, wait: None },
         partial: waiting,
         paged_over: None,
         unconfirmed: None,
-        changed: Tick(4),
+        changed: Tick(0),
     };
     commit.alerts[0].1 = Some(state);
     let mut fleet = Fleet::of(["oslo".to_owned()]);
@@ -188,9 +188,12 @@ fn a_record_of_an_earlier_release_still_reads_the_same() {
 
 #[test]
 fn why_an_alert_is_not_safe_and_how_the_fleet_last_changed_are_stored() {
-    for blind_spot in [BlindSpot::LateRecords, BlindSpot::NoKeys, BlindSpot::Unwatched] {
+    for blind_spot in
+        [BlindSpot::LateRecords, BlindSpot::NoKeys, BlindSpot::Unwatched, |_| BlindSpot::UnknownPast]
+    {
         let mut commit = specimen();
-        commit.alerts[0].1.as_mut().unwrap().unconfirmed = Some(blind_spot(SiteId(1)));
+        let state = commit.alerts[0].1.as_mut().unwrap();
+        (state.unconfirmed, state.changed) = (Some(blind_spot(SiteId(1))), Tick(4));
         let fleet = Arc::make_mut(commit.fleet.as_mut().unwrap());
         (fleet.regrouped_before, fleet.sites[0].excused_since) = (Tick(3), Tick(4));
         fleet.former.insert(SiteId(0), fleet.sites[0].clone());
