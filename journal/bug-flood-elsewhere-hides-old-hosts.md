@@ -14,7 +14,7 @@ so twenty of them left none. Queries went by margin, and a flood's keys are the 
 - Every site has a part of the leader's table that no other can take.
 - A site says how long it has had a key, when it first states more of it than a lent floor. The leader takes the names of an update oldest first.
 - A key that is older than most in the table has a second room of its own, in the table, in its stream's numbers, and among the names in orders. A table that is full is mostly a flood's.
-- A query takes the table's oldest keys first, as many as it has room for. The others take turns as before.
+- A query takes the table's oldest keys first, as many as it has room for. Every eighth place goes to the others, which take turns as before, so that one site's old keys cannot shut them out.
 - The leader tells sites when it is short of room. They then name a lent key again when it needs more, since the leader may have refused it.
 
 A part for each site alone mends the script, but not old keys at a flooded site.
@@ -23,6 +23,6 @@ A part for each site alone mends the script, but not old keys at a flooded site.
 
 **Cost.** Ages and the leader's word on its room are new in wire version 6. A site on an older link gives no ages, and has only its own part of the table. An age takes up to about
 two bytes, once for each exception in a stream. Giving them all in the start of a stream made a failover on a narrow line later (`seed-840`), so a start leaves out those over 25 s while
-the leader has ample room. Every site gets one order when the room gets scarcer. The leader's table can hold 630,000 keys where it held 270,000, but only if a flood passes for old keys too.
+the leader has ample room. Every site gets one order when the room gets scarcer, which happens at most twice in two minutes. The leader's table can hold 630,000 keys where it held 270,000, but only if a flood passes for old keys too.
 
 **What is left.** Age is the only evidence. Keys that an attacker keeps calm at a site and fails later are as old as customers of the same age, and share the second room with them, site by site.

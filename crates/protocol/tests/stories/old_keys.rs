@@ -54,3 +54,15 @@ fn the_doubt_ends_with_the_flood_although_the_leader_refused_more_keys_than_it_h
     stage.customers[2].retain(|name, _| !name.starts_with('z'));
     assert_eq!(changes(&stage.run(6_000)), ["SAFE"]);
 }
+
+#[test]
+fn one_sites_old_keys_leave_room_in_each_query_for_a_new_key_of_another() {
+    let mut stage = Stage::keyed(1, ERRORS).with_room_for(16).without_policy();
+    (0..16).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [1, 0]));
+    stage.run(15_000);
+    (0..16).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [200, 100]));
+    stage.set(1, "dune", [200, 100]);
+    let told = stage.run(3_000);
+    let place = |key: &str| told.find(&format!("{key}\"}} FIRING")).unwrap();
+    assert!((0..16).any(|nth| place(&format!("zz-{nth}")) > place("dune")));
+}
