@@ -16,6 +16,7 @@ mod pages;
 mod regions;
 mod room;
 mod stage;
+mod storms;
 mod tell;
 mod unknowns;
 mod waits;

@@ -53,8 +53,9 @@ impl PushedKeys {
     }
 
     pub fn note_inherited(&mut self, monitor: &KeyedMonitor) {
+        // A few sites may push keys of their own accord, in a storm that has not reached the others.
         let is_inherited = |slot: &Slot| {
-            monitor.prover().table().totals(*slot).pushers > 0
+            2 * monitor.prover().table().totals(*slot).pushers >= monitor.prover().streams().len().max(1)
                 && monitor.prover().directory().mode(*slot).is_none()
         };
         self.inherited = monitor.prover().table().slots().filter(is_inherited).collect();

@@ -54,6 +54,8 @@ pub(super) struct Entry {
     pub is_aged: bool,
     /// The leader's directive, and when it ends.
     directive: Option<(Mode, Tick)>,
+    /// Until when the site pushes its sums of its own accord.
+    unasked_until: Tick,
     /// How far under the margin the floor was put. It is `None` if the floor is to be chosen afresh.
     gap: Option<f64>,
     /// When the floor is next held against the lowest margin since the last review.
@@ -80,7 +82,7 @@ impl Entry {
     pub fn direct(&mut self, mode: Mode, now: Tick) {
         let ends = now + mode.lifetime().saturating_mul(2);
         if self.directive.replace((mode, ends)).is_none_or(|(old, _)| old != mode) {
-            self.gap = None;
+            (self.gap, self.unasked_until) = (None, Tick(0));
         }
     }
 
@@ -90,6 +92,11 @@ impl Entry {
         if let Some((Mode::Push, ends)) = &mut self.directive {
             *ends = now + ORPHAN_TICKS;
         }
+    }
+
+    /// Pushes its sums until the leader directs otherwise, or for long enough that the leader can take that over.
+    pub fn push_unasked(&mut self, now: Tick) {
+        (self.unasked_until, self.gap) = (now + ORPHAN_TICKS, None);
     }
 
     /// Ends a directive whose time is up, and returns its serial.
@@ -135,7 +142,7 @@ impl Entry {
         if records > 0.0 && (stance != Stance::Exceptions || self.floor() != KeyFloor::ZERO) {
             self.needed = tick;
         }
-        if stance == Stance::Push || self.is_pushed() {
+        if stance == Stance::Push || self.is_pushed() || (tick < self.unasked_until && records > 0.0) {
             self.gap = None;
             return None;
         }

@@ -19,6 +19,10 @@ use crate::{Bounds, GroupSlots, GroupSums, KeySet, Tick};
 /// An entry that has not been needed for a window is dropped. With a short window, it is kept this long.
 const MIN_REVIEW_TICKS: u64 = 1_200;
 
+/// It is a storm if at least this many healthy keys go across at one check, and at least one in this many of all keys.
+const STORM_KEYS: usize = 200;
+const STORM_ONE_IN: usize = 16;
+
 #[derive(Clone, Debug)]
 pub(super) struct Statements {
     condition: Condition,
@@ -29,6 +33,8 @@ pub(super) struct Statements {
     max_bytes: usize,
     share: u32,
     room: usize,
+    /// Whether the rule has the 3 s deadline.
+    is_urgent: bool,
     space: Option<Space>,
     stance: Stance,
     /// Whether the stream states the sums of every key. One that does cannot state floors, and the reverse.
@@ -53,6 +59,7 @@ impl Statements {
             max_bytes: bounds.report_bytes,
             share: 0,
             room: 0,
+            is_urgent: false,
             space: None,
             stance: Stance::default(),
             pushes_all: false,
@@ -78,6 +85,7 @@ impl Statements {
 
     pub fn begin_session(&mut self, order: &KeyedOrder, now: Tick) {
         (self.share, self.room, self.version) = (order.share, order.room as usize, 0);
+        self.is_urgent = !order.every_round;
         self.orphan_directives(now);
     }
 
@@ -148,7 +156,7 @@ impl Statements {
         let is_crowded = is_short || entries > self.max_groups || (entries > self.room && live <= self.room);
         let presumes_age = starts && self.space == Some(Space::Ample) && live <= self.room;
         let zeros = vec![0; self.condition.dims()];
-        let (mut statements, mut idle) = (Vec::new(), Vec::new());
+        let (mut statements, mut idle, mut fallen) = (Vec::new(), Vec::new(), Vec::new());
         for (index, slot) in slots.into_iter().enumerate() {
             let Some(key) = self.keys.key(index) else { continue };
             #[expect(clippy::cast_possible_truncation, reason = "`max_groups` keeps it small")]
@@ -208,6 +216,8 @@ impl Statements {
             let is_due =
                 (needs_room(floor) && occasion != Occasion::Unmoved) || (starts && age < Age::PRESUMED);
             let gives_age = self.space.is_some() && is_due && !entry.is_aged && !entry.is_wanted();
+            let was_healthy = || before.and_then(|it| it.table.get(key)).is_some() && fall >= Some(-margin);
+            fallen.extend((margin < 0.0 && floor.is_some() && was_healthy()).then_some(statements.len()));
             statements.push(Statement {
                 number,
                 floor,
@@ -219,11 +229,25 @@ impl Statements {
                 is_put_off: false,
             });
         }
+        if self.is_urgent && !starts && fallen.len() >= STORM_KEYS.max(live / STORM_ONE_IN) {
+            self.push_unasked(&mut statements, &fallen, tick);
+        }
         let unwatched_before = self.unwatched.take().filter(|_| !starts);
         let stated =
             self.state(Draft { base: update, statements, unwatched_before, max_bytes: self.max_bytes });
         self.keys.remove(&idle);
         stated
+    }
+
+    /// States the sums of the keys in a storm, in place of their floors. If the storm is at every site, the leader then has
+    /// a cut of them with no query. That saves two round trips, and among many sites each of those waits for a lost packet.
+    fn push_unasked(&mut self, statements: &mut [Statement<'_>], fallen: &[usize], now: Tick) {
+        if statements.iter().filter(|it| it.floor.is_none()).count() + fallen.len() <= self.room {
+            for &place in fallen {
+                statements[place].floor = None;
+                self.entries[statements[place].number as usize].push_unasked(now);
+            }
+        }
     }
 
     /// Makes an update of as much of a draft as fits, and notes what it says.

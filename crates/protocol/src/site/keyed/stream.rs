@@ -308,7 +308,13 @@ impl Stream {
                 (Part::Update(update.number), *bytes, update.number <= self.offered, moved * MOVED_SUM_BYTES)
             });
         let answer = self.answer.iter().filter(|kept| kept.is_owed);
-        let answer = answer.map(|kept| (Part::Answer(kept.answer.id), kept.bytes, kept.was_offered, 0));
+        // The keys of a query are pushed from then on, so the line is about to carry as much at every beat. With the 3 s
+        // deadline, a storm has no time for its answer to be fetched.
+        let answer = answer.map(|KeptAnswer { answer, bytes, was_offered, .. }| {
+            let is_urgent = !self.every_round && answer.windows.len() == 1;
+            let expected = if is_urgent { answer.sums.len() * MOVED_SUM_BYTES } else { 0 };
+            (Part::Answer(answer.id), *bytes, *was_offered, expected)
+        });
         let (mut room, mut put_off) = (self.max_bytes, None);
         for (part, most_bytes, was_offered, expected) in updates.chain(answer) {
             let limit =
