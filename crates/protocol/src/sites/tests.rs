@@ -358,3 +358,15 @@ fn the_return_of_a_site_is_stored_at_once() {
     assert!(coordinator.hears(21_000, site, 5));
     assert!(coordinator.tracker.is_present(SITE) && coordinator.tracker.take_urgent_marks());
 }
+
+#[test]
+fn a_new_leader_gives_a_restarted_site_the_time_to_be_believed() {
+    let (mut coordinator, new) = (Coordinator::new(), process(2, 25_000, 5));
+    assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+    assert_eq!(coordinator.doubt(20_000), Some(Reason::MissingSites));
+    coordinator.take_over(30_000);
+    assert!(!coordinator.hears(30_020, new, 5));
+    coordinator.probe(30_100);
+    assert_eq!(coordinator.doubt(30_100 + PATIENCE_MS), None);
+    assert!(coordinator.hears(30_110 + PATIENCE_MS, new, 5));
+}
