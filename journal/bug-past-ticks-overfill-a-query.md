@@ -1,0 +1,11 @@
+# Keys that fit into a query do not fit with their past ticks
+
+**Open.**
+
+**How it shows.** The plans `past-ticks-overfill-a-query` and `past-ticks-overfill-a-query-after-an-edit`. After a takeover or an edit, a rule with `for` asks for each open key at up to eight ticks. The
+keys are fewer than the leader has room for, but their rows are not. One is given up, and is UNCERTAIN with `too_many_groups` until the next query, for under a second in these plans.
+
+**Cause.** A query's bound counts rows, and a key whose deadline comes while it waits for the next query is given up.
+
+**What was weighed.** The bound could count keys, with the past ticks held packed. But it also bounds the work of one step: at 800 sites the leader would add up eight times as many sums at once, and could
+lose its term over it. Adding up each answer as it comes would mend that, but a site that goes missing during a query must then be taken out again. Neither was built.
