@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_protocol::TICK_MS;
 use safezone_rules::{Rule, Window};
-use safezone_zones::Finding;
+use safezone_zones::{Finding, Undefined};
 
 /// What the records of each tick add to the sums of a rule, or of one of its groups.
 pub(super) type Inputs = BTreeMap<u64, Vec<i128>>;
@@ -58,7 +58,13 @@ impl<'a> History<'a> {
             };
             state.finding = self.is_known(first).then(|| condition.judge(&self.sums_at(first)));
             let across = matches!(state.finding, Some(Finding::Across(_)));
-            state.waiting_since = (across != state.firing).then(|| state.waiting_since.unwrap_or(first));
+            // A value that is not known is not back: an alert that fires goes on, and its wait to recover starts again.
+            let is_unknown = match state.finding {
+                Some(Finding::Undefined(Undefined::TooFewRecords)) => !rule.is_grouped(),
+                finding => matches!(finding, Some(Finding::Undefined(_))),
+            };
+            state.waiting_since =
+                (across != state.firing && !is_unknown).then(|| state.waiting_since.unwrap_or(first));
             if state.waiting_since.is_some_and(|since| since + wait_ms.div_ceil(TICK_MS) <= last) {
                 (state.firing, state.waiting_since) = (across, None);
             }

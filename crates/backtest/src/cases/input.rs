@@ -24,7 +24,7 @@ pub(super) struct Input {
     every: Option<String>,
     until: Option<String>,
     times: Option<u32>,
-    /// The labels of the site that takes it.
+    /// The labels of the site that takes it. Inputs with the same labels are at the same site.
     #[serde(default)]
     site: BTreeMap<String, String>,
     record: toml::Table,
@@ -36,6 +36,16 @@ pub(super) struct Arrivals<'a> {
     ticks: Vec<u64>,
     batch: Batch,
     pane: Vec<i128>,
+}
+
+/// Every site has a name, which is a label too. Those that a case leaves unnamed are `site-0`, `site-1` and so on.
+pub(super) fn name_sites(inputs: &mut [Input]) {
+    let mut numbers = BTreeMap::new();
+    for input in inputs.iter_mut().filter(|input| !input.site.contains_key("name")) {
+        let next = numbers.len();
+        let number = *numbers.entry(input.site.clone()).or_insert(next);
+        input.site.insert("name".into(), format!("site-{number}"));
+    }
 }
 
 impl Input {

@@ -50,8 +50,9 @@ pub struct Outcome {
 impl Cases {
     /// Reads a file of cases.
     pub fn parse(source: &str) -> anyhow::Result<Self> {
-        let cases: Self = toml::from_str(source)?;
+        let mut cases: Self = toml::from_str(source)?;
         ensure!(!cases.test.is_empty(), "there are no cases: add a [[test]]");
+        cases.test.iter_mut().for_each(|case| input::name_sites(&mut case.input));
         Ok(cases)
     }
 

@@ -7,6 +7,7 @@ fields.x = { type = "number" }
 rule = [
     { name = "damped", value = "mean(x)", above = 10, recover_at = 5, for = "20s", keep_firing_for = "30s" },
     { name = "silent", value = "count()", below = 1, by = ["customer"], forget_after = "1m" },
+    { name = "each-site", value = "mean(x)", above = 10, by = ["site.name"] },
 ]"#;
 
 fn failures(input: &str, expect: &str) -> anyhow::Result<Vec<String>> {
@@ -44,4 +45,25 @@ fn a_misspelt_group_is_an_error_and_not_safe() {
         let expect = format!("{{ rule = 'silent', group.{group}, status = 'SAFE' }}");
         assert!(failures("{ record.customer = 'a' }", &expect).is_err());
     }
+}
+
+#[test]
+fn a_lull_is_no_recovery_and_counts_toward_none() {
+    let input = "{ every = '10s', until = '30s', record.x = 11 }, { at = '2m', record.x = 11 },
+        { at = '4m', every = '10s', until = '5m', record.x = 0 }";
+    let expect = "{ at = '100s', rule = 'damped', status = 'UNCERTAIN' },
+        { at = '2m', rule = 'damped', status = 'FIRING' },
+        { at = '269900ms', rule = 'damped', status = 'FIRING' },
+        { at = '270s', rule = 'damped', status = 'SAFE' }";
+    assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+}
+
+#[test]
+fn every_site_has_a_name() {
+    let input =
+        "{ record.x = 1 }, { site.region = 'eu', record.x = 11 }, { site.name = 'oslo', record.x = 12 }";
+    let expect = "{ rule = 'each-site', group = { 'site.name' = 'site-0' }, status = 'SAFE', value = 1 },
+        { rule = 'each-site', group = { 'site.name' = 'site-1' }, status = 'FIRING', value = 11 },
+        { rule = 'each-site', group = { 'site.name' = 'oslo' }, status = 'FIRING', value = 12 }";
+    assert_eq!(failures(input, expect).unwrap(), [""; 0]);
 }
