@@ -123,8 +123,8 @@ impl Families {
                 Some(f64::from(state == status.status)),
             );
         }
-        if served.rule.is_grouped() {
-            let counts = served.group_counts();
+        let groups = served.rule.is_grouped().then(|| served.group_counts());
+        if let Some(counts) = groups {
             for (state, count) in
                 [("firing", counts.firing), ("partial", counts.partial), ("pending", counts.pending)]
             {
@@ -142,6 +142,8 @@ impl Families {
         let is_fresh = exact.is_some_and(|exact| now.tick().since(exact.tick) <= FRESH_TICKS);
         let value = if is_fresh { exact_value } else { estimate };
         let partial = status.partial;
+        let own_wait = status.pending_since_tick.or(partial.and_then(|partial| partial.pending_since_tick));
+        let is_pending = own_wait.is_some() || groups.is_some_and(|groups| groups.pending > 0);
         let mut add = |name, help, value| self.add(name, help, vec![rule.clone()], value);
         add("safezone_rule_value", "The exact value if it is fresh, and otherwise the estimate", value);
         add("safezone_rule_estimate", "The value over each site's newest known sums", estimate);
@@ -150,8 +152,8 @@ impl Families {
         add("safezone_rule_limit", "The limit", Some(served.rule.condition.limit.threshold()));
         add(
             "safezone_rule_pending",
-            "Whether it is waiting out its for",
-            Some(f64::from(status.pending_since_tick.is_some())),
+            "Whether it, one of its groups or a partial finding is waiting out its for",
+            Some(f64::from(is_pending)),
         );
         add(
             "safezone_rule_partial_across",
