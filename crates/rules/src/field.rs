@@ -1,5 +1,7 @@
 //! The declared fields, and records made of them.
 
+use crate::Decimal;
+
 /// A declared field of a record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Field {
@@ -31,6 +33,18 @@ pub enum FieldKind {
 impl FieldKind {
     /// What rules call the category of every value that is not declared.
     pub(crate) const OTHER: &str = "other";
+
+    /// The value that a record with this text in such a field is grouped under. `None` if the field is then absent.
+    pub(crate) fn key_value(&self, text: &str) -> Option<String> {
+        match self {
+            _ if text.is_empty() => None,
+            Self::Number { decimals } => Some(Decimal::round(text.as_bytes(), *decimals).ok()?.to_string()),
+            Self::Category { values } if !values.iter().any(|value| value == text) => {
+                Some(Self::OTHER.into())
+            }
+            Self::Category { .. } | Self::String => Some(text.into()),
+        }
+    }
 }
 
 /// Records, column by column, in the order of [`RuleSet::fields`](crate::RuleSet::fields).

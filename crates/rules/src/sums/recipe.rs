@@ -25,6 +25,11 @@ pub(crate) struct Recipe {
 }
 
 impl Recipe {
+    /// What one of the fields of the key holds.
+    pub fn kind_in_key(&self, field: usize) -> Option<&FieldKind> {
+        self.by.iter().find_map(|(index, kind)| (*index == field).then_some(kind))
+    }
+
     pub fn new(
         graph: Graph,
         counted: Test,
