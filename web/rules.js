@@ -58,6 +58,7 @@ export function judge(answer, inContact) {
         : { look: "UNKNOWN", current: null, groups: null, reading: null, was };
       return {
         ...rule,
+        outages: answer.outages ?? [],
         limit,
         condition,
         isGrouped: rule.by.length > 0,

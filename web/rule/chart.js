@@ -15,7 +15,7 @@ const GAP_TICKS = 120;
 /** Beyond the last hour there are two points in each minute, so two in a row may be two minutes apart. */
 const [DETAILED_TICKS, THINNED_GAP_TICKS] = [36_000, 1200];
 /** The height of a stretch that is too narrow for its name, as a share of the strip's. */
-const NARROW_HEIGHTS = { FIRING: 1, ACROSS: 1, UNCERTAIN: 0.6, CALM: 0.4, SAFE: 0.2 };
+const NARROW_HEIGHTS = { FIRING: 1, ACROSS: 1, UNCERTAIN: 0.6, UNKNOWN: 0.6, CALM: 0.4, SAFE: 0.2 };
 
 function useWidth(element) {
   const [width, setWidth] = useState(0);
@@ -27,18 +27,29 @@ function useWidth(element) {
   return width;
 }
 
-/** The stretches between changes, oldest first, within `ticks`. */
+/** The stretches between changes within `ticks`. An outage is one of its own, whatever came before and after it. */
 function stretches(rule, changes, [from, to]) {
   const start = (change) => change.cut_tick ?? change.changed_at_unix_ms / TICK_MS;
   const turns = changes.filter((change, i) => lookOf(change, rule) !== lookOf(changes[i + 1], rule));
-  return turns
-    .map((turn, i) => ({
-      status: turn.status,
-      look: lookOf(turn, rule),
-      from: Math.max(start(turn), from),
-      to: i ? start(turns[i - 1]) : to,
-    }))
+  const told = turns.map((turn, i) => ({
+    status: turn.status,
+    look: lookOf(turn, rule),
+    from: start(turn),
+    to: i ? start(turns[i - 1]) : to,
+  }));
+  return rule.outages
+    .reduce(withOutage, told)
+    .map((stretch) => ({ ...stretch, from: Math.max(stretch.from, from) }))
     .filter((stretch) => stretch.to > stretch.from);
+}
+
+function withOutage(stretches, outage) {
+  const [from, to] = [outage.from_unix_ms / TICK_MS, outage.to_unix_ms / TICK_MS];
+  const around = stretches.flatMap((stretch) => [
+    { ...stretch, to: Math.min(stretch.to, from) },
+    { ...stretch, from: Math.max(stretch.from, to) },
+  ]);
+  return [...around.filter((stretch) => stretch.to > stretch.from), { look: "UNKNOWN", from, to }];
 }
 
 /** The points to draw, in order. A cut taken while UNCERTAIN may leave input out, so it is not called exact. */

@@ -29,7 +29,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
     <div class="heading">
       <div>
         <a class="up" href=${ruleLink(rule.name)}>${rule.name}</a>
-        <h1><span role="status">${badge}</span><span><${GroupName} group=${group} by=${rule.by} /></span></h1>
+        <h1><span role="status">${badge}</span><span><${GroupName} group=${status?.group ?? group} by=${rule.by} /></span></h1>
         <${Definition} rule=${rule} />
       </div>
       ${silence?.url && html`<a href=${silence.url} target="_blank" rel="noreferrer">Silence</a>`}
@@ -51,7 +51,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
     <dl class="card facts">
       <${ValueFact} answer=${value} rule=${rule} />
       <${Fires} rule=${rule} />
-      <${Since} status=${isCurrent && own} changes=${changes} nowMs=${nowMs} />
+      <${Since} status=${isCurrent && own} rule=${rule} changes=${changes} nowMs=${nowMs} />
       <${Evidence} status=${status} rule=${rule} nowMs=${nowMs} leaseMs=${leaseMs} />
     </dl>
     <${GroupTrend} rule=${rule} answer=${value} changes=${changes} nowMs=${nowMs} />

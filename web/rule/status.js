@@ -72,14 +72,15 @@ export function Wait({ sinceMs, rule, nowMs }) {
   `;
 }
 
-/** `changes` are the alert's own, newest first. A new leader restates a status, which does not make it younger. */
-export function Since({ status, was, changes, nowMs }) {
+/** `changes` are the alert's own, newest first. A new leader restates a status, which does not make it younger. An outage does. */
+export function Since({ status, rule, was, changes, nowMs }) {
   if (!status) {
     const note = was ? `was ${was.toLowerCase()}` : status === false && "no change is on record";
     return html`<${Fact} name="In this status" note=${note}>—<//>`;
   }
   const earlier = [status, ...changes.filter((change) => change.epoch < status.epoch)];
-  const sinceMs = earlier.find((_, i) => earlier[i + 1]?.status !== status.status).changed_at_unix_ms;
+  const changedMs = earlier.find((_, i) => earlier[i + 1]?.status !== status.status).changed_at_unix_ms;
+  const sinceMs = Math.max(changedMs, rule.outages.at(-1)?.to_unix_ms ?? 0);
   return html`
     <${Fact} name="In this status" note="${status.status} since ${moment(sinceMs)}">${duration(nowMs - sinceMs)}<//>
   `;

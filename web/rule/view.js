@@ -44,7 +44,7 @@ function Single({ rule, epoch, nowMs, leaseMs }) {
         <${Value} rule=${rule} />
       <//>
       <${Fires} rule=${rule} />
-      <${Since} status=${current} was=${rule.was} changes=${changes} nowMs=${nowMs} />
+      <${Since} status=${current} rule=${rule} was=${rule.was} changes=${changes} nowMs=${nowMs} />
       <${Evidence} status=${current} rule=${rule} nowMs=${nowMs} leaseMs=${leaseMs} />
     </dl>
     <${Trend} rule=${rule} changes=${changes} nowMs=${nowMs} />

@@ -1,5 +1,6 @@
 //! A client for the API that moves between replicas, and rides out a failover.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use safezone_net::{ClientArgs, ClientError};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::json::{Applied, FleetChange, FleetVersion, RuleStatus};
+use crate::json::{Applied, CURRENT_THROUGH, FleetChange, FleetVersion, RuleStatus};
 
 /// How long to keep asking: several failovers' worth.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -61,7 +62,8 @@ impl Client {
 
     /// The changes after an epoch. With none, each rule's current status comes first.
     pub fn events(&self, after: Option<u64>) -> Events<'_> {
-        Events { client: self, after, response: None, unread: BytesMut::new(), lost: false }
+        let (response, unread, changes) = Default::default();
+        Events { client: self, after, current_through: None, response, unread, changes, lost: false }
     }
 
     /// Every call of the API may be repeated, so this repeats it until there is a definite answer.
@@ -103,7 +105,8 @@ fn is_absent(error: &ClientError) -> bool {
     matches!(error, ClientError::Unreachable { source, .. } if source.is_connect())
 }
 
-fn is_passing(error: &ClientError) -> bool {
+/// Whether asking again may help.
+pub fn is_passing(error: &ClientError) -> bool {
     match error {
         ClientError::Unreachable { .. } => true,
         ClientError::Refused { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
@@ -127,6 +130,13 @@ pub enum Event {
 pub struct Events<'a> {
     client: &'a Client,
     after: Option<u64>,
+    /// While a fresh stream's first statuses are arriving, the epoch that they are current at.
+    ///
+    /// They are given out only once all have come. To resume after one of them would replay incidents that were over
+    /// before the stream began.
+    current_through: Option<u64>,
+    /// Read, and not yet given out.
+    changes: VecDeque<RuleStatus>,
     response: Option<Response>,
     unread: BytesMut,
     /// Whether every replica has been tried in vain.
@@ -137,8 +147,8 @@ impl Events<'_> {
     /// The next event, however long that takes. Fails only if asking again cannot help.
     pub async fn next(&mut self) -> anyhow::Result<Event> {
         loop {
-            if let Some(change) = self.take_change()? {
-                self.after = Some(change.epoch);
+            self.read_lines()?;
+            if let Some(change) = self.changes.pop_front_if(|_| self.current_through.is_none()) {
                 return Ok(Event::Change(Box::new(change)));
             }
             if let Some(response) = &mut self.response {
@@ -146,7 +156,7 @@ impl Events<'_> {
                     self.unread.extend_from_slice(&chunk);
                     continue;
                 }
-                (self.response, self.unread) = (None, BytesMut::new());
+                (self.response, self.unread, self.changes, self.current_through) = Default::default();
                 self.client.move_on().await;
             }
             if let Some(event) = self.connect().await? {
@@ -155,14 +165,27 @@ impl Events<'_> {
         }
     }
 
-    fn take_change(&mut self) -> anyhow::Result<Option<RuleStatus>> {
+    /// The changes that come next. After a fresh stream's first, they include all the rest that it began with.
+    pub fn coming(&self) -> impl Iterator<Item = &RuleStatus> {
+        self.changes.iter()
+    }
+
+    fn read_lines(&mut self) -> anyhow::Result<()> {
         while let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
             let line = self.unread.split_to(end + 1);
             if let Some(data) = line.strip_prefix(b"data:") {
-                return Ok(Some(serde_json::from_slice(data)?));
+                let change: RuleStatus = serde_json::from_slice(data)?;
+                self.current_through.take_if(|through| change.epoch > *through);
+                if self.current_through.is_none() {
+                    self.after = Some(change.epoch);
+                }
+                self.changes.push_back(change);
+            } else if line.starts_with(b":") {
+                // No comment comes while there is anything else to send.
+                self.after = self.current_through.take().or(self.after);
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Tries each replica once.
@@ -175,6 +198,8 @@ impl Events<'_> {
             }
             match timeout(STREAM_SILENCE, replica.send(request)).await {
                 Ok(Ok(response)) => {
+                    let through = response.headers().get(CURRENT_THROUGH);
+                    self.current_through = through.and_then(|epoch| epoch.to_str().ok()?.parse().ok());
                     self.response = Some(response);
                     return Ok(std::mem::take(&mut self.lost).then_some(Event::ContactRegained));
                 }

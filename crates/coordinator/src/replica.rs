@@ -16,6 +16,7 @@ use crate::distance::Apart;
 use crate::driver::Handle;
 use crate::group_values::GroupValues;
 use crate::links::{Linked, Peer};
+use crate::outages::Outages;
 use crate::refused_sites::RefusedSites;
 use crate::served_rule::Leased;
 use crate::site_views::SiteViews;
@@ -42,6 +43,7 @@ pub struct Replica {
     pub refused_sites: RefusedSites,
     pub site_views: SiteViews,
     pub group_values: GroupValues,
+    pub outages: Outages,
     /// Whether this replica's event streams go on: see [`StreamGrace`].
     pub in_touch: watch::Sender<bool>,
 }
@@ -63,6 +65,7 @@ impl Replica {
             refused_sites: RefusedSites::default(),
             site_views,
             group_values: GroupValues::default(),
+            outages: Outages::default(),
             in_touch: watch::Sender::new(false),
         }
     }

@@ -46,6 +46,23 @@ impl<'a> Contents<'a> {
     }
 }
 
+/// A [`ServedRule`] that needs no lock on the copy of the store, and has no history.
+///
+/// Listing 100,000 groups takes so long that the leader's commits would stall behind that lock.
+pub(crate) struct DetachedRule {
+    name: String,
+    view: View,
+    stored: Stored,
+    changes: HeldChanges,
+}
+
+impl DetachedRule {
+    pub fn served(&self) -> ServedRule<'_> {
+        let mut rules = self.changes.rules(&self.stored, &self.view);
+        rules.find(|served| served.rule.name == self.name).expect("it was served from these same parts")
+    }
+}
+
 /// A copy of the store, and the read lease that covers it.
 pub struct Leased<'a> {
     pub view: &'a View,
@@ -110,6 +127,12 @@ fn has_paged(state: &AlertState) -> bool {
 }
 
 impl<'a> ServedRule<'a> {
+    pub(crate) fn detach(&self) -> DetachedRule {
+        let name = self.rule.name.clone();
+        let changes = HeldChanges { statuses: self.copy.statuses.only(&name), history: History::default() };
+        DetachedRule { name, view: self.view.clone(), stored: self.copy.stored.clone(), changes }
+    }
+
     /// The rule's own status.
     pub fn status(&self) -> RuleStatus {
         let mut status = if self.rule.is_grouped() {

@@ -2,10 +2,11 @@
 
 #![allow(clippy::unwrap_used, reason = "a test makes its own data")]
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::routing::{get, post};
 use safezone_net::http::Server;
 use safezone_net::{ClientArgs, Security};
@@ -68,4 +69,33 @@ fn a_token_goes_to_an_advertised_address_only_under_the_fleets_own_authority() {
     for (url, advice) in [("http://site.example", "plain HTTP"), ("https://site.example", "--ca")] {
         assert!(client.at_advertised(url).is_err_and(|error| error.to_string().contains(advice)), "{url}");
     }
+}
+
+#[tokio::test]
+async fn readers_that_take_nothing_hold_a_bounded_memory_and_keep_nobody_else_from_reading() {
+    /// Answers share their bytes here, so the number of owners says how many are being kept.
+    struct Answer(Arc<Vec<u8>>);
+    impl AsRef<[u8]> for Answer {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    let bytes = Arc::new(vec![b'x'; 32 << 20]);
+    let kept = Arc::downgrade(&bytes);
+    let shared = kept.clone();
+    let large = move || std::future::ready(Bytes::from_owner(Answer(shared.upgrade().unwrap())));
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), &Security::default()).unwrap();
+    let (address, url) = (server.local_addr(), server.url());
+    tokio::spawn(server.serve(Router::new().route("/", get(large)), CancellationToken::new()));
+
+    let mut stopped = Vec::new();
+    for _ in 0..30 {
+        let mut reader = TcpStream::connect(address).await.unwrap();
+        reader.write_all(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n").await.unwrap();
+        reader.read_u8().await.unwrap();
+        stopped.push(reader);
+    }
+    assert_eq!(kept.strong_count() - 1, 4);
+    let client = ClientArgs::plain(url).client().unwrap();
+    assert!(client.send(client.get("/")).await.unwrap().bytes().await.unwrap() == **bytes);
 }

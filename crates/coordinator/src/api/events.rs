@@ -13,7 +13,7 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use safezone_net::http::ApiError;
+use safezone_net::http::{ApiError, Kept, Unread};
 use safezone_protocol::Epoch;
 use serde::Deserialize;
 use tokio::sync::watch;
@@ -28,8 +28,21 @@ use crate::{json, render};
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const COMMENT: &[u8] = b":\n";
 
-/// A burst leaves in writes of this many events, and no look at the history holds its lock for longer.
+/// A burst leaves in writes of this many events at most, and no look at the history holds its lock for longer.
 const CHANGES_PER_WRITE: usize = 256;
+
+/// A write takes no further event once it is this long. One that names 800 missing sites is long by itself.
+const BYTES_PER_WRITE: usize = 32 << 10;
+
+/// For the lists of statuses with which fresh streams begin, until their clients have read them.
+const BEGINNINGS_BYTES: usize = 128 << 20;
+
+type Backlog = std::vec::IntoIter<Arc<Published>>;
+pub(super) type Beginnings = Unread<Backlog>;
+
+pub(super) fn beginnings() -> Beginnings {
+    Unread::new(BEGINNINGS_BYTES)
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -41,7 +54,7 @@ pub struct EventsQuery {
 /// Each change of status, with its epoch as the event's id.
 ///
 /// Without `Last-Event-ID`, the stream begins with the current status of each rule, and of each group that is across
-/// or is one of site labels. It ends when this replica has had no read lease for 2 s.
+/// or is one of site labels. The header `Safezone-Current-Through` has the epoch that those are current at. It ends when this replica has had no read lease for 2 s.
 #[utoipa::path(get, path = "/v1/events",
     params(EventsQuery, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch")),
     responses(
@@ -55,17 +68,18 @@ pub async fn stream(
     Query(query): Query<EventsQuery>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let (backlog, cursor) = match last_event_id(&headers)? {
-        Some(cursor) => (Vec::new(), resume(&api, cursor).await?),
-        None => api.replica.read_linearizable(|leased| Some(current(leased))).await?,
+    let (beginning, cursor) = match last_event_id(&headers)? {
+        Some(cursor) => (None, resume(&api, cursor).await?),
+        None => api.turns.run(begin(&api)).await.map(|(beginning, cursor)| (Some(beginning), cursor))?,
     };
+    let current_through = beginning.as_ref().map(|_| [(json::CURRENT_THROUGH, cursor.0)]);
     let stream = futures::stream::unfold(
-        Stream::new(api, backlog, cursor, query.groups.unwrap_or(true)),
+        Stream::new(api, beginning, cursor, query.groups.unwrap_or(true)),
         |mut stream| async move { Some((Ok::<_, Infallible>(stream.next().await?), stream)) },
     );
     let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     // nginx would hold events back in its buffer.
-    Ok((headers, [("x-accel-buffering", "no")], Body::from_stream(stream)).into_response())
+    Ok((headers, current_through, [("x-accel-buffering", "no")], Body::from_stream(stream)).into_response())
 }
 
 fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
@@ -74,11 +88,16 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
     Ok(Some(Epoch(epoch.ok_or_else(|| ApiError::bad_request("Last-Event-ID must be an epoch"))?)))
 }
 
+async fn begin(api: &Api) -> Result<(Kept<Backlog>, Epoch), ApiError> {
+    let (mut statuses, cursor) = api.replica.read_linearizable(|leased| Some(current(leased))).await?;
+    statuses.sort_by_key(|last| last.change.epoch);
+    let bytes = statuses.capacity() * size_of::<Arc<Published>>();
+    Ok((api.beginnings.keep(statuses.into_iter(), bytes), cursor))
+}
+
 fn current(leased: &Leased) -> (Vec<Arc<Published>>, Epoch) {
     let of_this_term = leased.copy.statuses.all().filter(|last| last.stamp.term == leased.view.term);
-    let mut statuses: Vec<_> = of_this_term.cloned().collect();
-    statuses.sort_by_key(|last| last.change.epoch);
-    (statuses, leased.copy.stored.epoch)
+    (of_this_term.cloned().collect(), leased.copy.stored.epoch)
 }
 
 /// A client that lost the leader comes here in the middle of the failover, and should be here for its end.
@@ -98,8 +117,9 @@ async fn resume(api: &Api, cursor: Epoch) -> Result<Epoch, ApiError> {
 
 struct Stream {
     api: Arc<Api>,
-    /// What comes before the changes after `cursor`.
-    backlog: std::vec::IntoIter<Arc<Published>>,
+    /// What comes before the changes after `cursor`: first the backlog, and then the rest of the beginning.
+    backlog: Backlog,
+    beginning: Option<Kept<Backlog>>,
     cursor: Epoch,
     wants_groups: bool,
     copy: watch::Receiver<LocalCopy>,
@@ -107,23 +127,33 @@ struct Stream {
 }
 
 impl Stream {
-    fn new(api: Arc<Api>, backlog: Vec<Arc<Published>>, cursor: Epoch, wants_groups: bool) -> Self {
+    fn new(api: Arc<Api>, beginning: Option<Kept<Backlog>>, cursor: Epoch, wants_groups: bool) -> Self {
         api.metrics.streams.inc();
         let copy = api.replica.store.watch_copy();
         let mut heartbeats = tokio::time::interval(HEARTBEAT);
         heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        Self { api, backlog: backlog.into_iter(), cursor, wants_groups, copy, heartbeats }
+        Self { api, backlog: Backlog::default(), beginning, cursor, wants_groups, copy, heartbeats }
     }
 
     /// The next bytes to send. None if the replica lost touch, or the client fell out of the history.
     async fn next(&mut self) -> Option<Bytes> {
         loop {
-            let wanted =
-                self.backlog.by_ref().filter(|next| self.wants_groups || next.change.group.is_empty());
-            let batch: Vec<_> = wanted.take(CHANGES_PER_WRITE).collect();
-            if !batch.is_empty() {
-                let events = batch.iter().map(|next| &next.event.get_or_init(|| self.event(next))[..]);
-                return Some(events.collect::<Vec<_>>().concat().into());
+            let mut events = Vec::new();
+            while events.len() < BYTES_PER_WRITE
+                && let Some(next) = self.backlog.next()
+            {
+                if self.wants_groups || next.change.group.is_empty() {
+                    events.extend_from_slice(next.event.get_or_init(|| self.event(&next)));
+                }
+            }
+            if !events.is_empty() {
+                return Some(events.into());
+            }
+            if let Some(beginning) = &mut self.beginning {
+                let batch: Vec<_> = beginning.take(|rest| rest.take(CHANGES_PER_WRITE).collect())?;
+                self.beginning.take_if(|_| batch.is_empty());
+                self.backlog = batch.into_iter();
+                continue;
             }
             let changes = self.copy.borrow_and_update().history.after(self.cursor, CHANGES_PER_WRITE).ok()?;
             if let Some(last) = changes.last() {

@@ -37,6 +37,7 @@ pub async fn list(State(api): Shared) -> Answer<json::Rules> {
             lease_ms: running.set.lease_ms(),
             too_far_apart: too_far_apart.clone(),
             now_unix_ms: now().unix_ms,
+            outages: api.replica.outages.until(now().unix_ms),
             rules: running
                 .set
                 .rules()

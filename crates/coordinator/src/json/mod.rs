@@ -12,4 +12,9 @@ pub use fleet::{
     FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, Site, SiteDetail, Sites,
 };
 pub use status::{Category, Cut, CutSite, Groups, Mover, Partial, ReasonCode, Region, RuleStatus, State};
-pub use trend::{Exact, GroupCounts, LinkTraffic, Mode, Point, Rule, Rules, Series, Sparkline, Traffic};
+pub use trend::{
+    Exact, GroupCounts, LinkTraffic, Mode, Outage, Point, Rule, Rules, Series, Sparkline, Traffic,
+};
+
+/// The header of a fresh stream of events, with the epoch at which the statuses that it begins with are current.
+pub const CURRENT_THROUGH: &str = "safezone-current-through";

@@ -19,8 +19,20 @@ pub struct Rules {
     pub too_far_apart: Option<String>,
     /// This replica's clock, to measure the age of the evidence against.
     pub now_unix_ms: u64,
+    /// The last 100 times in which no coordinator could vouch for a status for over 3 s, oldest first.
+    #[serde(default)]
+    pub outages: Vec<Outage>,
     /// The rules, in the file's order.
     pub rules: Vec<Rule>,
+}
+
+/// A time of which nothing is known, whatever the statuses were before and after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outage {
+    /// The last moment at which a coordinator is known to have served.
+    pub from_unix_ms: u64,
+    /// When one did again.
+    pub to_unix_ms: u64,
 }
 
 /// One rule's definition, and how it stands.

@@ -2,9 +2,11 @@
 
 mod accept;
 mod allowance;
+mod backlog;
 mod peers;
 mod site;
 
 pub use accept::Acceptor;
+pub use backlog::Waiting;
 pub use peers::{Linked, Peer, Peers};
 pub use site::{LinkId, SiteLink, SiteLinks, SiteUrls};

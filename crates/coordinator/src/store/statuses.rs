@@ -10,7 +10,8 @@ use super::Published;
 /// The last change of each rule, and of each group that has more to say than its rule does.
 #[derive(Clone, Debug, Default)]
 pub struct Statuses {
-    rules: BTreeMap<String, BTreeMap<Group, Arc<Published>>>,
+    /// A reader may take a rule's away with it. They are then copied at the next change.
+    rules: BTreeMap<String, Arc<BTreeMap<Group, Arc<Published>>>>,
     /// The versions of the last two changes of rules, and the rules that each removed or redefined.
     ended: [(u64, BTreeSet<String>); 2],
 }
@@ -27,12 +28,18 @@ impl Statuses {
 
     /// Those of a rule's groups, in the order of their values.
     pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Arc<Published>> {
-        let all = self.rules.get(rule).into_iter().flat_map(BTreeMap::values);
+        let all = self.rules.get(rule).into_iter().flat_map(|statuses| statuses.values());
         all.filter(|last| !last.change.group.is_empty())
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Arc<Published>> {
-        self.rules.values().flat_map(BTreeMap::values)
+        self.rules.values().flat_map(|statuses| statuses.values())
+    }
+
+    /// Those of one rule alone. This is cheap however many they are.
+    pub fn only(&self, rule: &str) -> Self {
+        let own = self.rules.get_key_value(rule).map(|(name, statuses)| (name.clone(), statuses.clone()));
+        Self { rules: own.into_iter().collect(), ..Self::default() }
     }
 
     pub fn update(&mut self, published: &Arc<Published>) {
@@ -46,7 +53,7 @@ impl Statuses {
         {
             return;
         }
-        let statuses = self.rules.entry(change.rule.clone()).or_default();
+        let statuses = Arc::make_mut(self.rules.entry(change.rule.clone()).or_default());
         if stays_in_force(change) {
             statuses.insert(change.group.clone(), published.clone());
         } else {
@@ -63,7 +70,7 @@ impl Statuses {
     /// Drops the changes that a checkpoint does not list: whatever replaced them may have been deleted.
     pub(super) fn keep_only(&mut self, in_force: &BTreeSet<Epoch>) {
         self.rules.retain(|_, statuses| {
-            statuses.retain(|_, last| in_force.contains(&last.change.epoch));
+            Arc::make_mut(statuses).retain(|_, last| in_force.contains(&last.change.epoch));
             !statuses.is_empty()
         });
     }

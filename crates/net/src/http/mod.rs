@@ -5,11 +5,13 @@ mod error;
 mod operations;
 mod origin;
 mod server;
+mod unread;
 
 pub use error::ApiError;
 pub(crate) use error::ErrorBody;
 pub use operations::operations;
 pub(crate) use server::IDLE_TIMEOUT;
 pub use server::Server;
+pub use unread::{Kept, Unread};
 
 pub use crate::Scope;

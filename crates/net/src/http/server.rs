@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use axum::Router;
-use axum::middleware::map_request;
+use axum::middleware::{map_request, map_response};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -15,6 +15,7 @@ use tokio_util::task::TaskTracker;
 
 use super::body::bound_stalls;
 use super::origin;
+use super::unread::{self, ANSWERS_BYTES, Unread};
 use crate::Security;
 use crate::socket::{self, Accepted, Port};
 
@@ -59,6 +60,8 @@ impl Server {
         let has_certificate = self.security.scheme() == "https";
         let check_origin = move |request| std::future::ready(origin::check(request, has_certificate));
         let router = router.layer(map_request(bound_stalls)).layer(map_request(check_origin));
+        let answers = Unread::new(ANSWERS_BYTES);
+        let router = router.layer(map_response(move |response| unread::bound(answers.clone(), response)));
         let connections = TaskTracker::new();
         while let Some(accepted) = shutdown.run_until_cancelled(self.port.accept()).await {
             let remote = accepted.remote;

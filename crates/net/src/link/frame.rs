@@ -10,9 +10,6 @@ use super::LinkError;
 use super::traffic::Flow;
 use crate::socket::Stream;
 
-/// The largest payload of a link that has been admitted.
-pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 20;
-
 /// Enough for 28 bits of length.
 const MAX_PREFIX_BYTES: usize = 4;
 
@@ -128,6 +125,8 @@ fn read_prefix(bytes: &[u8]) -> Result<Option<(usize, usize)>, WireError> {
 
 #[cfg(test)]
 mod tests {
+    use safezone_protocol::wire::MAX_MESSAGE_BYTES;
+
     use super::*;
 
     /// Two ends of a pipe that carries three bytes at a time.

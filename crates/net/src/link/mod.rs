@@ -13,7 +13,7 @@ mod traffic;
 use std::io;
 use std::time::Duration;
 
-pub use connection::{Link, Receiver, Sender};
+pub use connection::{Arrived, Link, Receiver, Sender};
 pub use dial::Dialer;
 pub use greeting::{Hello, Role, WireArgs};
 pub use listen::{Incoming, Listener};

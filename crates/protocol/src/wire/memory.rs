@@ -125,7 +125,7 @@ struct Series {
 }
 
 /// Every series of one direction of one link.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Memory {
     link: Vec<Series>,
     rules: Vec<Vec<Series>>,

@@ -160,6 +160,30 @@ fn a_short_message_cannot_claim_much_memory() {
 }
 
 #[test]
+fn what_a_standby_has_decoded_the_leader_can_decode() {
+    // The first sums cost their site 17 bytes each, which allows the message more memory. The link to the leader has
+    // just carried the same numbers, so there they cost almost nothing.
+    let dear = || Vec::from_iter((1..2_000).map(|nth| i128::MAX / nth));
+    let report = pushed(0, [dear(), vec![0; 610_000]].concat());
+    send(Version::default(), [FromSite::Report(report.clone())]);
+    let mut reports = vec![pushed(0, dear()); 200];
+    reports.push(report);
+    send(
+        Version::default(),
+        reports.into_iter().map(|report| PeerMessage::Up(SiteId(0), report, Default::default())),
+    );
+}
+
+#[test]
+fn a_relay_that_is_too_long_for_its_link_is_left_out_and_spoils_no_later_message() {
+    let up = |sums| PeerMessage::Up(SiteId(0), pushed(0, sums), Default::default());
+    let (mut sender, mut receiver) = (Codec::default(), Codec::<PeerMessage>::default());
+    assert_eq!(sender.encode_if_it_fits(&up(vec![i128::MAX; 1 << 20])), None);
+    let next = sender.encode_if_it_fits(&up(vec![7])).unwrap();
+    assert_eq!(receiver.decode(&next).unwrap(), up(vec![7]));
+}
+
+#[test]
 fn the_keyed_lists_of_one_report_cannot_claim_much_memory_together() {
     use safezone_protocol::message::keyed::{KeyedReport, Update};
 

@@ -1,10 +1,11 @@
 //! `safezone watch`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use safezone_coordinator::client::{Client, Event};
-use safezone_coordinator::json::RuleStatus;
+use safezone_coordinator::client::{Client, Event, is_passing};
+use safezone_coordinator::json::{RuleStatus, State};
 use safezone_net::ClientArgs;
 
 use super::status::{group, join, remarks};
@@ -29,19 +30,76 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::runtime::block_on(async {
         let client = Client::new(&args.client)?;
         let mut events = client.events(args.after);
+        let (mut across, mut has_gap) = (BTreeSet::new(), false);
         loop {
             match events.next().await? {
-                Event::Change(change) if args.rule.as_ref().is_some_and(|rule| *rule != change.rule) => {}
-                Event::Change(change) if args.json => print::json(&change)?,
-                Event::Change(change) => writeln!(std::io::stdout(), "{}", line(&change))?,
+                Event::Change(change) => {
+                    let mut changes = Vec::new();
+                    if std::mem::take(&mut has_gap) {
+                        events
+                            .coming()
+                            .chain([&*change])
+                            .for_each(|current| _ = across.remove(&alert(current)));
+                        changes = look_up_recovered(&client, std::mem::take(&mut across)).await?;
+                    }
+                    changes.push(*change);
+                    for change in
+                        changes.iter().filter(|it| args.rule.as_ref().is_none_or(|rule| *rule == it.rule))
+                    {
+                        if is_across(change) && !change.group.is_empty() {
+                            across.insert(alert(change));
+                        } else {
+                            across.remove(&alert(change));
+                        }
+                        if args.json {
+                            print::json(change)?;
+                        } else {
+                            writeln!(std::io::stdout(), "{}", line(change))?;
+                        }
+                    }
+                }
                 Event::ContactLost => eprintln!("no coordinator can confirm the statuses; still trying"),
                 Event::ContactRegained => eprintln!("in contact again"),
                 Event::HistoryGone => {
+                    has_gap = true;
                     eprintln!("some changes are no longer retained; the current statuses follow")
                 }
             }
         }
     })
+}
+
+/// A rule's name, and a group of it.
+type Alert = (String, BTreeMap<String, String>);
+
+fn alert(status: &RuleStatus) -> Alert {
+    (status.rule.clone(), status.group.clone())
+}
+
+fn is_across(status: &RuleStatus) -> bool {
+    status.status == State::Firing || status.partial.is_some_and(|partial| partial.across)
+}
+
+/// The statuses of groups whose recovery was in a gap of the history. A fresh stream does not mention them.
+async fn look_up_recovered(client: &Client, groups: BTreeSet<Alert>) -> anyhow::Result<Vec<RuleStatus>> {
+    let mut statuses = Vec::new();
+    for (rule, group) in groups {
+        let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(&group).finish();
+        loop {
+            match client.get(&format!("/v1/rules/{rule}/group?{query}")).await {
+                // One that has crossed again is on its way in the stream.
+                Ok(status) => statuses.extend(Some(status).filter(|status| !is_across(status))),
+                Err(error) if is_passing(&error) => {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    continue;
+                }
+                // Its rule has been removed, or has no such group any more.
+                Err(_) => {}
+            }
+            break;
+        }
+    }
+    Ok(statuses)
 }
 
 fn line(change: &RuleStatus) -> String {

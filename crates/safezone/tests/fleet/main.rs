@@ -20,6 +20,7 @@ mod operations;
 mod package;
 mod pages;
 mod prometheus;
+mod readers;
 mod regions;
 mod rule_changes;
 mod rule_files;

@@ -9,7 +9,7 @@ use safezone_lab::cluster::{Cluster, Role, Spec};
 
 use crate::harness::BINARY;
 
-fn passes(command: &mut Command) -> Result<()> {
+pub fn passes(command: &mut Command) -> Result<()> {
     let output = command.output()?;
     let said = [output.stdout, output.stderr].concat();
     ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&said));

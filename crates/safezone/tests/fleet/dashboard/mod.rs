@@ -8,7 +8,7 @@ mod storm;
 
 use std::time::{Duration, Instant};
 
-use safezone_lab::cluster::{Cluster, Node, Role, Spec};
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 
 use self::browser::{Browser, ENTER, LEFT, TAB};
 use crate::harness::{BINARY, on_etcd, safezone};
@@ -251,4 +251,23 @@ async fn markup_in_a_rule_is_shown_as_text_and_the_page_may_not_reach_outside() 
     let reach =
         format!("fetch('{outside}/healthz', {{mode: 'no-cors'}}).then(() => 'reached', () => 'refused')");
     assert_eq!(browser.evaluate(&reach).await, "refused");
+}
+
+#[tokio::test]
+async fn a_time_with_no_coordinator_is_not_shown_as_safe() {
+    let (mut cluster, browser) = watch(three_sites()).await;
+    browser.open(&format!("{}/#/rules/calm", cluster.url(COORDINATOR))).await;
+    browser.sees(".facts", "SAFE since").await;
+    // The leader saves every 2 s that it is watching, and an outage is a gap of over 3 s.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let since = async || browser.text(".facts").await.split_once("SAFE since").map(|it| it.1[..9].to_owned());
+    let before = since().await;
+    cluster[COORDINATOR].kill();
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    cluster.restart(COORDINATOR).await.unwrap();
+
+    let is_shown = async || (browser.count(".stretch.UNKNOWN").await == 1).then_some(());
+    wait_until("the chart shows the outage", Duration::from_secs(30), is_shown).await.unwrap();
+    browser.sees(".facts", "SAFE since").await;
+    assert_ne!(since().await, before);
 }

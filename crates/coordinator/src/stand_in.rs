@@ -1,0 +1,111 @@
+//! Heartbeats for a leader whose driver is too busy to send its own.
+//!
+//! Taking in a storm's sums can occupy the driver for longer than the standbys wait. A successor would have to take them
+//! all in again, and would be replaced in its turn. These heartbeats carry no read lease, so they keep no status on show.
+//! They stop with the process, so a leader that is killed, paused or cut off is replaced as soon as ever.
+
+use std::time::Duration;
+
+use safezone_protocol::Term;
+use safezone_protocol::timing::LEADER_HEARTBEAT_MS;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+const HEARTBEAT: Duration = Duration::from_millis(LEADER_HEARTBEAT_MS);
+
+/// After long work the leader needs a round of pings before its own heartbeats go on.
+const RECOVERY: Duration = HEARTBEAT.saturating_mul(3);
+
+/// A leader that has sent no heartbeat of its own for this long is left to be replaced.
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+
+/// The driver's end.
+pub struct StandIn(watch::Sender<Pulse>);
+
+#[derive(Clone, Copy)]
+struct Pulse {
+    /// The leader's last heartbeat of its own, for as long as it leads.
+    heartbeat: Option<(Term, Instant)>,
+    /// The end of the driver's last step.
+    stepped: Instant,
+    /// The same for the last step that came a heartbeat late.
+    busy_until: Option<Instant>,
+}
+
+impl StandIn {
+    /// Starts a task that calls `beat` whenever a heartbeat of that term must be sent for the driver.
+    pub fn start(beat: impl Fn(Term) + Send + 'static) -> Self {
+        let (sender, pulse) =
+            watch::channel(Pulse { heartbeat: None, stepped: Instant::now(), busy_until: None });
+        tokio::spawn(async move {
+            while pulse.has_changed().is_ok() {
+                let owed = pulse.borrow().owed();
+                owed.into_iter().for_each(&beat);
+                sleep(HEARTBEAT / 2).await;
+            }
+        });
+        Self(sender)
+    }
+
+    pub fn note_heartbeat(&self, term: Term) {
+        self.0.send_modify(|pulse| pulse.heartbeat = Some((term, Instant::now())));
+    }
+
+    pub fn note_step(&self, is_leading: bool) {
+        self.0.send_modify(|pulse| {
+            if pulse.stepped.elapsed() > HEARTBEAT {
+                pulse.busy_until = Some(Instant::now());
+            }
+            (pulse.heartbeat, pulse.stepped) = (pulse.heartbeat.filter(|_| is_leading), Instant::now());
+        });
+    }
+}
+
+impl Pulse {
+    /// A leader that has time to spare and is silent all the same, as when it has lost the store, means to be replaced.
+    fn owed(&self) -> Option<Term> {
+        let (term, sent) = self.heartbeat?;
+        let is_busy =
+            self.stepped.elapsed() > HEARTBEAT || self.busy_until.is_some_and(|end| end.elapsed() < RECOVERY);
+        (is_busy && (HEARTBEAT..MAX_SILENCE).contains(&sent.elapsed())).then_some(term)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use safezone_protocol::timing::TAKEOVER_MS;
+
+    use super::*;
+
+    /// When heartbeats are sent for a driver that has sent one of its own, and then takes steps of this length for 4 s.
+    async fn beats_ms(step_ms: u64, is_leading: bool) -> Vec<u128> {
+        let ((sender, beats), start) = (mpsc::channel(), Instant::now());
+        let stand_in = StandIn::start(move |_| sender.send(start.elapsed().as_millis()).unwrap());
+        stand_in.note_heartbeat(Term(1));
+        stand_in.note_step(is_leading);
+        for _ in 0..4_000 / step_ms {
+            sleep(Duration::from_millis(step_ms)).await;
+            stand_in.note_step(is_leading);
+        }
+        beats.try_iter().collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_leader_is_heard_without_a_gap_and_a_stuck_one_is_given_up() {
+        for step_ms in [200, 800, 4_000] {
+            let beats = [vec![0], beats_ms(step_ms, true).await].concat();
+            assert!(
+                beats.windows(2).all(|pair| pair[1] - pair[0] < u128::from(TAKEOVER_MS) / 2),
+                "{beats:?}"
+            );
+            assert!((1_900..2_000).contains(&beats[beats.len() - 1]), "{beats:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_speaks_for_a_leader_that_chooses_silence_or_for_a_standby() {
+        assert_eq!((beats_ms(10, true).await, beats_ms(800, false).await), (vec![], vec![]));
+    }
+}
