@@ -12,10 +12,22 @@ groups:
         for: 5m
         annotations:
           summary: "Pages are not reaching {{ $labels.destination }}."
-      - alert: SafezoneCertificateEndsSoon
-        expr: safezone_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+      - alert: SafezonePagesFail
+        expr: safezone_notify_failed_pages > 0
+        for: 1m
         annotations:
-          summary: "The certificate of {{ $labels.instance }} ends within 30 days: run `safezone certs renew`."
+          summary: "The {{ $labels.destination }} has not taken {{ $value }} pages."
+      # A node cannot be scraped once its certificate has ended. So the last value is kept for as long as it is a target.
+      - record: instance:safezone_certificate_expiry_timestamp_seconds:last
+        expr: |
+          (
+            safezone_certificate_expiry_timestamp_seconds
+              or last_over_time(instance:safezone_certificate_expiry_timestamp_seconds:last[1h])
+          ) and on (job, instance) up
+      - alert: SafezoneCertificateEndsSoon
+        expr: instance:safezone_certificate_expiry_timestamp_seconds:last - time() < 30 * 86400
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days, or has ended: run `safezone certs renew`."
       - alert: SafezoneLogDamaged
         # A site looks for damage once, as it starts. The count may never be seen to rise, so it is its level that matters.
         expr: safezone_site_damaged_segments_total > 0
