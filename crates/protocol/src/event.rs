@@ -81,6 +81,8 @@ pub enum Departure {
     ClaimRefused,
     #[error("this coordinator is out of touch with a majority of the coordinators")]
     NoMajority,
+    #[error("a standby can reach receivers of pages that this coordinator cannot")]
+    CannotPage,
 }
 
 impl fmt::Display for Event {

@@ -147,3 +147,14 @@ fn a_rule_that_has_no_value_for_a_while_goes_on_firing_afterward() {
         }
     }
 }
+
+#[test]
+fn a_leader_that_cannot_page_is_replaced_within_a_second_and_stands_again_only_if_nobody_else_does() {
+    for (coordinators, within_ms, successor) in [(3, 1_000, "c1 leads"), (1, 2_000, "c0 leads")] {
+        let mut stage = Stage::settled(coordinators);
+        let (leader, now) = stage.first();
+        leader.give_way(now);
+        assert!(stage.run(within_ms).contains(successor));
+        assert!(!stage.run(10_000).contains("leads") && stage.is_serving());
+    }
+}
