@@ -6,17 +6,20 @@ route:
   group_interval: 1s
   repeat_interval: 4h
   routes:
+    # Fleets that share this Alertmanager need a route and a switch each, or one's watchdog hides another's death.
+    # Give each a --fleet-name, and add a matcher such as `safezone_fleet = production`.
     - matchers: [alertname = SafezoneWatchdog]
       receiver: dead-mans-switch
+      group_by: [alertname, safezone_fleet]
       group_interval: 30s
       repeat_interval: 30s
     # This incident has paged already, as a partial finding, and that alert stays open until it is over.
     - matchers: [paged_as = SafezonePartialFinding]
       receiver: nobody
     # In a large fleet some site is often away. That is work for the morning, with one ticket for each site.
-    - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain|CoordinatorsTooFarApart)"]
+    - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain|CoordinatorsTooFarApart|PagesUndelivered)"]
       receiver: tickets
-      group_by: [alertname, site, rule]
+      group_by: [alertname, site, rule, safezone_fleet]
 
 # SafezonePartialFinding goes to on-call with its rule's labels, as the rule would. It fires only for a new incident,
 # so do not let the rule's own alert inhibit it: that one may be open from an earlier incident, waiting for a site.

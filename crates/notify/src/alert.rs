@@ -29,6 +29,8 @@ pub enum Kind {
     RecordsRejected,
     /// The coordinators are further apart than the beat allows for.
     TooFarApart,
+    /// A receiver has failed to take some pages.
+    PagesUndelivered,
 }
 
 impl Kind {
@@ -53,6 +55,7 @@ impl Kind {
             Self::InputStopped => Some("SafezoneInputStopped"),
             Self::RecordsRejected => Some("SafezoneRecordsRejected"),
             Self::TooFarApart => Some("SafezoneCoordinatorsTooFarApart"),
+            Self::PagesUndelivered => Some("SafezonePagesUndelivered"),
         }
     }
 }
@@ -85,6 +88,10 @@ pub struct Alert {
     pub ends_at_unix_ms: Option<u64>,
     /// The last change that called for it, or the one that resolved it.
     pub evidence: Evidence,
+    /// The fleet's name, if it is about no rule. Alertmanager gets that as a label. A ticket that an earlier release
+    /// opened has none, and stays the same alert there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fleet: Option<String>,
 }
 
 impl Alert {
@@ -117,6 +124,7 @@ impl Alert {
             starts_at_unix_ms: since_ms,
             ends_at_unix_ms: None,
             evidence,
+            fleet: None,
         }
     }
 
@@ -136,7 +144,17 @@ impl Alert {
 
     /// This alert with the words and evidence of a newer one. It keeps its labels, or receivers would take it for another.
     pub(crate) fn continued_as(&self, newer: Self) -> Self {
-        Self { labels: self.labels.clone(), starts_at_unix_ms: self.starts_at_unix_ms, ..newer }
+        let (labels, fleet) = (self.labels.clone(), self.fleet.clone());
+        Self { labels, fleet, starts_at_unix_ms: self.starts_at_unix_ms, ..newer }
+    }
+
+    /// About how much it takes in the store.
+    pub(crate) fn bytes(&self) -> usize {
+        const OTHER_FIELDS: usize = 600;
+        let texts = [&self.labels, &self.group, &self.annotations].into_iter().flatten();
+        OTHER_FIELDS
+            + self.evidence.summary.len()
+            + texts.map(|(name, text)| name.len() + text.len()).sum::<usize>()
     }
 
     /// What a storm's groups are ranked by.

@@ -1,16 +1,23 @@
 //! One address that is posted to, and how that is going.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use reqwest::Url;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderMap};
+use reqwest::{StatusCode, Url};
+use safezone_net::now;
 
 use crate::fence::Fence;
+use crate::paging::Outcome;
+
+/// A receiver that keeps failing is logged this often.
+const COMPLAIN_EVERY_MS: u64 = 60_000;
 
 type Labels = [(&'static str, String); 1];
 
@@ -20,6 +27,7 @@ pub(crate) struct Metrics {
     requests: Family<Labels, Counter>,
     failures: Family<Labels, Counter>,
     undelivered: Family<Labels, Gauge>,
+    failed: Family<Labels, Gauge>,
 }
 
 impl Metrics {
@@ -29,34 +37,85 @@ impl Metrics {
         registry.register("requests", "Requests to Alertmanagers and webhooks", metrics.requests.clone());
         registry.register("failures", "Those of the requests that failed", metrics.failures.clone());
         registry.register("undelivered_pages", "Pages that wait for a webhook", metrics.undelivered.clone());
+        let help = "Pages that a receiver has failed to take, and that are still being tried";
+        registry.register("failed_pages", help, metrics.failed.clone());
         metrics
     }
 }
 
+/// One destination's part of a gauge. Those at the same host and port share it.
+#[derive(Clone)]
+struct Share(Gauge, Arc<AtomicI64>);
+
+impl Share {
+    fn set(&self, count: usize) {
+        let count = i64::try_from(count).unwrap_or(i64::MAX);
+        self.0.inc_by(count - self.1.swap(count, Relaxed));
+    }
+}
+
+#[derive(Clone)]
 pub(crate) struct Destination {
     /// For logs and metrics. The rest of a URL may be a secret.
-    name: String,
+    pub name: String,
     url: Url,
     http: reqwest::Client,
-    failing: AtomicBool,
+    /// On the steady clock, or 0 for never: when a failure was last logged, and since when no request has got through.
+    complained_ms: Arc<AtomicU64>,
+    unanswered_since_ms: Arc<AtomicU64>,
     requests: Counter,
     failures: Counter,
-    pub undelivered: Gauge,
+    undelivered: Share,
+    failed: Share,
 }
 
 impl Destination {
     pub fn new(role: &str, url: Url, http: &reqwest::Client, metrics: &Metrics) -> Self {
         let name = format!("{role} {}", url.origin().ascii_serialization());
         let labels = [("destination", name.clone())];
+        let share =
+            |gauges: &Family<Labels, Gauge>| Share(gauges.get_or_create(&labels).clone(), Arc::default());
         Self {
             name,
             url,
             http: http.clone(),
-            failing: AtomicBool::new(false),
+            complained_ms: Arc::default(),
+            unanswered_since_ms: Arc::default(),
             requests: metrics.requests.get_or_create(&labels).clone(),
             failures: metrics.failures.get_or_create(&labels).clone(),
-            undelivered: metrics.undelivered.get_or_create(&labels).clone(),
+            undelivered: share(&metrics.undelivered),
+            failed: share(&metrics.failed),
         }
+    }
+
+    /// Says how many pages wait for it, and how many it has failed to take.
+    pub fn set_backlog(&self, (undelivered, failed): (usize, usize)) {
+        self.undelivered.set(undelivered);
+        self.failed.set(failed);
+    }
+
+    pub fn has_failed_pages(&self) -> bool {
+        self.failed.1.load(Relaxed) > 0
+    }
+
+    /// This coordinator no longer sends to it.
+    pub fn rest(&self) {
+        self.set_backlog((0, 0));
+        self.unanswered_since_ms.store(0, Relaxed);
+    }
+
+    /// For how long requests have been sent to it with none getting through.
+    pub fn unanswered_ms(&self) -> u64 {
+        match self.unanswered_since_ms.load(Relaxed) {
+            0 => 0,
+            since_ms => now().steady_ms.saturating_sub(since_ms),
+        }
+    }
+
+    /// Whether a request that asks for nothing gets through to it. Most receivers answer that with an error.
+    pub async fn is_reachable(&self, timeout: Duration) -> bool {
+        let response = self.http.head(self.url.clone()).timeout(timeout).send().await;
+        response.is_ok_and(|response| outcome_of(response.status()) != Outcome::Unavailable)
     }
 
     /// What it answers to a GET, if that succeeds.
@@ -65,24 +124,42 @@ impl Destination {
         Some(response.error_for_status().ok()?.bytes().await.ok()?.into())
     }
 
-    /// Posts JSON once. True if it was taken.
-    pub async fn post(&self, json: Vec<u8>, headers: HeaderMap, timeout: Duration, fence: &Fence) -> bool {
+    /// Posts JSON once.
+    pub async fn post(&self, json: Vec<u8>, headers: HeaderMap, timeout: Duration, fence: &Fence) -> Outcome {
         let request = self.http.post(self.url.clone()).timeout(timeout).headers(headers);
         let request = request.header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, json.len());
         self.requests.inc();
-        let error = match request.body(fence.guard(json)).send().await {
-            Ok(response) if response.status().is_success() => None,
-            Ok(response) => Some(response.status().to_string()),
-            Err(error) => Some(format!("{:#}", anyhow::Error::from(error.without_url()))),
+        let now_ms = now().steady_ms.max(1);
+        let _ = self.unanswered_since_ms.compare_exchange(0, now_ms, Relaxed, Relaxed);
+        let (outcome, answer) = match request.body(fence.guard(json)).send().await {
+            Ok(response) => (outcome_of(response.status()), response.status().to_string()),
+            Err(error) => (
+                if error.is_timeout() { Outcome::TimedOut } else { Outcome::Unavailable },
+                format!("{:#}", anyhow::Error::from(error.without_url())),
+            ),
         };
-        self.failures.inc_by(error.is_some().into());
-        match (self.failing.swap(error.is_some(), Ordering::Relaxed), &error) {
-            (false, Some(error)) => {
-                tracing::warn!(destination = self.name, error, "cannot page; will keep trying")
-            }
-            (true, None) => tracing::info!(destination = self.name, "can page again"),
-            _ => {}
+        if matches!(outcome, Outcome::Taken | Outcome::Refused(_)) {
+            self.unanswered_since_ms.store(0, Relaxed);
         }
-        error.is_none()
+        let complained_ms = self.complained_ms.load(Relaxed);
+        if outcome != Outcome::Taken {
+            self.failures.inc();
+            if complained_ms == 0 || now_ms >= complained_ms + COMPLAIN_EVERY_MS {
+                self.complained_ms.store(now_ms, Relaxed);
+                tracing::warn!(destination = self.name, error = answer, "cannot page; will keep trying");
+            }
+        } else if complained_ms != 0 && !self.has_failed_pages() {
+            self.complained_ms.store(0, Relaxed);
+            tracing::info!(destination = self.name, "can page again");
+        }
+        outcome
+    }
+}
+
+fn outcome_of(status: StatusCode) -> Outcome {
+    match status.as_u16() {
+        200..300 => Outcome::Taken,
+        408 | 429 | 502..=504 => Outcome::Unavailable,
+        other => Outcome::Refused(other),
     }
 }

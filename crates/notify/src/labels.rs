@@ -13,6 +13,9 @@ pub(crate) type Labels = BTreeMap<String, String>;
 /// Marks a rule's own alert if its incident has already paged, as the alert that this label names.
 pub(crate) const PAGED_AS: &str = "paged_as";
 
+/// Names the fleet in Alertmanager, on the alerts that are about no rule.
+pub(crate) const FLEET: &str = "safezone_fleet";
+
 pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group) -> Labels {
     let mut labels = rule.labels.clone();
     labels.insert("alertname".into(), kind.alertname().unwrap_or(&rule.name).into());

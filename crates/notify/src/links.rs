@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reqwest::Url;
 
 use crate::Alert;
-use crate::labels::PAGED_AS;
+use crate::labels::{FLEET, PAGED_AS};
 
 /// What links begin with.
 #[derive(Clone, Debug)]
@@ -56,6 +56,7 @@ fn query(pairs: &BTreeMap<String, String>) -> String {
 pub(crate) fn matchers(alert: &Alert) -> Vec<String> {
     let mut labels = alert.labels.clone();
     labels.retain(|name, _| !(alert.kind.is_finding() && ["alertname", PAGED_AS].contains(&name.as_str())));
+    labels.extend(alert.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
     // The group of the sites that lack a label has no such label itself. Left out, it would match every group.
     for (name, _) in alert.group.iter().filter(|(_, value)| value.is_empty()) {
         labels.entry(name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")).or_default();

@@ -31,6 +31,10 @@ pub struct NotifyArgs {
     /// Where people reach Alertmanager, for the links that silence an alert. By default it is the first --alertmanager
     #[arg(long, value_name = "URL")]
     pub alertmanager_external_url: Option<Url>,
+    /// Tells this fleet's watchdog and tickets from those of others that share its Alertmanager, as the label
+    /// `safezone_fleet`. By default it is a digest of the coordinators' URLs
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub fleet_name: Option<String>,
     /// How long a site may be missing, beyond its lease, before that is an alert
     #[arg(long, value_name = "DURATION", default_value_t = NotifyArgs::default().site_missing_after)]
     pub site_missing_after: humantime::Duration,
@@ -48,6 +52,7 @@ impl Default for NotifyArgs {
             pages_ca: None,
             external_url: None,
             alertmanager_external_url: None,
+            fleet_name: None,
             site_missing_after: Duration::from_secs(5).into(),
             input_stopped_after: Duration::from_secs(30).into(),
         }

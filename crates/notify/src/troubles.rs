@@ -23,11 +23,19 @@ const REPORT_GAP_MS: u64 = 10_000;
 /// A coordinator that has just started takes a few seconds to measure its round trips, and its first measure may be high.
 const MEASURING_MS: u64 = 10_000;
 
+/// A receiver that restarts fails for a few seconds, and that is no ticket.
+const UNDELIVERED_MS: u64 = 10_000;
+
+/// The delay of a trouble that cannot be seen just now. An open alert stays as it is, and none opens.
+pub(crate) const HIDDEN: u64 = u64::MAX;
+
 /// Something that is wrong now. Its alert fires if it stays wrong for `delay_ms`.
 #[derive(Clone, Debug)]
 pub(crate) struct Trouble {
     pub alert: Alert,
     pub delay_ms: u64,
+    /// Whether it is expected to end by itself, so that its delay starts again after a spell in which it was hidden.
+    pub is_passing: bool,
 }
 
 impl Kind {
@@ -36,6 +44,7 @@ impl Kind {
         match self {
             Self::Crossing | Self::PartialFinding | Self::Uncertain => 0,
             Self::SiteMissing | Self::SiteFaulty | Self::InputStopped => 3000,
+            Self::PagesUndelivered => UNDELIVERED_MS,
             Self::TooFarApart => MEASURING_MS,
             Self::RecordsRejected => 300_000,
         }
@@ -50,8 +59,6 @@ pub(crate) struct Inspector {
     inputs: HashMap<SiteId, InputHealth>,
     /// Each site's count of late records when its input was last seen to be flowing.
     late_while_flowing: HashMap<SiteId, u64>,
-    /// By fingerprint, the rules whose sums were lastingly incomplete when that could last be seen.
-    rule_caveats: HashMap<u64, Reason>,
 }
 
 impl Inspector {
@@ -62,7 +69,6 @@ impl Inspector {
             input_stopped_after_ms: ms(args.input_stopped_after),
             inputs: HashMap::new(),
             late_while_flowing: HashMap::new(),
-            rule_caveats: HashMap::new(),
         }
     }
 
@@ -77,7 +83,6 @@ impl Inspector {
         let mut of_sites: Vec<(SiteId, Kind, String)> = Vec::new();
         let mut troubles = Vec::new();
         let rules: HashMap<_, _> = stored.rules.set.rules().iter().map(|rule| (&rule.name, rule)).collect();
-        let mut last_caveats = std::mem::take(&mut self.rule_caveats);
         for RuleView { name, reason, .. } in &health.view.rules {
             let (Some(rule), Some(reason)) = (rules.get(name), reason) else { continue };
             let faulty_site = match *reason {
@@ -86,22 +91,13 @@ impl Inspector {
                 | Reason::LateRecords(site)
                 | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked) => Some(site),
                 _ => {
-                    if reason.site().is_some() && !matches!(reason, Reason::Incomplete(_, Caveat::Filling)) {
-                        self.rule_caveats.insert(rule.fingerprint, reason.clone());
-                    }
                     troubles.push(of_rule(now_ms, rule, reason, &explain(reason, &[])));
                     continue;
                 }
             };
             of_sites.extend(faulty_site.map(|site| (site, Kind::SiteFaulty, explain(reason, &[]))));
             // A site's trouble hides the rule's own. That one's ticket stays open, or each outage would close and reopen it.
-            if let Some(hidden) = last_caveats.remove(&rule.fingerprint) {
-                troubles.push(Trouble {
-                    delay_ms: u64::MAX,
-                    ..of_rule(now_ms, rule, &hidden, &explain(&hidden, &[]))
-                });
-                self.rule_caveats.insert(rule.fingerprint, hidden);
-            }
+            troubles.push(Trouble { delay_ms: HIDDEN, ..of_rule(now_ms, rule, reason, "") });
         }
         let window_ticks = stored.rules.set.longest_window_ticks();
         for view in health.sites.iter() {
@@ -122,17 +118,18 @@ impl Inspector {
             );
             let delay_ms = match kind {
                 // Every site that runs the lost rules is missing, and none is at fault. Tickets that are open stay so.
-                Kind::SiteMissing if stored.lineage.lost.is_some() => u64::MAX,
+                Kind::SiteMissing if stored.lineage.lost.is_some() => HIDDEN,
                 Kind::SiteMissing => self.site_missing_after_ms,
                 _ => 0,
             };
-            troubles.push(Trouble { alert, delay_ms });
+            troubles.push(Trouble { alert, delay_ms, is_passing: false });
         }
         troubles.extend(health.too_far_apart.clone().map(|summary| {
             let (kind, evidence) = (Kind::TooFarApart, Evidence { summary, ..Evidence::default() });
             Trouble {
                 alert: Alert::new(kind, labels::of_kind(kind), now_ms, evidence),
                 delay_ms: MEASURING_MS,
+                is_passing: false,
             }
         }));
         troubles.into_iter().map(|trouble| (trouble.alert.labels.clone(), trouble)).collect()
@@ -177,6 +174,17 @@ impl Inspector {
     }
 }
 
+/// The trouble of a receiver that has failed to take some pages.
+pub(crate) fn of_destination(now_ms: u64, destination: &str) -> Trouble {
+    let summary = format!(
+        "The {destination} has not taken some pages, which are still being tried. The leader's log says what it answered"
+    );
+    let (kind, evidence) = (Kind::PagesUndelivered, Evidence { summary, ..Evidence::default() });
+    let mut labels = labels::of_kind(kind);
+    labels.insert("destination".into(), destination.into());
+    Trouble { alert: Alert::new(kind, labels, now_ms, evidence), delay_ms: UNDELIVERED_MS, is_passing: false }
+}
+
 fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trouble {
     let summary = format!("{} is UNCERTAIN: {explanation}", rule.name);
     let evidence = Evidence {
@@ -185,7 +193,8 @@ fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trou
         filter: rule.filter.clone(),
         ..Evidence::default()
     };
-    let grace_ms = if matches!(reason, Reason::Incomplete(_, Caveat::Filling)) { FILL_GRACE_MS } else { 0 };
+    let is_passing = matches!(reason, Reason::Incomplete(_, Caveat::Filling));
+    let grace_ms = if is_passing { FILL_GRACE_MS } else { 0 };
     Trouble {
         alert: Alert::of_rule(Kind::Uncertain, rule, &Group::default(), now_ms, evidence),
         // A store that is behind does not mend by itself.
@@ -194,6 +203,7 @@ fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trou
         } else {
             rule.uncertain_for_ms.max(grace_ms)
         },
+        is_passing,
     }
 }
 

@@ -4,7 +4,6 @@
 //! later pages leave, and a new leader repeats those that were not. A page waits until its alert's last one is recorded,
 //! so a repeat never undoes a later page.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -14,17 +13,20 @@ use reqwest::header::{HeaderMap, HeaderValue};
 use ring::{digest, hmac};
 use safezone_net::now;
 use serde_json::json;
-use tokio::sync::watch;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use crate::destination::Destination;
-use crate::paging::UNRECORDED_MAX;
-use crate::session::{Session, save};
+use crate::paging::Outcome;
+use crate::session::Session;
 use crate::storm::{self, Storms};
 use crate::{Page, Source};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-const SLOWEST_RETRY: Duration = Duration::from_secs(2);
+
+/// How often it looks whether a page is due to be tried again, and the least time between requests that do not get through.
+const RETRY_STEP: Duration = Duration::from_millis(20);
+
 const MIN_SECRET_BYTES: usize = 16;
 
 /// The key that pages are signed with.
@@ -58,86 +60,46 @@ pub(crate) struct Webhook {
 }
 
 impl Webhook {
-    /// The number of the last page that any leader is known to have delivered.
-    pub async fn load_delivered(&self, source: &impl Source) -> u64 {
-        let saved = source.load(&self.delivered_name()).await;
-        saved.and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or(0)
-    }
-
-    /// Delivers pages in order, each until it is taken. It never returns.
+    /// Delivers pages, each until it is taken. It never returns.
     pub async fn keep_delivering(&self, session: &Session<'_, impl Source>) {
-        let (delivered, recorded) = (watch::Sender::new(0), watch::Sender::new(0));
+        let delivered = Notify::new();
         let record = async {
-            let mut delivered = delivered.subscribe();
-            while delivered.changed().await.is_ok() {
-                let number: u64 = *delivered.borrow_and_update();
-                // Saving the whole paging state after each of a thousand pages would be quadratic.
-                save(&**session.source, session.term, &self.delivered_name(), number.to_string().as_bytes())
-                    .await;
-                recorded.send_replace(number);
+            loop {
+                delivered.notified().await;
+                session.save_progress(&self.receiver).await;
             }
         };
-        tokio::join!(record, self.keep_posting(session, &delivered, recorded.subscribe()));
+        tokio::join!(record, self.keep_posting(session, &delivered));
     }
 
-    async fn keep_posting(
-        &self,
-        session: &Session<'_, impl Source>,
-        delivered: &watch::Sender<u64>,
-        mut recorded: watch::Receiver<u64>,
-    ) {
-        let mut unrecorded: VecDeque<Page> = VecDeque::new();
-        let (mut storms, mut storms_page, mut pause) = (Storms::default(), 0, FIRST_RETRY);
+    async fn keep_posting(&self, session: &Session<'_, impl Source>, delivered: &Notify) {
+        let (mut storms, mut saves, mut paging) =
+            (Storms::default(), session.saves.subscribe(), session.paging.subscribe());
+        paging.mark_changed();
         loop {
-            let page = self.next_page(session).await;
-            let may_leave = |recorded: &u64| {
-                let place = unrecorded.iter().position(|earlier| earlier.number == *recorded);
-                unrecorded.drain(..place.map_or(0, |place| place + 1));
-                unrecorded.len() < UNRECORDED_MAX
-                    && unrecorded.iter().all(|it| it.alert.labels != page.alert.labels)
-            };
-            // This fails only once the sender is gone, and the caller holds that.
-            let _ = recorded.wait_for(may_leave).await.map(drop);
-            if page.number > storms_page && storm::key(&page.alert).is_some() {
-                storms_page = *session.saved_page.borrow();
-                storms =
-                    session.paging.borrow().storms(|rule, group| session.source.latest_counts(rule, group));
-            }
-            if !self.post(&page, &storms, session).await {
-                tokio::time::sleep(pause).await;
-                pause = SLOWEST_RETRY.min(2 * pause);
+            saves.mark_unchanged();
+            self.destination.set_backlog(session.paging.borrow().backlog(&self.receiver));
+            let Some(page) = session.quietly(|paging| paging.next_page(&self.receiver, now().steady_ms))
+            else {
+                let _ = timeout(RETRY_STEP, saves.changed()).await;
                 continue;
+            };
+            if storm::key(&page.alert).is_some() && paging.has_changed().unwrap_or(false) {
+                storms = paging
+                    .borrow_and_update()
+                    .storms(|rule, group| session.source.latest_counts(rule, group));
             }
-            pause = FIRST_RETRY;
-            session.paging.send_if_modified(|paging| {
-                paging.delivered(&self.receiver, page.number);
-                false
-            });
-            delivered.send_replace(page.number);
-            unrecorded.push_back(page);
+            let outcome = self.post(&page, &storms, session).await;
+            session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &page, outcome));
+            match outcome {
+                Outcome::Taken => delivered.notify_one(),
+                Outcome::Unavailable => sleep(RETRY_STEP).await,
+                Outcome::Refused(_) | Outcome::TimedOut => {}
+            }
         }
     }
 
-    fn delivered_name(&self) -> String {
-        format!("delivered/{}", self.receiver)
-    }
-
-    async fn next_page(&self, session: &Session<'_, impl Source>) -> Page {
-        let mut saved_page = session.saved_page.subscribe();
-        loop {
-            let saved = *saved_page.borrow_and_update();
-            if let Some(pages) = session.paging.borrow().undelivered(&self.receiver) {
-                self.destination.undelivered.set(i64::try_from(pages.len()).unwrap_or(i64::MAX));
-                if let Some(page) = pages.front().filter(|page| page.number <= saved) {
-                    return page.clone();
-                }
-            }
-            // This fails only once the sender is gone, and the session holds that.
-            let _ = saved_page.changed().await;
-        }
-    }
-
-    async fn post(&self, page: &Page, storms: &Storms, session: &Session<'_, impl Source>) -> bool {
+    async fn post(&self, page: &Page, storms: &Storms, session: &Session<'_, impl Source>) -> Outcome {
         let links = session.links();
         let id = fingerprint(&json!(page.alert).to_string());
         let body = json!({

@@ -40,6 +40,7 @@ struct Store {
     replay_ms: AtomicU64,
     /// How often it has been asked for a group's counts.
     lookups: AtomicU64,
+    gave_way: tokio::sync::Notify,
     changes: Mutex<Vec<Arc<Change>>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
 }
@@ -69,7 +70,11 @@ impl Store {
 
     /// Starts a new leader. The old one runs on.
     fn elect(self: &Arc<Self>, args: &NotifyArgs) {
-        let term = Term(self.term.fetch_add(1, SeqCst) + 1);
+        self.start(Term(self.term.fetch_add(1, SeqCst) + 1), args);
+    }
+
+    /// Starts a coordinator, which leads while `term` is the stored one.
+    fn start(self: &Arc<Self>, term: Term, args: &NotifyArgs) {
         let leader = Leader { store: self.clone(), term, rules: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
         let notifier = Notifier::new(args, &mut Registry::default()).unwrap();
         tokio::spawn(notifier.run(Arc::new(leader)));
@@ -87,8 +92,20 @@ impl Source for Leader {
         (self.store.term.load(SeqCst) == self.term.0).then_some(self.term)
     }
 
-    fn is_following(&self) -> bool {
-        self.leading().is_none()
+    fn following(&self) -> Option<Term> {
+        Some(Term(self.store.term.load(SeqCst))).filter(|term| *term != self.term)
+    }
+
+    fn mended_in(&self) -> Term {
+        Term(0)
+    }
+
+    async fn give_way(&self) {
+        self.store.gave_way.notify_one();
+    }
+
+    fn fleet(&self) -> String {
+        format!("{:p}", self.store)
     }
 
     async fn confirm(&self) {}
@@ -110,7 +127,11 @@ impl Source for Leader {
             .filter(|change| change.epoch > after)
             .cloned()
             .collect();
-        News { stored: Stored::new(Rules { version: 1, set: self.rules.clone() }, Arc::default()), changes }
+        News {
+            stored: Stored::new(Rules { version: 1, set: self.rules.clone() }, Arc::default()),
+            changes,
+            has_gap: false,
+        }
     }
 
     fn health(&self) -> Option<Health> {
@@ -123,7 +144,7 @@ impl Source for Leader {
     }
 
     fn urls(&self) -> Vec<String> {
-        vec![format!("http://leader-{}", self.term)]
+        vec![format!("http://leader-{}", self.term), "http://standby".into()]
     }
 
     fn explain(&self, _: &Reason, _: &[SiteId]) -> String {
@@ -138,7 +159,7 @@ impl Source for Leader {
         if name.starts_with("delivered") && self.store.loses_deliveries.load(SeqCst) {
             return false;
         }
-        let may_save = self.leading() == Some(term) && !self.store.down.load(SeqCst);
+        let may_save = self.store.term.load(SeqCst) == term.0 && !self.store.down.load(SeqCst);
         if may_save {
             self.store.saved.lock().unwrap().insert(name.into(), bytes);
         }
@@ -401,4 +422,54 @@ async fn a_flood_is_not_ranked_anew_for_each_request_and_another_rules_alert_sti
     // Once at first, once for the change, once after the last request, and otherwise at most once a second.
     let rankings = store.lookups.load(SeqCst) / u64::from(KEYS);
     assert!(rankings <= 3 + began.elapsed().as_secs(), "{rankings} rankings in {:?}", began.elapsed());
+}
+
+fn paging_at(url: &Url) -> NotifyArgs {
+    NotifyArgs { alertmanager: vec![url.clone()], ..NotifyArgs::default() }
+}
+
+#[tokio::test]
+async fn a_leader_that_cannot_reach_its_receiver_gives_way_only_to_a_standby_that_can() {
+    let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
+    store.elect(&paging_at(&hung_url));
+    store.start(Term(0), &paging_at(&hung_url));
+    let has_answered = || store.saved.lock().unwrap().contains_key("reach/answer/0");
+    while !has_answered() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(timeout(PATIENCE, store.gave_way.notified()).await.is_err(), "the receiver is simply down");
+
+    store.start(Term(0), &paging_at(&Receiver::start().await.url));
+    timeout(10 * PATIENCE, store.gave_way.notified()).await.expect("it gives way");
+}
+
+#[tokio::test]
+async fn an_alert_that_alertmanager_refuses_holds_up_no_other() {
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    let (sender, mut requests) = mpsc::unbounded_channel();
+    let take = async move |Json(alerts): Json<Vec<Value>>| {
+        if alerts.iter().any(|alert| alert["labels"]["rule"] == "keyed") {
+            return StatusCode::BAD_REQUEST;
+        }
+        let _ = sender.send(alerts);
+        StatusCode::OK
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    store.commit("keyed", Some(0), true);
+    store.commit("slow", None, true);
+    store.elect(&paging_at(&url));
+    let paged = async { while requests.recv().await.unwrap()[0]["labels"]["rule"] != "slow" {} };
+    timeout(10 * PATIENCE, paged).await.expect("the other rule is paged");
+}
+
+#[tokio::test]
+async fn fleets_that_share_an_alertmanager_have_watchdogs_of_their_own() {
+    let mut alertmanager = Receiver::start().await;
+    let stores = [(); 2].map(|()| Arc::new(Store::default()));
+    stores.iter().for_each(|store| store.elect(&paging_at(&alertmanager.url)));
+    let mut watchdogs = HashSet::new();
+    for _ in 0..4 {
+        watchdogs.insert(alertmanager.next().await[0]["labels"].clone());
+    }
+    assert_eq!(watchdogs.len(), 2);
 }

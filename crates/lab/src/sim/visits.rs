@@ -41,9 +41,10 @@ pub fn pages(visits: &[Visit]) -> Vec<Page> {
         known = copy.stamp;
         let before = paging.epoch();
         let changes = copy.history[copy.history.partition_point(|change| change.epoch <= before)..].to_vec();
-        paging.catch_up(*at_ms, &News { stored: copy.stored.clone(), changes }, |_, _| String::new());
-        let sent: Vec<_> = paging.undelivered(RECEIVER).into_iter().flatten().cloned().collect();
-        for page in sent {
+        paging.catch_up(*at_ms, &News { stored: copy.stored.clone(), changes, has_gap: false }, |_, _| {
+            String::new()
+        });
+        for page in paging.undelivered(RECEIVER).unwrap_or_default() {
             paging.delivered(RECEIVER, page.number);
             let alert = page.alert;
             // A page that an edit caused has the evidence of an earlier change.

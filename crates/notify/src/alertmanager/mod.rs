@@ -22,8 +22,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use self::sent::Sent;
 use crate::destination::Destination;
 use crate::evidence::short;
+use crate::labels::{FLEET, Labels};
 use crate::links::Links;
-use crate::paging::ALERT_LIFETIME_MS;
+use crate::paging::{ALERT_LIFETIME_MS, Outcome};
 use crate::session::Session;
 use crate::storm::Storms;
 use crate::{Alert, CategoryShare, OwnValue, Source};
@@ -46,12 +47,24 @@ const LISTING_REST: u32 = 10;
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
 
+/// Alerts count as failed for this long after they were refused, since in a storm their next turn is slow to come.
+const REFUSAL_LASTS: Duration = Duration::from_secs(60);
+
 /// An alert that Alertmanager lists as firing.
 #[derive(Deserialize)]
 struct Held {
     labels: BTreeMap<String, String>,
     #[serde(rename = "startsAt")]
     starts_at: String,
+}
+
+impl Held {
+    /// Its labels as the paging state would have them.
+    fn known_as(&self) -> Labels {
+        let mut labels = self.labels.clone();
+        labels.retain(|name, _| name != FLEET || self.labels.contains_key("rule"));
+        labels
+    }
 }
 
 /// All of those, and when they were asked for.
@@ -85,7 +98,9 @@ async fn keep_sending(
     session: &Session<'_, impl Source>,
     mut listings: mpsc::Receiver<Listing>,
 ) {
-    let (mut paging, mut sent, mut forgotten) = (session.paging.subscribe(), Sent::default(), Vec::new());
+    let (mut paging, mut sent, mut forgotten) =
+        (session.paging.subscribe(), Sent::default(), Vec::<Held>::new());
+    let mut last_refusal = None;
     sent.note(Instant::now(), session.resolved_earlier.clone(), &Storms::default());
     let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
     loop {
@@ -103,14 +118,21 @@ async fn keep_sending(
             request
         };
         is_in_backlog = false;
-        let body = body(&alerts, &std::mem::take(&mut forgotten), &storms, &session.links());
-        if to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence).await {
+        let mut over = forgotten.split_off(forgotten.len().saturating_sub(ALERTS_PER_REQUEST));
+        over.retain(|held| {
+            paging.borrow().alert(&held.known_as()).is_none_or(|it| labels_of(it) != held.labels)
+        });
+        if let Some(refused) = send(to, session, &alerts, &over, &storms).await {
+            last_refusal = (refused > 0).then(|| (Instant::now(), refused)).or(last_refusal);
+            last_refusal.take_if(|(at, _)| at.elapsed() > REFUSAL_LASTS);
+            to.set_backlog((0, last_refusal.map_or(0, |(_, refused)| refused)));
             sent.note(Instant::now(), alerts, &storms);
-            if has_more_news {
+            if has_more_news || !forgotten.is_empty() {
                 is_in_backlog = true;
                 continue;
             }
         } else {
+            to.set_backlog((0, alerts.len()));
             resend = Instant::now() + RETRY;
         }
         loop {
@@ -120,15 +142,17 @@ async fn keep_sending(
             };
             let (stored, paging) = (session.source.news(Epoch(u64::MAX)).stored, paging.borrow());
             let mut is_wrong = false;
+            forgotten.clear();
             for held in held {
-                match paging.alert(&held.labels) {
+                let labels = held.known_as();
+                let is_ours = labels.contains_key("rule") || held.labels.get(FLEET) == Some(&session.fleet);
+                match paging.alert(&labels).filter(|alert| labels_of(alert) == held.labels) {
                     Some(alert) => is_wrong |= !alert.is_firing() && sent.take_back(alert, asked),
                     // A store that came back old has forgotten it, and it would go on firing until it lapsed.
-                    None if paging.is_at_rest(&held.labels, &stored) => forgotten.push(held),
+                    None if is_ours && paging.is_at_rest(&labels, &stored) => forgotten.push(held),
                     None => {}
                 }
             }
-            forgotten.truncate(ALERTS_PER_REQUEST);
             if is_wrong || !forgotten.is_empty() {
                 break;
             }
@@ -136,10 +160,56 @@ async fn keep_sending(
     }
 }
 
-fn body(alerts: &[Arc<Alert>], forgotten: &[Held], storms: &Storms, links: &Links) -> Value {
+/// Sends alerts, and gives how many were in requests that were refused. None if Alertmanager takes nothing just now.
+///
+/// A request that is refused for one alert in it must not be sent for ever, or it would hold up all the rest. So it is
+/// split until each part is of one rule, and Alertmanager then keeps those of a part's alerts that are valid.
+async fn send(
+    to: &Destination,
+    session: &Session<'_, impl Source>,
+    alerts: &[Arc<Alert>],
+    forgotten: &[Held],
+    storms: &Storms,
+) -> Option<usize> {
+    const TOO_LARGE: u16 = 413;
+    let post = |alerts: &[Arc<Alert>], forgotten: &[Held]| {
+        let body = body(alerts, forgotten, storms, &session.links(), &session.fleet);
+        to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence)
+    };
+    match post(alerts, forgotten).await {
+        Outcome::Taken => return Some(0),
+        Outcome::Refused(400 | TOO_LARGE | 422) if post(&[], &[]).await == Outcome::Taken => {}
+        _ => return None,
+    }
+    let mut by_rule = alerts.to_vec();
+    by_rule.sort_by(|one, other| one.rule().cmp(other.rule()));
+    let (mut parts, mut refused) = (vec![&by_rule[..]], 0);
+    while let Some(part) = parts.pop() {
+        let is_mixed = part.first().map(|it| it.rule()) != part.last().map(|it| it.rule());
+        match post(part, &[]).await {
+            Outcome::Taken => {}
+            Outcome::Refused(status) if part.len() > 1 && (is_mixed || status == TOO_LARGE) => {
+                let (first, second) = part.split_at(part.len() / 2);
+                parts.extend([second, first]);
+            }
+            Outcome::Refused(_) => refused += part.len(),
+            Outcome::Unavailable | Outcome::TimedOut => return None,
+        }
+    }
+    Some(refused)
+}
+
+/// An alert's labels in Alertmanager.
+fn labels_of(alert: &Alert) -> Labels {
+    let mut labels = alert.labels.clone();
+    labels.extend(alert.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
+    labels
+}
+
+fn body(alerts: &[Arc<Alert>], forgotten: &[Held], storms: &Storms, links: &Links, fleet: &str) -> Value {
     let now_ms = now().unix_ms;
     let watchdog = json!({
-        "labels": {"alertname": "SafezoneWatchdog"},
+        "labels": {"alertname": "SafezoneWatchdog", FLEET: fleet},
         "annotations": {"summary": "This fires for as long as safezone can page. Be paged when it stops."},
         "startsAt": timestamp(now_ms),
         "endsAt": timestamp(now_ms + WATCHDOG_LIFETIME_MS),
@@ -147,7 +217,7 @@ fn body(alerts: &[Arc<Alert>], forgotten: &[Held], storms: &Storms, links: &Link
     });
     let alerts = alerts.iter().map(|alert| {
         json!({
-            "labels": alert.labels,
+            "labels": labels_of(alert),
             "annotations": annotations(alert, storms, links),
             "startsAt": timestamp(alert.starts_at_unix_ms),
             "endsAt": timestamp(alert.ends_at_unix_ms.unwrap_or(now_ms + ALERT_LIFETIME_MS)),

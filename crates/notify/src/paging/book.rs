@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use safezone_protocol::Epoch;
 
+use super::Bounds;
+use super::log::{Entry, Log};
 use super::outbox::{Outbox, Page};
+use super::resolved::Resolved;
 use crate::alert::Subject;
 use crate::labels::Labels;
 use crate::{Alert, Evidence, Kind};
@@ -19,21 +22,24 @@ pub(super) struct Book {
     pub alerts: BTreeMap<Labels, Arc<Alert>>,
     /// The labels of the findings that fire.
     findings: HashMap<Subject, BTreeMap<Kind, Labels>>,
+    resolved: Resolved,
+    /// The last number that a page or an entry of the log was given.
     pub last_page: u64,
     /// By receiver.
     pub outboxes: BTreeMap<String, Outbox>,
+    pub log: Log,
+    pub bounds: Bounds,
+    /// Whether it is replaying changes whose pages the receivers may have had. None of those may be given up as unheard of.
+    pub is_replaying: bool,
 }
 
 impl Book {
-    pub fn new(
-        epoch: Epoch,
-        alerts: Vec<Arc<Alert>>,
-        last_page: u64,
-        outboxes: BTreeMap<String, Outbox>,
-    ) -> Self {
-        let mut book = Self { epoch, last_page, outboxes, ..Self::default() };
+    pub fn new(epoch: Epoch, alerts: Vec<Arc<Alert>>, last_page: u64, bounds: Bounds) -> Self {
+        let mut book = Self { epoch, last_page, bounds, ..Self::default() };
         // An alert that has resolved must not hide a later one of the same subject, which has other labels.
-        let (firing, resolved): (Vec<_>, Vec<_>) = alerts.into_iter().partition(|alert| alert.is_firing());
+        let (firing, mut resolved): (Vec<_>, Vec<_>) =
+            alerts.into_iter().partition(|alert| alert.is_firing());
+        resolved.sort_by_key(|alert| alert.ends_at_unix_ms);
         resolved.into_iter().chain(firing).for_each(|alert| book.record(alert));
         book
     }
@@ -65,8 +71,13 @@ impl Book {
             Some(known) => {
                 let is_indexed =
                     (known.kind, &known.group) == (alert.kind, &alert.group) && alert.is_firing();
-                let alert = Arc::new(Alert { starts_at_unix_ms: known.starts_at_unix_ms, ..alert });
-                if is_indexed { *known = alert } else { self.record(alert) }
+                let alert = Arc::new(known.continued_as(alert));
+                if is_indexed {
+                    *known = alert.clone()
+                } else {
+                    self.record(alert.clone())
+                }
+                self.note(alert.rule(), Entry::Alert(alert.clone()));
             }
             None => self.announce(Arc::new(alert)),
         }
@@ -89,12 +100,31 @@ impl Book {
 
     /// Records an alert, and makes a page of it for each receiver.
     pub fn announce(&mut self, alert: Arc<Alert>) {
-        let page = self.page(&alert);
-        self.outboxes.values_mut().for_each(|outbox| outbox.push(page.clone()));
-        self.record(alert);
+        let page = Page { was_closed: self.firing_with(&alert.labels).is_none(), ..self.page(&alert) };
+        self.log.push(alert.rule(), page.number, Entry::Page(page.clone()));
+        self.file(page, !self.is_replaying);
     }
 
-    fn record(&mut self, alert: Arc<Alert>) {
+    /// Records a page's alert, and puts the page in each outbox.
+    pub fn file(&mut self, page: Page, may_shed: bool) {
+        let bounds = may_shed.then_some(&self.bounds);
+        for outbox in self.outboxes.values_mut() {
+            if outbox.push(page.clone(), bounds) {
+                let rule = page.alert.rule();
+                tracing::warn!(rule, "a webhook is far behind, so pages that are out of date were dropped");
+                self.log.hold(rule, page.number);
+            }
+        }
+        self.record(page.alert);
+    }
+
+    /// Adds to the log a change that makes no page.
+    pub fn note(&mut self, rule: &str, entry: Entry) {
+        self.last_page += 1;
+        self.log.push(rule, self.last_page, entry);
+    }
+
+    pub fn record(&mut self, alert: Arc<Alert>) {
         if let Some(subject) = alert.subject() {
             if alert.is_firing() {
                 self.findings.entry(subject).or_default().insert(alert.kind, alert.labels.clone());
@@ -105,7 +135,24 @@ impl Book {
                 }
             }
         }
-        self.alerts.insert(alert.labels.clone(), alert);
+        let was_firing =
+            self.alerts.insert(alert.labels.clone(), alert.clone()).is_some_and(|it| it.is_firing());
+        let crowded_out = self.resolved.note(&alert, was_firing, self.bounds.resolved);
+        self.forget(crowded_out);
+    }
+
+    pub fn forget_lapsed(&mut self, now_ms: u64) {
+        let lapsed = self.resolved.take_lapsed(now_ms);
+        self.forget(lapsed);
+    }
+
+    /// Forgets resolved alerts, but for those that have fired again since.
+    fn forget(&mut self, resolved: impl IntoIterator<Item = Arc<Alert>>) {
+        for alert in resolved {
+            if self.alerts.get(&alert.labels).is_some_and(|known| Arc::ptr_eq(known, &alert)) {
+                self.alerts.remove(&alert.labels);
+            }
+        }
     }
 
     pub fn set_receivers<'a>(&mut self, receivers: impl IntoIterator<Item = &'a str>) {
@@ -115,7 +162,7 @@ impl Book {
                 let (mut outbox, mut firing) =
                     (Outbox::default(), self.firing().cloned().collect::<Vec<_>>());
                 firing.sort_by_key(|alert| Reverse(alert.damage()));
-                firing.iter().for_each(|alert| outbox.push(self.page(alert)));
+                firing.iter().for_each(|alert| _ = outbox.push(self.page(alert), None));
                 outbox
             });
             self.outboxes.entry(receiver.to_owned()).or_insert(outbox);
@@ -124,6 +171,6 @@ impl Book {
 
     fn page(&mut self, alert: &Arc<Alert>) -> Page {
         self.last_page += 1;
-        Page { number: self.last_page, epoch: self.epoch, alert: alert.clone(), turn: 0 }
+        Page { number: self.last_page, epoch: self.epoch, alert: alert.clone(), was_closed: false }
     }
 }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::book::Book;
+use super::log::Entry;
 use crate::alert::Subject;
 use crate::labels::{self, Labels, PAGED_AS};
 use crate::{Alert, Counts, Evidence, Kind, News};
@@ -34,6 +35,8 @@ pub(super) struct Findings {
     pub partials: BTreeMap<Subject, Partial>,
     /// What receivers were told before this epoch is not known for sure.
     pub doubted_before: Epoch,
+    /// The rules whose saved alerts are ahead of the rest, and the last change that each takes in.
+    pub taken_through: HashMap<String, Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +90,9 @@ impl Findings {
                         Status::Safe(_) | Status::Firing(_) => None,
                     };
                     let evidence = Evidence::of(change, rule, &news.stored.fleet, reason);
-                    self.take(book, change, rule, evidence);
+                    if self.taken_through.get(&rule.name).is_none_or(|epoch| change.epoch > *epoch) {
+                        self.take(book, change, rule, evidence);
+                    }
                     if matches!(change.status, Status::Uncertain { .. }) && !rule.is_keyed() {
                         self.uncertain_groups.insert(change.alert());
                     } else if !rule.is_keyed() {
@@ -100,8 +105,8 @@ impl Findings {
                 }
             }
         }
-        if has_grouped_rule_changed {
-            self.resolve_unmentioned(book, &news.stored);
+        if has_grouped_rule_changed || (news.has_gap && book.epoch > before) {
+            self.resolve_unmentioned(book, news);
         }
         if has_new_rules || has_grouped_rule_changed {
             self.partials.retain(|subject, _| book.open(subject).iter().any(Option::is_some));
@@ -165,7 +170,11 @@ impl Findings {
             }
         };
         let is_open = book.open(&subject).iter().any(Option::is_some);
-        self.partials.extend(next.filter(|_| is_open).map(|next| (subject, next)));
+        let next = next.filter(|_| is_open);
+        if next != last {
+            book.note(&rule.name, Entry::Partial(subject.clone(), next));
+        }
+        self.partials.extend(next.map(|next| (subject, next)));
     }
 
     /// Takes in a finding that is across. `is_new` says that an alert which is still open is of an earlier incident.
@@ -197,12 +206,15 @@ impl Findings {
     /// A leader speaks only of the groups that it has a state for. When the store comes back old, a group can lose its
     /// state while its alert fires, and then no change of its own would ever resolve that.
     /// See `a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain`.
-    fn resolve_unmentioned(&self, book: &mut Book, stored: &Stored) {
+    ///
+    /// The same is true of a group whose recovery the history has forgotten, in a gap.
+    fn resolve_unmentioned(&self, book: &mut Book, News { stored, changes, has_gap }: &News) {
         let of_groups = book.firing().filter(|alert| alert.kind.is_finding() && !alert.group.is_empty());
         for alert in of_groups.cloned().collect::<Vec<_>>() {
             let Some(rule) = self.rule(&alert.labels["rule"]) else { continue };
             let Some(group) = group_of(rule, &alert.group) else { continue };
             let last = self.found_safe_by(rule, group.clone(), stored);
+            let last = last.map(|last| changes.last().filter(|_| *has_gap).map_or(last, |newest| newest));
             if let Some(last) = last.filter(|last| last.epoch > alert.evidence.epoch) {
                 let summary = format!("{}{group} is no longer across its limit", rule.name);
                 let status = Some("SAFE".into());

@@ -174,7 +174,9 @@ async fn a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it() {
     assert_eq!(standby.status("a"), Some(epoch(5, 1)));
     assert_eq!(leader.store.sweep().await, 0);
     assert!(!leader.commits(commit(5, &[("a", 2)])).await, "the term has a hole");
+    assert_eq!(leader.store.mended_in(), Term(0));
     assert!(leader.claims(5, 6).await && leader.commits(commit(6, &[("a", 1)])).await);
+    assert_eq!(leader.store.mended_in(), Term(6));
 
     learns(&standby, epoch(6, 1)).await;
     assert_eq!(standby.changes_after(Epoch(0)), Ok(vec![epoch(5, 1), epoch(6, 1)]));
@@ -197,6 +199,13 @@ async fn a_stream_cannot_go_on_from_a_change_that_the_next_leader_never_saw() {
     learns(&standby, epoch(6, 1)).await;
     assert_eq!(standby.changes_after(epoch(5, 1)), Err(Gone));
     assert_eq!(newcomer.changes_after(epoch(5, 1)), Err(Gone));
+}
+
+#[tokio::test]
+async fn a_note_of_any_size_that_was_written_can_be_read() {
+    let (_cluster, mut leader, standby) = two_replicas().await;
+    assert!(leader.claims(0, 5).await && leader.store.set_note(Term(5), "n", vec![0; 257 << 20]).await);
+    assert_eq!(standby.store.note("n").await.map(|note| note.len()), Some(257 << 20));
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Very many groups of one rule.
 
+use super::world::{Answer, World};
 use super::*;
 
 #[test]
@@ -15,4 +16,81 @@ fn two_changes_of_a_group_in_one_storm_are_taken_in_order() {
     story.expect(0, "", &["+SafezonePartialFinding a", "+SafezonePartialFinding b"]);
     story.store_change(1, key("a"), status("safe-at-fewer-sites"));
     story.expect(1, "", &[]);
+}
+
+const TIGHT: Bounds = Bounds { pages: 100, bytes: 1 << 20, resolved: 10, recent: 20, small: 10 };
+
+#[test]
+fn a_flood_that_fills_the_outbox_costs_no_other_rule_a_page() {
+    let mut world = World::new(TIGHT);
+    world.turn("plain", 0..1);
+    world.settle();
+    world.turn("plain", 0..1);
+    (0..2).for_each(|_| world.turn("other", 0..1));
+    (0..20).for_each(|wave| world.turn("keyed", wave / 2 * 60..wave / 2 * 60 + 60));
+    assert!(world.paging.backlog(RECEIVER).0 <= 2 * TIGHT.pages);
+    world.settle();
+    assert_eq!([world.heard_of("plain"), world.heard_of("other")], [[true, false]; 2]);
+    world.assert_right();
+}
+
+#[test]
+fn a_rules_pages_are_bounded_in_bytes_too() {
+    let mut world = World::new(Bounds { bytes: 20_000, ..Bounds::default() });
+    (0..400).for_each(|nth| world.turn("keyed", nth / 2..nth / 2 + 1));
+    assert!(world.paging.backlog(RECEIVER).0 < 40);
+}
+
+#[test]
+fn every_page_that_was_delivered_is_resolved_however_many_recover_at_once() {
+    let mut world = World::new(TIGHT);
+    for _ in 0..2 {
+        world.turn("keyed", 0..500);
+        world.settle();
+        world.assert_right();
+    }
+}
+
+#[test]
+fn a_group_resolves_although_the_history_has_forgotten_its_recovery() {
+    let mut world = World::new(Bounds::default());
+    world.turn("keyed", 0..10);
+    world.settle();
+    (1..10).for_each(|key| world.commit("keyed", key));
+    world.forget_history(2);
+    world.settle();
+    world.assert_right();
+}
+
+#[test]
+fn keys_that_come_and_go_do_not_pile_up() {
+    let mut world = World::new(TIGHT);
+    (0..100).for_each(|wave| world.turn("keyed", wave / 2 * 20..wave / 2 * 20 + 20));
+    assert_eq!(world.paging.alerts().count(), 40);
+}
+
+#[test]
+fn what_is_saved_for_a_change_does_not_grow_with_the_storm_around_it() {
+    let mut world = World::new(Bounds::default());
+    world.turn("keyed", 0..5000);
+    world.settle();
+    world.turn("keyed", 0..1);
+    assert!(world.paging.checkpoint_rest_ms() >= 50_000);
+    assert!(serde_json::to_vec(&world.paging.recent()).unwrap().len() < 2000);
+    world.save_recent();
+    assert!(world.deliver(|_| Answer::Takes));
+}
+
+#[test]
+fn another_rules_page_does_not_wait_for_a_flood_to_be_saved() {
+    let mut world = World::new(Bounds::default());
+    world.settle();
+    world.turn("keyed", 0..5000);
+    world.turn("plain", 0..1);
+    world.save_recent();
+    while world.deliver(|_| Answer::Takes) {}
+    assert_eq!((world.heard_of("plain"), world.heard_of("keyed")), (vec![true], vec![]));
+    world.fail_over();
+    world.settle();
+    world.assert_right();
 }

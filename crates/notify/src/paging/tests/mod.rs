@@ -1,6 +1,9 @@
+mod failovers;
 mod floods;
 mod incidents;
+mod random;
 mod wording;
+mod world;
 
 use std::time::Duration;
 
@@ -13,6 +16,7 @@ use safezone_protocol::{
 use safezone_rules::RuleSet;
 use safezone_zones::Undefined;
 
+use super::saved::Saved;
 use super::*;
 use crate::troubles::Inspector;
 use crate::{Health, NotifyArgs};
@@ -94,7 +98,7 @@ impl Story {
         };
         Self {
             paging,
-            news: News { stored, changes: Vec::new() },
+            news: News { stored, changes: Vec::new(), has_gap: false },
             inspector: Inspector::new(&args),
             oslo,
             reason: None,
@@ -104,8 +108,9 @@ impl Story {
 
     /// A new leader, which starts from what this one would save.
     fn successor(&self, now_s: u64) -> Self {
-        let saved = serde_json::to_string(&self.paging.save(now_s * 1000)).unwrap();
-        let paging = PagingState::restore(serde_json::from_str(&saved).unwrap());
+        let saved = serde_json::to_string(&self.paging.save(now_s * 1000, Term(0))).unwrap();
+        let saved: Saved = serde_json::from_str(&saved).unwrap();
+        let paging = PagingState::restore(saved, Default::default(), &BTreeMap::new(), Bounds::default());
         Self {
             paging,
             news: self.news.clone(),
@@ -174,7 +179,7 @@ impl Story {
     }
 
     fn waiting(&self, receiver: &str) -> Vec<Page> {
-        self.paging.undelivered(receiver).unwrap().iter().cloned().collect()
+        self.paging.undelivered(receiver).unwrap()
     }
 
     /// The pages that leave at this second, after the change if there is one.
@@ -341,6 +346,31 @@ fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket()
 }
 
 #[test]
+fn a_missing_site_does_not_close_the_ticket_of_a_rule_with_too_few_records() {
+    let mut story = Story::new("");
+    let too_few = Some(Reason::Undefined(Undefined::TooFewRecords));
+    story.reason = too_few.clone();
+    story.expect(0, "", &["+SafezoneUncertain"]);
+    story.reason = Some(Reason::MissingSites);
+    story.expect(1, "", &[]);
+    story = story.successor(2);
+    story.expect(2, "", &[]);
+    story.reason = too_few;
+    story.expect(3, "", &[]);
+    story.reason = None;
+    story.expect(4, "", &["-SafezoneUncertain"]);
+}
+
+#[test]
+fn a_group_of_a_field_that_starts_with_a_digit_has_a_label_that_alertmanager_takes() {
+    let config = "fields = { 3ds = { type = 'string' } }\nrule = [{ name = 'r', value = 'count()', above = 1, by = ['3ds'] }]";
+    let (set, group) = (RuleSet::parse(config).unwrap(), Group(vec![("3ds".into(), "yes".into())]));
+    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group);
+    assert_eq!(labels.keys().collect::<Vec<_>>(), ["alertname", "group_3ds", "rule"]);
+    assert_eq!(labels::group_in(&labels, &set.rules()[0]), group);
+}
+
+#[test]
 fn an_uncertain_rule_is_not_described_as_if_it_had_fired() {
     let mut story = Story::new("annotations = { summary = 'Bad.', description = 'Very.', runbook = 'r' }");
     story.reason = Some(Reason::Undefined(Undefined::TooFewRecords));
@@ -470,7 +500,8 @@ fn ten_thousand_groups_that_fire_and_resolve_before_any_page_leaves_lose_none() 
 fn a_dead_receivers_pages_are_bounded_and_still_end_right() {
     let mut story = Story::new("");
     story.store(0, "firing");
-    (0..outbox::PAGES_MAX + 3).for_each(|nth| story.store(1, ["partly-across", "partly-safe"][nth % 2]));
+    (0..Bounds::default().pages + 3)
+        .for_each(|nth| story.store(1, ["partly-across", "partly-safe"][nth % 2]));
     assert_eq!(story.at(1, None), ["+narrow", "-SafezonePartialFinding", "+SafezonePartialFinding"]);
 }
 
@@ -493,6 +524,6 @@ proptest! {
         }
         new.news = old.news.clone();
         new.catch_up(40);
-        prop_assert_eq!(new.paging.save(40_000), old.paging.save(40_000));
+        prop_assert_eq!(new.paging.save(40_000, Term(0)), old.paging.save(40_000, Term(0)));
     }
 }

@@ -1,0 +1,166 @@
+//! What has changed since the last checkpoint, and when the next one is due.
+//!
+//! A **checkpoint** is the whole paging state. While that is small, one is saved at each change. In a storm it takes
+//! megabytes and seconds, so it is saved seldom, and the changes since are saved beside it as the [`Recent`] note.
+//! A rule with too many changes is left in that note as it last was. Its pages then wait for the next checkpoint, and no
+//! other rule's do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::findings::Partial;
+use super::{Bounds, Page};
+use crate::Alert;
+use crate::alert::Subject;
+use crate::labels::Labels;
+
+/// For each alert and page in a checkpoint, how long the next one waits: while pages are waiting for it, while the recent
+/// note is large, and at most. That keeps what is written in a second from growing with the storm.
+const URGENT_REST_US: u64 = 100;
+const BUSY_REST_US: u64 = 2000;
+const IDLE_REST_US: u64 = 10_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Entry {
+    Page(Page),
+    /// An alert has changed, and that made no page.
+    Alert(Arc<Alert>),
+    Partial(Subject, Option<Partial>),
+}
+
+/// Oldest first, each with its number. Pages are numbered in the same sequence.
+type Entries = Vec<(u64, Entry)>;
+
+/// The changes after a checkpoint, as they are stored.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Recent {
+    pub(super) lineage: u64,
+    /// The last number in the checkpoint that it follows. It also follows any later one.
+    pub(super) after: u64,
+    /// The last number of all when it was made.
+    pub(super) last_page: u64,
+    /// Each rule's entries, and the last change of status that they take in.
+    pub(super) rules: BTreeMap<String, (Epoch, Entries)>,
+    pub(super) waits: Vec<(Labels, u64)>,
+    pub(super) doubted_before: Epoch,
+}
+
+impl Recent {
+    /// Differs between two notes if the later has anything to add.
+    pub fn outline(&self) -> (Vec<u64>, Vec<u64>) {
+        let last_numbers = self.rules.values().filter_map(|(_, entries)| Some(entries.last()?.0));
+        (last_numbers.collect(), self.waits.iter().map(|(_, since_ms)| *since_ms).collect())
+    }
+}
+
+/// What is known of a checkpoint that is in the store.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Checkpoint {
+    pub(super) last_page: u64,
+    pub(super) epoch: Epoch,
+    /// Its alerts and pages.
+    pub(super) size: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Log {
+    /// Notes that share this number their pages alike. A leader that cannot build on the stored ones chooses a new one.
+    pub lineage: u64,
+    /// The stored checkpoint, if it is of this lineage.
+    checkpoint: Option<Checkpoint>,
+    rules: BTreeMap<String, Entries>,
+    /// The rules whose pages wait for a checkpoint that reaches this number.
+    held: BTreeMap<String, u64>,
+    /// The stored recent note.
+    recent: Recent,
+}
+
+impl Log {
+    /// The log of a leader that builds on these notes.
+    pub fn following(lineage: u64, checkpoint: Checkpoint, recent: Recent) -> Self {
+        let rules = recent.rules.iter().map(|(rule, (_, entries))| (rule.clone(), entries.clone())).collect();
+        let mut log = Self { lineage, rules, recent, ..Self::default() };
+        log.checkpointed(checkpoint);
+        log
+    }
+
+    /// The log of a leader that must save a checkpoint before any page leaves.
+    pub fn starting(lineage: u64) -> Self {
+        Self { lineage, ..Self::default() }
+    }
+
+    pub fn push(&mut self, rule: &str, number: u64, entry: Entry) {
+        self.rules.entry(rule.to_owned()).or_default().push((number, entry));
+    }
+
+    /// Some of a rule's pages have been given up. Until a checkpoint says so, a new leader would send them, and they
+    /// would undo any later ones that had left.
+    pub fn hold(&mut self, rule: &str, number: u64) {
+        self.held.insert(rule.to_owned(), number);
+    }
+
+    /// The number up to which a rule's pages are in the store.
+    pub fn saved_through(&self, rule: &str) -> u64 {
+        if self.held.contains_key(rule) {
+            return 0;
+        }
+        let recent = self.recent.rules.get(rule).and_then(|(_, entries)| entries.last());
+        recent.map_or(0, |(number, _)| *number).max(self.checkpoint.map_or(0, |it| it.last_page))
+    }
+
+    /// Whether each change should be saved in a checkpoint, and none in the recent note.
+    fn is_small(&self, bounds: &Bounds) -> bool {
+        self.checkpoint.is_none_or(|it| it.size + self.len() <= bounds.small)
+    }
+
+    fn len(&self) -> usize {
+        self.rules.values().map(Vec::len).sum()
+    }
+
+    /// How long after the last checkpoint the next is due, if anything has changed.
+    pub fn rest_ms(&self, bounds: &Bounds) -> u64 {
+        let rest_us = if self.is_small(bounds) {
+            0
+        } else if !self.held.is_empty() || self.rules.values().any(|entries| entries.len() > bounds.recent) {
+            URGENT_REST_US
+        } else if self.len() > bounds.small {
+            BUSY_REST_US
+        } else {
+            IDLE_REST_US
+        };
+        self.checkpoint.map_or(0, |it| it.size as u64) * rest_us / 1000
+    }
+
+    /// The recent note as of `epoch`, unless a checkpoint is about to do its work.
+    pub fn recent(&self, epoch: Epoch, bounds: &Bounds) -> Option<Recent> {
+        let checkpoint = self.checkpoint.filter(|_| !self.is_small(bounds))?;
+        let part = |(rule, entries): (&String, &Entries)| {
+            let part = if entries.len() <= bounds.recent {
+                (epoch, entries.clone())
+            } else {
+                self.recent.rules.get(rule).filter(|(epoch, _)| *epoch >= checkpoint.epoch)?.clone()
+            };
+            Some((rule.clone(), part))
+        };
+        let rules = self.rules.iter().filter_map(part).collect();
+        Some(Recent { lineage: self.lineage, after: checkpoint.last_page, rules, ..Recent::default() })
+    }
+
+    pub fn checkpointed(&mut self, checkpoint: Checkpoint) {
+        self.checkpoint = Some(checkpoint);
+        self.held.retain(|_, number| *number > checkpoint.last_page);
+        self.rules.retain(|_, entries| {
+            entries.retain(|(number, _)| *number > checkpoint.last_page);
+            !entries.is_empty()
+        });
+    }
+
+    pub fn recent_saved(&mut self, recent: Recent) {
+        self.recent = recent;
+    }
+}

@@ -1,0 +1,209 @@
+//! One rule's pages for one receiver.
+//!
+//! They leave in order. One that fails is **set aside**, with the later pages of its alert, and is tried again while
+//! those of other alerts go on.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::retry::{Retry, Try};
+use super::{Outcome, Page};
+use crate::Alert;
+use crate::paging::Bounds;
+
+/// While a receiver takes nothing, no more pages than this are set aside in search of one that it does take. A page that
+/// has been tried may have arrived, so its resolution can never be given up.
+const PROBES_MAX: usize = 1000;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lane {
+    pages: BTreeMap<u64, Page>,
+    /// The numbers of each alert's pages, in order.
+    alerts: HashMap<ByLabels, Vec<u64>>,
+    bytes: usize,
+    /// The last page that was tried for the first time. Those up to it that are still here have been set aside.
+    passed: u64,
+    set_aside: usize,
+    /// The last page that was tried again out of order.
+    retried: u64,
+    retry: Retry,
+    /// Its pages and bytes after it last gave some up. Waiting for twice as many keeps the cost of that in proportion.
+    shed_to: (usize, usize),
+}
+
+/// Every page up to `passed` has been delivered or given up, but for those that are set aside.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct LaneProgress {
+    pub passed: u64,
+    set_aside: Vec<u64>,
+}
+
+#[derive(Clone, Debug)]
+struct ByLabels(Arc<Alert>);
+
+impl PartialEq for ByLabels {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.labels == other.0.labels
+    }
+}
+
+impl Eq for ByLabels {}
+
+impl Hash for ByLabels {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.labels.hash(state);
+    }
+}
+
+impl Lane {
+    pub fn pages(&self) -> impl Iterator<Item = &Page> {
+        self.pages.values()
+    }
+
+    pub fn len(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub fn set_aside(&self) -> usize {
+        self.set_aside
+    }
+
+    pub fn push(&mut self, page: Page) {
+        self.bytes += page.alert.bytes();
+        self.alerts.entry(ByLabels(page.alert.clone())).or_default().push(page.number);
+        self.pages.insert(page.number, page);
+    }
+
+    pub fn remove(&mut self, number: u64) {
+        let Some(Page { alert, .. }) = self.pages.remove(&number) else { return };
+        self.bytes -= alert.bytes();
+        self.set_aside -= usize::from(number <= self.passed);
+        self.shed_to = (self.shed_to.0.min(self.pages.len()), self.shed_to.1.min(self.bytes));
+        let alert = ByLabels(alert);
+        if let Some(numbers) = self.alerts.get_mut(&alert) {
+            numbers.retain(|other| *other != number);
+            if numbers.is_empty() {
+                self.alerts.remove(&alert);
+            }
+        }
+    }
+
+    /// The page to try now, if it `may_leave`.
+    pub fn next(&mut self, now_ms: u64, may_leave: impl Fn(&Page) -> bool) -> Option<Page> {
+        if self.set_aside == 0 {
+            self.retry = Retry::default();
+        }
+        let which = self.retry.next(now_ms)?;
+        let first_in = |after: u64, through: u64| {
+            let is_first = |page: &&Page| self.alerts[&ByLabels(page.alert.clone())][0] == page.number;
+            self.pages
+                .range(after + 1..)
+                .map(|(_, page)| page)
+                .take_while(|it| it.number <= through)
+                .find(is_first)
+        };
+        let set_aside = |after| first_in(after, self.passed).filter(|page| may_leave(page));
+        let oldest = self.pages.keys().next().copied()?;
+        let again = match which {
+            Try::Oldest => set_aside(0),
+            Try::Another => set_aside(self.retried).or_else(|| set_aside(oldest)).or_else(|| set_aside(0)),
+            Try::Probe if self.set_aside >= PROBES_MAX => return None,
+            Try::Fresh | Try::Probe => None,
+        };
+        let page = again.or_else(|| first_in(self.passed, u64::MAX).filter(|page| may_leave(page)))?.clone();
+        self.retry.begin(page.number <= self.passed);
+        if page.number > self.passed {
+            self.set_aside += self.pages.range(self.passed + 1..=page.number).count();
+            self.passed = page.number;
+        } else if which == Try::Another {
+            self.retried = page.number;
+        }
+        self.pages.entry(page.number).and_modify(|page| page.was_closed = false);
+        Some(page)
+    }
+
+    /// `deliveries` counts the pages of any rule that the receiver has taken.
+    pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome, deliveries: u64) {
+        match outcome {
+            Outcome::Taken => self.remove(page.number),
+            Outcome::Refused(_) => {
+                _ = self.pages.entry(page.number).and_modify(|it| it.was_closed = page.was_closed)
+            }
+            Outcome::Unavailable | Outcome::TimedOut => {}
+        }
+        self.retry.settle(now_ms, outcome, self.set_aside, deliveries);
+    }
+
+    pub fn progress(&self) -> LaneProgress {
+        LaneProgress {
+            passed: self.passed,
+            set_aside: self.pages.keys().take(self.set_aside).copied().collect(),
+        }
+    }
+
+    /// Drops what was delivered. The pages that were set aside may have been too, and so may the next `unrecorded`.
+    pub fn resume(&mut self, progress: Option<&LaneProgress>, unrecorded: usize) {
+        if let Some(LaneProgress { passed, set_aside }) = progress {
+            self.passed = *passed;
+            self.retain(|page| page.number > *passed || set_aside.binary_search(&page.number).is_ok());
+        }
+        let mut doubted = HashSet::new();
+        for page in self.pages.values_mut() {
+            if page.number > self.passed && doubted.len() >= self.set_aside + unrecorded {
+                break;
+            }
+            page.was_closed &= !doubted.insert(ByLabels(page.alert.clone()));
+        }
+    }
+
+    pub fn keep_last_pages(&mut self) {
+        let last: HashSet<_> = self.alerts.values().filter_map(|numbers| numbers.last().copied()).collect();
+        self.retain(|page| last.contains(&page.number));
+        self.pages.values_mut().for_each(|page| page.was_closed = false);
+    }
+
+    /// Beyond its bounds, it gives up the pages that later ones outdate, and then the oldest incidents that are over and
+    /// that the receiver has never heard of. What is left is in proportion to the alerts that fire, here or there.
+    /// True if it gave any up.
+    pub fn keep_within(&mut self, bounds: &Bounds) -> bool {
+        let before = self.pages.len();
+        if before <= bounds.pages.max(2 * self.shed_to.0)
+            && self.bytes <= bounds.bytes.max(2 * self.shed_to.1)
+        {
+            return false;
+        }
+        let mut kept = HashSet::new();
+        for numbers in self.alerts.values() {
+            let (first, last) = (&self.pages[&numbers[0]], numbers[numbers.len() - 1]);
+            let closing =
+                numbers.iter().find(|number| !first.was_closed && !self.pages[number].alert.is_firing());
+            let was_closed = first.was_closed || closing.is_some_and(|number| *number != last);
+            kept.extend(closing.copied().into_iter().chain([last]));
+            self.pages.entry(last).and_modify(|page| page.was_closed = was_closed);
+        }
+        self.retain(|page| kept.contains(&page.number));
+        let (mut pages, mut bytes) = (self.pages.len(), self.bytes);
+        self.retain(|page| {
+            let is_full = pages > bounds.pages / 2 || bytes > bounds.bytes / 2;
+            let goes = is_full && page.was_closed && !page.alert.is_firing();
+            if goes {
+                (pages, bytes) = (pages - 1, bytes - page.alert.bytes());
+            }
+            !goes
+        });
+        self.shed_to = (pages, bytes);
+        pages < before
+    }
+
+    fn retain(&mut self, mut keeps: impl FnMut(&Page) -> bool) {
+        (self.alerts, self.bytes) = Default::default();
+        std::mem::take(&mut self.pages)
+            .into_values()
+            .filter(|page| keeps(page))
+            .for_each(|page| self.push(page));
+        self.set_aside = self.pages.range(..=self.passed).count();
+    }
+}

@@ -1,0 +1,182 @@
+//! The pages that wait for one receiver.
+//!
+//! Each rule has a [`Lane`] with bounds of its own, and the lanes take turns. So one rule's flood, or a page that the
+//! receiver refuses, holds up no other rule's page.
+
+mod lane;
+mod retry;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
+
+use safezone_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+
+use self::lane::{Lane, LaneProgress};
+use super::Bounds;
+use crate::Alert;
+
+/// The most pages that may have been delivered and not yet recorded. A storm of this many never waits for the store.
+const UNRECORDED_MAX: usize = 1000;
+
+/// The news that an alert has fired or resolved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    /// Rises with each page.
+    pub number: u64,
+    /// The last change of any rule when this page was made, overtaken, or taken over by a new leader. Its evidence may
+    /// be older.
+    pub epoch: Epoch,
+    /// The alert.
+    pub alert: Arc<Alert>,
+    /// Whether the receiver is sure not to hold this alert open, once it has the pages before this one.
+    #[serde(default)]
+    pub(super) was_closed: bool,
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Taken,
+    /// The receiver answered with this error status, which may be for what the request held.
+    Refused(u16),
+    /// The receiver could not be reached, or said that it takes nothing just now.
+    Unavailable,
+    TimedOut,
+}
+
+/// An outbox as it is stored.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct SavedOutbox {
+    pub pages: Vec<Page>,
+}
+
+/// How far a receiver has got. It is small, and is saved apart from the pages.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// That of the paging state whose pages it numbers.
+    pub lineage: u64,
+    epoch: Epoch,
+    rules: BTreeMap<String, LaneProgress>,
+    /// How many pages this leader had delivered.
+    #[serde(skip)]
+    pub deliveries: u64,
+    /// The last page delivered, unless an earlier one still waits. Earlier releases can read only this.
+    #[serde(skip)]
+    pub through: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Outbox {
+    /// By rule. The alerts about sites count as one rule with no name.
+    lanes: BTreeMap<String, Lane>,
+    /// The rule whose page was tried last.
+    turn: String,
+    /// The receiver may have seen this epoch, so no page may leave with a lower one.
+    epoch: Epoch,
+    deliveries: u64,
+    last_delivered: u64,
+    /// The last of the deliveries, which a new leader would repeat.
+    unrecorded: VecDeque<Arc<Alert>>,
+}
+
+impl Outbox {
+    pub fn pages(&self) -> Vec<Page> {
+        let raised = |page: &Page| Page { epoch: page.epoch.max(self.epoch), ..page.clone() };
+        let mut pages: Vec<_> = self.lanes.values().flat_map(Lane::pages).map(raised).collect();
+        pages.sort_by_key(|page| page.number);
+        pages
+    }
+
+    /// How many pages wait, and how many of those have been set aside.
+    pub fn counts(&self) -> (usize, usize) {
+        self.lanes.values().fold((0, 0), |(all, aside), lane| (all + lane.len(), aside + lane.set_aside()))
+    }
+
+    /// Adds a page. True if its rule was then over its `bounds`, and some of its pages were given up.
+    pub fn push(&mut self, page: Page, bounds: Option<&Bounds>) -> bool {
+        let lane = self.lanes.entry(page.alert.rule().to_owned()).or_default();
+        lane.push(page);
+        bounds.is_some_and(|bounds| lane.keep_within(bounds))
+    }
+
+    pub fn raise_to(&mut self, epoch: Epoch) {
+        self.epoch = self.epoch.max(epoch);
+    }
+
+    /// The page to try now. `saved_through` gives the number up to which a rule's pages are in the store.
+    pub fn next(&mut self, now_ms: u64, saved_through: impl Fn(&str) -> u64) -> Option<Page> {
+        if self.unrecorded.len() >= UNRECORDED_MAX {
+            return None;
+        }
+        let (turn, unrecorded) = (self.turn.as_str(), &self.unrecorded);
+        let mut pick = |(rule, lane): (&String, &mut Lane)| {
+            // A page waits until its alert's last one is recorded, so that a repeat never undoes a later page.
+            lane.next(now_ms, |page| {
+                page.number <= saved_through(rule)
+                    && unrecorded.iter().all(|it| it.labels != page.alert.labels)
+            })
+        };
+        let page = [(Excluded(turn), Unbounded), (Unbounded, Included(turn))]
+            .into_iter()
+            .find_map(|rules| self.lanes.range_mut::<str, _>(rules).find_map(&mut pick))?;
+        page.alert.rule().clone_into(&mut self.turn);
+        self.raise_to(page.epoch);
+        Some(Page { epoch: self.epoch, ..page })
+    }
+
+    /// Takes in what became of the page that [`Self::next`] gave.
+    pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome) {
+        if outcome == Outcome::Taken {
+            (self.deliveries, self.last_delivered) =
+                (self.deliveries + 1, self.last_delivered.max(page.number));
+            self.unrecorded.push_back(page.alert.clone());
+        }
+        if let Some(lane) = self.lanes.get_mut(page.alert.rule()) {
+            lane.settle(now_ms, page, outcome, self.deliveries);
+        }
+    }
+
+    pub fn remove(&mut self, number: u64) {
+        self.lanes.values_mut().for_each(|lane| lane.remove(number));
+    }
+
+    pub fn progress(&self, lineage: u64) -> Progress {
+        let mut firsts = self.lanes.values().filter_map(|lane| lane.pages().next());
+        Progress {
+            lineage,
+            epoch: self.epoch,
+            rules: self.lanes.iter().map(|(rule, lane)| (rule.clone(), lane.progress())).collect(),
+            deliveries: self.deliveries,
+            through: firsts.all(|page| page.number > self.last_delivered).then_some(self.last_delivered),
+        }
+    }
+
+    /// The store has this leader's first `deliveries`.
+    pub fn recorded(&mut self, deliveries: u64) {
+        let later = usize::try_from(self.deliveries - deliveries).unwrap_or(usize::MAX);
+        self.unrecorded.drain(..self.unrecorded.len().saturating_sub(later));
+    }
+
+    /// Carries on from an earlier leader's progress. That one may also have delivered pages without recording them.
+    pub fn resume(&mut self, progress: &Progress) {
+        let saved = self.lanes.values().flat_map(Lane::pages).map(|page| page.epoch).max();
+        self.raise_to(progress.epoch.max(saved.unwrap_or_default()));
+        for (rule, lane) in &mut self.lanes {
+            lane.resume(progress.rules.get(rule), UNRECORDED_MAX);
+        }
+    }
+
+    /// Keeps only each alert's last page, for a receiver that may have had any of them.
+    pub fn keep_last_pages(&mut self) {
+        self.lanes.values_mut().for_each(Lane::keep_last_pages);
+    }
+}
+
+impl Progress {
+    /// The highest number of a page that has been tried.
+    pub fn last_page(&self) -> u64 {
+        self.rules.values().map(|lane| lane.passed).max().unwrap_or(0)
+    }
+}

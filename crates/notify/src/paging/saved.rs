@@ -1,0 +1,194 @@
+//! How one leader hands the paging state to the next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_protocol::{Epoch, Term};
+use serde::{Deserialize, Serialize};
+
+use super::book::Book;
+use super::findings::Partial;
+use super::log::{Checkpoint, Entry, Log, Recent};
+use super::outbox::{Outbox, Progress, SavedOutbox};
+use super::{Bounds, PagingState};
+use crate::Alert;
+use crate::alert::Subject;
+use crate::labels::Labels;
+
+/// A resolved alert is saved for this long. A new leader finds older ones by asking Alertmanager what it holds.
+const SAVE_RESOLVED_MS: u64 = 60_000;
+
+/// A checkpoint as it is stored. A field that a later release adds is skipped, and one that is absent is empty.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Saved {
+    /// It is 0 if a release that has no other notes wrote this.
+    lineage: u64,
+    /// The term of the leader that wrote it.
+    term: Term,
+    epoch: Epoch,
+    alerts: Vec<Arc<Alert>>,
+    /// The last number that a page or an entry of the log was given.
+    last_page: u64,
+    outboxes: BTreeMap<String, SavedOutbox>,
+    waits: Vec<(Labels, u64)>,
+    partials: Vec<(Subject, Partial)>,
+    doubted_before: Epoch,
+}
+
+impl Saved {
+    pub fn outline(&self) -> Checkpoint {
+        let pages: usize = self.outboxes.values().map(|outbox| outbox.pages.len()).sum();
+        Checkpoint { last_page: self.last_page, epoch: self.epoch, size: self.alerts.len() + pages }
+    }
+}
+
+/// All that a new leader finds in the store.
+#[derive(Debug, Default)]
+pub(crate) struct Notes {
+    pub checkpoint: Saved,
+    pub recent: Recent,
+    /// For each of this leader's receivers, its progress, and the number of its last page as earlier releases record it.
+    pub receivers: BTreeMap<String, (Progress, u64)>,
+}
+
+/// What a new leader knows of how its term began.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Takeover {
+    pub term: Term,
+    /// Whether there was a spell without a leader, in which the store may have been put back.
+    pub after_outage: bool,
+    /// The last term at whose claim the store was found to have gone backward.
+    pub mended_in: Term,
+    /// A lineage that no leader has used.
+    pub lineage: u64,
+}
+
+impl PagingState {
+    /// Carries on from the notes. `catch_up` takes in the changes since.
+    pub(crate) fn take_over(
+        notes: Notes,
+        takeover: Takeover,
+        bounds: Bounds,
+        catch_up: impl FnOnce(&mut Self),
+    ) -> Self {
+        let Notes { checkpoint, recent, receivers } = notes;
+        // A write that was given up may land late, and put an earlier checkpoint back under a later recent note.
+        let is_old = checkpoint.term.max(checkpoint.epoch.term()) < takeover.mended_in
+            || (recent.lineage == checkpoint.lineage && recent.after > checkpoint.last_page);
+        let has_same_receivers = checkpoint.outboxes.keys().eq(receivers.keys());
+        let mut paging = Self::restore(checkpoint, recent, &receivers, bounds);
+        if is_old || !has_same_receivers || paging.book.log.lineage == 0 {
+            paging.book.log = Log::starting(takeover.lineage);
+        }
+        if is_old || takeover.after_outage {
+            paging.doubt_before(Epoch::start_of(takeover.term));
+        }
+        // The history that is replayed on an old note has incidents that were paged long ago. Only the last page of each
+        // alert is still true, and the receiver may hold any of them open.
+        paging.book.is_replaying = is_old;
+        catch_up(&mut paging);
+        paging.book.is_replaying = false;
+        for outbox in paging.book.outboxes.values_mut().filter(|_| is_old) {
+            outbox.keep_last_pages();
+            outbox.raise_to(paging.book.epoch);
+        }
+        paging.set_receivers(receivers.keys().map(String::as_str));
+        paging
+    }
+
+    pub(super) fn restore(
+        saved: Saved,
+        mut recent: Recent,
+        receivers: &BTreeMap<String, (Progress, u64)>,
+        bounds: Bounds,
+    ) -> Self {
+        let outline = saved.outline();
+        let Saved { lineage, epoch, alerts, last_page, outboxes, waits, partials, doubted_before, .. } =
+            saved;
+        if lineage == 0 || recent.lineage != lineage {
+            recent = Recent::default();
+        }
+        let mut paging = Self { book: Book::new(epoch, alerts, last_page, bounds), ..Self::default() };
+        let Self { book, findings, inherited_waits, .. } = &mut paging;
+        findings.partials = partials.into_iter().collect();
+        findings.doubted_before = doubted_before.max(recent.doubted_before);
+        inherited_waits.extend(if recent.last_page > last_page { recent.waits.clone() } else { waits });
+        for (receiver, SavedOutbox { pages }) in outboxes {
+            let through = receivers.get(&receiver).filter(|_| lineage == 0).map(|(_, number)| *number);
+            let delivered =
+                pages.iter().position(|page| Some(page.number) == through).map_or(0, |nth| nth + 1);
+            let mut outbox = Outbox::default();
+            pages[..delivered].iter().for_each(|page| outbox.raise_to(page.epoch));
+            pages.into_iter().skip(delivered).for_each(|page| _ = outbox.push(page, None));
+            book.outboxes.insert(receiver, outbox);
+        }
+        for (rule, (epoch, entries)) in &recent.rules {
+            findings.taken_through.insert(rule.clone(), *epoch);
+            for (_, entry) in entries.iter().filter(|(number, _)| *number > last_page).cloned() {
+                match entry {
+                    Entry::Page(page) => book.file(page, false),
+                    Entry::Alert(alert) => book.record(alert),
+                    Entry::Partial(subject, Some(partial)) => _ = findings.partials.insert(subject, partial),
+                    Entry::Partial(subject, None) => _ = findings.partials.remove(&subject),
+                }
+            }
+        }
+        book.last_page = book.last_page.max(recent.last_page);
+        let none = Progress::default();
+        for (receiver, (progress, number)) in receivers {
+            // The saved pages can be older than the saved deliveries, and a new page must not pass for delivered.
+            book.last_page = book.last_page.max(progress.last_page()).max(*number);
+            if let Some(outbox) = book.outboxes.get_mut(receiver) {
+                outbox.resume(if progress.lineage == lineage { progress } else { &none });
+            }
+        }
+        book.log = Log::following(lineage, outline, recent);
+        paging
+    }
+
+    /// A checkpoint, by the leader of `term`.
+    pub(crate) fn save(&self, now_ms: u64, term: Term) -> Saved {
+        let is_recent =
+            |alert: &&Arc<Alert>| alert.ends_at_unix_ms.is_none_or(|ms| now_ms < ms + SAVE_RESOLVED_MS);
+        let outbox = |(receiver, outbox): (&String, &Outbox)| {
+            (receiver.clone(), SavedOutbox { pages: outbox.pages() })
+        };
+        Saved {
+            lineage: self.book.log.lineage,
+            term,
+            epoch: self.book.epoch,
+            alerts: self.alerts().filter(is_recent).cloned().collect(),
+            last_page: self.book.last_page,
+            outboxes: self.book.outboxes.iter().map(outbox).collect(),
+            waits: self.waits(),
+            partials: self.findings.partials.clone().into_iter().collect(),
+            doubted_before: self.findings.doubted_before,
+        }
+    }
+
+    /// How long after the last checkpoint the next is due, if anything has changed.
+    pub(crate) fn checkpoint_rest_ms(&self) -> u64 {
+        self.book.log.rest_ms(&self.book.bounds)
+    }
+
+    pub(crate) fn checkpoint_saved(&mut self, checkpoint: Checkpoint) {
+        self.book.log.checkpointed(checkpoint);
+    }
+
+    /// The changes since the last checkpoint, unless the next is about to save them.
+    pub(crate) fn recent(&self) -> Option<Recent> {
+        let recent = self.book.log.recent(self.book.epoch, &self.book.bounds)?;
+        let (last_page, doubted_before) = (self.book.last_page, self.findings.doubted_before);
+        Some(Recent { last_page, waits: self.waits(), doubted_before, ..recent })
+    }
+
+    pub(crate) fn recent_saved(&mut self, recent: Recent) {
+        self.book.log.recent_saved(recent);
+    }
+
+    fn waits(&self) -> Vec<(Labels, u64)> {
+        let waits = self.troubles.iter().flatten().map(|(labels, seen)| (labels.clone(), seen.first_ms));
+        waits.chain(self.inherited_waits.clone()).collect()
+    }
+}

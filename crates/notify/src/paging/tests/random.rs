@@ -1,0 +1,107 @@
+//! Failovers, a store that stalls or goes backward, lost history, small bounds, and a receiver that is slow, down or
+//! refuses, mixed at random. The seeds are fixed, and nothing reads a clock.
+
+use std::collections::BTreeSet;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::world::{Answer, World, Write, id_of};
+use super::*;
+
+const STEPS: usize = 600;
+
+const FAILURES: [Outcome; 4] =
+    [Outcome::Refused(400), Outcome::Refused(500), Outcome::Unavailable, Outcome::TimedOut];
+
+struct Dice(u64, u64);
+
+impl Dice {
+    fn below(&mut self, bound: usize) -> usize {
+        self.1 += 1;
+        usize::try_from(xxh3_64_with_seed(&self.1.to_le_bytes(), self.0) % bound as u64).unwrap()
+    }
+}
+
+/// The keys whose pages the receiver refuses for as long as the faults last.
+fn is_poison(group: &Group) -> bool {
+    group.0.iter().any(|(_, key)| key.ends_with('3'))
+}
+
+fn run(seed: u64) {
+    let mut dice = Dice(seed, 0);
+    // A store that has gone backward and a history with a gap, together, leave no trace of what was paged.
+    let (is_tight, loss) = (dice.below(2) == 0, dice.below(3));
+    let (goes_backward, loses_history) = (loss == 1, loss == 2);
+    let (recent, small) = (1 + dice.below(20), dice.below(20));
+    let pages = if is_tight { 2 + dice.below(30) } else { usize::MAX };
+    let mut world =
+        World::new(Bounds { pages, bytes: usize::MAX, resolved: 1 + dice.below(10), recent, small });
+    let refusal = Answer::Fails(FAILURES[dice.below(FAILURES.len())]);
+    let refusing = |alert: &Alert, or| if is_poison(&id_of(alert).group) { refusal } else { or };
+    let (mut answer, mut is_stalled, mut backup) = (Answer::Takes, false, world.store.clone());
+    let mut writes: [Option<Write>; 3] = Default::default();
+    for _ in 0..STEPS {
+        world.now_ms += dice.below(200) as u64;
+        match dice.below(100) {
+            0..3 => world.commit("plain", 0),
+            3..8 => world.commit("other", dice.below(4)),
+            8..14 => world.commit("keyed", dice.below(6)),
+            14..16 => (dice.below(40)..40).for_each(|key| world.commit("keyed", key)),
+            16..30 => world.catch_up(),
+            30..60 => {
+                let which = [0, 1, 1, 2, 2][dice.below(5)];
+                match writes[which].take() {
+                    Some(write) if is_stalled => writes[which] = Some(write),
+                    Some(write) => world.land(write),
+                    None if which == 0 => writes[which] = Some(world.checkpoint()),
+                    None => writes[which] = if which == 1 { world.recent() } else { Some(world.progress()) },
+                }
+            }
+            60..88 => (0..dice.below(12)).for_each(|_| _ = world.deliver(|alert| refusing(alert, answer))),
+            88..92 => {
+                let failure = Answer::Fails(FAILURES[dice.below(FAILURES.len())]);
+                answer = [Answer::Takes, Answer::Takes, Answer::Takes, Answer::TakesSlowly, failure]
+                    [dice.below(5)];
+            }
+            92..94 => is_stalled = dice.below(3) == 0,
+            94..97 => {
+                // Each of the old leader's writes may have landed.
+                writes
+                    .iter_mut()
+                    .filter_map(Option::take)
+                    .filter(|_| dice.below(2) == 0)
+                    .for_each(|it| world.land(it));
+                world.fail_over();
+            }
+            97 => backup = world.store.clone(),
+            _ if goes_backward => {
+                writes = Default::default();
+                world.restore(backup.clone());
+            }
+            _ if loses_history => world.forget_history(1 + dice.below(10)),
+            _ => {}
+        }
+    }
+    writes.into_iter().flatten().for_each(|write| world.land(write));
+    world.run(1_000_000, |alert| refusing(alert, Answer::Takes));
+    let held_up: Vec<_> = world.wrong().into_iter().filter(|id| !is_poison(&id.group)).collect();
+    assert_eq!(held_up, [], "behind the pages that are refused with {refusal:?}");
+    world.settle();
+    world.assert_right();
+
+    // A rule that stays within its bounds has every incident paged, whatever the others do.
+    let firing = world.heard.iter().filter(|page| page.alert.is_firing());
+    let paged: BTreeSet<_> = firing.map(|page| (id_of(&page.alert), page.alert.starts_at_unix_ms)).collect();
+    for incident @ (id, _) in world.incidents.iter().filter(|_| loss == 0) {
+        let has_room = 2 * world.incidents.iter().filter(|(other, _)| other.rule == id.rule).count() <= pages;
+        assert!(!has_room || paged.contains(incident), "{incident:?} was never paged");
+    }
+}
+
+#[test]
+fn whatever_fails_every_incident_is_paged_and_none_resolves_early_or_stays_open() {
+    let seeds = std::env::var("PAGER_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} fails");
+    }
+}

@@ -1,0 +1,264 @@
+//! A store, one leader after another, and a webhook that checks each page against what really happened.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::*;
+
+const CONFIG: &str = "fields = { key = { type = 'string' } }
+rule = [
+    { name = 'plain', value = 'count()', above = 0.1 },
+    { name = 'other', value = 'count()', above = 0.2, by = ['key'] },
+    { name = 'keyed', value = 'count()', above = 0.1, by = ['key'] },
+]";
+
+/// What the receiver does with a page.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Answer {
+    Takes,
+    /// It takes the page, but its answer is too slow.
+    TakesSlowly,
+    Fails(Outcome),
+}
+
+/// The notes in the store, by name.
+pub type Store = HashMap<&'static str, Vec<u8>>;
+
+/// A write that is on its way to the store, and what the leader does once it has landed.
+pub struct Write(&'static str, Vec<u8>, Box<dyn FnOnce(&mut PagingState)>);
+
+impl Write {
+    fn of(name: &'static str, note: &impl Serialize, then: impl FnOnce(&mut PagingState) + 'static) -> Self {
+        Self(name, serde_json::to_vec(note).unwrap(), Box::new(then))
+    }
+}
+
+pub struct World {
+    pub now_ms: u64,
+    pub paging: PagingState,
+    pub store: Store,
+    bounds: Bounds,
+    takeover: Takeover,
+    stored: Stored,
+    history: Vec<Arc<Change>>,
+    /// The history has forgotten the changes up to this one, unless they are still in force.
+    forgotten: Epoch,
+    in_force: BTreeMap<AlertId, Arc<Change>>,
+    /// Each incident's alert and start.
+    pub incidents: BTreeSet<(AlertId, u64)>,
+    /// What the receiver has taken, and the last of that for each alert.
+    pub heard: Vec<Page>,
+    last_heard: BTreeMap<AlertId, Arc<Alert>>,
+}
+
+pub fn id_of(alert: &Alert) -> AlertId {
+    AlertId { rule: alert.rule().into(), group: Group(alert.group.clone().into_iter().collect()) }
+}
+
+impl World {
+    pub fn new(bounds: Bounds) -> Self {
+        let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
+        let mut world = Self {
+            now_ms: 1,
+            paging: PagingState::default(),
+            store: Store::new(),
+            bounds,
+            takeover: Takeover::default(),
+            stored: Stored::new(rules, Arc::default()),
+            history: Vec::new(),
+            forgotten: Epoch(0),
+            in_force: BTreeMap::new(),
+            incidents: BTreeSet::new(),
+            heard: Vec::new(),
+            last_heard: BTreeMap::new(),
+        };
+        world.fail_over();
+        world.land(world.checkpoint());
+        world
+    }
+
+    /// Stores that a key fires, or that it recovers if it was firing.
+    pub fn commit(&mut self, rule: &str, nth: usize) {
+        let group = if rule == "plain" { Group::default() } else { key(&nth.to_string()) };
+        let id = AlertId { rule: rule.into(), group };
+        let fires = !self.stored.alerts.contains_key(&id);
+        self.stored.update_alerts([(id.clone(), fires.then(AlertState::default))]);
+        self.publish(id.clone(), fires);
+        self.incidents.extend(fires.then_some((id, self.now_ms)));
+        let own = AlertId { rule: rule.into(), group: Group::default() };
+        let any_fires = fires || self.stored.alerts.keys().any(|id| id.rule == rule);
+        if self.in_force.get(&own).is_none_or(|last| matches!(last.status, Status::Firing(_)) != any_fires) {
+            self.publish(own, any_fires);
+        }
+    }
+
+    fn publish(&mut self, id: AlertId, fires: bool) {
+        self.now_ms += 1;
+        self.stored.epoch = Epoch(self.stored.epoch.max(Epoch::start_of(self.takeover.term)).0 + 1);
+        let change = Arc::new(Change {
+            epoch: self.stored.epoch,
+            rule: id.rule.clone(),
+            group: id.group.clone(),
+            rules_version: 1,
+            at_unix_ms: self.now_ms,
+            status: status(if fires { "firing" } else { "safe" }),
+        });
+        self.history.push(change.clone());
+        if fires || id.group.is_empty() {
+            self.in_force.insert(id, change)
+        } else {
+            self.in_force.remove(&id)
+        };
+    }
+
+    /// Commits a change of each of these keys, and has the leader take them in.
+    pub fn turn(&mut self, rule: &str, keys: Range<usize>) {
+        keys.for_each(|nth| self.commit(rule, nth));
+        self.catch_up();
+    }
+
+    pub fn forget_history(&mut self, but_the_last: usize) {
+        let gone = self.history.len().saturating_sub(but_the_last);
+        self.forgotten = self.history.drain(..gone).next_back().map_or(self.forgotten, |last| last.epoch);
+    }
+
+    fn news(&self, after: Epoch) -> News {
+        let old = self.in_force.values().filter(|change| change.epoch <= self.forgotten);
+        let mut changes: Vec<_> = old.chain(&self.history).filter(|it| it.epoch > after).cloned().collect();
+        changes.sort_by_key(|change| change.epoch);
+        News { stored: self.stored.clone(), changes, has_gap: after < self.forgotten }
+    }
+
+    pub fn catch_up(&mut self) {
+        let news = self.news(self.paging.epoch());
+        self.paging.catch_up(self.now_ms, &news, |_, _| String::new());
+    }
+
+    pub fn checkpoint(&self) -> Write {
+        let saved = self.paging.save(self.now_ms, self.takeover.term);
+        let outline = saved.outline();
+        Write::of("pages", &saved, move |paging| paging.checkpoint_saved(outline))
+    }
+
+    pub fn recent(&self) -> Option<Write> {
+        let recent = self.paging.recent()?;
+        Some(Write::of("recent", &recent.clone(), |paging| paging.recent_saved(recent)))
+    }
+
+    pub fn progress(&self) -> Write {
+        let progress = self.paging.progress(RECEIVER);
+        let deliveries = progress.deliveries;
+        Write::of("progress", &progress, move |paging| paging.progress_saved(RECEIVER, deliveries))
+    }
+
+    pub fn land(&mut self, Write(name, note, then): Write) {
+        self.store.insert(name, note);
+        then(&mut self.paging);
+    }
+
+    pub fn save_recent(&mut self) {
+        self.land(self.recent().unwrap());
+    }
+
+    pub fn fail_over(&mut self) {
+        fn read<T: DeserializeOwned + Default>(store: &Store, name: &str) -> T {
+            store.get(name).map_or_else(T::default, |note| serde_json::from_slice(note).unwrap())
+        }
+        self.takeover.term.0 += 1;
+        self.takeover.lineage += 1;
+        // Each term begins by restating the rules' statuses.
+        for rule in ["plain", "other", "keyed"] {
+            let fires = self.stored.alerts.keys().any(|id| id.rule == rule);
+            self.publish(AlertId { rule: rule.into(), group: Group::default() }, fires);
+        }
+        let store = &self.store;
+        let receivers = [(RECEIVER.into(), (read(store, "progress"), read(store, "number")))].into();
+        let notes = Notes { checkpoint: read(store, "pages"), recent: read(store, "recent"), receivers };
+        self.paging = PagingState::take_over(notes, self.takeover, self.bounds, |paging| {
+            paging.catch_up(self.now_ms, &self.news(paging.epoch()), |_, _| String::new());
+        });
+    }
+
+    /// Puts an earlier store back under coordinators that remember the history.
+    pub fn restore(&mut self, store: Store) {
+        self.store = store;
+        self.takeover.mended_in = Term(self.takeover.term.0 + 1);
+        self.fail_over();
+    }
+
+    /// Sends the next page, if one may leave.
+    pub fn deliver(&mut self, answer: impl FnOnce(&Alert) -> Answer) -> bool {
+        let Some(page) = self.paging.next_page(RECEIVER, self.now_ms) else { return false };
+        let outcome = match answer(&page.alert) {
+            Answer::Takes => Outcome::Taken,
+            Answer::TakesSlowly => Outcome::TimedOut,
+            Answer::Fails(outcome) => {
+                self.paging.settle(RECEIVER, self.now_ms, &page, outcome);
+                return true;
+            }
+        };
+        self.paging.settle(RECEIVER, self.now_ms, &page, outcome);
+        self.hear(page);
+        true
+    }
+
+    fn hear(&mut self, page: Page) {
+        let (id, alert) = (id_of(&page.alert), &page.alert);
+        assert!(self.heard.last().is_none_or(|last| last.epoch <= page.epoch), "the epoch went back at {id}");
+        let place = |alert: &Alert| (alert.starts_at_unix_ms, !alert.is_firing());
+        if let Some(last) = self.last_heard.insert(id.clone(), alert.clone()) {
+            assert!(
+                place(&last) <= place(alert),
+                "{id} was told {:?} after {:?}",
+                place(alert),
+                place(&last)
+            );
+        }
+        let mut later =
+            self.incidents.range((id.clone(), alert.starts_at_unix_ms + 1)..=(id.clone(), u64::MAX));
+        let is_going_on = self.stored.alerts.contains_key(&id) && later.next().is_none();
+        assert!(alert.is_firing() || !is_going_on, "{id} resolved during its incident");
+        self.heard.push(page);
+    }
+
+    /// Lets the leader work for `ms`, with a store that answers at once.
+    pub fn run(&mut self, ms: u64, answer: impl Fn(&Alert) -> Answer) {
+        self.catch_up();
+        self.land(self.checkpoint());
+        let end_ms = self.now_ms + ms;
+        while self.now_ms < end_ms && self.paging.backlog(RECEIVER).0 > 0 {
+            self.now_ms += if self.deliver(&answer) { 1 } else { 50 };
+            self.land(self.progress());
+        }
+    }
+
+    /// Ends all faults, and lets every page be delivered.
+    pub fn settle(&mut self) {
+        self.run(600_000, |_| Answer::Takes);
+        assert_eq!(self.paging.backlog(RECEIVER), (0, 0));
+    }
+
+    /// For each page of a rule that the receiver has taken, whether it fired.
+    pub fn heard_of(&self, rule: &str) -> Vec<bool> {
+        self.heard
+            .iter()
+            .filter(|page| page.alert.rule() == rule)
+            .map(|page| page.alert.is_firing())
+            .collect()
+    }
+
+    /// The alerts that fire and are not open at the receiver, or the reverse.
+    pub fn wrong(&self) -> Vec<AlertId> {
+        let open: BTreeSet<_> =
+            self.last_heard.iter().filter(|(_, it)| it.is_firing()).map(|(id, _)| id).collect();
+        open.symmetric_difference(&self.stored.alerts.keys().collect()).map(|id| (*id).clone()).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_right(&self) {
+        assert_eq!(self.wrong(), []);
+    }
+}

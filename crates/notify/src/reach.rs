@@ -1,0 +1,124 @@
+//! A leader that cannot reach its receivers gives way to a standby that can.
+//!
+//! It first asks the standbys, through a note in the store, how many receivers they can reach. So a receiver that is
+//! simply down ends no term.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use safezone_net::now;
+use safezone_protocol::Term;
+use tokio::time::{Instant, sleep};
+
+use crate::Source;
+use crate::destination::Destination;
+use crate::saving::read;
+
+/// The leader asks once its requests have not got through for this long.
+const SUSPECT_MS: u64 = 200;
+
+/// A receiver that does not answer within this long counts as out of reach.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// How often a standby looks for a question.
+const LISTEN_EVERY: Duration = Duration::from_millis(200);
+
+/// How often the leader looks at its requests, and for an answer.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// How long the leader waits for an answer, besides the round trips to the store, before it asks again.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const ANSWER_ROUND_TRIPS: u64 = 8;
+
+/// A coordinator gives way no more often than this, in case a receiver comes and goes between two probes.
+const GIVE_WAY_EVERY: Duration = Duration::from_secs(10);
+
+const QUESTION: &str = "reach/question";
+
+/// A term, and when its leader asked.
+type Question = (Term, u64);
+
+/// Where a standby that can reach so many receivers copies the question to.
+fn answer_name(reach: usize) -> String {
+    format!("reach/answer/{reach}")
+}
+
+pub(crate) struct Reach {
+    pub alertmanagers: Vec<Destination>,
+    pub webhooks: Vec<Destination>,
+}
+
+impl Reach {
+    /// Asks while this coordinator leads, and answers while it follows. It never returns.
+    pub async fn run(self, source: Arc<impl Source>) {
+        let (mut answered, mut gave_way) = (Question::default(), None::<Instant>);
+        loop {
+            if let Some(term) = source.following() {
+                let question: Question = read(&*source, QUESTION).await;
+                if question.0 == term && question != answered {
+                    answered = question;
+                    write(&*source, &answer_name(self.probe().await), question).await;
+                }
+                sleep(LISTEN_EVERY).await;
+                continue;
+            }
+            // A lone coordinator has nobody to ask.
+            let may_ask = gave_way.is_none_or(|at| at.elapsed() > GIVE_WAY_EVERY) && source.urls().len() > 1;
+            if let Some(term) = source.leading().filter(|_| may_ask && self.is_cut_off())
+                && self.is_outdone(&*source, term).await
+            {
+                source.give_way().await;
+                gave_way = Some(Instant::now());
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Whether requests are not getting through to some webhook, or to any Alertmanager.
+    fn is_cut_off(&self) -> bool {
+        let is_silent = |to: &Destination| to.unanswered_ms() >= SUSPECT_MS;
+        self.webhooks.iter().any(is_silent)
+            || (!self.alertmanagers.is_empty() && self.alertmanagers.iter().all(is_silent))
+    }
+
+    /// How many receivers this coordinator can reach. Alertmanager's replicas count as one.
+    async fn probe(&self) -> usize {
+        let probe = |all: &[Destination]| {
+            let all = all.to_vec();
+            async move { join_all(all.iter().map(|to| to.is_reachable(PROBE_TIMEOUT))).await }
+        };
+        let (alertmanagers, webhooks) = tokio::join!(probe(&self.alertmanagers), probe(&self.webhooks));
+        usize::from(alertmanagers.contains(&true)) + webhooks.into_iter().filter(|it| *it).count()
+    }
+
+    /// Whether some standby can reach more receivers than this leader.
+    async fn is_outdone(&self, source: &impl Source, term: Term) -> bool {
+        let question = (term, now().steady_ms);
+        let round_trips = Duration::from_millis(ANSWER_ROUND_TRIPS * source.extra_round_trip_ms());
+        let deadline = Instant::now() + ANSWER_WITHIN + round_trips;
+        let ((), own) = tokio::join!(write(source, QUESTION, question), self.probe());
+        let all = usize::from(!self.alertmanagers.is_empty()) + self.webhooks.len();
+        while Instant::now() < deadline {
+            for reach in own + 1..=all {
+                // A receiver that has just come back answers a later probe, so the leader has the last word.
+                if read::<Question>(source, &answer_name(reach)).await == question {
+                    return self.is_cut_off()
+                        && self.is_still_short_of(reach).await
+                        && source.leading() == Some(term);
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        false
+    }
+
+    /// Probes again, but does not wait a second time for a receiver that hangs.
+    async fn is_still_short_of(&self, reach: usize) -> bool {
+        !tokio::time::timeout(2 * LOOK_EVERY, self.probe()).await.is_ok_and(|own| own >= reach)
+    }
+}
+
+async fn write(source: &impl Source, name: &str, question: Question) {
+    source.save(question.0, name, serde_json::to_vec(&question).expect("a question is plain data")).await;
+}

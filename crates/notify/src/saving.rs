@@ -1,0 +1,124 @@
+//! The notes that keep the paging state in the store: their names, and the loops that write them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use safezone_net::now;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::paging::Notes;
+use crate::session::Session;
+use crate::{STEP, Source};
+
+const STORE_RETRY: Duration = Duration::from_millis(50);
+
+const CHECKPOINT: &str = "pages";
+const RECENT: &str = "pages/recent";
+
+/// The names of a receiver's progress, and of the number of its last page.
+fn names_of(receiver: &str) -> [String; 2] {
+    [format!("delivered/{receiver}/rules"), format!("delivered/{receiver}")]
+}
+
+/// Reads all that the last leader left.
+pub(crate) async fn load(source: &impl Source, receivers: impl Iterator<Item = &str>) -> Notes {
+    let of_receiver = |receiver: String| async move {
+        let [progress, number] = names_of(&receiver);
+        (receiver, tokio::join!(read(source, &progress), read(source, &number)))
+    };
+    let receivers: Vec<_> = receivers.map(str::to_owned).collect();
+    let receivers = join_all(receivers.into_iter().map(of_receiver));
+    let (checkpoint, recent, receivers) =
+        tokio::join!(read(source, CHECKPOINT), read(source, RECENT), receivers);
+    Notes { checkpoint, recent, receivers: receivers.into_iter().collect() }
+}
+
+/// A note, which is empty if it is absent or damaged.
+pub(crate) async fn read<T: DeserializeOwned + Default + Send + 'static>(
+    source: &impl Source,
+    name: &str,
+) -> T {
+    let Some(bytes) = source.load(name).await else { return T::default() };
+    off_the_runtime(move || serde_json::from_slice(&bytes)).await.unwrap_or_else(|error| {
+        tracing::error!(name, %error, "cannot read a note about pages; carrying on from the history");
+        T::default()
+    })
+}
+
+/// Thousands of alerts take a while to encode, and Alertmanager should not wait for that.
+async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(outcome) => outcome,
+        // The runtime is stopping.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+impl<S: Source> Session<'_, S> {
+    pub async fn keep_saving_checkpoints(&self) {
+        let (mut paging, mut last) = (self.paging.subscribe(), Instant::now());
+        paging.mark_changed();
+        while paging.changed().await.is_ok() {
+            while last.elapsed() < Duration::from_millis(paging.borrow().checkpoint_rest_ms()) {
+                sleep(STEP).await;
+            }
+            let saved = paging.borrow_and_update().save(now().unix_ms, self.term);
+            let outline = saved.outline();
+            self.save(CHECKPOINT, saved).await;
+            self.quietly(|paging| paging.checkpoint_saved(outline));
+            self.saves.send_replace(());
+            last = Instant::now();
+        }
+    }
+
+    pub async fn keep_saving_recent_changes(&self) {
+        let (mut paging, mut saves, mut saved) = (self.paging.subscribe(), self.saves.subscribe(), None);
+        loop {
+            // A checkpoint can make room in the note for a rule that had too many changes, so that wakes it too.
+            let recent = paging.borrow_and_update().recent().filter(|recent| Some(recent.outline()) != saved);
+            if let Some(recent) = recent {
+                saved = Some(recent.outline());
+                self.save(RECENT, recent.clone()).await;
+                self.quietly(|paging| paging.recent_saved(recent));
+                self.saves.send_replace(());
+                continue;
+            }
+            tokio::select! {
+                _ = paging.changed() => {}
+                _ = saves.changed() => {}
+            }
+        }
+    }
+
+    /// Records how far a receiver has got. Saving a checkpoint after each of a thousand pages would be quadratic.
+    pub async fn save_progress(&self, receiver: &str) {
+        let (progress, [name, number_name]) = (self.paging.borrow().progress(receiver), names_of(receiver));
+        let (deliveries, through) = (progress.deliveries, progress.through);
+        tokio::join!(self.save(&name, progress), join_all(through.map(|it| self.save(&number_name, it))));
+        self.quietly(|paging| paging.progress_saved(receiver, deliveries));
+        self.saves.send_replace(());
+    }
+
+    /// Tries until the value is saved. If the term is over, the session is about to be dropped.
+    async fn save(&self, name: &str, value: impl Serialize + Send + 'static) {
+        let (source, term, name) = (self.source.clone(), self.term, name.to_owned());
+        // A large note takes many requests. On this task, each would wait for a flood to be taken in or ranked.
+        // The set ends its task when the session is dropped.
+        let mut saving = JoinSet::new();
+        saving.spawn(async move {
+            let bytes =
+                off_the_runtime(move || serde_json::to_vec(&value).expect("a note is plain data")).await;
+            while !source.save(term, &name, bytes.clone()).await {
+                tracing::debug!(name, "cannot save the state of the pages yet");
+                sleep(STORE_RETRY).await;
+            }
+        });
+        if !matches!(saving.join_next().await, Some(Ok(()))) {
+            // The runtime is stopping, and nothing may pass for saved.
+            std::future::pending::<()>().await;
+        }
+    }
+}
