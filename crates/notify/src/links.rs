@@ -20,6 +20,11 @@ impl Links {
         &self.coordinators[0]
     }
 
+    /// Whether a link leads to the page of one of this fleet's rules, groups or sites.
+    pub fn is_ours(&self, link: &str) -> bool {
+        link.split_once("/#/").is_some_and(|(home, _)| self.coordinators.iter().any(|url| url == home))
+    }
+
     /// The dashboard's page for an alert's rule, group or site.
     pub fn dashboard(&self, alert: &Alert) -> String {
         format!("{}{}", self.home(), dashboard_path(alert))

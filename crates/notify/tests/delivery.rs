@@ -40,6 +40,7 @@ struct Store {
     replay_ms: AtomicU64,
     /// How often it has been asked for a group's counts.
     lookups: AtomicU64,
+    is_behind: AtomicBool,
     gave_way: tokio::sync::Notify,
     changes: Mutex<Vec<Arc<Change>>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
@@ -127,11 +128,10 @@ impl Source for Leader {
             .filter(|change| change.epoch > after)
             .cloned()
             .collect();
-        News {
-            stored: Stored::new(Rules { version: 1, set: self.rules.clone() }, Arc::default()),
-            changes,
-            has_gap: false,
-        }
+        let mut stored = Stored::new(Rules { version: 1, set: self.rules.clone() }, Arc::default());
+        Arc::make_mut(&mut stored.lineage).lost =
+            self.store.is_behind.load(SeqCst).then(|| (SiteId(0), Default::default()));
+        News { stored, changes, has_gap: false }
     }
 
     fn health(&self) -> Option<Health> {
@@ -472,4 +472,21 @@ async fn fleets_that_share_an_alertmanager_have_watchdogs_of_their_own() {
         watchdogs.insert(alertmanager.next().await[0]["labels"].clone());
     }
     assert_eq!(watchdogs.len(), 2);
+}
+
+#[tokio::test]
+async fn while_the_store_lacks_the_fleets_rules_their_alerts_are_kept_from_lapsing() {
+    let alert = |rule, home| json!({"labels": {"rule": rule}, "startsAt": "2020-01-01T00:00:00Z", "generatorURL": format!("{home}/#/rules/{rule}")});
+    let held = json!([alert("ours", "http://standby"), alert("foreign", "http://elsewhere")]);
+    let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
+    let store = Arc::new(Store::default());
+    store.is_behind.store(true, SeqCst);
+    store.elect(&paging_at(&alertmanager.url));
+    for _ in 0..6 {
+        if let [ours, watchdog] = &alertmanager.next().await.as_array().unwrap()[..] {
+            assert_eq!(ours["labels"]["rule"], "ours");
+            return assert!(ours["endsAt"].as_str() > watchdog["endsAt"].as_str());
+        }
+    }
+    panic!("the alert is not repeated");
 }

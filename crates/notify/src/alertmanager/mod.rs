@@ -56,6 +56,13 @@ struct Held {
     labels: BTreeMap<String, String>,
     #[serde(rename = "startsAt")]
     starts_at: String,
+    #[serde(default)]
+    annotations: BTreeMap<String, String>,
+    #[serde(default, rename = "generatorURL")]
+    generator_url: String,
+    /// Whether to tell Alertmanager that it still fires, and not that it is over.
+    #[serde(skip)]
+    goes_on: bool,
 }
 
 impl Held {
@@ -143,6 +150,7 @@ async fn keep_sending(
             let (stored, paging) = (session.source.news(Epoch(u64::MAX)).stored, paging.borrow());
             let mut is_wrong = false;
             forgotten.clear();
+            let links = session.links();
             for held in held {
                 let labels = held.known_as();
                 let is_ours = labels.contains_key("rule") || held.labels.get(FLEET) == Some(&session.fleet);
@@ -150,6 +158,10 @@ async fn keep_sending(
                     Some(alert) => is_wrong |= !alert.is_firing() && sent.take_back(alert, asked),
                     // A store that came back old has forgotten it, and it would go on firing until it lapsed.
                     None if is_ours && paging.is_at_rest(&labels, &stored) => forgotten.push(held),
+                    // Nothing is known until the store has the fleet's rules again, and it must not lapse meanwhile.
+                    None if stored.lineage.lost.is_some() && links.is_ours(&held.generator_url) => {
+                        forgotten.push(Held { goes_on: true, ..held });
+                    }
                     None => {}
                 }
             }
@@ -224,9 +236,16 @@ fn body(alerts: &[Arc<Alert>], forgotten: &[Held], storms: &Storms, links: &Link
             "generatorURL": links.dashboard(alert),
         })
     });
-    let resolved =
-        |held: &Held| json!({"labels": held.labels, "startsAt": held.starts_at, "endsAt": timestamp(now_ms)});
-    alerts.chain(forgotten.iter().map(resolved)).chain([watchdog]).collect()
+    let restated = |held: &Held| {
+        json!({
+            "labels": held.labels,
+            "annotations": held.annotations,
+            "startsAt": held.starts_at,
+            "endsAt": timestamp(if held.goes_on { now_ms + ALERT_LIFETIME_MS } else { now_ms }),
+            "generatorURL": held.generator_url,
+        })
+    };
+    alerts.chain(forgotten.iter().map(restated)).chain([watchdog]).collect()
 }
 
 /// Labels are identity, so all that changes while an alert fires goes here. A rule may word its own summary.

@@ -235,8 +235,9 @@ impl Findings {
         let id = AlertId { rule: rule.name.clone(), group };
         let awaits_safe = stored.alerts.contains_key(&id) || self.uncertain_groups.contains(&id);
         let is_safe = match last.status {
-            Status::Safe(_) | Status::Firing(_) if rule.is_grouped() => !awaits_safe,
-            Status::Safe(_) => true,
+            // A SAFE that waits out its `for` has a state too. After a restore, its incident may have paged already.
+            Status::Safe(_) => !awaits_safe,
+            Status::Firing(_) if rule.is_grouped() => !awaits_safe,
             Status::Firing(_) | Status::Uncertain { .. } => false,
         };
         is_safe.then_some(last)

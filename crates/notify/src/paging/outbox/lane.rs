@@ -30,12 +30,15 @@ pub(super) struct Lane {
     /// The last page that was tried again out of order.
     retried: u64,
     retry: Retry,
+    /// Its progress before it gave pages up, until the next page leaves. The store has those pages until then, and they
+    /// must not pass for delivered: the later pages that outdate them may never be saved.
+    before_shedding: Option<LaneProgress>,
     /// Its pages and bytes after it last gave some up. Waiting for twice as many keeps the cost of that in proportion.
     shed_to: (usize, usize),
 }
 
 /// Every page up to `passed` has been delivered or given up, but for those that are set aside.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct LaneProgress {
     pub passed: u64,
     set_aside: Vec<u64>,
@@ -114,6 +117,7 @@ impl Lane {
             Try::Fresh | Try::Probe => None,
         };
         let page = again.or_else(|| first_in(self.passed, u64::MAX).filter(|page| may_leave(page)))?.clone();
+        self.before_shedding = None;
         self.retry.begin(page.number <= self.passed);
         if page.number > self.passed {
             self.set_aside += self.pages.range(self.passed + 1..=page.number).count();
@@ -128,7 +132,12 @@ impl Lane {
     /// `deliveries` counts the pages of any rule that the receiver has taken.
     pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome, deliveries: u64) {
         match outcome {
-            Outcome::Taken => self.remove(page.number),
+            Outcome::Taken => {
+                self.remove(page.number);
+                self.before_shedding
+                    .iter_mut()
+                    .for_each(|it| it.set_aside.retain(|number| *number != page.number));
+            }
             Outcome::Refused(_) => {
                 _ = self.pages.entry(page.number).and_modify(|it| it.was_closed = page.was_closed)
             }
@@ -138,10 +147,10 @@ impl Lane {
     }
 
     pub fn progress(&self) -> LaneProgress {
-        LaneProgress {
-            passed: self.passed,
-            set_aside: self.pages.keys().take(self.set_aside).copied().collect(),
-        }
+        let set_aside = || self.pages.keys().take(self.set_aside).copied().collect();
+        self.before_shedding
+            .clone()
+            .unwrap_or_else(|| LaneProgress { passed: self.passed, set_aside: set_aside() })
     }
 
     /// Drops what was delivered. The pages that were set aside may have been too, and so may the next `unrecorded`.
@@ -175,7 +184,7 @@ impl Lane {
         {
             return false;
         }
-        let mut kept = HashSet::new();
+        let (progress, mut kept) = (self.progress(), HashSet::new());
         for numbers in self.alerts.values() {
             let (first, last) = (&self.pages[&numbers[0]], numbers[numbers.len() - 1]);
             let closing =
@@ -195,6 +204,9 @@ impl Lane {
             !goes
         });
         self.shed_to = (pages, bytes);
+        if pages < before {
+            self.before_shedding = Some(progress);
+        }
         pages < before
     }
 

@@ -346,6 +346,17 @@ fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket()
 }
 
 #[test]
+fn an_alert_that_the_store_has_forgotten_is_not_at_rest_while_its_rule_waits_out_its_for() {
+    let mut story = Story::new("for = '1m'");
+    story.expect(0, "safe", &[]);
+    let labels = labels::of_rule(Kind::Crossing, &rules("").rules()[0], &Group::default());
+    assert!(story.paging.is_at_rest(&labels, &story.news.stored));
+    let id = AlertId { rule: "narrow".into(), group: Group::default() };
+    story.news.stored.update_alerts([(id, Some(AlertState::default()))]);
+    assert!(!story.paging.is_at_rest(&labels, &story.news.stored));
+}
+
+#[test]
 fn a_missing_site_does_not_close_the_ticket_of_a_rule_with_too_few_records() {
     let mut story = Story::new("");
     let too_few = Some(Reason::Undefined(Undefined::TooFewRecords));
