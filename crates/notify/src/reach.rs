@@ -65,7 +65,7 @@ impl Reach {
             }
             // A lone coordinator has nobody to ask.
             let may_ask = gave_way.is_none_or(|at| at.elapsed() > GIVE_WAY_EVERY) && source.urls().len() > 1;
-            if let Some(term) = source.leading().filter(|_| may_ask && self.is_cut_off())
+            if let Some(term) = source.leading().filter(|_| may_ask && self.is_cut_off(SUSPECT_MS))
                 && self.is_outdone(&*source, term).await
             {
                 source.give_way().await;
@@ -75,9 +75,9 @@ impl Reach {
         }
     }
 
-    /// Whether requests are not getting through to some webhook, or to any Alertmanager.
-    fn is_cut_off(&self) -> bool {
-        let is_silent = |to: &Destination| to.unanswered_ms() >= SUSPECT_MS;
+    /// Whether no request has got through for so long, to some webhook or to any Alertmanager.
+    fn is_cut_off(&self, for_ms: u64) -> bool {
+        let is_silent = |to: &Destination| to.unanswered_ms() >= for_ms;
         self.webhooks.iter().any(is_silent)
             || (!self.alertmanagers.is_empty() && self.alertmanagers.iter().all(is_silent))
     }
@@ -101,9 +101,10 @@ impl Reach {
         let all = usize::from(!self.alertmanagers.is_empty()) + self.webhooks.len();
         while Instant::now() < deadline {
             for reach in own + 1..=all {
-                // A receiver that has just come back answers a later probe, so the leader has the last word.
+                // A receiver that is slow, or has just come back, may answer only the later probe. So the leader
+                // must have heard nothing from it all along, and has the last word.
                 if read::<Question>(source, &answer_name(reach)).await == question {
-                    return self.is_cut_off()
+                    return self.is_cut_off(now().steady_ms - question.1)
                         && self.is_still_short_of(reach).await
                         && source.leading() == Some(term);
                 }

@@ -73,9 +73,14 @@ impl PagingState {
         catch_up: impl FnOnce(&mut Self),
     ) -> Self {
         let Notes { checkpoint, recent, receivers } = notes;
-        // A write that was given up may land late, and put an earlier checkpoint back under a later recent note.
-        let is_old = checkpoint.term.max(checkpoint.epoch.term()) < takeover.mended_in
-            || (recent.lineage == checkpoint.lineage && recent.after > checkpoint.last_page);
+        // A write that was given up may land late and put an earlier note back. The other notes are then ahead of it.
+        let (lineage, mut last_page) = (checkpoint.lineage, checkpoint.last_page);
+        let mut is_old = checkpoint.term.max(checkpoint.epoch.term()) < takeover.mended_in;
+        if recent.lineage == lineage {
+            is_old |= recent.after > last_page;
+            last_page = last_page.max(recent.last_page);
+        }
+        is_old |= receivers.values().any(|(it, _)| it.lineage == lineage && it.last_page() > last_page);
         let has_same_receivers = checkpoint.outboxes.keys().eq(receivers.keys());
         let mut paging = Self::restore(checkpoint, recent, &receivers, bounds);
         if is_old || !has_same_receivers || paging.book.log.lineage == 0 {

@@ -53,6 +53,20 @@ fn a_store_that_is_put_back_pages_no_finished_incident_and_pages_again_what_fire
 }
 
 #[test]
+fn a_write_that_lands_late_and_puts_an_earlier_note_back_pages_no_finished_incident() {
+    let mut world = World::new(Bounds::default());
+    let late = world.store["pages"].clone();
+    for _ in 0..4 {
+        world.turn("plain", 0..1);
+        world.settle();
+    }
+    world.store.insert("pages", late);
+    world.fail_over();
+    world.settle();
+    assert_eq!(world.heard_of("plain"), [true, false, true, false, false]);
+}
+
+#[test]
 fn the_note_of_an_earlier_release_is_carried_on_from() {
     let alert = |key: &str| {
         json!({"kind": "crossing", "labels": {"alertname": "keyed", "rule": "keyed", "key": key}, "group": {"key": key},

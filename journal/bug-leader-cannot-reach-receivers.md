@@ -1,0 +1,17 @@
+# A leader that alone could not reach Alertmanager kept its place, and nobody was paged
+
+**Fixed.**
+
+**How it showed.** Only the leader's way to Alertmanager was cut. Both standbys could have paged, but it led for ever.
+
+**The cause.** Delivery had no bearing on the election.
+
+**The fix.** Once its requests have not got through for 200 ms, the leader writes a question to the store. Each coordinator sends the receivers a `HEAD` request, and the standbys answer with how many they reached. The leader gives way only if one reached more ([`reach.rs`](../crates/notify/src/reach.rs)). So a receiver that is down for everyone ends no term.
+
+**The test.** `a_leader_that_cannot_reach_its_receiver_gives_way_only_to_a_standby_that_can`, and `a_leader_that_cannot_page_is_replaced_within_a_second_and_stands_again_only_if_nobody_else_does` for the election.
+
+**What it cost.** Each standby reads one small note from etcd five times a second. While a receiver is down, the coordinators send one `HEAD` request a second each, and write as many small notes.
+
+**What was ruled out.** Giving way blindly, with a back-off, costs a failover for each coordinator whenever a receiver restarts. Asking over HTTP needs a token, which coordinators do not hold.
+
+**What is left.** The standby that is next in the list takes over, which may not be the one that answered. It then gives way in its turn. A proxy that answers only the leader with an error other than 408, 429, 502, 503 or 504 counts as reached, and raises only the ticket.
