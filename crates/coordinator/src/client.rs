@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::BytesMut;
+use reqwest::header::IF_MATCH;
 use reqwest::{RequestBuilder, Response, StatusCode};
 use safezone_net::{ClientArgs, ClientError};
 use serde::de::DeserializeOwned;
@@ -49,21 +50,36 @@ impl Client {
 
     /// Makes a file's rules the running ones, or only compares them.
     pub async fn apply(&self, source: &str, dry_run: bool) -> Result<Applied, ClientError> {
-        self.call(CHANGE_TIMEOUT, |replica| {
-            replica.put(&format!("/v1/config?dry_run={dry_run}")).body(source.to_owned())
+        self.edit(|replica| replica.put(&format!("/v1/config?dry_run={dry_run}")).body(source.to_owned()))
+            .await
+    }
+
+    /// Makes a file's rules the running ones in place of this version, and is refused if another is running.
+    pub async fn replace(&self, version: u64, source: &str) -> Result<Applied, ClientError> {
+        self.edit(|replica| {
+            replica.put("/v1/config").header(IF_MATCH, format!("\"{version}\"")).body(source.to_owned())
         })
         .await
     }
 
     /// Changes the fleet: its members, their labels or their maintenance.
     pub async fn change_fleet(&self, change: &FleetChange) -> Result<FleetVersion, ClientError> {
-        self.call(CHANGE_TIMEOUT, |replica| replica.post("/v1/sites").json(change)).await
+        self.edit(|replica| replica.post("/v1/sites").json(change)).await
     }
 
     /// The changes after an epoch. With none, each rule's current status comes first.
     pub fn events(&self, after: Option<u64>) -> Events<'_> {
         let (response, unread, changes) = Default::default();
         Events { client: self, after, current_through: None, response, unread, changes, lost: false }
+    }
+
+    /// Every attempt has the same key, so the edit is made once even if an answer is lost.
+    async fn edit<T: DeserializeOwned>(
+        &self,
+        request: impl Fn(&safezone_net::Client) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let key = format!("{:032x}", rand::random::<u128>());
+        self.call(CHANGE_TIMEOUT, |replica| request(replica).header("idempotency-key", &key)).await
     }
 
     /// Every call of the API may be repeated, so this repeats it until there is a definite answer.
@@ -99,6 +115,15 @@ impl Client {
         self.failures.fetch_add(1, Ordering::Relaxed);
         sleep(RETRY).await;
     }
+}
+
+/// Adds to the error of an edit that it may have been made all the same, unless it was refused outright.
+pub fn with_doubt(error: ClientError) -> anyhow::Error {
+    if !is_passing(&error) {
+        return error.into();
+    }
+    anyhow::Error::new(error)
+        .context("the change may or may not have been made; GET /v1/edits lists those that were")
 }
 
 fn is_absent(error: &ClientError) -> bool {

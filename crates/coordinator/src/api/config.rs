@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::http::header::IF_MATCH;
+use axum::http::{HeaderMap, StatusCode};
 use safezone_net::http::ApiError;
 use safezone_protocol::AlertId;
 use safezone_protocol::store::{AlertState, Stored};
@@ -11,7 +13,7 @@ use safezone_rules::{Difference, Rule, RuleSet};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{Answer, Api, Shared};
+use super::{Answer, Api, Shared, edits};
 use crate::json::{Applied, Author, Config, Subject};
 use crate::unmatched;
 
@@ -49,12 +51,16 @@ pub struct ApplyQuery {
     dry_run: bool,
 }
 
-/// Makes a file's rules the running ones. Doing it twice is the same as doing it once. Needs an admin token.
+/// Makes a file's rules the running ones. Needs an admin token.
+///
+/// With `If-Match: VERSION` it replaces only that version. A call that is repeated with the same `Idempotency-Key` takes
+/// effect once.
 #[utoipa::path(put, path = "/v1/config", operation_id = "apply_config", params(ApplyQuery),
     request_body(content = String, content_type = "application/toml"),
     responses(
         (status = 200, body = Applied),
         (status = 400, description = "The file has a mistake, and nothing changed"),
+        (status = 412, description = "Another version than that in If-Match is running, and nothing changed"),
         (status = 503, description = "The outcome is unknown; make the call again"),
     ),
 )]
@@ -62,19 +68,42 @@ pub async fn apply(
     State(api): Shared,
     Query(query): Query<ApplyQuery>,
     author: Author,
+    headers: HeaderMap,
     source: String,
 ) -> Answer<Applied> {
+    let (replaces, call) = (version_to_replace(&headers)?, edits::call_of(&headers, &source));
     let parsed = tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await;
     let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
     let rules = parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?;
-    api.administer(move |api, stored| replace(api, stored, rules, author, query.dry_run)).await
+    api.administer(move |api, stored| async move {
+        let (running, is_running) = (stored.rules.version, stored.rules.set.source() == rules.source());
+        if let Some(version) = api.made_by(call).filter(|_| !is_running && !query.dry_run) {
+            let warnings = vec![format!("version {running} has replaced this file since; see GET /v1/edits")];
+            return Ok(Applied { version, already_running: false, differences: Vec::new(), warnings });
+        }
+        if let Some(version) = replaces.filter(|version| *version != running && !is_running) {
+            let why = format!(
+                "somebody has changed the rules from version {version} to {running} meanwhile, so this file was not \
+                 applied; add their edit to it, from GET /v1/config, and apply it again"
+            );
+            return Err(ApiError::new(StatusCode::PRECONDITION_FAILED, why));
+        }
+        replace(api, stored, rules, (author, call), query.dry_run).await
+    })
+    .await
+}
+
+fn version_to_replace(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {
+    let Some(value) = headers.get(IF_MATCH).filter(|value| *value != "*") else { return Ok(None) };
+    let version = value.to_str().ok().and_then(|text| text.trim_matches('"').parse().ok());
+    version.map(Some).ok_or_else(|| ApiError::bad_request("If-Match must be a version from GET /v1/config"))
 }
 
 async fn replace(
     api: Arc<Api>,
     before: Stored,
     rules: RuleSet,
-    author: Author,
+    caller: (Author, Option<u64>),
     dry_run: bool,
 ) -> Result<Applied, ApiError> {
     let (running, set) = (&before.rules, before.rules.set.clone());
@@ -85,7 +114,7 @@ async fn replace(
     let mut version = running.version;
     if !dry_run && !already_running {
         let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
-        api.announce(Subject::Rules, version + 1, author, clauses);
+        api.announce(Subject::Rules, version + 1, caller, clauses);
         let wanted = rules.clone();
         version = api.edit(&before, |machine, now| machine.apply_rules(now, wanted)).await?;
         let done =

@@ -1,4 +1,4 @@
-//! Who changed the rules and the fleet.
+//! Who changed the rules and the fleet, and by which call.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -7,7 +7,9 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName};
 use safezone_net::{TokenName, now};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Answer, Api, Shared};
 use crate::json::{Author, Edit, Subject};
@@ -16,6 +18,13 @@ use crate::json::{Author, Edit, Subject};
 const CLAUSES_MAX: usize = 10;
 
 const USER_CHARS_MAX: usize = 128;
+
+pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+
+/// A digest of a call's key and of what it asks for, by which a repeat is known.
+pub fn call_of(headers: &HeaderMap, body: &str) -> Option<u64> {
+    Some(xxh3_64_with_seed(body.as_bytes(), xxh3_64(headers.get(IDEMPOTENCY_KEY)?.as_bytes())))
+}
 
 /// The last 1,000 changes of the rules and the last 1,000 of the fleet, newest first, with who made them.
 #[utoipa::path(get, path = "/v1/edits", operation_id = "list_edits", responses(
@@ -40,12 +49,18 @@ impl FromRequestParts<Arc<Api>> for Author {
 }
 
 impl Api {
+    /// The version that this call made when it came before. Making the edit again could undo another's.
+    pub(super) fn made_by(&self, call: Option<u64>) -> Option<u64> {
+        let copy = self.replica.store.copy();
+        copy.edits().into_iter().find(|edit| call.is_some() && edit.call == call).map(|edit| edit.version)
+    }
+
     /// Has the store record who made a version. Each clause says one thing that was done, and to which site, if any.
     pub(super) fn announce(
         &self,
         subject: Subject,
         version: u64,
-        author: Author,
+        (author, call): (Author, Option<u64>),
         clauses: Vec<(Option<String>, String)>,
     ) {
         let (sites, mut clauses): (BTreeSet<_>, Vec<_>) = clauses.into_iter().unzip();
@@ -64,6 +79,7 @@ impl Api {
             author,
             summary,
             sites,
+            call,
         });
     }
 }

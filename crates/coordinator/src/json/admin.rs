@@ -65,6 +65,9 @@ pub struct Edit {
     pub summary: String,
     /// The sites that it named.
     pub sites: Vec<String>,
+    /// A digest of the call that made it, if that had an `Idempotency-Key`. Clients are not shown it.
+    #[serde(skip)]
+    pub call: Option<u64>,
 }
 
 /// What an [`Edit`] changed.

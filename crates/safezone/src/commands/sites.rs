@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use safezone_coordinator::client::Client;
+use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{FleetChange, InputState, Leave, Rule, Rules, Site, Sites, State};
 use safezone_net::ClientArgs;
 
@@ -191,7 +191,7 @@ fn remarks(site: &Site) -> Vec<String> {
 }
 
 async fn change(common: &Common, change: FleetChange) -> anyhow::Result<()> {
-    let fleet = Client::new(&common.client)?.change_fleet(&change).await?;
+    let fleet = Client::new(&common.client)?.change_fleet(&change).await.map_err(with_doubt)?;
     if common.json {
         return print::json(&fleet);
     }

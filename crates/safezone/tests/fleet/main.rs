@@ -22,6 +22,7 @@ mod pages;
 mod prometheus;
 mod readers;
 mod regions;
+mod repeated_edits;
 mod rule_changes;
 mod rule_files;
 mod rule_language;

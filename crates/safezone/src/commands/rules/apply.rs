@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use safezone_coordinator::client::Client;
+use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::Applied;
 use safezone_net::ClientArgs;
 
@@ -31,7 +31,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // The difference is fetched first: a call that is repeated after a failover may find none left.
         let mut applied = client.apply(rules.source(), true).await?;
         if !args.dry_run {
-            applied.version = client.apply(rules.source(), false).await?.version;
+            // It replaces only the version that the difference is from, so that no edit is undone unseen.
+            let done = client.replace(applied.version, rules.source()).await.map_err(with_doubt)?;
+            applied.warnings.retain(|warning| !done.warnings.contains(warning));
+            applied.warnings.extend(done.warnings);
+            applied.version = done.version;
         }
         Ok(applied)
     })?;
