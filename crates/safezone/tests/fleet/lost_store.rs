@@ -1,6 +1,7 @@
 //! Follows "The store" in docs/guides/runbook.md: a backup, a restore, and the move from one coordinator to three.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
@@ -96,4 +97,48 @@ async fn a_fleet_goes_from_one_coordinator_to_three_and_loses_no_record() {
         }
     }
     assert_eq!(until(&three, "errors", "status", "FIRING").await["value"], 10.0);
+}
+
+/// Starts the coordinator after this command of the shell. It must fail, and this gives what it said.
+fn fails_to_start(cluster: &Cluster, setting: &str) -> String {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("{setting}; exec timeout 60 \"$@\""), "sh"]);
+    let output = shell.args(&cluster[COORDINATOR].entry.argv).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert_eq!(output.status.code(), Some(1), "{said}");
+    said
+}
+
+#[tokio::test]
+async fn a_first_start_that_was_cut_short_stops_no_later_one() {
+    let mut cluster = Cluster::lay_out(Spec::new(BINARY, FIRST, 1)).unwrap();
+    // The file can be given its length, but nothing can be written to it.
+    let (source, library) = (cluster.dir().join("full.c"), cluster.dir().join("full.so"));
+    fs::write(&source, "#include <errno.h>\nlong pwrite64(void) { errno = ENOSPC; return -1; }").unwrap();
+    assert!(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-o"])
+            .args([&library, &source])
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert!(
+        fails_to_start(&cluster, &format!("export LD_PRELOAD={}", library.display()))
+            .contains("No space left")
+    );
+    cluster.launch().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_store_that_was_cut_short_is_refused_with_what_to_do() {
+    let mut cluster = Cluster::start(Spec::new(BINARY, FIRST, 1)).await.unwrap();
+    cluster[COORDINATOR].kill();
+    let store = cluster[COORDINATOR].entry.data.join("store.redb");
+    let whole = fs::read(&store).unwrap();
+    for length in [100, 4096, 8192] {
+        fs::write(&store, &whole[..length]).unwrap();
+        let said = fails_to_start(&cluster, "true");
+        assert!(said.contains("move it aside") && !said.contains("panicked"), "{said}");
+    }
 }
