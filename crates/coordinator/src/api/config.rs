@@ -8,7 +8,7 @@ use axum::http::header::IF_MATCH;
 use axum::http::{HeaderMap, StatusCode};
 use safezone_net::http::ApiError;
 use safezone_protocol::AlertId;
-use safezone_protocol::store::{AlertState, Stored};
+use safezone_protocol::store::{AlertState, Rules, Stored};
 use safezone_rules::{Difference, Rule, RuleSet};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -112,6 +112,9 @@ async fn replace(
     let already_running = running.set.source() == rules.source();
     let differences = running.set.diff(&rules);
     let mut version = running.version;
+    if !already_running {
+        api.check_room(Stored { rules: Rules { version, set: rules.clone() }, ..before.clone() }).await?;
+    }
     if !dry_run && !already_running {
         let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
         api.announce(Subject::Rules, version + 1, caller, clauses);

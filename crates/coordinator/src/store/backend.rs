@@ -24,6 +24,11 @@ pub struct Head {
 /// harmless when repeated, and when it takes effect long after it was given up.
 #[async_trait]
 pub trait Backend: Send + Sync {
+    /// The size of the largest record that it takes.
+    fn record_bytes_max(&self) -> usize {
+        usize::MAX
+    }
+
     /// The head, at some instant during the call.
     async fn head(&self) -> Head;
 

@@ -12,6 +12,11 @@ use crate::json::{Edit, Subject};
 /// A record takes no further change once it is this large before compression. etcd's default limit is 1.5 MiB.
 const FULL_BYTES: usize = 768 << 10;
 
+/// What a claim or an edit's record may hold beside the rules and the fleet: the lineage, a part of a checkpoint with
+/// the epochs in force, and for each member its mark and its place in one cut.
+const SPARE_BYTES: usize = 512 << 10;
+const SPARE_BYTES_PER_MEMBER: usize = 48;
+
 type StateUpdate = (AlertId, Option<AlertState>);
 
 /// A commit, with each alert's last state beside that alert's last change. It is worked out once for all its records.
@@ -119,6 +124,26 @@ impl Base {
             draft.set_marks(marks);
         }
     }
+}
+
+/// Refuses an edit after which a claim might be larger than `bytes_max`. Nobody could lead then, or undo the edit.
+pub fn check_room(before: &Stored, after: &Stored, bytes_max: usize) -> anyhow::Result<()> {
+    let claim_bytes = |stored: &Stored| {
+        let mut draft = Draft::new(Stamp::default(), stored.epoch);
+        draft.set_rules(&stored.rules, Vec::new());
+        draft.set_fleet(&stored.fleet);
+        anyhow::Ok(draft.pack()?.0.len() + SPARE_BYTES_PER_MEMBER * stored.fleet.members().count())
+    };
+    let (bytes, room) = (claim_bytes(after)?, bytes_max - SPARE_BYTES);
+    // An earlier release may have stored more, and it must be possible to make that less.
+    anyhow::ensure!(
+        bytes <= room || bytes <= claim_bytes(before)?,
+        "the rules and the fleet would take {} KiB together, and the store has room for {} KiB; shorten the rule file \
+         or the sites' labels, or change fewer sites at once",
+        bytes.div_ceil(1024),
+        room / 1024
+    );
+    Ok(())
 }
 
 /// The rules that an edit removes or gives another meaning.

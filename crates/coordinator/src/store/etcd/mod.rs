@@ -24,6 +24,9 @@ const OPERATIONS_PER_TXN: usize = 100;
 /// A large record takes longer to write, and repeating it sooner than that would only add to the load.
 const BYTES_PER_EXTRA_MS: usize = 4096;
 
+/// etcd's default `--max-request-bytes`.
+pub(super) const REQUEST_BYTES_MAX: usize = 1536 << 10;
+
 /// An etcd cluster.
 pub struct Etcd {
     members: Members,
@@ -104,6 +107,10 @@ impl Etcd {
 
 #[async_trait]
 impl Backend for Etcd {
+    fn record_bytes_max(&self) -> usize {
+        REQUEST_BYTES_MAX
+    }
+
     async fn head(&self) -> Head {
         let head = |member: &Member, found| {
             Ok(Head { stamp: head_in(found)?, stable_since_ms: Some(member.stable_since_ms()) })

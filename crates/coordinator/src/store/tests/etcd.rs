@@ -218,3 +218,27 @@ async fn a_note_that_is_too_large_for_one_request_is_stored() {
         assert!(standby.store.note("large").await == Some(note));
     }
 }
+
+#[test]
+fn edits_are_refused_before_a_claim_outgrows_etcd() {
+    use crate::store::compose::check_room;
+    use crate::store::etcd::REQUEST_BYTES_MAX;
+
+    let text = |of: (usize, usize)| (0..4).map(|part| format!("{:016x}", noise((of, part)))).collect();
+    let mut stored = Stored { marks: marks(1600), ..seed(1600) };
+    let unlabelled = stored.clone();
+    let refusal = (0..16).find_map(|label| {
+        let mut after = stored.clone();
+        for (index, site) in Arc::make_mut(&mut after.fleet).sites.iter_mut().enumerate() {
+            site.labels.insert(text((index, label)), text((index, !label)));
+        }
+        check_room(&stored, &after, REQUEST_BYTES_MAX).map(|()| stored = after).err()
+    });
+    assert!(refusal.unwrap().to_string().contains("has room for 1024 KiB"));
+    assert!(
+        check_room(&stored, &unlabelled, 520 << 10).is_ok(),
+        "a store that is too large can be made smaller"
+    );
+    let claim = Base { head: Stamp::default(), stored, checkpoint: None }.claim(Stamp::default()).unwrap();
+    assert!((REQUEST_BYTES_MAX / 2..REQUEST_BYTES_MAX * 3 / 4).contains(&claim.0.len()));
+}
