@@ -30,6 +30,10 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// queue behind another, the copy may then have to catch up, and a lost packet is sent again.
 const PATIENCE_ROUND_TRIPS: u64 = 8;
 
+/// How often a replica reads the store for the sake of `/readyz`, and for how long one read counts.
+const READ_STORE_EVERY: Duration = Duration::from_millis(500);
+const STORE_READ_COUNTS: Duration = Duration::from_secs(2);
+
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
@@ -46,6 +50,8 @@ pub struct Replica {
     pub outages: Outages,
     /// Whether this replica's event streams go on: see [`StreamGrace`].
     pub in_touch: watch::Sender<bool>,
+    /// When it last read the store of its own accord.
+    store_read: watch::Sender<Option<Instant>>,
 }
 
 impl Replica {
@@ -67,6 +73,7 @@ impl Replica {
             group_values: GroupValues::default(),
             outages: Outages::default(),
             in_touch: watch::Sender::new(false),
+            store_read: watch::Sender::new(None),
         }
     }
 
@@ -163,6 +170,23 @@ impl Replica {
                 (true, None) => tracing::info!("the coordinators are no longer too far apart for the beat"),
                 _ => {}
             }
+        }
+    }
+
+    /// Why it cannot serve statuses, if it cannot. While all is calm, a read lease outlasts the loss of the store.
+    pub fn check_ready(&self) -> Result<(), &'static str> {
+        if self.store_read.borrow().is_none_or(|at| at.elapsed() > STORE_READ_COUNTS) {
+            return Err("this replica cannot read the store");
+        }
+        self.read_local(|_| ()).ok_or("no read lease from a leader")
+    }
+
+    /// Keeps [`Self::check_ready`] right. Runs for ever.
+    pub async fn keep_reading_store(self) {
+        loop {
+            self.store.confirm().await;
+            self.store_read.send_replace(Some(Instant::now()));
+            tokio::time::sleep(READ_STORE_EVERY).await;
         }
     }
 

@@ -35,4 +35,5 @@ mod testbed;
 mod torn_reference;
 mod upgrade;
 mod viewers;
+mod without_the_store;
 mod wrong_sites;
