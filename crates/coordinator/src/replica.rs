@@ -133,7 +133,7 @@ impl Replica {
         if self.peers.len() > 1 {
             "this replica has no read lease from a leader, which needs a majority of the coordinators; ask again, or ask another"
         } else {
-            "this coordinator has no read lease yet, for which it must have heard a site since it started; ask again"
+            "this coordinator has no read lease yet; if its store is empty or its clock is wrong, it must first hear a site; ask again"
         }
     }
 

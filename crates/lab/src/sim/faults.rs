@@ -53,8 +53,6 @@ impl World<'_> {
             if !matches!(fault, Fault::CutStore(_) | Fault::Jam(_, ..=HARMLESS_JAM_MS)) {
                 self.outside.lost_votes.push((coordinator, when.clone()));
             }
-            self.restarts_ms
-                .extend(matches!(fault, Fault::Kill(..) | Fault::PowerLoss(..)).then_some(when.end));
         }
         let node = match node {
             Some(node) => Some(self.hit_node(index, fault, node, when.clone())),

@@ -121,8 +121,8 @@ impl World<'_> {
         self.excuse_coordinators(spans_where(turns_ms, lacks_majority));
     }
 
-    /// A lone coordinator that starts answers 503 until it has heard a site, since nobody else can tell it the time or
-    /// the last term. One that loses its sites later has no such excuse.
+    /// A lone coordinator that starts on a store which has heard of no site, or with a wall clock that is behind the store
+    /// or years ahead, cannot tell which epochs would rise. Only then does it answer 503 until it has heard a site.
     pub fn excuse_lone_start(&mut self) {
         let faults = &self.outside.record.faults;
         let turns_ms = faults.iter().flat_map(|fault| [fault.from_ms, fault.until_ms]).collect();
@@ -133,7 +133,7 @@ impl World<'_> {
             (0..self.reach.len()).all(|site| kinds.iter().any(|kind| holds(kind(site))))
         };
         let after_start = |span: Range<u64>| {
-            let mut starts_ms = self.restarts_ms.iter().copied().chain([self.outside.agenda.start_ms]);
+            let mut starts_ms = self.outside.timeless_starts_ms.iter().copied();
             let has_heard = |start_ms: u64| {
                 self.outside.first_heard_ms.iter().any(|ms| start_ms <= *ms && ms + GREETING_MS <= span.start)
             };

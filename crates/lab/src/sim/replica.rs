@@ -21,6 +21,8 @@ use crate::promises::Oversized;
 /// How long a transaction can wait in a stalled store and still take effect.
 const APPEND_PATIENCE_MS: u64 = 500;
 
+const YEAR_MS: u64 = 365 * 86_400_000;
+
 /// What a coordinator's process waits for.
 #[derive(Debug)]
 pub enum ReplicaTimer {
@@ -91,6 +93,9 @@ impl Replica {
             return outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Boot));
         };
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
+        let last_ms = copy.stored.marks.values().map(|mark| mark.tick.end_ms()).max();
+        let is_likely = |ms: u64| (ms.max(copy.stored.term.0 * 1000)..ms + YEAR_MS).contains(&now.unix_ms);
+        outside.timeless_starts_ms.extend((!last_ms.is_some_and(is_likely)).then_some(outside.agenda.now_ms));
         let mut machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
         machine.set_bounds(outside.plan.bounds);
         if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {

@@ -78,6 +78,8 @@ pub struct Outside<'a> {
     pub lost_votes: Vec<(usize, Range<u64>)>,
     /// Each time that a coordinator's process first read a message from a site.
     pub first_heard_ms: Vec<u64>,
+    /// Each time that one started with a store and a wall clock from which it could not tell the time.
+    pub timeless_starts_ms: Vec<u64>,
     /// Each time that a site took a new log id.
     pub renewals: Vec<(usize, u64)>,
     /// How many processes have stopped on each node.
@@ -124,8 +126,6 @@ pub struct World<'a> {
     pub doubts: Vec<(usize, u64)>,
     /// Each time that a coordinator's packets were slow, as its index among the faults and that coordinator.
     pub slow_coordinators: Vec<(usize, usize)>,
-    /// When a coordinator's process began again.
-    pub restarts_ms: Vec<u64>,
     pub has_rolled_back: bool,
     feeds: Vec<SiteTraffic>,
     requests: Requests,
@@ -169,6 +169,7 @@ impl<'a> World<'a> {
             site_of_host,
             lost_votes: Vec::new(),
             first_heard_ms: Vec::new(),
+            timeless_starts_ms: Vec::new(),
             renewals: Vec::new(),
             deaths: BTreeMap::new(),
             #[cfg(test)]
@@ -189,7 +190,6 @@ impl<'a> World<'a> {
             last_end_ms: 0,
             doubts: Vec::new(),
             slow_coordinators: Vec::new(),
-            restarts_ms: Vec::new(),
             has_rolled_back: false,
             feeds: (0..sites).map(|site| traffic.site(site)).collect(),
             requests: Requests::of(&plan.flows),

@@ -25,6 +25,9 @@ const CATCH_UP_MS: i64 = 3 * TOLERANCE_MS;
 /// One site's word is taken for a time that is at most this far ahead of a wall clock that may be right.
 const BORROW_AHEAD_MS: i64 = 60_000;
 
+/// A wall clock that nobody confirms is not believed if it is further than this ahead of the store: a year.
+const UNCONFIRMED_AHEAD_MS: u64 = 365 * 86_400_000;
+
 /// The fleet's time moves toward the wall clocks by this many microseconds in each millisecond. That is ten times a
 /// poor crystal's drift, and slow enough for a site that is corrected once a minute to stay within the tolerance.
 const STEERING_RATE: i64 = 1;
@@ -40,8 +43,12 @@ enum Node {
 pub(crate) struct KnownFleet {
     /// How many sites and coordinators it has.
     pub nodes: usize,
+    /// Whether it has only this coordinator.
+    pub is_lone: bool,
     /// An instant that its time has passed.
     pub last_ms: u64,
+    /// The second that its last term is named after, as an instant.
+    pub term_ms: u64,
 }
 
 /// What another node's last reading said.
@@ -62,6 +69,8 @@ pub(crate) struct CoordinatorClock {
     is_set: bool,
     /// Whether it goes by the word of a minority until more are heard. It leads on that time, but tells it to nobody.
     is_borrowed: bool,
+    /// Whether it goes by its own wall clock, having heard nobody. It leads on that time too, and tells it to nobody.
+    is_presumed: bool,
     wait_until_ms: u64,
     votes: BTreeMap<Node, Vote>,
     has_new_votes: bool,
@@ -77,6 +86,7 @@ impl CoordinatorClock {
             clock: Clock::from_wall(machine),
             is_set: false,
             is_borrowed: false,
+            is_presumed: false,
             wait_until_ms: machine.steady_ms + WAIT_MS,
             votes: BTreeMap::new(),
             has_new_votes: true,
@@ -94,9 +104,9 @@ impl CoordinatorClock {
         self.is_set = true;
     }
 
-    /// Whether the time rests on more than this machine's wall clock.
+    /// Whether the time rests on more than this machine's wall clock: on other nodes, or else on the store.
     pub fn is_known(&self) -> bool {
-        self.is_set || self.is_borrowed
+        self.is_set || self.is_borrowed || self.is_presumed
     }
 
     /// Whether the time is known, or has been waited for.
@@ -159,8 +169,8 @@ impl CoordinatorClock {
     }
 
     /// Steps to the time that most nodes have, and is set once they agree with it.
-    fn take_time(&mut self, machine: Now, KnownFleet { nodes, last_ms }: KnownFleet) {
-        let has_waited = self.is_ready(machine);
+    fn take_time(&mut self, machine: Now, KnownFleet { nodes, is_lone, last_ms, term_ms }: KnownFleet) {
+        let (has_waited, before) = (self.is_ready(machine), self.clock.offset_ms(machine));
         let mut times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
         // A fleet of two has no majority. A site that has kept the fleet's time knows best, and else the coordinator.
         let is_pair = nodes == 2 && times.len() == 1;
@@ -188,6 +198,12 @@ impl CoordinatorClock {
         if has_waited && !self.is_set && self.votes.len() == 1 {
             self.break_tie(machine, last_ms);
         }
+        // A lone coordinator may never hear a site, and owes UNCERTAIN all the same. A term that is named after a wall
+        // clock which is ahead of the store is the latest, unless both have gone backward. An empty store says nothing.
+        let is_plausible = (last_ms.max(term_ms)..last_ms + UNCONFIRMED_AHEAD_MS)
+            .contains(&self.clock.read(machine).unix_ms);
+        self.is_presumed |= has_waited && self.votes.is_empty() && is_lone && last_ms > 0 && is_plausible;
+        self.is_presumed &= self.clock.offset_ms(machine) == before;
     }
 
     /// Only one node of a larger fleet has been heard, and it disagrees. It may be a liar, and a time that is too late can

@@ -23,6 +23,10 @@ impl Machine {
     }
 }
 
+fn known(nodes: usize, last_ms: u64) -> KnownFleet {
+    KnownFleet { nodes, is_lone: true, last_ms, term_ms: last_ms }
+}
+
 /// A lone coordinator on machine 0, and a site on each of the others.
 struct Fleet {
     ms: u64,
@@ -71,7 +75,7 @@ impl Fleet {
     fn pass(&mut self, ms: u64) {
         self.exchange(ONE_WAY_MS);
         self.ms += ms;
-        let fleet = KnownFleet { nodes: self.machines.len() + self.unheard, last_ms: START_MS };
+        let fleet = known(self.machines.len() + self.unheard, START_MS);
         self.coordinator.step(self.machines[0].read(self.ms), || fleet, [].into_iter());
     }
 
@@ -135,6 +139,25 @@ fn the_only_site_that_is_heard_corrects_a_coordinator_but_sets_no_clock() {
 }
 
 #[test]
+fn a_lone_coordinator_that_hears_nobody_goes_by_a_wall_clock_that_its_store_makes_likely() {
+    let cases = [
+        (0, known(4, START_MS), true),
+        (240 * HOUR_MS, known(4, START_MS), true),
+        (-HOUR_MS, known(4, START_MS), false),
+        (24_000 * HOUR_MS, known(4, START_MS), false),
+        (0, known(4, 0), false),
+        (0, KnownFleet { term_ms: START_MS + 60_000, ..known(4, START_MS) }, false),
+        (0, KnownFleet { is_lone: false, ..known(4, START_MS) }, false),
+    ];
+    for (wall_error_ms, fleet, is_known) in cases {
+        let machine = Machine { wall_error_ms, ..Machine::default() };
+        let mut clock = CoordinatorClock::new(machine.read(0));
+        clock.step(machine.read(2_000), || fleet, [].into_iter());
+        assert_eq!(clock.is_known(), is_known, "{wall_error_ms}, {fleet:?}");
+    }
+}
+
+#[test]
 fn messages_that_are_held_up_move_no_clock() {
     let mut fleet = Fleet::start(&[0; 4]);
     fleet.exchange(30_000);
@@ -186,11 +209,7 @@ fn no_reading_of_one_site_moves_the_coordinator() {
         let lie = Reading { steady_ms, offset_ms, wall_lead_ms: offset_ms, echo_ms, is_set: true, purpose };
         fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), SiteId(1), lie);
         fleet.ms += 60_000;
-        fleet.coordinator.step(
-            fleet.machines[0].read(fleet.ms),
-            || KnownFleet { nodes: 2, last_ms: 0 },
-            [].into_iter(),
-        );
+        fleet.coordinator.step(fleet.machines[0].read(fleet.ms), || known(2, 0), [].into_iter());
     }
     assert_eq!(fleet.worst_error_ms(), 0);
 }

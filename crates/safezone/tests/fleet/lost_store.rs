@@ -142,3 +142,12 @@ async fn a_store_that_was_cut_short_is_refused_with_what_to_do() {
         assert!(said.contains("move it aside") && !said.contains("panicked"), "{said}");
     }
 }
+
+#[tokio::test]
+async fn a_lone_coordinator_that_restarts_and_hears_no_site_says_uncertain() {
+    let mut cluster = Cluster::start(Spec::new(BINARY, FIRST, 2)).await.unwrap();
+    until(&cluster, "busy", "status", "SAFE").await;
+    [COORDINATOR, Node::Site(0), Node::Site(1)].into_iter().for_each(|node| cluster[node].kill());
+    cluster.restart(COORDINATOR).await.unwrap();
+    until(&cluster, "busy", "reason_code", "missing_sites").await;
+}
