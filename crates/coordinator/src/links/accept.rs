@@ -7,7 +7,7 @@ use safezone_net::link::{Incoming, Listener, Role};
 use safezone_protocol::store::Fleet;
 use safezone_protocol::{CoordinatorId, SiteId};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
 use super::allowance::{Allowance, SizeLimit};
@@ -19,6 +19,8 @@ use crate::store::Store;
 
 pub struct Acceptor {
     store: Store,
+    /// Until it has, the fleet is only the flags', in which a site may have another id.
+    has_read_store: watch::Receiver<bool>,
     inputs: mpsc::Sender<Input>,
     refused: RefusedSites,
     peers_runtime: Handle,
@@ -33,12 +35,13 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    pub fn new(replica: &Replica, peers_runtime: Handle) -> Self {
+    pub fn new(replica: &Replica, peers_runtime: Handle, has_read_store: watch::Receiver<bool>) -> Self {
         let (store, inputs) = (replica.store.clone(), replica.driver.inputs.clone());
         let peer_ids = replica.others().map(|(id, peer)| (peer.name.clone(), id)).collect();
         let (peer_links, fleet, site_ids) = Default::default();
         Self {
             store,
+            has_read_store,
             inputs,
             refused: replica.refused_sites.clone(),
             peers_runtime,
@@ -68,6 +71,9 @@ impl Acceptor {
                 }
             };
             match incoming.hello.role {
+                Role::Site if !*self.has_read_store.borrow() => {
+                    tokio::spawn(incoming.refuse("this coordinator cannot read the store yet"));
+                }
                 Role::Site => self.greet_site(incoming),
                 Role::Peer => self.greet_peer(incoming),
             }

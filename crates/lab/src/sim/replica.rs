@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_coordinator::CHECK_STORE_EVERY;
-use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS};
+use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS, STORE_WAIT_MS};
 use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
 use safezone_protocol::store::{Commit, Reply, Request, Stored};
 use safezone_protocol::wire::max_report_bytes;
@@ -26,8 +26,8 @@ const YEAR_MS: u64 = 365 * 86_400_000;
 /// What a coordinator's process waits for.
 #[derive(Debug)]
 pub enum ReplicaTimer {
-    /// It must read the store before it can start.
-    Boot,
+    /// It tries to read the store before it starts, and has done since this instant.
+    Boot(u64),
     Step,
     Dial(usize),
     /// Its copy of the store may be behind.
@@ -57,6 +57,7 @@ pub struct Process {
     election: (u64, u64),
     /// When it last looked whether the store has gone backward.
     checked_store_ms: u64,
+    has_read_store: bool,
     has_heard_a_site: bool,
     /// The copy as the state machine last heard of it.
     told: Stamp,
@@ -89,14 +90,26 @@ impl Replica {
     }
 
     pub fn start(&mut self, outside: &mut Outside) {
-        let Some(copy) = outside.read_store(self.index).cloned() else {
-            return outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Boot));
-        };
+        self.boot(outside, outside.agenda.now_ms);
+    }
+
+    fn boot(&mut self, outside: &mut Outside, since_ms: u64) {
+        let head = outside.read_store(self.index).cloned();
+        let has_read_store = head.is_some();
+        if !has_read_store && outside.agenda.now_ms < since_ms + STORE_WAIT_MS {
+            return outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Boot(since_ms)));
+        }
+        let copy = head.unwrap_or_else(|| outside.store.seed().clone());
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
-        let last_ms = copy.stored.marks.values().map(|mark| mark.tick.end_ms()).max();
-        let is_likely = |ms: u64| (ms.max(copy.stored.term.0 * 1000)..ms + YEAR_MS).contains(&now.unix_ms);
+        let stored = &outside.store.head().stored;
+        let last_ms = stored.marks.values().map(|mark| mark.tick.end_ms()).max();
+        let is_likely = |ms: u64| (ms.max(stored.term.0 * 1000)..ms + YEAR_MS).contains(&now.unix_ms);
         outside.timeless_starts_ms.extend((!last_ms.is_some_and(is_likely)).then_some(outside.agenda.now_ms));
         let mut machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
+        if !has_read_store {
+            machine = machine.without_the_store();
+            outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Follow));
+        }
         machine.set_bounds(outside.plan.bounds);
         if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {
             machine.set_adviser(adviser);
@@ -111,6 +124,7 @@ impl Replica {
             stream_grace,
             election: (outside.store.elections, now.steady_ms),
             checked_store_ms: now.steady_ms,
+            has_read_store,
             has_heard_a_site: false,
             told,
             request,
@@ -131,7 +145,7 @@ impl Replica {
     pub fn handle_timer(&mut self, outside: &mut Outside, timer: ReplicaTimer) {
         let (now, node, id) = (self.clock.read(&outside.agenda), self.node(), self.id());
         match (timer, &mut self.process) {
-            (ReplicaTimer::Boot, _) => self.start(outside),
+            (ReplicaTimer::Boot(since_ms), _) => self.boot(outside, since_ms),
             (_, None) => {}
             (ReplicaTimer::Step, Some(process)) => {
                 process.step(outside, now, id);
@@ -145,6 +159,8 @@ impl Replica {
                 Some(head) => {
                     process.catch_up(head);
                     process.note_election(now, outside.store.elections);
+                    process.has_read_store = true;
+                    process.machine.handle_store_read(now);
                 }
                 None => outside.wake(node, RETRY_MS, Input::Replica(ReplicaTimer::Follow)),
             },
@@ -336,7 +352,7 @@ impl Process {
         let Some(&site) = self.ids.get(&socket) else {
             return outside.network.close(&mut outside.agenda, socket);
         };
-        let is_member = self.is_member(site);
+        let is_member = self.has_read_store && self.is_member(site);
         let links = self.sites.entry(site).or_default();
         match (segment, links.get_mut(&socket)) {
             (Segment::Hello, _) if is_member => {

@@ -86,6 +86,11 @@ impl Store {
         Self { chain: vec![Arc::new(empty)], writers: Vec::new(), stalls: 0, resumes_ms: 0, elections: 0 }
     }
 
+    /// What a coordinator goes by until it has read the store.
+    pub fn seed(&self) -> &Arc<State> {
+        &self.chain[0]
+    }
+
     pub fn head(&self) -> &Arc<State> {
         &self.chain[self.chain.len() - 1]
     }

@@ -201,7 +201,8 @@ impl<'a> World<'a> {
     pub fn run(&mut self) {
         let (plan, start_ms) = (self.outside.plan, self.outside.agenda.start_ms);
         for node in (0..plan.coordinators).map(Node::Coordinator) {
-            self.outside.wake(node, plan.boot_ms..=plan.boot_ms, Input::Replica(ReplicaTimer::Boot));
+            let boot = ReplicaTimer::Boot(self.outside.agenda.now_ms + plan.boot_ms);
+            self.outside.wake(node, plan.boot_ms..=plan.boot_ms, Input::Replica(boot));
         }
         for (tick, site) in self.requests.arrivals().take_while(|(tick, _)| *tick < 0) {
             let batch = self.requests.batch((tick, site), plan.rules.fields());

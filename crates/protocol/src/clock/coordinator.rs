@@ -144,17 +144,17 @@ impl CoordinatorClock {
         (reading.purpose == Purpose::Ask).then(|| self.reading(machine, Purpose::Answer, Some(vote.heard)))
     }
 
-    /// Counts the votes, and gives the readings for `peers`.
+    /// Counts the votes, and gives the readings for `peers`. With no `fleet`, it takes the time only from a peer that knows it.
     pub fn step(
         &mut self,
         machine: Now,
-        fleet: impl FnOnce() -> KnownFleet,
+        fleet: impl FnOnce() -> Option<KnownFleet>,
         peers: impl Iterator<Item = CoordinatorId>,
     ) -> Vec<(CoordinatorId, Reading)> {
         let is_due = machine.steady_ms >= self.exchange_due_ms;
         let has_new_votes = std::mem::take(&mut self.has_new_votes);
         if !self.is_set && (is_due || has_new_votes) {
-            self.take_time(machine, fleet());
+            fleet().into_iter().for_each(|fleet| self.take_time(machine, fleet));
         } else if is_due && machine.steady_ms >= self.follows_until_ms {
             self.keep_time(machine);
         }

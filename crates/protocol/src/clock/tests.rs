@@ -76,7 +76,7 @@ impl Fleet {
         self.exchange(ONE_WAY_MS);
         self.ms += ms;
         let fleet = known(self.machines.len() + self.unheard, START_MS);
-        self.coordinator.step(self.machines[0].read(self.ms), || fleet, [].into_iter());
+        self.coordinator.step(self.machines[0].read(self.ms), || Some(fleet), [].into_iter());
     }
 
     fn pass_minutes(&mut self, minutes: u64) {
@@ -152,7 +152,7 @@ fn a_lone_coordinator_that_hears_nobody_goes_by_a_wall_clock_that_its_store_make
     for (wall_error_ms, fleet, is_known) in cases {
         let machine = Machine { wall_error_ms, ..Machine::default() };
         let mut clock = CoordinatorClock::new(machine.read(0));
-        clock.step(machine.read(2_000), || fleet, [].into_iter());
+        clock.step(machine.read(2_000), || Some(fleet), [].into_iter());
         assert_eq!(clock.is_known(), is_known, "{wall_error_ms}, {fleet:?}");
     }
 }
@@ -209,7 +209,7 @@ fn no_reading_of_one_site_moves_the_coordinator() {
         let lie = Reading { steady_ms, offset_ms, wall_lead_ms: offset_ms, echo_ms, is_set: true, purpose };
         fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), SiteId(1), lie);
         fleet.ms += 60_000;
-        fleet.coordinator.step(fleet.machines[0].read(fleet.ms), || known(2, 0), [].into_iter());
+        fleet.coordinator.step(fleet.machines[0].read(fleet.ms), || Some(known(2, 0)), [].into_iter());
     }
     assert_eq!(fleet.worst_error_ms(), 0);
 }
