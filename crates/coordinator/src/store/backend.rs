@@ -36,6 +36,9 @@ pub trait Backend: Send + Sync {
     /// call or an earlier try succeeded.
     async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected>;
 
+    /// The records that it holds after `stamp`, in order.
+    async fn records_after(&self, stamp: Stamp) -> Vec<Packed>;
+
     /// The records that it holds.
     async fn stamps(&self) -> Vec<Stamp>;
 

@@ -18,6 +18,9 @@ use crate::json::{Config, Edit, Subject};
 /// How many edits of the rules are kept, and how many of the fleet.
 const EDITS_MAX: usize = 1000;
 
+/// For how many terms a copy remembers its last record.
+const REMEMBERED_TERMS: usize = 64;
+
 /// More than the members of etcd that a copy follows.
 const REMEMBERED_RECORDS: usize = 8;
 
@@ -42,6 +45,7 @@ impl SharedCopy {
             configs: BTreeMap::new(),
             edits: BTreeMap::new(),
             checkpoints: Checkpoints::default(),
+            term_ends: BTreeMap::new(),
             fleet_record: Stamp::default(),
             lineage_record: Stamp::default(),
             marks_record: Stamp::default(),
@@ -52,6 +56,13 @@ impl SharedCopy {
             stored: watch::Sender::new(seed),
             last_taken: Arc::default(),
         }
+    }
+
+    /// What `stored` comes to with these records, which leave this copy as it is.
+    pub fn preview(&self, stored: Stored, records: Vec<Packed>) -> anyhow::Result<Stored> {
+        let scratch = Self::new(stored, self.whole.borrow().retention);
+        scratch.take_in(records)?;
+        Ok(scratch.stored.borrow().clone())
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -110,6 +121,8 @@ pub struct LocalCopy {
     /// Oldest first, each with its record.
     edits: BTreeMap<Subject, VecDeque<(Stamp, Edit)>>,
     checkpoints: Checkpoints,
+    /// Its last record of each recent term.
+    term_ends: BTreeMap<Term, Stamp>,
     fleet_record: Stamp,
     lineage_record: Stamp,
     marks_record: Stamp,
@@ -162,6 +175,11 @@ impl LocalCopy {
         needed
     }
 
+    /// Its last record of the term of `head`, or of the term before that. It has taken in none between that and `head`.
+    pub(super) fn last_toward(&self, head: Stamp) -> Option<Stamp> {
+        self.term_ends.range(..=head.term).next_back().map(|(_, stamp)| *stamp)
+    }
+
     /// The part of a checkpoint that the next record of `term` should carry, if any.
     pub(super) fn next_checkpoint_part(&self, term: Term) -> Option<CheckpointPart> {
         let in_force = || {
@@ -208,6 +226,10 @@ impl LocalCopy {
             let edits = self.edits.entry(edit.subject).or_default();
             edits.push_back((stamp, edit));
             edits.drain(..edits.len().saturating_sub(EDITS_MAX));
+        }
+        self.term_ends.insert(stamp.term, stamp);
+        if self.term_ends.len() > REMEMBERED_TERMS {
+            self.term_ends.pop_first();
         }
         self.stamp = stamp;
         self.stored.term = stamp.term;

@@ -167,7 +167,7 @@ impl Replica {
             (ReplicaTimer::Appended(serial, head), Some(process)) => {
                 head.iter().for_each(|head| process.catch_up(head));
                 if process.request.as_ref().is_some_and(|request| request.0 == serial) {
-                    self.write(outside, now, head.map(|head| head.stamp));
+                    self.write(outside, now, head.as_deref());
                 }
             }
         }
@@ -223,7 +223,8 @@ impl Replica {
     }
 
     /// Answers the store request or sends its next transaction, given the head that the last one met.
-    fn write(&mut self, outside: &mut Outside, now: Now, head: Option<Stamp>) {
+    fn write(&mut self, outside: &mut Outside, now: Now, met: Option<&State>) {
+        let head = met.map(|met| met.stamp);
         let id = self.id();
         let Some(process) = &mut self.process else { return };
         let Some((serial, request)) = process.request.take() else { return };
@@ -238,10 +239,14 @@ impl Replica {
             }
             Request::Claim { term, .. } => {
                 process.claimed = Some(*term);
-                Ok((
-                    head.filter(|head| head < stamp).unwrap_or(*stamp),
-                    Commit { term: *term, ..Commit::default() },
-                ))
+                let mut claim = Commit { term: *term, ..Commit::default() };
+                if let Some(met) = met.filter(|met| met.stamp < *stamp) {
+                    let mut kept = stored.clone();
+                    kept.keep_later_edits(&met.stored);
+                    (claim.rules, claim.fleet, claim.lineage) =
+                        (Some(kept.rules), Some(kept.fleet), Some(kept.lineage));
+                }
+                Ok((head.filter(|head| head < stamp).unwrap_or(*stamp), claim))
             }
             Request::Commit(_) if head == Some(sent) || *stamp == sent => Err(Reply::Committed),
             Request::Commit(commit) if !owns(commit.term) || went_backward.is_some() => {

@@ -143,6 +143,13 @@ impl Backend for Etcd {
         self.members.hedge(gap, |member| append(member.clone())).await
     }
 
+    async fn records_after(&self, stamp: Stamp) -> Vec<Packed> {
+        let (key, range_end) = (format!("{}\0", self.keys.record(stamp)), self.keys.records_end().into());
+        let request = RangeRequest { range_end, ..RangeRequest::of(key) };
+        let found = self.read(SLOW_GAP, &request, |_, found| Ok(found)).await;
+        found.pairs.into_iter().map(|pair| Packed(pair.value)).collect()
+    }
+
     async fn stamps(&self) -> Vec<Stamp> {
         let (prefix, range_end) = (self.keys.records(), self.keys.records_end().into());
         let request = RangeRequest { range_end, keys_only: true, ..RangeRequest::of(prefix.clone()) };

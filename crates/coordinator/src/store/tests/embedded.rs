@@ -87,6 +87,25 @@ async fn a_cursor_among_changes_that_the_store_lost_is_gone() {
 }
 
 #[tokio::test]
+async fn a_claim_keeps_the_edits_that_the_store_took_after_it_forgot_an_earlier_one() {
+    let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut leader = open(first.path(), AMPLE).await;
+    assert!(leader.claims(0, 5).await);
+    // The standby's copy has the leader's term, and then a claim of its own that the leader's store lacks.
+    let mut standby = open(second.path(), AMPLE).await;
+    standby.store.copy.take_in(leader.store.backend.records_after(Stamp::default()).await).unwrap();
+    assert!(standby.claims(5, 6).await);
+    let fleet = Arc::new(Fleet { version: 2, ..Fleet::clone(&seed(9).fleet) });
+    assert!(leader.commits(Commit { rules: Some(rules(2)), ..commit(5, &[]) }).await);
+    assert!(leader.commits(Commit { fleet: Some(fleet.clone()), ..commit(5, &[]) }).await);
+
+    let mut standby = Author::new(Store::new(leader.store.backend.clone(), standby.store.copy.clone()), 1);
+    assert!(standby.claims(6, 7).await);
+    let stored = leader.store.stored();
+    assert_eq!((stored.term, stored.rules.version, stored.fleet), (Term(7), 2, fleet));
+}
+
+#[tokio::test]
 async fn a_rule_that_is_redefined_has_no_status_until_it_gets_a_new_one() {
     let directory = tempfile::tempdir().unwrap();
     let mut author = open(directory.path(), AMPLE).await;
