@@ -71,6 +71,8 @@ pub(crate) struct CoordinatorClock {
     is_borrowed: bool,
     /// Whether it goes by its own wall clock, having heard nobody. It leads on that time too, and tells it to nobody.
     is_presumed: bool,
+    /// The time of the only site, if its own was preferred with nothing to tell which is right.
+    overruled_ms: u64,
     wait_until_ms: u64,
     votes: BTreeMap<Node, Vote>,
     has_new_votes: bool,
@@ -87,6 +89,7 @@ impl CoordinatorClock {
             is_set: false,
             is_borrowed: false,
             is_presumed: false,
+            overruled_ms: 0,
             wait_until_ms: machine.steady_ms + WAIT_MS,
             votes: BTreeMap::new(),
             has_new_votes: true,
@@ -107,6 +110,12 @@ impl CoordinatorClock {
     /// Whether the time rests on more than this machine's wall clock: on other nodes, or else on the store.
     pub fn is_known(&self) -> bool {
         self.is_set || self.is_borrowed || self.is_presumed
+    }
+
+    /// A time that earlier terms may have been named after, although this clock has not reached it.
+    /// See the plan `epoch-goes-back-on-a-slow-clock`.
+    pub fn overruled_ms(&self) -> u64 {
+        self.overruled_ms
     }
 
     /// Whether the time is known, or has been waited for.
@@ -177,6 +186,10 @@ impl CoordinatorClock {
         // But not with a wall clock that is behind what the store has seen. See the plan `52013162-shrunk`.
         if is_pair && has_waited && machine.unix_ms >= last_ms && self.votes.values().all(|vote| !vote.is_set)
         {
+            if let Some(offset_ms) = times[0].ahead_of(before + TOLERANCE_MS).filter(|_| last_ms == 0) {
+                let ahead_ms = offset_ms.abs_diff(before);
+                self.overruled_ms = self.clock.read(machine).unix_ms + ahead_ms.min(UNCONFIRMED_AHEAD_MS);
+            }
             times.clear();
         }
         if !is_pair || self.votes.values().all(|vote| !vote.is_set) {
