@@ -60,6 +60,11 @@ impl Screen {
             && section.windows().filter_map(|window| window.caveat.as_ref()).all(is_short)
     }
 
+    /// Whether this process has had any report of a site.
+    pub fn has_heard(&self, site: SiteId) -> bool {
+        self.sites.contains_key(&site)
+    }
+
     /// Whether to believe that `term` has begun, because a site names it. `own` is the term that this coordinator
     /// leads or stands for, and would have to give up.
     ///
