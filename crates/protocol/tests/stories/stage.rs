@@ -123,6 +123,8 @@ pub struct Stage {
     pub stalled: Option<usize>,
     /// Alters each report of the last site.
     pub forgery: Option<fn(&mut Report)>,
+    /// How long the store takes to answer a claim.
+    pub claim_ms: u64,
     /// How often a site has switched to other rules.
     pub installs: usize,
     last_probe: Option<(u8, usize, ToSite)>,
@@ -201,6 +203,7 @@ impl Stage {
             held_up: None,
             stalled: None,
             forgery: None,
+            claim_ms: 0,
             installs: 0,
             last_probe: None,
             advice: Arc::default(),
@@ -544,8 +547,10 @@ impl Stage {
                     }
                     coordinator::Output::Event(_) => {}
                     coordinator::Output::Store(request) => {
+                        let due_ms = now.steady_ms
+                            + if matches!(request, Request::Claim { .. }) { self.claim_ms } else { 0 };
                         let reply = self.transact(id, request);
-                        self.in_flight.extend(reply.map(|reply| (now.steady_ms, Packet::Store(id, reply))));
+                        self.in_flight.extend(reply.map(|reply| (due_ms, Packet::Store(id, reply))));
                     }
                 }
             }
