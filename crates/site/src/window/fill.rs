@@ -18,6 +18,8 @@ use super::{Gaps, Pane};
 pub struct Fill {
     pub(super) generation: Generation,
     pub(super) tables: Tables,
+    /// The first batch that its tables were given.
+    pub(super) first_position: Option<u64>,
     ticks: Range<Tick>,
     /// The rules that are waiting for it, by index.
     waiting: Vec<usize>,
@@ -38,6 +40,7 @@ impl Fill {
         Self {
             tables: Tables::new(&rules),
             generation: Generation::new(rules, Tick(0)),
+            first_position: None,
             ticks,
             waiting,
             gaps: Gaps::default(),
@@ -66,6 +69,7 @@ impl Fill {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
         self.generation.push(tick, span, &pane.sums);
         self.tables.push(tick, pane);
+        self.first_position.get_or_insert(span.first);
     }
 
     pub(super) fn save(&self) -> SavedFill {
@@ -76,6 +80,13 @@ impl Fill {
         let SavedFill { generation, ticks, gaps } = saved;
         let generation =
             Generation::restore(generation, sets, tick, position).filter(|_| ticks.end.0 < MAX_COUNT)?;
-        Some(Self { generation, tables: Tables::default(), ticks, waiting: Vec::new(), gaps })
+        Some(Self {
+            generation,
+            tables: Tables::default(),
+            first_position: None,
+            ticks,
+            waiting: Vec::new(),
+            gaps,
+        })
     }
 }

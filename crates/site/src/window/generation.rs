@@ -8,6 +8,7 @@ use safezone_rules::sums::Derivation;
 use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
+use super::lookback::in_longest_of;
 use super::saved_parts::{MAX_COUNT, RuleSets, SavedRules};
 use super::track::{SavedPane, Shortfall, Track};
 use super::{Gaps, Lookback};
@@ -107,8 +108,12 @@ impl Generation {
     }
 
     /// What its panes lack for a rule at `tick`.
-    pub fn shortfall(&self, lookup: &Lookup, tick: Tick) -> Shortfall {
-        let parts = lookup.parts.iter().filter_map(|it| self.tracks[it.track].shortfall(it.lookback, tick));
+    pub fn shortfall(&self, rule: &Rule, lookup: &Lookup, tick: Tick) -> Shortfall {
+        let parts = lookup.parts.iter().filter_map(|&Part { lookback, track, .. }| {
+            let shortfall = self.tracks[track].shortfall(lookback, tick)?;
+            let lacks_through = shortfall.lacks_through.map(|it| in_longest_of(&rule.windows, lookback, it));
+            Some(Shortfall { lacks_through, ..shortfall })
+        });
         let is_inexact = self.unsure_field(lookup).is_some();
         parts.fold(Shortfall { lacks_through: None, is_inexact }, Shortfall::and)
     }

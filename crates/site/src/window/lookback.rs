@@ -20,6 +20,12 @@ pub fn can_use_panes_of(lookback: Lookback, step_ticks: u64) -> bool {
     step_ticks <= lookback.step_ticks || (lookback.offset_ticks == 0 && lookback.ticks >= step_ticks)
 }
 
+/// A gap up to `through` that concerns one lookback of a rule alone, as the gap in its longest that ends no sooner.
+pub fn in_longest_of(lookbacks: &[Lookback], lookback: Lookback, through: Tick) -> Tick {
+    let longest = lookbacks.iter().map(|it| it.ticks + it.offset_ticks).max().unwrap_or(0);
+    through - longest.saturating_sub(lookback.span_ticks())
+}
+
 /// A lookback at one tick. Panes are known by the ticks that they end with.
 #[derive(Clone, Copy)]
 pub struct Edges {

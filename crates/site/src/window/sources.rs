@@ -93,7 +93,7 @@ impl Window {
         let mut found = Found { generations: Vec::new(), fills: Vec::new() };
         for generation in self.generations.iter_mut().rev() {
             let Some(lookup) = generation.lookup(&rules, rule, tick) else { break };
-            let has_hole = generation.shortfall(&lookup, tick).lacks_through.is_some();
+            let has_hole = generation.shortfall(rule, &lookup, tick).lacks_through >= Some(generation.from);
             found.generations.push(lookup);
             if has_hole || generation.from.0 <= rule.span_at(tick.0).start {
                 break;
@@ -155,7 +155,8 @@ impl Window {
 
     fn shortfall(&self, rule: &Rule, sources: &Sources) -> Shortfall {
         let lacks_through = sources.gaps.last_tick().filter(|it| it.0 >= rule.span_at(self.tick.0).start);
-        let parts = self.parts(sources).map(|(generation, lookup)| generation.shortfall(lookup, self.tick));
+        let parts =
+            self.parts(sources).map(|(generation, lookup)| generation.shortfall(rule, lookup, self.tick));
         parts.fold(Shortfall { lacks_through, is_inexact: false }, Shortfall::and)
     }
 }

@@ -16,6 +16,7 @@ use crate::window::Gaps;
 pub(super) struct Past {
     pub table: Table,
     pub gaps: Gaps,
+    pub first_position: u64,
 }
 
 /// The tables from before an edit, and their rules.
@@ -74,16 +75,27 @@ impl<'a> Older<'a> {
         let (_, conversion, old) = ranked.min_by_key(|(rank, ..)| *rank)?;
         let (table, mut gaps) = conversion.carry_out(now);
         gaps.merge(old.gaps.unfilled());
-        Some(Past { table, gaps })
+        Some(Past { table, gaps, first_position: old.first_position })
     }
 }
 
 impl Tables {
-    /// The tables for `rules`, which replace `old_rules` with the tick `from`.
-    pub fn hand_over(mut self, old_rules: &RuleSet, rules: &RuleSet, from: Tick) -> Self {
+    /// The tables for `rules`, which replace `old_rules` with the tick `from` and the batch `next_position`.
+    /// `first_position` gives the oldest batch that is then in an old rule's window.
+    pub fn hand_over(
+        mut self,
+        (old_rules, first_position): (&RuleSet, impl Fn(usize) -> Option<u64>),
+        rules: &RuleSet,
+        (from, next_position): (Tick, u64),
+    ) -> Self {
         for entry in &mut self.entries {
             if let Some(past) = entry.past.take() {
                 entry.prepend(*past, from);
+            }
+            let first = first_position(self.rules[entry.source].0).unwrap_or(next_position);
+            // The batches of a window that is still filling are not all known.
+            if entry.fill_until.is_none() {
+                entry.first_position = entry.first_position.max(first);
             }
         }
         let (older, mut next) = (Older(&self, old_rules), Self::new(rules));
@@ -94,7 +106,7 @@ impl Tables {
                 Some(kept) => *entry = Entry { source: entry.source, ..kept },
                 None => {
                     entry.past = older.past(sharers[0], &entry.table.shape, from).map(Box::new);
-                    entry.fill_until = Some(from);
+                    (entry.fill_until, entry.first_position) = (Some(from), next_position);
                     entry.gaps.note(Caveat::Filling, from - 1);
                 }
             }
@@ -107,13 +119,20 @@ impl Tables {
         next
     }
 
-    /// Puts the tables of a fill, which ends before `until`, in front of those that wait for them.
-    pub fn take_older(&mut self, older: Self, until: Tick, gaps: impl Fn(usize) -> Gaps, now: Tick) {
+    /// Puts the tables of a fill, which ends before `until` and begins with the batch `first`, in front of those that wait for them.
+    pub fn take_older(
+        &mut self,
+        older: Self,
+        (first, until): (Option<u64>, Tick),
+        gaps: impl Fn(usize) -> Gaps,
+        now: Tick,
+    ) {
         for Entry { table, mut arrivals, .. } in older.entries {
             let waits =
                 |entry: &&mut Entry| entry.fill_until == Some(until) && entry.table.shape == table.shape;
             let Some(entry) = self.entries.iter_mut().find(waits) else { continue };
-            let logged = Past { table, gaps: gaps(self.rules[entry.source].0) };
+            let first_position = first.unwrap_or(entry.first_position);
+            let logged = Past { table, first_position, gaps: gaps(self.rules[entry.source].0) };
             let log_gap = logged.gaps.last_tick();
             arrivals.append(&entry.arrivals);
             entry.arrivals = arrivals;
@@ -142,11 +161,11 @@ impl Entry {
         self.fill_until.is_some_and(|until| tick < self.table.forgets_at(until - 1))
     }
 
-    fn prepend(&mut self, Past { mut table, gaps }: Past, now: Tick) {
+    fn prepend(&mut self, Past { mut table, gaps, first_position }: Past, now: Tick) {
         if let Some(last) = table.last_records(now).map(|(_, last)| last).max() {
             self.arrivals.note_key(table.expiry(last));
         }
         table.append(&self.table, now);
-        (self.table, self.gaps) = (table, gaps);
+        (self.table, self.gaps, self.first_position) = (table, gaps, first_position);
     }
 }

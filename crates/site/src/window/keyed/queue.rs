@@ -1,6 +1,7 @@
 //! The panes of those sums of a keyed rule that share a window and an offset, and their totals by slot.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use safezone_protocol::Tick;
@@ -22,6 +23,8 @@ pub(super) struct Queue {
     /// How many of the oldest panes are in `totals`. The others wait for the offset to pass.
     entered: usize,
     totals: Vec<i128>,
+    /// The ticks whose records came from an old table with longer panes, and so count as older than they are.
+    pub blurred: Option<RangeInclusive<Tick>>,
 }
 
 impl Queue {
@@ -29,7 +32,31 @@ impl Queue {
     pub fn new(lookback: Lookback, pane_ticks: u64, columns: Vec<usize>) -> Self {
         let step_ticks = lookback.step_ticks.max(pane_ticks);
         let (open, panes, totals) = Default::default();
-        Self { lookback, step_ticks, columns, open, open_until: None, panes, entered: 0, totals }
+        Self {
+            lookback,
+            step_ticks,
+            columns,
+            open,
+            open_until: None,
+            panes,
+            entered: 0,
+            totals,
+            blurred: None,
+        }
+    }
+
+    /// Notes that the records of these ticks count as if they had the first.
+    pub fn blur(&mut self, ticks: &RangeInclusive<Tick>) {
+        let known = self.blurred.as_ref().unwrap_or(ticks);
+        self.blurred = Some(*ticks.start().min(known.start())..=*ticks.end().max(known.end()));
+    }
+
+    /// Whether an end of its window at `tick` lies among records whose ticks are not known well enough to say if they count.
+    pub fn is_blurred(&self, tick: Tick) -> bool {
+        let is_inside =
+            |edge| self.blurred.as_ref().is_some_and(|it| it.start().0 < edge && edge <= it.end().0);
+        let ticks = self.lookback.ticks_at(tick.0);
+        is_inside(ticks.start) || (self.lookback.offset_ticks > 0 && is_inside(ticks.end))
     }
 
     /// How many ticks each of its panes covers.

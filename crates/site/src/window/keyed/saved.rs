@@ -20,7 +20,8 @@ pub(in crate::window) struct SavedTables(Vec<(SavedTable, Option<Tick>, Gaps)>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::window) struct EntryDetails {
     table: TableDetails,
-    past: Option<(SavedTable, TableDetails, Gaps)>,
+    past: Option<(SavedTable, TableDetails, Gaps, u64)>,
+    first_position: u64,
     fill_from: Option<Tick>,
     lacks_keys_through: Option<Tick>,
     turned_away_through: Option<Tick>,
@@ -67,7 +68,11 @@ impl Tables {
     pub fn save_details(&self) -> Vec<EntryDetails> {
         let details = |entry: &Entry| EntryDetails {
             table: entry.table.save_details(),
-            past: entry.past.as_ref().map(|it| (it.table.save(), it.table.save_details(), it.gaps.clone())),
+            past: entry
+                .past
+                .as_ref()
+                .map(|it| (it.table.save(), it.table.save_details(), it.gaps.clone(), it.first_position)),
+            first_position: entry.first_position,
             fill_from: entry.fill_from,
             lacks_keys_through: entry.lacks_keys_through,
             turned_away_through: entry.turned_away_through,
@@ -79,16 +84,23 @@ impl Tables {
     /// Takes back what [`Self::save_details`] gave at `tick`, after all the rest. `None` if that does not fit.
     pub fn restore_details(&mut self, saved: Vec<EntryDetails>, tick: Tick) -> Option<()> {
         for (entry, details) in self.entries.iter_mut().zip(saved) {
-            let EntryDetails { table, past, fill_from, lacks_keys_through, turned_away_through, sought } =
-                details;
+            let EntryDetails {
+                table,
+                past,
+                first_position,
+                fill_from,
+                lacks_keys_through,
+                turned_away_through,
+                sought,
+            } = details;
             entry.table.restore_details(table)?;
-            if let Some((saved, details, gaps)) = past {
+            if let Some((saved, details, gaps, first_position)) = past {
                 let mut table = Table::new(entry.table.shape.clone());
                 table.restore(saved, tick)?;
                 table.restore_details(details)?;
-                entry.past = Some(Box::new(Past { table, gaps }));
+                entry.past = Some(Box::new(Past { table, gaps, first_position }));
             }
-            (entry.fill_from, entry.sought) = (fill_from, sought);
+            (entry.first_position, entry.fill_from, entry.sought) = (first_position, fill_from, sought);
             (entry.lacks_keys_through, entry.turned_away_through) = (lacks_keys_through, turned_away_through);
             entry.misses_keys_through().is_none_or(|last| last.0 < MAX_COUNT).then_some(())?;
         }

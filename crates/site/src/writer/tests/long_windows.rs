@@ -176,3 +176,31 @@ fn a_checkpoint_of_the_last_release_is_read_with_all_of_its_sums_and_can_be_edit
         window.install(Arc::new(RuleSet::parse(&edited).unwrap()), window.tick() + 1);
     }
 }
+
+#[test]
+fn a_longer_short_window_beside_a_long_one_costs_only_its_own_length() {
+    for (by, sums) in [("", "[1, 0, 10]"), ("by = ['who']", "a [1, 0, 10]")] {
+        let rule = |short| config(TWO, "1d", &format!("value = 'sum(x > 5)[{short}] / sum(x)'\n{by}"));
+        let mut site = Site::with_old_records(&rule("20s"), &["east"]);
+        site.take(r#"{"x": 0}"#);
+        site.take(r#"{"who": "a"}"#);
+        site.pass(30_000);
+        install(&mut site, &rule("40s"));
+        site.sums();
+        site.idle(3);
+        let sums = if by.is_empty() { sums.replacen('1', "2", 1) } else { sums.into() };
+        assert_eq!(site.sums(), whole(&sums));
+    }
+}
+
+#[test]
+fn a_new_keyed_rule_names_only_the_batches_that_the_log_gave_it() {
+    let plain = config(TWO, "1d", "value = 'sum(x)'");
+    let mut site = Site::with_old_records(&plain, &["east", "west"]);
+    let logged = site.take(r#"{"who": "c", "x": 1}"#).position;
+    install(&mut site, &format!("{plain}[[rule]]\nname = 'new'\nvalue = 'sum(x)'\nby = ['who']\nabove = 1"));
+    site.window();
+    let sealed = site.seal_groups();
+    assert_eq!(sums_of(&sealed, 1), "c [1, 1]");
+    assert_eq!([0, 1].map(|rule| sealed.spans[rule].map(|span| span.first)), [Some(1), Some(logged)]);
+}

@@ -7,7 +7,7 @@ use safezone_rules::Rule;
 use safezone_rules::sums::KeyTranslation;
 
 use super::{Shape, Table};
-use crate::window::lookback::{Edges, can_use_panes_of, first_tick};
+use crate::window::lookback::{Edges, can_use_panes_of, first_tick, in_longest_of};
 use crate::window::track::Shortfall;
 use crate::window::{Gaps, cells};
 
@@ -65,7 +65,8 @@ impl Table {
                     .then_some((shortfall, source))
             });
             let (lacks, source) = able.min()?;
-            shortfall = shortfall.and(lacks);
+            let lacks_through = lacks.lacks_through.map(|it| in_longest_of(&shape.lookbacks, lookback, it));
+            shortfall = shortfall.and(Shortfall { lacks_through, ..lacks });
             parts.push((sum, source));
         }
         Some(Conversion { old: self, new, keys, parts, unsure: derivation.unsure, shortfall })
@@ -78,7 +79,6 @@ impl Conversion<'_> {
         let mut gaps = Gaps::default();
         self.shortfall.lacks_through.into_iter().for_each(|gone| gaps.note(Caveat::ShortLog, gone));
         let slots = self.move_keys(now, &mut gaps);
-        self.new.blurred.clone_from(&self.old.blurred);
         (0..self.new.queues.len()).for_each(|queue| self.move_panes(queue, &slots, now));
         if let Some((sum, field)) = &self.unsure {
             let (queue, place) = self.old.places[*sum];
@@ -143,15 +143,15 @@ impl Conversion<'_> {
         }
         let (queue, mut panes) = (&mut new.queues[queue], Vec::new());
         for (&from, places) in &targets {
-            let step_ticks = old.queues[from].step_ticks();
-            let wanted = old.queues[from].panes().filter(|(until, _)| now < queue.expiry(*until));
+            let (old, step_ticks) = (&old.queues[from], old.queues[from].step_ticks());
+            old.blurred.iter().for_each(|ticks| queue.blur(ticks));
+            let wanted = old.panes().filter(|(until, _)| now < queue.expiry(*until).min(old.expiry(*until)));
             panes.extend(wanted.map(|(until, pane)| (first_tick(until, step_ticks), until, pane, places)));
         }
         panes.sort_by_key(|(first, ..)| *first);
         for (first, until, pane, places) in panes {
             if until.since(first) >= queue.step_ticks() {
-                let known = new.blurred.get_or_insert(first..=until);
-                *known = first.min(*known.start())..=until.max(*known.end());
+                queue.blur(&(first..=until));
             }
             queue.open_at(first);
             cells::visit(&pane, slots.len() * places.len(), |index, value| {

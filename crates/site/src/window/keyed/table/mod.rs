@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::Shape;
 use super::queue::Queue;
 use super::turned_away::TurnedAway;
+use crate::window::cells;
 use crate::window::pane::Rows;
-use crate::window::{Lookback, cells};
 
 /// A full table looks for groups that have left no more often than this, since that walks every key.
 const SWEEP_TICKS: u64 = 15;
@@ -34,8 +34,6 @@ pub(super) struct Table {
     places: Vec<(usize, usize)>,
     dropped: Dropped,
     turned_away: TurnedAway,
-    /// The ticks whose records came from an old table with longer panes, and so count as older than they are.
-    blurred: Option<RangeInclusive<Tick>>,
     swept: Tick,
     /// For [`Self::add_dense`], the slot that each of the caller's keys had last time.
     hints: Vec<usize>,
@@ -69,7 +67,8 @@ pub(super) struct SavedTable {
 pub(super) struct TableDetails {
     arrivals: Vec<Tick>,
     turned_away: TurnedAway,
-    blurred: Option<RangeInclusive<Tick>>,
+    /// One for each queue.
+    blurred: Vec<Option<RangeInclusive<Tick>>>,
 }
 
 impl Table {
@@ -81,8 +80,8 @@ impl Table {
             columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
             queues.push(Queue::new(lookback, shape.pane_ticks, columns));
         }
-        let (slots, stays, arrivals, dropped, turned_away, blurred, swept, hints) = Default::default();
-        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, blurred, swept, hints }
+        let (slots, stays, arrivals, dropped, turned_away, swept, hints) = Default::default();
+        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, swept, hints }
     }
 
     /// Adds rows of sums, all of `tick`.
@@ -229,15 +228,9 @@ impl Table {
             || self.slots.find(key).is_some_and(|slot| self.stays[slot].until >= self.forgets_at(tick))
     }
 
-    /// Whether an end of a window at `tick` lies among records whose ticks are not known well enough to say if they count.
+    /// See [`Queue::is_blurred`].
     pub fn is_blurred(&self, tick: Tick) -> bool {
-        let is_inside =
-            |edge: u64| self.blurred.as_ref().is_some_and(|it| it.start().0 < edge && edge <= it.end().0);
-        let ends = |lookback: &Lookback| {
-            let ticks = lookback.ticks_at(tick.0);
-            is_inside(ticks.start) || (lookback.offset_ticks > 0 && is_inside(ticks.end))
-        };
-        self.blurred.is_some() && self.shape.lookbacks.iter().any(ends)
+        self.queues.iter().any(|queue| queue.is_blurred(tick))
     }
 
     /// If records that were dropped matter at `now`, the tick of the last of them, rounded up to the end of a pane.
@@ -340,7 +333,7 @@ impl Table {
         TableDetails {
             arrivals: self.arrivals.to_vec(),
             turned_away: self.turned_away.clone(),
-            blurred: self.blurred.clone(),
+            blurred: self.queues.iter().map(|queue| queue.blurred.clone()).collect(),
         }
     }
 
@@ -350,8 +343,8 @@ impl Table {
         TableDetails { arrivals, turned_away, blurred }: TableDetails,
     ) -> Option<()> {
         (arrivals.len() == self.stays.len()).then_some(())?;
-        (self.arrivals, self.blurred, self.turned_away) =
-            (Arc::new(arrivals), blurred, TurnedAway::default());
+        (self.arrivals, self.turned_away) = (Arc::new(arrivals), TurnedAway::default());
+        self.queues.iter_mut().zip(blurred).for_each(|(queue, blurred)| queue.blurred = blurred);
         self.turned_away.merge(&turned_away);
         Some(())
     }

@@ -37,6 +37,7 @@ impl Run {
         let rng = &mut self.rng;
         let record = |customer| Record {
             tick: 0,
+            position: 0,
             who: format!("{}{customer}", if customer % 50 == 0 { "long-named-" } else { "c" }),
             origin: ORIGINS.choose(rng).unwrap(),
             status: *[200, 200, 404, 503].choose(rng).unwrap(),
@@ -46,9 +47,9 @@ impl Run {
         let line = |Record { who, origin, status, x, .. }: &Record| {
             format!(r#"{{"who": "{who}", "origin": "{origin}", "status": {status}, "x": {x}}}"#)
         };
-        let tick = self.site.take(&records.iter().map(line).collect::<Vec<_>>().join("\n")).tick.0;
+        let receipt = self.site.take(&records.iter().map(line).collect::<Vec<_>>().join("\n"));
         for record in records {
-            self.records.push(Record { tick, ..record });
+            self.records.push(Record { tick: receipt.tick.0, position: receipt.position, ..record });
             self.config.rules.iter_mut().for_each(|rule| rule.note(self.records.last().unwrap()));
         }
     }
@@ -111,6 +112,10 @@ impl Run {
         let sealed = self.site.seal_groups();
         for (index, rule) in self.config.rules.iter_mut().enumerate() {
             rule.forget(sealed.tick.0);
+            if sealed.caveats.iter().all(|it| it.0 != index || it.1 == Caveat::TooManyGroups) {
+                let first = self.records.iter().find(|it| it.tick >= rule.start(sealed.tick.0));
+                assert_eq!(sealed.spans[index].map(|span| span.first), first.map(|it| it.position));
+            }
             check(&sealed, index, rule, rule.sums(&self.config.origins, &self.records, sealed.tick.0));
         }
     }

@@ -18,6 +18,7 @@ pub const FORGET_AFTER: [u64; 2] = [20 * MINUTE, 90 * MINUTE];
 
 pub struct Record {
     pub tick: u64,
+    pub position: u64,
     pub who: String,
     pub origin: &'static str,
     pub status: u64,
