@@ -12,6 +12,10 @@ to get it from older sums. A rule without keys begins new totals over the panes 
 converts the old one (`window/keyed/handover.rs`). Where the old sums are not the whole answer, the site also reads its log, and takes whichever reaches back further.
 [site.md](../docs/reference/site.md#what-an-edit-keeps) lists the cases.
 
+**Two siblings.** An edit of a category's list also restarted the wait of every rule that reads the field, since a wait's fingerprint covered the keys. For such rules it now covers the meanings, and a stored
+fingerprint of the old kind is still recognised (`a_wait_survives_an_edit_of_a_categorys_other_values_and_an_upgrade`). And a keyed rule that the log had filled only in part named all the batches of another rule's longer window
+in its cuts (`a_new_keyed_rule_names_only_the_batches_that_the_log_gave_it`).
+
 **What cannot be kept.** Nobody knows which records that were "other" had a newly listed value. A window that slides in shorter steps than the old one did starts inside an old pane, as after an edit from `1d` to `1h`.
 Counting the whole pane would give a value that is not the rule's. So the pane is left out and the rule says `short_log`, with all its other sums. A site with steady traffic says so for one length of the new window.
 

@@ -215,3 +215,24 @@ fn a_site_still_has_the_last_judged_tick_late_in_a_long_lease() {
     stage.redial(0);
     assert_eq!(changes(&(moved + &stage.run_to(260.0))), [""; 0]);
 }
+
+#[test]
+fn a_wait_survives_an_edit_of_a_categorys_other_values_and_an_upgrade() {
+    use safezone_protocol::store::{AlertState, Track, Wait};
+
+    let rule = |values: &str, value: &str| {
+        let source = format!(
+            "[fields]\norigin = {{ type = 'category', values = [{values}] }}\n\
+             [[rule]]\nname = 'r'\nvalue = \"mean(origin == '{value}')\"\nabove = 0.5\nfor = '1h'"
+        );
+        safezone_rules::RuleSet::parse(&source).unwrap().rules()[0].clone()
+    };
+    let old = rule("'east', 'west'", "east");
+    let wait = Some(Wait { since: Default::default(), seen: Default::default() });
+    let waiting = AlertState { whole: Track { firing: false, wait }, ..AlertState::default().under(&old) };
+    assert_eq!(waiting.under(&rule("'north', 'east'", "east")).whole.wait, wait);
+    assert_eq!(waiting.under(&rule("'west', 'east'", "west")).whole.wait, None);
+
+    let of_the_last_release = u64::from(old.former_wait_fingerprints[0]) << 32;
+    assert_eq!(AlertState { fingerprint: of_the_last_release, ..waiting }.under(&old).whole.wait, wait);
+}

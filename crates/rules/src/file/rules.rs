@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_zones::{Condition, Finding, Limit, Statistic};
+use safezone_zones::{Condition, Finding, Statistic};
 use serde::Deserialize;
 use toml::Spanned;
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,7 +14,7 @@ use crate::compile::{Compiled, Compiler};
 use crate::duration::TICK_MS;
 use crate::error::Mistake;
 use crate::syntax::{self, Ast};
-use crate::{Field, GroupBy, KeyLimits, Rule, SiteSelector, Window, template};
+use crate::{Field, FieldKind, GroupBy, KeyLimits, Rule, SiteSelector, Window, template};
 
 const MAX_NAME_BYTES: usize = 128;
 /// Over all rules, end to end. A cut carries every one of them from every site.
@@ -91,6 +91,7 @@ impl<'a> Rules<'a> {
         let mut rule = Rule {
             fingerprint: 0,
             wait_fingerprints: [0; 2],
+            former_wait_fingerprints: [0; 2],
             sums_fingerprint: 0,
             name,
             value: entry.value.get_ref().clone(),
@@ -122,8 +123,12 @@ impl<'a> Rules<'a> {
             let message = format!("a file holds at most {MAX_KEYED_RULES} rules with a field in `by`");
             return Err(Mistake::new(&entry.name.span(), message, "merge rules by adding a field to `by`"));
         }
-        rule.wait_fingerprints =
-            [rule.condition.limit, rule.recovery().limit].map(|limit| wait_fingerprint(&rule, limit));
+        rule.former_wait_fingerprints = wait_fingerprints(&rule, rule.sum_keys());
+        let is_category = |&field: &usize| matches!(self.fields[field].kind, FieldKind::Category { .. });
+        rule.wait_fingerprints = match rule.fields.iter().any(is_category) {
+            true => wait_fingerprints(&rule, &[rule.recipe.meanings.digest()]),
+            false => rule.former_wait_fingerprints,
+        };
         (rule.fingerprint, rule.sums_fingerprint) = (fingerprint(&rule), sums_fingerprint(&rule));
         Ok(rule)
     }
@@ -182,9 +187,12 @@ fn fingerprint(rule: &Rule) -> u64 {
     xxh3_64(format!("{name} {:?} {window_ticks} {condition:?}{options}", rule.sum_keys()).as_bytes())
 }
 
-fn wait_fingerprint(rule: &Rule, limit: Limit) -> u32 {
-    let text = format!("{:?} {:?} {:?} {limit:?}", rule.sum_keys(), rule.windows, rule.condition.statistic);
-    u32::try_from(xxh3_64(text.as_bytes()) >> 32).expect("half of 64 bits fit")
+/// `sums` stand for what the rule adds up.
+fn wait_fingerprints(rule: &Rule, sums: &[u64]) -> [u32; 2] {
+    [rule.condition.limit, rule.recovery().limit].map(|limit| {
+        let text = format!("{sums:?} {:?} {:?} {limit:?}", rule.windows, rule.condition.statistic);
+        u32::try_from(xxh3_64(text.as_bytes()) >> 32).expect("half of 64 bits fit")
+    })
 }
 
 /// Hashes the rule's name, and everything that its sums depend on but for the bounds on its keys.

@@ -68,6 +68,19 @@ impl Meanings {
         Self { counted: nodes[counted.id()], tallies: tallies.iter().map(of_tally).collect(), by }
     }
 
+    /// Stands for what all the sums say, in their order, and for the fields that they are kept by.
+    pub fn digest(&self) -> u64 {
+        let of_tally = |tally: &TallyMeaning| {
+            let values = tally.category.iter().flat_map(|(_, values)| values);
+            let values: BTreeSet<i128> = values.map(|value| text_key(value)).collect();
+            key_of("tally", values.into_iter().chain([tally.hash.into()]))
+        };
+        key_of(
+            "sums",
+            self.tallies.iter().map(of_tally).chain(self.by.iter().map(field_meaning)).map(i128::from),
+        )
+    }
+
     /// `None` unless the `older` rules have all these sums between them. Each comes with the places of its own sums.
     pub fn derive<'a, Place: Fn(usize) -> usize>(
         &self,
