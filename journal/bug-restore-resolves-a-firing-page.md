@@ -8,6 +8,7 @@
 
 **The fix.** Such a coordinator looks for a gap: a site has followed a term that the store lacks, or the store's last word of any site is older than a running leader would have left it.
 If an alert could have fired in the gap, whatever is across at first is UNCERTAIN with `unknown_past` until it is back or its `for` is over. That resolves no page.
+The same holds for the rules that are applied again after a store has lost them (`a_rule_that_an_old_store_lacked_is_not_safe_when_it_is_applied_again`).
 The checker allows that reason only for an alert that is across, after every coordinator has been lost.
 
 **The test.** The story `an_alert_that_a_restored_store_has_forgotten_is_not_safe`. `a_coordinator_that_restarts_at_once_calls_a_new_crossing_pending` shows that a quick restart costs nothing.

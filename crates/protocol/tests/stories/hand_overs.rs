@@ -94,7 +94,7 @@ fn a_key_that_finds_room_while_no_coordinator_runs_is_not_safe() {
 }
 
 #[track_caller]
-fn assert_fires_before_it_is_safe(stage: &mut Stage, customer: &str) {
+pub fn assert_fires_before_it_is_safe(stage: &mut Stage, customer: &str) {
     let mut answers = (0..600).filter_map(|_| (stage.run(100), stage.answer_for(customer)).1);
     assert_eq!(answers.find(|answer| *answer != "UNCERTAIN"), Some("FIRING"));
 }
@@ -129,4 +129,19 @@ fn a_coordinator_that_restarts_at_once_calls_a_new_crossing_pending() {
     stage.restore(stage.back_up());
     stage.run(4_000);
     assert_eq!((stage.answer_for("acme"), stage.is_pending("acme")), (Some("SAFE"), true));
+}
+
+#[test]
+fn a_rule_that_an_old_store_lacked_is_not_safe_when_it_is_applied_again() {
+    let mut stage = settled(1, ERRORS);
+    let backup = stage.back_up();
+    let renamed = format!("{KEYED_CONFIG}{ERRORS}for = '8s'").replace("by-customer", "errors");
+    stage.apply_rules(&renamed);
+    stage.set(1, "acme", FAILING);
+    assert!(seconds_to_fire(&mut stage).is_some());
+    stage.restore(backup);
+    stage.run(5_000);
+    stage.changes.clear();
+    stage.apply_rules(&renamed);
+    assert_fires_before_it_is_safe(&mut stage, "acme");
 }

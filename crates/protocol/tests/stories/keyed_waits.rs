@@ -3,7 +3,8 @@
 //! Beats end at 0.1 s and every 1.5 s after that. A rule with a long `for` is judged at 3.1 s and every 9 s after that.
 
 use crate::groups::{ERRORS, FAILING, HEALTHY, settled};
-use crate::stage::Stage;
+use crate::hand_overs::assert_fires_before_it_is_safe;
+use crate::stage::{KEYED_CONFIG, Stage};
 use crate::tell::assert_first;
 
 const ACME_FIRES: &str = "acme\"} FIRING";
@@ -112,4 +113,18 @@ fn neither_an_edit_of_the_fleet_nor_a_takeover_is_uncertain_after_a_sites_return
             );
         }
     }
+}
+
+/// The leader judges nothing for over a lease while it fetches a site's update, so acme's wait lapses.
+#[test]
+fn a_key_whose_wait_lapses_while_the_leader_is_fetching_is_not_safe() {
+    let mut stage = Stage::with_config(1, &format!("lease = '5s'\n{KEYED_CONFIG}{ERRORS}for = '4900ms'"));
+    stage.run_to(15.3);
+    stage.set(1, "acme", FAILING);
+    stage.run_to(17.0);
+    assert!(stage.is_pending("acme"));
+    stage.bulk_delay_ms = 700;
+    (0..25_000).for_each(|key| stage.set(1, &format!("calm-{key}"), [1_000, 0]));
+    stage.run_to(21.5);
+    assert_fires_before_it_is_safe(&mut stage, "acme");
 }

@@ -167,6 +167,7 @@ fn specimen() -> Commit {
         paged_over: None,
         unconfirmed: None,
         changed: Tick(0),
+        gap: 0,
     };
     commit.alerts[0].1 = Some(state);
     let mut fleet = Fleet::of(["oslo".to_owned()]);
@@ -193,7 +194,7 @@ fn why_an_alert_is_not_safe_and_how_the_fleet_last_changed_are_stored() {
     {
         let mut commit = specimen();
         let state = commit.alerts[0].1.as_mut().unwrap();
-        (state.unconfirmed, state.changed) = (Some(blind_spot(SiteId(1))), Tick(4));
+        (state.unconfirmed, state.changed, state.gap) = (Some(blind_spot(SiteId(1))), Tick(4), 50);
         let fleet = Arc::make_mut(commit.fleet.as_mut().unwrap());
         (fleet.regrouped_before, fleet.sites[0].excused_since) = (Tick(3), Tick(4));
         fleet.former.insert(SiteId(0), fleet.sites[0].clone());
