@@ -9,6 +9,10 @@ use crate::metrics::Metrics;
 pub struct Intake {
     /// The count of accepted records when it last rose, and when that was on the steady clock.
     last_input: Option<(u64, u64)>,
+    /// How long input had been stopped before this process began. A restart must not pass for new input.
+    earlier_idle_ticks: u64,
+    /// How long it had been stopped in all, at the last sealed tick.
+    idle_ticks: u64,
     /// The refusals since a batch was last taken.
     refusals: Option<Refusals>,
     blocked: bool,
@@ -24,6 +28,17 @@ struct Refusals {
 }
 
 impl Intake {
+    /// That of a process whose predecessor had taken no batch for so long.
+    pub fn idle_for(ticks: u64) -> Self {
+        Self { earlier_idle_ticks: ticks, idle_ticks: ticks, ..Self::default() }
+    }
+
+    /// How long the site has gone without a record, while it was running.
+    pub fn idle_ticks(&self, metrics: &Metrics) -> u64 {
+        let counted = self.last_input.map_or(0, |(count, _)| count);
+        if counted == metrics.records_accepted.get() { self.idle_ticks } else { 0 }
+    }
+
     /// The site could not take a batch that it should have: the fault is not the shipper's.
     pub fn note_refusal(&mut self, now_ms: u64, metrics: &Metrics, reason: &str) {
         let batches = metrics.batches.get();
@@ -74,11 +89,13 @@ impl Intake {
         let accepted = metrics.records_accepted.get();
         self.last_input.take_if(|(count, _)| *count != accepted);
         let (_, input_ms) = *self.last_input.get_or_insert((accepted, now_ms));
+        let earlier_ticks = if accepted == 0 { self.earlier_idle_ticks } else { 0 };
+        self.idle_ticks = earlier_ticks + now_ms.saturating_sub(input_ms) / TICK_MS;
         InputHealth {
             rejected: metrics.records_rejected.get(),
             late: metrics.records_late.get(),
             unreadable: metrics.fields_unreadable.get(),
-            idle_ticks: now_ms.saturating_sub(input_ms) / TICK_MS,
+            idle_ticks: self.idle_ticks,
         }
     }
 }

@@ -60,6 +60,8 @@ pub struct Start {
     /// The last tick that an earlier process can have sealed.
     pub sealed: Tick,
     pub position: u64,
+    /// How long the earlier process had gone without a record.
+    pub idle_ticks: u64,
 }
 
 impl Core {
@@ -71,6 +73,7 @@ impl Core {
 
 impl Shared {
     pub fn new(core: Core, catalog: Arc<Mutex<Catalog>>, metrics: Metrics) -> Self {
+        let intake = Mutex::new(Intake::idle_for(core.start.idle_ticks));
         let (inbox, sealable, sealed, fault) = Default::default();
         Self {
             core: Mutex::new(core),
@@ -80,7 +83,7 @@ impl Shared {
             sealed,
             sealed_groups: Mutex::default(),
             fault,
-            intake: Mutex::default(),
+            intake,
             metrics,
         }
     }

@@ -49,6 +49,9 @@ pub struct State {
     /// The first ticks of the last few sets of rules, oldest first. The log shows only their first batches.
     #[serde(default)]
     pub edits: Vec<Tick>,
+    /// How long the site had gone without a record.
+    #[serde(default)]
+    pub idle_ticks: u64,
 }
 
 impl State {

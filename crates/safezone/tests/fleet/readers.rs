@@ -166,3 +166,32 @@ async fn a_crowd_that_asks_about_every_site_under_every_rule_delays_no_alert() -
     assert!(crossed.elapsed() < Duration::from_secs(3), "it took {:?}", crossed.elapsed());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_region_that_is_wholly_missing_does_not_age_the_evidence_of_the_rest() -> Result<()> {
+    let mut fleet = start(&[rule("r", "by = ['host', 'site.name']")], 2, &[]).await?;
+    let calm = fleet.until("/v1/rules/r", |it| it["status"] == "SAFE").await?;
+    fleet.cluster[Node::Site(1)].kill();
+    fleet.until("/v1/rules/r", |it| it["missing_sites"] == json!(["site-1"])).await?;
+    let is_newer = |it: &Value| it["checked_through_tick"].as_u64() > calm["checked_through_tick"].as_u64();
+    let later =
+        |it: &Value| it["checked_through_tick"].as_u64() > it["cut_tick"].as_u64().map(|tick| tick + 10);
+    fleet.until("/v1/rules/r", |it| is_newer(it) && later(it)).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_restart_does_not_pass_for_new_input() -> Result<()> {
+    let mut fleet = start(&[rule("r", "")], 1, &[("--input-stopped-after", "4s")]).await?;
+    fleet.send(0, r#"{"x": 1}"#).await?;
+    fleet.send(0, "not a record").await?;
+    // A site saves its state every 5 s. Its count of rejected records tells its two processes apart.
+    fleet
+        .until("/v1/sites/site-0", |it| {
+            it["input"]["rejected"] == 1 && it["input"]["idle_ms"].as_u64() > Some(10_000)
+        })
+        .await?;
+    fleet.cluster.restart(Node::Site(0)).await?;
+    let restarted = fleet.until("/v1/sites/site-0", |it| it["input"]["rejected"] == 0).await?;
+    assert_eq!(restarted["input"]["state"], "stopped");
+    Ok(())
+}
