@@ -111,6 +111,29 @@ fn read(caveat: Option<Caveat>, reader: &mut Reader<'_>) -> Option<Update> {
             age.try_into().ok().map(Age)
         };
         update.ages = reader.signed()?.into_iter().map(next).collect::<Option<_>>()?;
+        // Ages of no key would be lost when a standby passes the update on.
+        if update.aged.is_empty() || update.aged.len() != update.ages.len() {
+            return None;
+        }
     }
     Some(update)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ages_of_no_key_are_refused() {
+        let bytes = postcard::to_extend(&Update::default(), Vec::new()).unwrap();
+        let (_, packed): (Option<Caveat>, &[u8]) = postcard::from_bytes(&bytes).unwrap();
+        // The last bit that is set ends the update, and the ages follow it.
+        let mut writer = Writer::default();
+        let (last, others) = packed.split_last().unwrap();
+        others.iter().for_each(|byte| writer.bits((*byte).into(), 8));
+        writer.bits((*last).into(), last.ilog2() + 1);
+        writer.ascending(&[]);
+        writer.signed(&[1]);
+        assert_eq!(Update::unpack(None, &writer.finish(), &mut 1_000), None);
+    }
 }
