@@ -13,3 +13,5 @@ relayed the report without that.
 **Test.** The plan, which fails without the fix. `tests/wire` pins the bytes.
 
 **Cost.** One bit in each relayed report, and a few bytes in those that have a reading.
+
+**What is left.** The plan passes under its own 12 timings. Under a much later one, the duplicate is [still noticed late](bug-hung-site-is-seen-late-beside-its-clone.md).

@@ -101,4 +101,12 @@ mod tests {
         assert_eq!(old.toggled(&old.toggled(&new)), new);
         assert_eq!(KeySet::ALL.toggled(&new), KeySet::ALL);
     }
+
+    /// See journal/bug-flood-at-several-sites-doubts-all.md.
+    #[test]
+    #[should_panic(expected = "an old key is in doubt")]
+    fn floods_at_several_sites_cast_no_doubt_on_an_old_key() {
+        let turned_away = KeySet::union([&set(0..12_000), &set(12_000..24_000), &set(24_000..36_000)]);
+        assert!(!turned_away.contains(b"acme"), "an old key is in doubt");
+    }
 }
