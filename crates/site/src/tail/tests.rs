@@ -374,6 +374,19 @@ fn a_new_log_whose_lines_are_like_the_old_ones_is_no_copy() {
 }
 
 #[test]
+fn lines_that_are_like_the_old_ones_count_after_the_log_is_emptied() {
+    for (is_seen_empty, lines) in [(true, 30), (true, 10), (false, 10)] {
+        let (mut bench, mut follower) = Bench::having_sent("a\n".repeat(20));
+        bench.cut(0);
+        if is_seen_empty {
+            bench.drain(&mut follower);
+        }
+        bench.write("log", "a\n".repeat(lines));
+        assert_eq!(bench.drain(&mut follower).split(' ').count(), 20 + lines);
+    }
+}
+
+#[test]
 fn a_file_that_is_compressed_while_it_waits_for_its_turn_is_read() {
     let (mut bench, _) = Bench::having_sent("a\n");
     bench.write("log", "b\n");
