@@ -106,8 +106,8 @@ Other fixes landed between them, so they do not measure this change alone.
   probation had been chosen to avoid this. But a replacement lacks whatever the frozen process had acknowledged, and nobody can ask what that is.
 - A restart that no leader has seen yet costs a new leader 350 ms. When a majority of the coordinators is lost as well, that has made a few answers late.
 - A site that restarts while a duplicate is linked stays missing until the duplicate stops, since the leader cannot tell which of them to believe.
-- If a clone is believed, takes input and stops, and the site then *restarts* with a log that is at least as long, the fork is not noticed. The site's
-  disk would have to name the process that wrote it last.
+- If a clone is believed, takes input and stops, and the site then *restarts* with a log that is at least as long, the fork was not noticed. The site's
+  disk [now names its last process](bug-clone-forks-the-log.md).
 
 ## A log that is put back, grows, and is started again
 

@@ -56,6 +56,7 @@ impl ProductEdge {
             position: 0,
             lost_through: None,
             unheard_start: None,
+            last_heard: None,
             edition: None,
             term: Term(0),
             rules,

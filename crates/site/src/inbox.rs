@@ -3,6 +3,7 @@
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
+use safezone_protocol::message::Predecessor;
 use safezone_protocol::{Edition, LogId, Term, Tick};
 use safezone_rules::RuleSet;
 use tokio::sync::oneshot;
@@ -57,7 +58,7 @@ pub struct Requests {
     pub rules: Option<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
     pub lost_through: Option<Tick>,
-    pub is_heard: bool,
+    pub heard: Option<Predecessor>,
     pub stop: bool,
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use safezone_protocol::message::Start;
+use safezone_protocol::message::{Predecessor, Start};
 use safezone_protocol::{Edition, LogId, Term, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ pub struct State {
     pub lost: Option<Place>,
     /// The first start since a leader last acknowledged a report.
     pub unheard_start: Option<Start>,
+    /// The last process that a leader acknowledged.
+    pub last_heard: Option<Predecessor>,
     /// The tick of the newest batch whose idempotency key may have been forgotten.
     pub keys_forgotten: Option<Tick>,
     /// The first ticks of the last few sets of rules, oldest first. The log shows only their first batches.

@@ -177,7 +177,7 @@ impl Uplink {
                 Output::SaveEdition(edition) => {
                     self.shared.inbox.ask(|requests| requests.edition = Some(edition))
                 }
-                Output::Heard => self.shared.inbox.ask(|requests| requests.is_heard = true),
+                Output::Heard(process) => self.shared.inbox.ask(|requests| requests.heard = Some(process)),
                 Output::NoteLoss(tick) => {
                     self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))
                 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
-use safezone_protocol::message::{FromSite, Start, ToSite};
+use safezone_protocol::message::{FromSite, Predecessor, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, Edition, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
@@ -70,6 +70,7 @@ struct Log {
     sealed: Tick,
     lost_through: Option<Tick>,
     unheard_start: Option<Start>,
+    last_heard: Option<Predecessor>,
     term: Term,
     edition: Option<Edition>,
     rules: Arc<RuleSet>,
@@ -196,6 +197,7 @@ impl SiteHost {
             position,
             lost_through: log.lost_through,
             unheard_start: log.unheard_start,
+            last_heard: log.last_heard,
             term: log.term,
             edition: log.edition,
             rules,
@@ -397,7 +399,9 @@ impl SiteHost {
                 }
                 Output::SaveTerm(term) => self.log.term = term,
                 Output::SaveEdition(edition) => self.log.edition = edition,
-                Output::Heard => self.log.unheard_start = None,
+                Output::Heard(process) => {
+                    (self.log.unheard_start, self.log.last_heard) = (None, Some(process))
+                }
                 Output::Install(rules) => {
                     self.log.rules = rules.clone();
                     process.sequencer.install(rules);
@@ -478,6 +482,7 @@ impl Log {
             sealed: Tick(0),
             lost_through: None,
             unheard_start: None,
+            last_heard: None,
             term: Term(0),
             edition: None,
             rules,

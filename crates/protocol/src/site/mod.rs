@@ -25,7 +25,9 @@ use self::keyed::{KeyedRules, Urgency};
 use self::links::Links;
 use self::plan::SitePlan;
 use crate::cadence::Cadence;
-use crate::message::{Aim, Ask, Order, Process, Report, RuleIndex, Sample, Standing, Start, ToSite};
+use crate::message::{
+    Aim, Ask, Order, Predecessor, Process, Report, RuleIndex, Sample, Standing, Start, ToSite,
+};
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{Bounds, Caveat, CoordinatorId, Edition, LogId, Now, SealedTick, Term, Tick, Uncounted};
@@ -47,6 +49,8 @@ pub struct Boot {
     /// The first earlier start that it saved, if no [`Output::Heard`] has come since. With none, this one must be saved
     /// before any batch is taken.
     pub unheard_start: Option<Start>,
+    /// The process that the last [`Output::Heard`] named.
+    pub last_heard: Option<Predecessor>,
     /// The last term that it saved.
     pub term: Term,
     /// The last edition that it saved.
@@ -65,8 +69,9 @@ pub enum Output {
     SaveTerm(Term),
     /// The same for an edition.
     SaveEdition(Option<Edition>),
-    /// A leader has checked the log. Forget the start that was saved for [`Boot::unheard_start`].
-    Heard,
+    /// A leader has checked the log. Forget the start that was saved for [`Boot::unheard_start`], and save
+    /// this process for [`Boot::last_heard`].
+    Heard(Predecessor),
     /// Save these rules, and seal ticks with them as soon as can be. Sealing must not pause meanwhile.
     Install(Arc<RuleSet>),
     /// This log was rolled back. If it is still the current one, give it a new id.
@@ -126,6 +131,7 @@ impl Site {
                 boot_position: boot.position,
                 lost_through: boot.lost_through.unwrap_or_default(),
                 unheard_start: boot.unheard_start,
+                last_heard: boot.last_heard,
             },
             is_heard: false,
             term: boot.term,
@@ -205,8 +211,9 @@ impl Site {
             ToSite::Ack { incarnation, number } if incarnation == self.process.incarnation => {
                 self.links.heard(now, from);
                 self.links.acked(number);
-                self.process.unheard_start = None;
-                self.outputs.extend((!std::mem::replace(&mut self.is_heard, true)).then_some(Output::Heard));
+                (self.process.unheard_start, self.process.last_heard) = (None, None);
+                let heard = Output::Heard(Predecessor { incarnation, boot_tick: self.process.boot_tick });
+                self.outputs.extend((!std::mem::replace(&mut self.is_heard, true)).then_some(heard));
             }
             ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),

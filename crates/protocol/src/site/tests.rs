@@ -71,6 +71,7 @@ impl Rig {
             position: 0,
             lost_through: None,
             unheard_start: None,
+            last_heard: None,
             edition: None,
             term,
             rules: rules.clone(),

@@ -1,8 +1,11 @@
 //! Noticing that a site's log has lost acknowledged input, by holding its reports against a high-water mark.
 
-use crate::message::{LogRepair, Report};
+use crate::message::{LogRepair, Process, Report};
 use crate::store::HighWaterMark;
 use crate::{LogId, Tick};
+
+/// A process's first report may be of a tick that is this long before its start, since it seals the last few again.
+const RESEALED_TICKS: u64 = 30;
 
 /// What is known of one site's log.
 #[derive(Clone, Debug, Default)]
@@ -46,7 +49,7 @@ impl LogIntegrity {
             earlier.map_or(process.boot_position, |start| start.position.min(process.boot_position));
         let started_short = incarnation != known.incarnation && boot_position < known.position;
         let has_shrunk = through > known.tick && position < known.position;
-        let rolled_back = log == known.log && (started_short || has_shrunk);
+        let rolled_back = log == known.log && (started_short || has_shrunk || has_forked(process, known));
         let mut lost_through = known.lost_through;
         if rolled_back || log != known.log {
             // The log may have taken input right up to the start of this process, unless an earlier one was told better.
@@ -70,4 +73,16 @@ impl LogIntegrity {
         let is_needed = self.rolled_back.is_some() || lost_through.is_some();
         is_needed.then_some(LogRepair { incarnation, renew: self.rolled_back, lost_through })
     }
+}
+
+/// Whether the process that the mark names never ran on the disk that this one has started from. It was a clone, and what
+/// it acknowledged is on its own disk. See `a_restart_after_a_clone_was_believed_is_a_loss_however_long_the_log_is`.
+fn has_forked(process: Process, known: HighWaterMark) -> bool {
+    // The marked one may have died before it could note that it was heard.
+    let may_be_unnoted = process.unheard_start.is_some_and(|start| start.tick <= known.tick + RESEALED_TICKS);
+    // A mark that is older than the disk's last process says nothing of what came after that.
+    let is_other = process
+        .last_heard
+        .is_some_and(|last| last.incarnation != known.incarnation && last.boot_tick <= known.tick);
+    process.incarnation != known.incarnation && is_other && !may_be_unnoted
 }

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 
 use super::*;
-use crate::message::{Process, Standing, Start};
+use crate::message::{Predecessor, Process, Standing, Start};
 use crate::store::{Fleet, Rules, Stored};
 use crate::timing::PATIENCE_MS;
 use crate::{Caveat, CoordinatorId, InputHealth, LogId, Reason, SiteId, Term, Tick};
@@ -30,6 +30,7 @@ fn process(incarnation: u64, ms: u64, position: u64) -> Process {
         boot_position: position,
         lost_through: Tick(0),
         unheard_start: None,
+        last_heard: None,
     }
 }
 
@@ -237,6 +238,28 @@ fn a_log_that_was_put_back_is_noticed_after_it_has_grown_and_been_started_again(
         let unheard_start = Some(Start { tick: at(start_ms).tick(), position: 4 });
         assert!(coordinator.hears(5100, Process { unheard_start, ..process(3, 5000, 9) }, 9));
         assert_eq!(coordinator.doubt(5100), doubt);
+    }
+}
+
+/// The mark names process 2, which had reached 5 at 1 s. Process 3 starts with a longer log.
+#[test]
+fn a_restart_after_a_clone_was_believed_is_a_loss_however_long_the_log_is() {
+    let lost = Some(Reason::Incomplete(SITE, Caveat::LostInput));
+    let start = |ms| Some(Start { tick: at(ms).tick(), position: 5 });
+    for (incarnation, boot_ms, unheard_start, doubt) in [
+        (1, 0, None, lost.clone()),
+        (1, 0, start(4500), lost),
+        // An ordinary restart, one after a process that never noted being heard, and one that an old mark is behind.
+        (2, 0, None, None),
+        (1, 0, start(1000), None),
+        (7, 2000, None, None),
+    ] {
+        let mut coordinator = Coordinator::new();
+        assert!(coordinator.hears(1000, process(2, 0, 0), 5));
+        coordinator.tracker.probe_sent(at(1500), SITE);
+        let last_heard = Some(Predecessor { incarnation, boot_tick: at(boot_ms).tick() });
+        assert!(coordinator.hears(5100, Process { last_heard, unheard_start, ..process(3, 5000, 9) }, 9));
+        assert_eq!(coordinator.doubt(5100), doubt, "after process {incarnation}");
     }
 }
 

@@ -376,6 +376,7 @@ impl World {
             position: 0,
             lost_through: None,
             unheard_start: None,
+            last_heard: None,
             edition: None,
             term: self.store.stored.term,
             rules: self.store.stored.rules.set.clone(),

@@ -24,6 +24,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
             boot_position: 61_000,
             lost_through: Tick(5),
             unheard_start: None,
+            last_heard: None,
         },
         term: TERM,
         rules_digest: DIGEST,
@@ -253,6 +254,14 @@ pub fn report_after_two_starts() -> Report {
     let mut report = pushed(0, Vec::new());
     report.process.unheard_start =
         Some(safezone_protocol::message::Start { tick: START - 90, position: 60_000 });
+    report
+}
+
+/// A report of a process whose disk names the last one that a leader heard.
+pub fn report_after_a_restart() -> Report {
+    let mut report = pushed(0, Vec::new());
+    report.process.last_heard =
+        Some(safezone_protocol::message::Predecessor { incarnation: 77, boot_tick: START - 900 });
     report
 }
 

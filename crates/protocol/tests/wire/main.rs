@@ -55,6 +55,7 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ]);
     }
     if version >= Version::V6 {
+        conversations.push(("a disk's last process", send(version, [examples::report_after_a_restart()])));
         let behind = examples::heartbeat_with(Reason::StoreBehind(safezone_protocol::SiteId(3)));
         conversations.extend([
             ("an edition, from a site", send(version, [(); 2].map(|()| examples::report_with_an_edition()))),

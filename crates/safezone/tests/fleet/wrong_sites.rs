@@ -216,6 +216,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                     boot_position: 0,
                     lost_through: Tick(0),
                     unheard_start: None,
+                    last_heard: None,
                 },
                 term: Term(0),
                 rules_digest: 0,

@@ -74,6 +74,7 @@ async fn play(
         position: 0,
         lost_through: None,
         unheard_start: None,
+        last_heard: None,
         edition: None,
         term: Term(0),
         rules,

@@ -18,7 +18,8 @@ use std::sync::{Arc, Mutex};
 
 use safezone_ingest::{Decoder, Encoding, Format, Limits};
 use safezone_protocol::clock::SiteClock;
-use safezone_protocol::{Caveat, Now, SealedTick};
+use safezone_protocol::message::Predecessor;
+use safezone_protocol::{Caveat, Now, SealedTick, Tick};
 use safezone_rules::RuleSet;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -180,8 +181,10 @@ fn the_first_start_that_no_leader_has_heard_of_is_kept_until_one_has() {
         site.restart();
         assert_eq!(unheard(&site).map(|start| start.position), Some(0));
     }
-    site.writer.keep_state(&Requests { is_heard: true, ..Requests::default() });
+    let heard = Some(Predecessor { incarnation: 7, boot_tick: Tick(9) });
+    site.writer.keep_state(&Requests { heard, ..Requests::default() });
     site.restart();
+    assert_eq!(lock(&site.writer.shared.core).boot.as_ref().unwrap().last_heard, heard);
     assert_eq!(unheard(&site), None);
 }
 
