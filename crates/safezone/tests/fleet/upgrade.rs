@@ -59,9 +59,9 @@ async fn a_rolling_upgrade_between_two_wire_versions_breaks_no_promise() {
     let coordinator = |nth| Node::Coordinator((leader + nth) % 3);
     let steps = [
         (vec![Node::Site(0)], vec![3]),
-        (vec![coordinator(1), Node::Site(1)], vec![3, 5]),
-        (vec![coordinator(2), coordinator(0)], vec![3, 5]),
-        (vec![Node::Site(2), Node::Site(3)], vec![5]),
+        (vec![coordinator(1), Node::Site(1)], vec![3, 6]),
+        (vec![coordinator(2), coordinator(0)], vec![3, 6]),
+        (vec![Node::Site(2), Node::Site(3)], vec![6]),
     ];
     let mut alerts = Vec::new();
     for (nth, (upgraded, spoken)) in steps.into_iter().enumerate() {
