@@ -21,5 +21,6 @@ Counting the whole pane would give a value that is not the rule's. So the pane i
 
 **Tests.** `writer/tests/long_windows.rs`, which also reads a checkpoint that a site of 010f926 wrote, and `writer/tests/random`. The latter mixes every kind of edit with restarts, checkpoints and fills, on 600 keys and
 windows of up to five hours. Its oracle adds up the records by itself, and knows from which tick on the site must have every sum.
+It found two mistakes in the first version of this fix: a second edit before a fill narrowed the search for silent keys, and a newly listed value was taken to be empty although "other" had been turned away. Each now has a test of its own.
 
 **Cost.** Converting a long keyed window is one pass over its panes, during which the site seals nothing. That was not measured. Until the fill is done the site holds that window twice. Checkpoints have more at their end, which the last release ignores.

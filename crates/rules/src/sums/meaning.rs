@@ -126,10 +126,12 @@ impl Derivation {
 impl<'a> KeyTranslation<'a> {
     /// Whether two older keys can become one, because a value is no longer listed.
     pub fn can_merge(&self) -> bool {
-        self.old.iter().zip(self.new).any(|(old, new)| match (&old.kind, &new.kind) {
-            (FieldKind::Category { values: old }, FieldKind::Category { values }) => !is_subset(old, values),
-            (_, kind) => matches!(kind, FieldKind::Category { .. }),
-        })
+        lists_less(self.new, self.old)
+    }
+
+    /// Whether an older key can become several, because a value that was "other" is now told apart.
+    pub fn can_split(&self) -> bool {
+        lists_less(self.old, self.new)
     }
 
     /// The key that the records of an older key have now. If they were "other" and may now have a value of their own,
@@ -151,6 +153,16 @@ impl<'a> KeyTranslation<'a> {
         });
         values.collect::<Result<Vec<_>, _>>().map(GroupKey::new)
     }
+}
+
+/// Whether one of `fields` takes for "other" a value that its counterpart among `others` tells apart.
+fn lists_less(fields: &[Field], others: &[Field]) -> bool {
+    fields.iter().zip(others).any(|(field, other)| match (&field.kind, &other.kind) {
+        (FieldKind::Category { values }, FieldKind::Category { values: others }) => {
+            !is_subset(others, values)
+        }
+        (kind, _) => matches!(kind, FieldKind::Category { .. }),
+    })
 }
 
 fn is_subset(values: &[String], of: &[String]) -> bool {

@@ -204,3 +204,12 @@ fn a_new_keyed_rule_names_only_the_batches_that_the_log_gave_it() {
     assert_eq!(sums_of(&sealed, 1), "c [1, 1]");
     assert_eq!([0, 1].map(|rule| sealed.spans[rule].map(|span| span.first)), [Some(1), Some(logged)]);
 }
+
+#[test]
+fn a_newly_listed_value_is_in_doubt_if_other_was_turned_away() {
+    let rule = "value = 'count()'\nby = ['origin']\nmax_groups = 1";
+    let mut site = Site::with_old_records(&config(TWO, "1d", rule), &["east", "north"]);
+    let edited = config(&listing("'east', 'west', 'north'"), "1d", rule);
+    assert_eq!(site.sums_under(&edited), ("east [1]".into(), Some(Caveat::TooManyGroups)));
+    assert!(site.seal_groups().groups[0].1.turned_away().contains(b"north"));
+}

@@ -27,7 +27,7 @@ impl Table {
     /// Whether `rule` adds up at `now` just what this table of `old_rule` holds, by the same keys.
     pub fn has_sums_of(&self, rule: &Rule, old_rule: &Rule, now: Tick) -> bool {
         let has_same_keys = |keys: KeyTranslation| {
-            !(keys.can_merge() && self.is_overflowing(now))
+            !((keys.can_merge() || keys.can_split()) && self.is_overflowing(now))
                 && self.last_records(now).all(|(key, _)| keys.apply(key).as_ref() == Ok(key))
         };
         rule.sum_keys() == old_rule.sum_keys()
@@ -121,9 +121,11 @@ impl Conversion<'_> {
                 // Nobody has kept the names of the keys that were too long, and they may get a slot now.
                 new.note_dropped(old.tick_that_expires_at(old.dropped.key_too_long, now));
             }
-            // A key that was turned away may now be part of any other.
-            if keys.can_merge() {
+            // The records that were dropped may now have other keys, and even one that has a slot.
+            if keys.can_merge() || keys.can_split() {
                 new.note_dropped(last);
+            }
+            if keys.can_merge() {
                 let from = new.expiry(last);
                 new.stays.iter_mut().for_each(|stay| stay.from = stay.from.max(from));
             }
