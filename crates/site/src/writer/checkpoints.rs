@@ -98,16 +98,18 @@ impl Writer {
         self.shared.metrics.checkpoint_bytes.set(self.saved_checkpoint().bytes.cast_signed());
     }
 
-    /// The last batch that may be removed for its age. One that the rules still count must be in a checkpoint first, and
-    /// a fill may need it even then. See `a_new_rule_keeps_its_silent_key_through_a_long_stop`.
+    /// The last batch that may be removed for its age. One that the rules still count must be in a checkpoint first.
+    ///
+    /// A fill may need it even then, and so may the same fill after a restart, until a checkpoint has that too. See
+    /// `a_new_rule_keeps_its_silent_key_through_a_long_stop` and `a_fill_that_no_checkpoint_has_keeps_its_log`.
     pub(super) fn last_removable_position(&self) -> u64 {
         if !self.rules_outlast_the_log() {
-            u64::MAX
-        } else if lock(&self.shared.core).sequencer.may_need_fill() {
-            0
-        } else {
-            self.saved_checkpoint().position
+            return u64::MAX;
         }
+        let (saved, mut core) = (self.saved_checkpoint(), lock(&self.shared.core));
+        let is_settled =
+            !core.sequencer.may_need_fill() && core.sequencer.window().revision() == saved.revision;
+        if is_settled { saved.position } else { 0 }
     }
 
     /// A checkpoint of another log is of no use.

@@ -213,3 +213,14 @@ fn a_newly_listed_value_is_in_doubt_if_other_was_turned_away() {
     assert_eq!(site.sums_under(&edited), ("east [1]".into(), Some(Caveat::TooManyGroups)));
     assert!(site.seal_groups().groups[0].1.turned_away().contains(b"north"));
 }
+
+#[test]
+fn a_fill_that_no_checkpoint_has_keeps_its_log() {
+    let mut site = Site::new(&config(TWO, "5m", "value = 'sum(x)'"));
+    site.take_x(10);
+    install(&mut site, &config(TWO, "1h", "value = 'sum(x)'\nwhere = 'x > 0'"));
+    site.idle(20);
+    assert_eq!(site.sums(), whole("[1, 10]"));
+    site.restart();
+    assert_eq!(site.sums(), whole("[1, 10]"));
+}
