@@ -76,6 +76,12 @@ impl Findings {
             self.follow_rules(book, now_ms, set);
         }
         let (before, mut has_grouped_rule_changed) = (book.epoch, false);
+        // A leader that starts afresh within its term has not seen its rules' statuses, and no restatement will come.
+        for change in
+            news.changes.iter().filter(|it| news.has_gap && it.epoch <= before && it.group.is_empty())
+        {
+            self.last_changes.insert(change.rule.clone(), change.clone());
+        }
         let mut changes: Vec<_> = news.changes.iter().filter(|change| change.epoch > before).collect();
         for together in changes.chunk_by_mut(|one, next| fire_together(one, next)) {
             book.advance_to(together[together.len() - 1].epoch);

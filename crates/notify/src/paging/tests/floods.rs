@@ -53,13 +53,16 @@ fn every_page_that_was_delivered_is_resolved_however_many_recover_at_once() {
 
 #[test]
 fn a_group_resolves_although_the_history_has_forgotten_its_recovery() {
-    let mut world = World::new(Bounds::default());
-    world.turn("keyed", 0..10);
-    world.settle();
-    (1..10).for_each(|key| world.commit("keyed", key));
-    world.forget_history(2);
-    world.settle();
-    world.assert_right();
+    for carry_on in [World::catch_up, World::start_afresh, World::fail_over] {
+        let mut world = World::new(Bounds::default());
+        world.turn("keyed", 0..10);
+        world.settle();
+        (1..10).for_each(|key| world.commit("keyed", key));
+        world.forget_history(2);
+        carry_on(&mut world);
+        world.settle();
+        world.assert_right();
+    }
 }
 
 #[test]

@@ -127,9 +127,11 @@ impl World {
 
     fn news(&self, after: Epoch) -> News {
         let old = self.in_force.values().filter(|change| change.epoch <= self.forgotten);
-        let mut changes: Vec<_> = old.chain(&self.history).filter(|it| it.epoch > after).cloned().collect();
+        let has_gap = after < self.forgotten;
+        let is_news = |it: &&Arc<Change>| it.epoch > after || (has_gap && it.group.is_empty());
+        let mut changes: Vec<_> = old.chain(&self.history).filter(is_news).cloned().collect();
         changes.sort_by_key(|change| change.epoch);
-        News { stored: self.stored.clone(), changes, has_gap: after < self.forgotten }
+        News { stored: self.stored.clone(), changes, has_gap }
     }
 
     pub fn catch_up(&mut self) {
@@ -164,16 +166,21 @@ impl World {
     }
 
     pub fn fail_over(&mut self) {
-        fn read<T: DeserializeOwned + Default>(store: &Store, name: &str) -> T {
-            store.get(name).map_or_else(T::default, |note| serde_json::from_slice(note).unwrap())
-        }
         self.takeover.term.0 += 1;
-        self.takeover.lineage += 1;
         // Each term begins by restating the rules' statuses.
         for rule in ["plain", "other", "keyed"] {
             let fires = self.stored.alerts.keys().any(|id| id.rule == rule);
             self.publish(AlertId { rule: rule.into(), group: Group::default() }, fires);
         }
+        self.start_afresh();
+    }
+
+    /// The leader loads the notes, as it also does when its read lease has lapsed for long.
+    pub fn start_afresh(&mut self) {
+        fn read<T: DeserializeOwned + Default>(store: &Store, name: &str) -> T {
+            store.get(name).map_or_else(T::default, |note| serde_json::from_slice(note).unwrap())
+        }
+        self.takeover.lineage += 1;
         let store = &self.store;
         let receivers = [(RECEIVER.into(), (read(store, "progress"), read(store, "number")))].into();
         let notes = Notes { checkpoint: read(store, "pages"), recent: read(store, "recent"), receivers };
