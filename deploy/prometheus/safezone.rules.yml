@@ -28,6 +28,11 @@ groups:
         expr: instance:safezone_certificate_expiry_timestamp_seconds:last - time() < 30 * 86400
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days, or has ended: run `safezone certs renew`."
+      # A coordinator sees a member's new certificate only when it next connects, so the latest that any has seen counts.
+      - alert: SafezoneEtcdCertificateEndsSoon
+        expr: max by (member) (last_over_time(safezone_etcd_certificate_expiry_timestamp_seconds[1d])) - time() < 30 * 86400
+        annotations:
+          summary: "The certificate of etcd at {{ $labels.member }} ends within 30 days, or has ended: renew it, and restart that member."
       - alert: SafezoneLogDamaged
         # A site looks for damage once, as it starts. The count may never be seen to rise, so it is its level that matters.
         expr: safezone_site_damaged_segments_total > 0

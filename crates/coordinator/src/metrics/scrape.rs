@@ -64,6 +64,14 @@ impl Collector for Scrape {
             "How long an alert can take at this distance if the leader is lost",
             schedule.distance.max(Distance::of(apart.measured_ms)).worst_case_ms(schedule.beat_ticks),
         );
+        for (member, unix_s) in replica.store.certificate_ends() {
+            families.add(
+                "safezone_etcd_certificate_expiry_timestamp_seconds",
+                "When the certificate that a member of etcd last showed ends",
+                vec![("member".into(), escaped(&member))],
+                Some(unix_s as f64),
+            );
+        }
         families.encode(&mut encoder)
     }
 }

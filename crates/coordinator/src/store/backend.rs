@@ -45,6 +45,11 @@ pub trait Backend: Send + Sync {
     /// Deletes records, and frees the space of everything deleted or replaced so far.
     async fn remove(&self, stamps: &[Stamp]);
 
+    /// The URL of each server that has shown a certificate, and the Unix second at which that ends.
+    fn certificate_ends(&self) -> Vec<(String, i64)> {
+        Vec::new()
+    }
+
     /// A named value that is kept beside the log.
     async fn note(&self, name: &str) -> Option<Vec<u8>>;
 

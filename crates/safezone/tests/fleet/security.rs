@@ -140,6 +140,12 @@ async fn a_secured_fleet_alerts_and_only_its_coordinators_reach_etcd() -> Result
             async || (fleet.curl(node, "/v1/sites", Some("read.token"), &[]).0 == 200).then_some(());
         wait_until("a standby passes a call on to the leader", PATIENCE, passed_on).await?;
     }
+    let metrics = || fleet.curl(COORDINATOR, "/metrics", Some("read.token"), &[]).1;
+    let ends = || metrics().matches("safezone_etcd_certificate_expiry_timestamp_seconds{member=").count();
+    wait_until("the end of each member's certificate is known", PATIENCE, async || {
+        (ends() == 3).then_some(())
+    })
+    .await?;
     let etcd = |args| fleet.curl(Node::Etcd(0), "/version", None, args).0;
     assert_eq!(etcd(&["--cert", "nodes/coordinator-1/etcd-node.pem"]), 200);
     assert_eq!([etcd(&[]), etcd(&["--cert", "nodes/site-0/node.pem"])], [0, 0]);

@@ -10,7 +10,9 @@ use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use prost::Message;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, TE};
+use reqwest::tls::TlsInfo;
 use safezone_net::{NodeClient, now};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::messages::{
@@ -48,6 +50,8 @@ pub struct Member {
     round_trip_us: Arc<AtomicU64>,
     /// The Raft term of its last answer, and since when on the steady clock it has answered in that term.
     raft_term: Arc<Mutex<Option<(u64, u64)>>>,
+    /// What it last showed of itself in a TLS handshake.
+    tls: watch::Sender<Option<TlsInfo>>,
 }
 
 /// The settings of the client that members are called with.
@@ -56,6 +60,7 @@ pub fn settings(builder: reqwest::ClientBuilder) -> reqwest::ClientBuilder {
     let builder = builder.tcp_user_timeout(CONNECTION_PATIENCE);
     builder
         .http2_prior_knowledge()
+        .tls_info(true)
         .http2_initial_stream_window_size(WINDOW_BYTES)
         .http2_initial_connection_window_size(WINDOW_BYTES)
         .connect_timeout(CONNECTION_PATIENCE / 2)
@@ -68,7 +73,15 @@ impl Member {
             http,
             round_trip_us: Arc::new(u64::MAX.into()),
             raft_term: Arc::default(),
+            tls: watch::Sender::new(None),
         }
+    }
+
+    /// When the certificate that it last showed ends, in Unix seconds.
+    pub fn certificate_end(&self) -> Option<i64> {
+        let tls = self.tls.borrow();
+        let (_, certificate) = x509_parser::parse_x509_certificate(tls.as_ref()?.peer_certificate()?).ok()?;
+        Some(certificate.validity().not_after.timestamp())
     }
 
     pub fn round_trip_us(&self) -> u64 {
@@ -135,7 +148,8 @@ impl Member {
         let request = self.http.request(reqwest::Method::POST, format!("{}/etcdserverpb.{method}", self.url));
         let request = request.header(CONTENT_TYPE, "application/grpc").header(TE, "trailers").body(body);
         let response = request.send().await.and_then(reqwest::Response::error_for_status);
-        let response = response.map_err(anyhow::Error::from)?;
+        let mut response = response.map_err(anyhow::Error::from)?;
+        self.tls.send_replace(response.extensions_mut().remove());
         // A call that fails at once has its status among the headers.
         self.check_status(response.headers())?;
         Ok(response)

@@ -169,6 +169,10 @@ impl Backend for Etcd {
         self.compact().await;
     }
 
+    fn certificate_ends(&self) -> Vec<(String, i64)> {
+        self.members.all.iter().filter_map(|it| Some((it.url.clone(), it.certificate_end()?))).collect()
+    }
+
     async fn note(&self, name: &str) -> Option<Vec<u8>> {
         let mut found = self.read(GAP, &RangeRequest::of(self.keys.note(name)), |_, found| Ok(found)).await;
         found.pairs.pop().map(|pair| pair.value.into())
