@@ -11,6 +11,9 @@ sums and stopped logging a field. It also refused a site that had been added sin
 [The store](../docs/internals/store.md#when-the-store-goes-backward) has the details. The leader sends no rules to a site whose edition the store lacks, and gives
 the reason `store_behind`, with a ticket at once. Making the edits again ends that, and so does the new `safezone store confirm`.
 
+The outside check then found that a rule with `for`, applied again to an empty store, was SAFE while it waited afresh, which resolved its pages. Every edit or
+confirmation of a store that is behind now makes whatever is across UNCERTAIN until its `for` is over. See `an_alert_whose_rule_is_applied_again_to_an_empty_store_is_not_safe`.
+
 **What would not do.** These were rejected on paper. A site's term cannot show the loss: a backup from the same term has the same one, and a store that lost only
 a claim would need an operator. Version numbers repeat once the old store is edited, so a site that dials late would be overwritten.
 
@@ -18,5 +21,7 @@ a claim would need an operator. Version numbers repeat once the old store is edi
 
 **The cost.** A few bits in each report and order, one more save of a site's state for each edit, and up to 5 KB in each claim and edit. Until the operator acts, a site that
 runs lost rules is not watched.
+
+An incident that is open may page once more, since an empty store has no record of what a webhook was told.
 
 **What it cannot see.** A lost grant or end of maintenance. An edit that no member of the old fleet had heard of. And anything at a site that still runs a release before wire version 6.

@@ -121,6 +121,24 @@ fn an_alert_that_a_restored_store_has_forgotten_is_not_safe() {
 }
 
 #[test]
+fn an_alert_whose_rule_is_applied_again_to_an_empty_store_is_not_safe() {
+    let first = format!("{}{ERRORS}", KEYED_CONFIG.replace("by-customer", "first"));
+    let applied = format!("{KEYED_CONFIG}{ERRORS}for = '20s'");
+    let mut stage = Stage::with_config(1, &first);
+    let empty = stage.back_up();
+    stage.run(5_000);
+    stage.apply_rules(&applied);
+    stage.run(3_000);
+    stage.set(1, "acme", FAILING);
+    assert!(seconds_to_fire(&mut stage).is_some());
+    stage.changes.clear();
+    stage.restore(empty);
+    stage.run(10_000);
+    stage.apply_rules(&applied);
+    assert_fires_before_it_is_safe(&mut stage, "acme");
+}
+
+#[test]
 fn a_coordinator_that_restarts_at_once_calls_a_new_crossing_pending() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '8s'"));
     stage.keeps_marks = true;
