@@ -268,7 +268,7 @@ impl Site {
         let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
             || (is_beat && self.caveats() != self.reported_caveats)
             || (is_beat && self.history.uncounted(&self.plan.rules).is_news(&self.reported_uncounted))
-            || self.has_outlived_loss()
+            || self.has_become_whole()
             || self.raises_alarm(tick, beat);
         let keyed = self.keyed.urgency();
         let news = news || keyed == Urgency::News;
@@ -461,10 +461,11 @@ impl Site {
         owed.map(|((tick, rule, _), aim)| Ask { tick, rule, aim }).collect()
     }
 
-    /// Whether lost input has just left a window. That is rare and ends an UNCERTAIN, so it does not wait for the beat.
-    fn has_outlived_loss(&self) -> bool {
-        let mut losses = self.reported_caveats.iter().filter(|(_, caveat)| *caveat == Caveat::LostInput);
-        losses.any(|loss| !self.caveats().contains(loss))
+    /// Whether lost input has just left a window, or one has just been filled. That is rare and a finding waits for it, so
+    /// it does not wait for the beat. See the plan `empty-disk-delays-an-added-rules-finding`.
+    fn has_become_whole(&self) -> bool {
+        let passes = |(_, caveat): &&(_, Caveat)| matches!(caveat, Caveat::LostInput | Caveat::Filling);
+        self.reported_caveats.iter().filter(passes).any(|reported| !self.caveats().contains(reported))
     }
 
     fn caveats(&self) -> Vec<(RuleIndex, Caveat)> {
