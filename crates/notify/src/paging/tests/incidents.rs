@@ -135,3 +135,14 @@ fn a_key_that_is_not_watched_raises_a_ticket_whatever_else_fires() {
     story.reason = Some(Reason::Incomplete(SiteId(0), Caveat::TooManyGroups));
     story.expect(0, "firing", &["+narrow acme", "+SafezoneUncertain"]);
 }
+
+#[test]
+fn a_store_that_is_behind_is_a_ticket_at_once_and_blames_no_site() {
+    let mut story = Story::new("");
+    let lost = Some((SiteId(0), safezone_protocol::Edition::default()));
+    story.news.stored.lineage = Arc::new(safezone_protocol::Lineage { lost, ..Default::default() });
+    (story.reason, story.oslo.present) = (Some(Reason::StoreBehind(SiteId(0))), false);
+    assert_eq!(story.at(1, None).len(), 1);
+    assert!(story.first_alert().evidence.summary.contains("StoreBehind"));
+    story.expect(600, "", &[]);
+}
