@@ -11,3 +11,5 @@
 **The test.** `keys_that_come_and_go_do_not_pile_up`.
 
 **What it cost.** An Alertmanager that was away for several waves learns of some recoveries only from that listing, or when they lapse.
+
+**What is left.** The pager's share is bounded, but the whole coordinator still grew by about 20 MiB a wave, to 1.5 GiB after 38 waves in a debug build. That has not been traced.
