@@ -32,12 +32,12 @@ def is_made_up(group):
 
 
 class Readers(Watchers):
-    """At each replica, a poller of every alert, and a stream that moves on to the next when that replica fails."""
+    """A stream, and a poller of every alert, at each replica."""
 
     def __init__(self, record, cluster):
         self.record, self.coordinators, self.epochs = record, cluster.coordinators, {}
-        for nth, node in enumerate(self.coordinators):
-            spawn(self.follow, f"stream {nth}", self.coordinators[nth:] + self.coordinators[:nth])
+        for node in self.coordinators:
+            spawn(self.follow, f"stream at {node.name}", [node])
             spawn(self.poll_alerts, node)
         spawn(self.meter, "scheduler", lambda: None)
         spawn(self.meter, "fsync", self.syncer(cluster.directory / "fsync-meter"))

@@ -104,7 +104,7 @@ def alertmanager_is_told_3_s_later(record, _):
 
 
 def a_page_resolves_while_it_fails(record, _):
-    forge_a_page(record, pages_of(record, "customers", "stuck-0", "firing")[0], state="resolved")
+    forge_a_page(record, pages_of(record, "slow", "stuck-0", "firing")[0], state="resolved")
 
 
 def a_calm_customer_is_paged(record, _):
@@ -159,8 +159,8 @@ FALSEHOODS = {
 }
 
 
-def outcomes(load, counts):
-    """Whether each falsehood that the record has room for is caught. `load` reads the record afresh, and `counts` has its complaints."""
+def outcomes(load, found):
+    """Whether each falsehood that the record has room for is caught. `load` reads the record afresh, and `found` has its complaints."""
     caught, history = {}, History(load())
     for falsehood, judge in FALSEHOODS.items():
         try:
@@ -168,5 +168,5 @@ def outcomes(load, counts):
         except IndexError:
             continue
         truth = History(record) if judge in (judges.acknowledgements_hold, judges.every_record_is_counted_once) else history
-        caught[falsehood.__name__] = sum(1 for _, complaint in judge(record, truth) if complaint) > counts[judge]
+        caught[falsehood.__name__] = any(verdict[1] and verdict not in found[judge] for verdict in judge(record, truth))
     return caught

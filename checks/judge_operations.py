@@ -118,23 +118,36 @@ def told(record, whom):
     return heard
 
 
+def held_up(history, heard, whom, rule, group):
+    """The ticks at which a receiver was refusing this alert, or the webhook was taking a flood's pages of the same rule one by one."""
+    spans = [span(it) for it in history.deeds["refusal"] if it["whom"] == whom or whom == "webhook" and it["whom"] == group]
+    flood = {tick_at(page[0]) for which, pages in heard.items() if whom == "webhook" and which[0] == rule and is_made_up(which[1]) for page in pages}
+    return ticks_in(spans + [(tick, tick + 10) for tick in flood])
+
+
+def open_from(words, since):
+    """When a client heard something, and whether it then held any alert as open. It leaves out what was said before `since`."""
+    times, states, is_open = [0], {}, [False]
+    for at, name, fires, *_ in (word for word in words if word[0] >= since):
+        states[name] = fires
+        times.append(at)
+        is_open.append(any(states.values()))
+    return times, is_open
+
+
 def keeps_each_deadline(record, history, whom):
     heard = told(record, whom)
     for rule, group in alerts():
-        refusals = [it for it in history.deeds["refusal"] if it["whom"] == whom or whom == "webhook" and it["whom"] == group]
-        excused, alert, times, states, is_open = ticks_in(map(span, refusals)), history.alert(rule, group), [0], {}, [False]
-        for at, name, fires, *_ in heard[rule, group]:
-            states[name] = fires
-            times.append(at)
-            is_open.append(any(states.values()))
+        excused, alert = held_up(history, heard, whom, rule, group), history.alert(rule, group)
         for owed, run in itertools.groupby(range(history.begin, history.end), lambda tick: None if tick in excused else alert.owed.get(tick)):
             if owed is not None:
                 ticks = list(run)
                 due, until = (ticks[0] + 1) * TICK_MS, (ticks[-1] + 1) * TICK_MS
-                held = range(bisect.bisect(times, due) - 1, bisect.bisect(times, until))
                 # A store that is lost cannot resolve a webhook's alert that it never knew of.
-                unknown = [it["began"] for it in history.deeds["lost store"] if whom == "webhook" and not owed and it["began"] < due]
-                wrong = next((max(due, times[nth]) for nth in held if is_open[nth] != owed and times[nth] >= max(unknown, default=0)), None)
+                losses = [it["began"] for it in history.deeds["lost store"] if whom == "webhook" and not owed and it["began"] < due]
+                times, is_open = open_from(heard[rule, group], max(losses, default=0))
+                held = range(bisect.bisect(times, due) - 1, bisect.bisect(times, until))
+                wrong = next((max(due, times[nth]) for nth in held if is_open[nth] != owed), None)
                 mended = wrong and next((f"{at - wrong:.0f} ms late" for at, state in zip(times, is_open) if at > wrong and state == owed), "never")
                 yield wrong or due, wrong and f"{rule} {group} was due to be {'open' if owed else 'over'}, and that came {mended}"
 
@@ -247,8 +260,8 @@ def diagnosis(record, at):
 
 
 def report(record):
-    """The lines to print, and how many checks of each judge failed."""
-    history, counts, began = History(record), {}, record["begin"][0]["at"]
+    """The lines to print, and the complaints of each judge."""
+    history, found, began = History(record), {}, record["begin"][0]["at"]
     deeds = Counter(deed["what"] for deed in record["deed"]) + Counter(outages=len(record["outage"]), power_losses=len(record["power_loss"]))
     lines = [f"{record.setup['name']}, seed {record.setup['seed']}"]
     lines += [f"  {sum(ack['answer']['accepted'] for ack in record['ack']):,} records, {len(record['page']):,} pages, {dict(deeds)}"]
@@ -256,11 +269,11 @@ def report(record):
     for judge in JUDGES:
         verdicts = list(judge(record, history))
         complaints, shown = sorted(verdict for verdict in verdicts if verdict[1]), 0
-        counts[judge] = len(complaints)
+        found[judge] = set(complaints)
         outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
         lines.append(f"  {judge.__name__.replace('_', ' '):<44}{len(verdicts):>7} checks  {outcome}")
         for at, complaint in complaints:
             if at - shown > 10_000:
                 shown = at
                 lines.append(f"      at {(at - began) / 1000:.1f} s: {complaint[:400]}\n        after: {diagnosis(record, at)}")
-    return lines, counts
+    return lines, found

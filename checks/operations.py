@@ -100,8 +100,8 @@ def report(folder):
     record = Record.load(folder / RECORD) if (folder / RECORD).exists() else Record()
     if not record["end"]:
         return [f"{folder.name}: BROKEN, it did not reach its end", *(it["what"] for it in record["trouble"])], 1, {}
-    lines, counts = judge_operations.report(record)
-    return lines, sum(map(bool, counts.values())), falsehoods.outcomes(lambda: Record.load(folder / RECORD), counts)
+    lines, found = judge_operations.report(record)
+    return lines, sum(map(bool, found.values())), falsehoods.outcomes(lambda: Record.load(folder / RECORD), found)
 
 
 def main():
