@@ -191,10 +191,9 @@ def no_page_is_false_or_early(record, history):
 
 
 def one_incident_is_one_page(record, history):
-    """After a blackout, what still fires may be paged again. What is over may not."""
-    repeats = history.during("blackout", "lost store", after=100)
+    """After a blackout, what still fires may be paged again, also once it has waited anew. What has resolved may not."""
     for words, alert, pages in pages_by_alert(record, history):
-        last, states = None, {}
+        last, states, repeats = None, {}, history.during("blackout", "lost store", after=100) | alert.lost_waits
         for at, name, fires, cut, wakes in pages:
             if fires and wakes:
                 cut = cut or tick_at(at)

@@ -67,9 +67,9 @@ class Alert:
         outages = ticks_in(map(span, history.site_outages))
         edits = ticks_in(map(span, self.edits))
         # A store that is lost takes the waits with it, so what is across may be UNCERTAIN until `for` is over again.
-        lost_waits = history.during("lost store", after=self.wait(history.end) + self.grace(history.end))
+        self.lost_waits = history.during("lost store", after=self.wait(history.end) + self.grace(history.end))
         self.may_be_old = outages | edits | history.during("membership")
-        self.may_be_late = self.may_be_old | history.during("blackout") | lost_waits
+        self.may_be_late = self.may_be_old | history.during("blackout") | self.lost_waits
         self.may_be_uncertain = self.may_be_late | history.during("label")
         self.breaks = history.during("blackout", "lost store", "membership", "label", after=0)
         self.breaks |= ticks_in(span(edit, after=0) for edit in self.edits if {"above", "for"} & edit["settings"].keys())
