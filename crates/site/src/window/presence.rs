@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use safezone_protocol::{NoKeys, TICK_MS, Tick};
 use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A field is usual once most records have had it, and at least this many, over at least this many ticks.
 const USUAL_RECORDS: u64 = 20;
@@ -38,8 +39,8 @@ struct History {
     /// How many of those records look like the ones that had it, and when that became too many for a usual field.
     lacking_alike: u64,
     gone_since: Option<Tick>,
-    /// Since when most records have had it, if they have.
-    common_since: Option<Tick>,
+    /// The [`bit`] of each field that has been in one record with it.
+    companions: u128,
     /// When it last came back from an absence.
     back_since: Tick,
     absences: Absences,
@@ -68,7 +69,6 @@ impl History {
             self.without = self.without.saturating_add(without).saturating_add(self.lacking);
             self.ticks = self.ticks.saturating_add(u64::from(self.last != Some(tick)));
             (self.last, self.lacking, self.lacking_alike) = (Some(tick), 0, 0);
-            self.common_since = self.common_since.or(Some(tick)).filter(|_| self.with > self.without);
         } else if without > 0 {
             self.lacking = self.lacking.saturating_add(without);
             self.is_absent |= self.is_too_long_without(self.lacking, tick);
@@ -83,25 +83,32 @@ impl History {
 
     /// Whether it is usual, has not come in the latest records, and is not yet known to have gone.
     fn may_be_going(&self) -> bool {
-        let is_usual = self.with >= USUAL_RECORDS && self.ticks >= USUAL_TICKS && self.common_since.is_some();
+        let is_usual = self.with >= USUAL_RECORDS && self.ticks >= USUAL_TICKS && self.with > self.without;
         is_usual && self.lacking > 0 && self.gone_since.is_none() && self.absences != Absences::ComesAndGoes
     }
+}
+
+/// Stands for a field in a set. Two fields seldom share one.
+fn bit(field: &str) -> u128 {
+    1 << (xxh3_64(field.as_bytes()) % 128)
 }
 
 impl Presence {
     /// Takes in the records of `tick`, and how many of them have each field of `rules`.
     pub fn push(&mut self, tick: Tick, rules: &RuleSet, records: u64, with_field: &[u64]) {
         let fields = || rules.fields().iter().map(|field| &field.name).zip(with_field.iter().copied());
+        let bits: Vec<(u128, u64)> = fields().map(|(name, with)| (bit(name), with)).collect();
         for (name, with) in fields() {
             let mut history = self.history_of(name);
             history.push(tick, with, records.saturating_sub(with));
-            if records > 0 && history.may_be_going() {
-                // Two fields that were both in most records came together. A record with any other is of another kind of
-                // log, and says only that the first kind has paused.
-                let is_stranger =
-                    |other| self.history_of(other).common_since.is_none_or(|it| Some(it) > history.last);
-                let of_another_kind =
-                    fields().filter(|(other, _)| is_stranger(other)).map(|(_, with)| with).max();
+            if with > 0 {
+                // Two fields that together outnumber the records were both in some of them.
+                let together = bits.iter().filter(|(_, others)| with + others > records);
+                history.companions = together.fold(history.companions, |all, (bit, _)| all | bit);
+            } else if records > 0 && history.may_be_going() {
+                // A record with any other field is of another kind of log, and says only that the first kind has paused.
+                let strangers = bits.iter().filter(|(bit, _)| history.companions & bit == 0);
+                let of_another_kind = strangers.map(|(_, with)| *with).max();
                 let alike = records.saturating_sub(of_another_kind.unwrap_or(0));
                 history.lacking_alike = history.lacking_alike.saturating_add(alike);
                 history.gone_since = history.is_too_long_without(history.lacking_alike, tick).then_some(tick);

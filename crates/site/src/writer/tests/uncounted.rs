@@ -128,6 +128,8 @@ fn a_site_with_no_records_does_not_vouch_for_a_field() {
 #[test]
 fn a_pause_in_one_of_two_kinds_of_log_is_no_field_that_has_gone() {
     let mut site = Site::new(ERRORS);
-    assert!(!site.misses_field_after(3, "{\"x\": 502}\n"));
+    let first_kind = "{\"x\": 502}\n";
+    assert!(!site.misses_field_after(20, first_kind));
+    assert!(!site.misses_field_after(2, &(RENAMED.repeat(3) + first_kind)));
     assert!(!site.misses_field_after(30, RENAMED));
 }
