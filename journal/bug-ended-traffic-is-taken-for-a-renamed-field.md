@@ -1,11 +1,13 @@
-# A rule is UNCERTAIN when one kind of record stops and others go on
+# A pause in one kind of log is taken for a renamed field
 
-**Open.** The plans `ended-traffic-is-taken-for-a-renamed-field` and `ended-traffic-is-doubted-within-its-window` are known failures. Such runs were 3 seeds in 5,000.
+**Fixed.**
 
-**How it showed.** Most of a site's records were customers' requests. Those stopped, and the other records went on. The rule about requests was UNCERTAIN with `no_keys` from then on,
-though nothing was wrong. In the second plan that began while its window still held requests.
+**How it showed.** Most of a site's records stopped while another kind went on, and rules about the first kind were UNCERTAIN with `no_keys`. Such runs were 3 seeds in 5,000. It came with [the fix for renamed fields](bug-renamed-field-is-safe.md), and was never released.
 
-**Cause.** It came with the check for [a field that has gone](../docs/reference/rules.md#a-field-that-has-gone), without which a renamed field left its rules SAFE. A site cannot tell a
-renamed field from traffic that has ended, unless the remaining records have a declared field that most earlier ones lacked.
+**Cause.** Two fields were taken to be of one kind of log if each had been in most records, even at different times.
 
-**What was tried.** Nothing yet. The check stays, since a false SAFE is worse than a false UNCERTAIN. The simulator's checker was not taught to excuse this, because a healthy fleet with data is promised a status.
+**Fix.** They must have been in one record, which a site knows when together they outnumber the records of a tick.
+
+**Tests.** The plans `ended-traffic-is-taken-for-a-renamed-field` and `ended-traffic-is-doubted-within-its-window`, and `a_pause_in_one_of_two_kinds_of_log_is_no_field_that_has_gone`.
+
+**Cost.** 16 bytes for each field. A kind of log that has no declared field of its own still cannot be told from a renaming.
