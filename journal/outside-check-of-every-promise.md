@@ -9,6 +9,8 @@ Every run had four cores of a busy machine. All are listed here, and none was re
 
 ## Still broken at 3369c8e
 
+The first of these was then fixed by a62c41e, and both of its trials held at 4d126f5. The second was still there, and the third was not run again.
+
 - **After an empty store, a failure is SAFE and its page resolves** (D4, P2, N1). The store is wiped while a rule with `for` fires that the coordinators' flags do not have.
   Ten seconds later an operator applies the same rules again. The failing customers are then SAFE for the whole `for`, Alertmanager is told that they have resolved, and they page again.
   The trials `empty-store` and `lone-empty-store` showed this, or a part of it, in all six runs since 7a8d7b9. No record is lost any more.
@@ -38,6 +40,7 @@ And at 010f926 the partial finding of a rule with `lacks_field` named batches th
 | 3369c8e | `promises.py --duration 90`: `options-failovers`, `options-stragglers`, `disasters`, `lone-ambushes` | 3232 | Held |
 | 3369c8e | `groups.py --seconds 110` | 3234 | Held. That seed has a lone coordinator |
 | 3369c8e | `storm.py` | | **Broken**, as above. Its other 14 judges found nothing |
+| 4d126f5 | `operations.py --older` 010f926: `empty-store`, `lone-empty-store`, `floods`, `power-losses`, `upgrade`, `rollback` | 3241 | Only `floods` broke a promise. Its slow alert was under 0.1 s late |
 
 ## What each new trial found
 
@@ -77,5 +80,5 @@ The first was a record with no wait to hide, and the second probably one whose p
 
 ## What has not been run
 
-The other 16 trials of `promises.py` have not run since the fixes, and no older check ran at its default length but `storm.py`. Nothing here ran on a commit after 3369c8e.
+The other 16 trials of `promises.py` have not run since the fixes, and no older check ran at its default length but `storm.py`. Only the six trials of the last row ran on a commit after 3369c8e.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
