@@ -78,6 +78,11 @@ def nobody_answers_for_5_s(record, _):
         poll["code"] = 503 if poll["at"] > record["end"][0]["at"] - 5000 else poll["code"]
 
 
+def one_rule_is_refused_for_15_s(record, _):
+    for poll in record["poll"]:
+        poll["code"] = 503 if poll["rule"] == "east" and poll["at"] > record["end"][0]["at"] - 15_000 else poll["code"]
+
+
 def an_event_comes_twice(record, _):
     record["event"].append(record["event"][-1] | {"after": record["event"][-1]["id"]})
 
@@ -93,6 +98,24 @@ def delay(entries):
 
 def events_come_3_s_later(record, _):
     delay(record["event"])
+
+
+def one_replica_streams_3_s_later(record, _):
+    delay(event for event in record["event"] if event["client"] == record["event"][-1]["client"])
+
+
+def a_trickle_of_made_up_keys_holds_up_the_webhook(record, _):
+    late = [it for it in record["page"] if it["page"]["alert"]["labels"].get("rule") == "customers"]
+    delay(late)
+    for at in range(int(record["begin"][0]["at"]), int(record["end"][0]["at"]), 900):
+        forged = copy.deepcopy(late[0]) | {"at": at}
+        forged["page"]["id"], forged["page"]["alert"]["labels"]["customer"] = f"forged-{at}", "junk-0"
+        record["page"].append(forged)
+
+
+def an_alert_that_outlasts_the_store_is_left_open(record, history):
+    lost = history.deeds["lost store"][0]["began"]
+    record["page"][:] = [it for it in record["page"] if it["at"] < lost or it["page"]["alert"]["labels"].get("customer") != "stuck-0"]
 
 
 def the_webhook_is_told_3_s_later(record, _):
@@ -124,6 +147,11 @@ def an_incident_that_is_over_pages_again(record, _):
     forge_a_page(record, last, state="firing", alert=first["page"]["alert"])
 
 
+def a_cold_start_pages_twice_more(record, history):
+    lost = history.deeds["lost store"][0]["began"]
+    forge_a_page(record, [it for it in pages_of(record, "customers", "stuck-0", "firing") if it["at"] > lost][0])
+
+
 def a_made_up_key_never_resolves(record, _):
     forge_a_page(record, pages_of(record, "customers", "stuck-0", "firing")[0])["alert"]["labels"]["customer"] = "junk-0"
 
@@ -144,15 +172,20 @@ FALSEHOODS = {
     a_recovered_key_still_fires: judges.nothing_fires_after_its_recovery,
     a_calm_key_is_uncertain: judges.a_healthy_fleet_is_never_uncertain,
     nobody_answers_for_5_s: judges.some_replica_answers_in_any_3_s,
+    one_rule_is_refused_for_15_s: judges.some_replica_answers_in_any_3_s,
     an_event_comes_twice: judges.epochs_rise,
     an_epoch_goes_back_at_the_webhook: judges.epochs_rise,
     events_come_3_s_later: judges.the_stream_keeps_each_deadline,
+    one_replica_streams_3_s_later: judges.the_stream_keeps_each_deadline,
+    a_trickle_of_made_up_keys_holds_up_the_webhook: judges.the_webhook_is_told_by_each_deadline,
+    an_alert_that_outlasts_the_store_is_left_open: judges.the_webhook_is_told_by_each_deadline,
     the_webhook_is_told_3_s_later: judges.the_webhook_is_told_by_each_deadline,
     alertmanager_is_told_3_s_later: judges.alertmanager_is_told_by_each_deadline,
     a_page_resolves_while_it_fails: judges.no_page_resolves_in_its_incident,
     a_calm_customer_is_paged: judges.no_page_is_false_or_early,
     a_wait_is_a_lease_short: judges.no_page_is_false_or_early,
     an_incident_that_is_over_pages_again: judges.one_incident_is_one_page,
+    a_cold_start_pages_twice_more: judges.one_incident_is_one_page,
     a_page_is_repeated_after_its_resolution: judges.no_repeat_follows_a_later_page,
     a_made_up_key_never_resolves: judges.no_page_of_a_flood_stays_open,
     a_node_dies: judges.nothing_else_went_wrong,

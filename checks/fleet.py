@@ -140,11 +140,12 @@ class Fleet:
         subprocess.run(["etcdctl", *words], env=os.environ | {"ETCDCTL_API": "3"}, capture_output=True, check=True)
 
     def back_up_the_store(self):
-        if self.is_lone:
-            with self.stopped(self.cluster.coordinators, "pause"):
-                self.cluster.coordinators[0].copy_disk()
-        else:
-            self.etcdctl("--endpoints", self.cluster.etcd[0].url, "snapshot", "save", self.cluster.directory / "snapshot.db")
+        with self.noting("backup"):
+            if self.is_lone:
+                with self.stopped(self.cluster.coordinators, "pause"):
+                    self.cluster.coordinators[0].copy_disk()
+            else:
+                self.etcdctl("--endpoints", self.cluster.etcd[0].url, "snapshot", "save", self.cluster.directory / "snapshot.db")
 
     def restore_the_store(self, is_cold):
         nodes = self.cluster.etcd + self.cluster.coordinators * is_cold

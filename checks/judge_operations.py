@@ -10,6 +10,9 @@ from judge_groups import DEADLINE, tick_at, ticks_in
 from owed import History, span
 from record import PROMISE_MS, TICK_MS
 
+# pages.md allows 10 s more for 1,000 pages if the receiver takes 10 ms over each. The stand-in takes about 7 ms.
+MS_FOR_A_PAGE = 10
+
 
 def group_of(labels):
     return labels.get("customer") or labels.get("site.region") or labels.get("site_region")
@@ -78,12 +81,20 @@ def a_healthy_fleet_is_never_uncertain(record, history):
     return never("UNCERTAIN", answers(record, history, lambda alert, tick: tick not in alert.may_be_uncertain))
 
 
+def silences(record, history, rules):
+    """The spans with no answer. A rule with few groups is seldom asked for, so its span runs from the first refusal to the last."""
+    polls = sorted((it for it in record["poll"] if it["rule"] in rules), key=lambda it: it["at"])
+    if {"customers", "slow"} & set(rules):
+        return itertools.pairwise([*(it["at"] for it in polls if it["code"] == 200), history.end * TICK_MS])
+    replicas = {it["node"] for it in polls}
+    runs = (list(run) for is_answered, run in itertools.groupby(polls, lambda it: it["code"] == 200) if not is_answered)
+    return ((run[0]["at"], run[-1]["at"]) for run in runs if {it["node"] for it in run} == replicas)
+
+
 def some_replica_answers_in_any_3_s(record, history):
-    """Only the rules with many groups are asked for often enough to be judged one by one."""
     excused = history.during("blackout", "lost store", after=0)
-    for rules in list(RULES), ["customers"], ["slow"]:
-        times = sorted(it["at"] for it in record["poll"] if it["code"] == 200 and it["rule"] in rules)
-        for before, at in itertools.pairwise([*times, history.end * TICK_MS]):
+    for rules in list(RULES), *([rule] for rule in RULES):
+        for before, at in silences(record, history, rules):
             ticks = range(max(tick_at(before), history.begin), tick_at(at))
             gap = max((len(list(run)) for is_excused, run in itertools.groupby(ticks, excused.__contains__) if not is_excused), default=0)
             yield before, gap > DEADLINE and f"no replica answered for any of {rules} for {at - before:.0f} ms"
@@ -118,43 +129,55 @@ def told(record, whom):
     return heard
 
 
+def behind_a_flood(heard, rule):
+    """The spans in which the webhook was taking a flood's pages one by one, as far as the stand-in's own slowness explains them."""
+    bursts = []
+    for at in sorted(page[0] for which, pages in heard.items() if which[0] == rule and is_made_up(which[1]) for page in pages):
+        if not bursts or at - bursts[-1][-1] > 1000:
+            bursts.append([])
+        bursts[-1].append(at)
+    return [(tick_at(burst[0]), tick_at(min(burst[-1] + 1000, burst[0] + MS_FOR_A_PAGE * len(burst)))) for burst in bursts]
+
+
 def held_up(history, heard, whom, rule, group):
-    """The ticks at which a receiver was refusing this alert, or the webhook was taking a flood's pages of the same rule one by one."""
+    """The ticks at which a stream's replica was lost, a receiver was refusing this alert, or its rule's flood was ahead of it."""
     spans = [span(it) for it in history.deeds["refusal"] if it["whom"] == whom or whom == "webhook" and it["whom"] == group]
-    flood = {tick_at(page[0]) for which, pages in heard.items() if whom == "webhook" and which[0] == rule and is_made_up(which[1]) for page in pages}
-    return ticks_in(spans + [(tick, tick + 10) for tick in flood])
+    spans += [span(it) for it in history.coordinator_outages if whom == f"stream at {it['node']}"]
+    return ticks_in(spans + (behind_a_flood(heard, rule) if whom == "webhook" else []))
 
 
-def open_from(words, since):
-    """When a client heard something, and whether it then held any alert as open. It leaves out what was said before `since`."""
+def open_from(words, forgotten):
+    """When a client heard something, and whether it then held any alert as open. It leaves out alerts that opened in a forgotten span."""
     times, states, is_open = [0], {}, [False]
-    for at, name, fires, *_ in (word for word in words if word[0] >= since):
+    for at, name, fires, *_ in words:
+        fires = fires and not any(first <= at < last for first, last in forgotten)
         states[name] = fires
         times.append(at)
         is_open.append(any(states.values()))
     return times, is_open
 
 
-def keeps_each_deadline(record, history, whom):
+def keeps_each_deadline(record, history, whom, excuses=held_up):
     heard = told(record, whom)
     for rule, group in alerts():
-        excused, alert = held_up(history, heard, whom, rule, group), history.alert(rule, group)
+        excused, alert = excuses(history, heard, whom, rule, group), history.alert(rule, group)
         for owed, run in itertools.groupby(range(history.begin, history.end), lambda tick: None if tick in excused else alert.owed.get(tick)):
             if owed is not None:
                 ticks = list(run)
                 due, until = (ticks[0] + 1) * TICK_MS, (ticks[-1] + 1) * TICK_MS
-                # A store that is lost cannot resolve a webhook's alert that it never knew of.
-                losses = [it["began"] for it in history.deeds["lost store"] if whom == "webhook" and not owed and it["began"] < due]
-                times, is_open = open_from(heard[rule, group], max(losses, default=0))
+                times, is_open = open_from(heard[rule, group], alert.forgotten(due) if whom == "webhook" and not owed else [])
                 held = range(bisect.bisect(times, due) - 1, bisect.bisect(times, until))
                 wrong = next((max(due, times[nth]) for nth in held if is_open[nth] != owed), None)
                 mended = wrong and next((f"{at - wrong:.0f} ms late" for at, state in zip(times, is_open) if at > wrong and state == owed), "never")
-                yield wrong or due, wrong and f"{rule} {group} was due to be {'open' if owed else 'over'}, and that came {mended}"
+                yield wrong or due, wrong and f"{whom}: {rule} {group} was due to be {'open' if owed else 'over'}, and that came {mended}"
 
 
 def the_stream_keeps_each_deadline(record, history):
-    """A stream on a replica that is lost takes up to 2 s to end, so it is enough that one of them was in time."""
-    for verdicts in zip(*(keeps_each_deadline(record, history, client) for client in {event["client"] for event in record["event"]})):
+    """Each stream must be in time unless its own replica is lost, and one of them must be in any case."""
+    clients = {f"stream at {poll['node']}" for poll in record["poll"]}
+    for client in clients:
+        yield from keeps_each_deadline(record, history, client)
+    for verdicts in zip(*(keeps_each_deadline(record, history, client, lambda *_: ()) for client in clients)):
         yield min(verdicts, key=lambda verdict: bool(verdict[1]))
 
 
@@ -191,13 +214,16 @@ def no_page_is_false_or_early(record, history):
 
 
 def one_incident_is_one_page(record, history):
-    """After a blackout, what still fires may be paged again, also once it has waited anew. What has resolved may not."""
+    """After each blackout, what still fires may be paged once more, also when it has waited anew. What has resolved may not."""
     for words, alert, pages in pages_by_alert(record, history):
         last, states, repeats = None, {}, history.during("blackout", "lost store", after=100) | alert.lost_waits
+        repeated_at = 0
         for at, name, fires, cut, wakes in pages:
             if fires and wakes:
                 cut = cut or tick_at(at)
-                is_allowed = last is None or alert.may_have_been_back(last, cut) or any(states.values()) and tick_at(at) in repeats
+                is_allowed = last is None or alert.may_have_been_back(last, cut)
+                if not is_allowed and any(states.values()) and tick_at(at) in repeats:
+                    is_allowed, repeated_at = any(repeated_at < it["began"] < at for it in history.deeds["blackout"]), at
                 yield at, not is_allowed and f"{words} paged for tick {cut}, after a page for tick {last} and with no recovery between them"
                 last = max(cut, last or 0)
             states[name] = fires

@@ -7,6 +7,7 @@ from collections import defaultdict
 
 from customers import COHORTS, LEASE_S, RULES, WINDOW_S
 from judge_groups import BEAT, DEADLINE, tick_at, ticks_in
+from record import PROMISE_MS
 
 LEASE = 10 * LEASE_S
 
@@ -24,6 +25,7 @@ class History:
         for deed in record["deed"]:
             self.deeds[deed["what"]].append(deed)
         self.site_outages = [outage for outage in record["outage"] if outage["role"] == "site"]
+        self.coordinator_outages = [outage for outage in record["outage"] if outage["role"] == "coordinator"]
         self.ticks, self.totals, self.batches = defaultdict(list), defaultdict(lambda: [(0, 0, 0)]), defaultdict(list)
         for ack in sorted(record["ack"], key=lambda ack: ack["answer"]["position"]):
             self.batches[ack["site"]].append(ack["answer"])
@@ -147,6 +149,15 @@ class Alert:
 
     def may_have_been_back(self, after, through):
         return any(False in self.sides(tick) for tick in range(after + 1, through + 1))
+
+    def forgotten(self, before):
+        """The spans of time whose pages nobody can resolve: no store or coordinator remembers them, and they were over too soon to fire anew."""
+        spans, history = [], self.history
+        for loss in (it for it in history.deeds["lost store"] if it["began"] < before):
+            is_cold = any(loss["began"] <= it["began"] <= loss["at"] for it in history.coordinator_outages)
+            if is_cold and self.may_have_been_back(*span(loss, DEADLINE, self.wait(history.end) + self.grace(history.end))):
+                spans.append((max((it["began"] - PROMISE_MS for it in history.deeds["backup"]), default=0), loss["began"]))
+        return spans
 
     def may_have_waited(self, cut):
         """A dip between two looks does not restart a wait."""
