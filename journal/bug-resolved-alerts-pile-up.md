@@ -12,4 +12,4 @@
 
 **What it cost.** An Alertmanager that was away for several waves learns of some recoveries only from that listing, or when they lapse.
 
-**What is left.** The pager's share is bounded, but the whole coordinator still grew by about 20 MiB a wave, to 1.5 GiB after 38 waves in a debug build. That has not been traced.
+**Review.** With only that fix the coordinator still grew by about 20 MiB a wave. The leader kept a chart for an hour of every key that had fired, with a bound on their points and none on their number. Each rule now keeps those of its open groups, and of the last 5,000 to 10,000 others (`the_charts_of_keys_that_come_and_go_do_not_pile_up`). So after a flood, a group that has recovered may have lost its chart.

@@ -95,7 +95,8 @@ pub async fn keep_sampling(replica: Replica) {
 async fn sample(replica: &Replica, rule: &Rule) {
     let fingerprint = rule.fingerprint;
     let views = replica.driver.call(move |machine, _| machine.groups(fingerprint).ok());
-    let mut views = views.await.flatten().unwrap_or_default();
+    let Some(mut views) = views.await.flatten() else { return };
+    replica.group_values.forget_ended(rule, views.iter().map(|view| &view.id.group));
     let is_known =
         |view: &GroupView, line: &Line| line.latest().tick >= view.tick && line.estimate == view.estimate;
     views.retain(|view| {

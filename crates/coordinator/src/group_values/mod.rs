@@ -3,7 +3,7 @@
 mod budget;
 mod line;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use safezone_protocol::lookup::{KeyCount, Outcome, Subject};
@@ -19,6 +19,10 @@ use crate::render;
 
 /// The points of all lines together, which take 24 bytes each. In a storm every line gets shorter.
 const POINTS_MAX: usize = 1_000_000;
+
+/// Keys can come and go without end. So once a rule has twice this many lines of groups that are no longer open, only
+/// this many stay.
+const ENDED_LINES: usize = 5000;
 
 #[derive(Clone, Default)]
 pub struct GroupValues(watch::Sender<Known>);
@@ -90,6 +94,18 @@ impl GroupValues {
         });
     }
 
+    /// Forgets the oldest lines of a rule's groups that are not `open`, if they are too many.
+    pub fn forget_ended<'a>(&self, rule: &Rule, open: impl ExactSizeIterator<Item = &'a Group>) {
+        self.0.send_modify(|known| {
+            let is_full = |lines: &&mut HashMap<_, _>| lines.len() > open.len() + 2 * ENDED_LINES;
+            let Some(lines) = known.lines.get_mut(&rule.fingerprint).filter(is_full) else { return };
+            let open: HashSet<_> = open.collect();
+            let mut ended: Vec<_> = lines.extract_if(|group, _| !open.contains(group)).collect();
+            ended.sort_unstable_by_key(|(_, line)| line.latest().tick);
+            lines.extend(ended.into_iter().rev().take(ENDED_LINES));
+        });
+    }
+
     pub fn age(&self, now: Tick) {
         self.0.send_modify(|known| known.age(now));
     }
@@ -127,5 +143,29 @@ impl Known {
         self.lines.values_mut().for_each(|lines| lines.retain(|_, line| line.age(now, room)));
         self.lines.retain(|_, lines| !lines.is_empty());
         self.asked.retain(|_, (at, _)| at.elapsed() < Duration::from_secs(3600));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use safezone_rules::RuleSet;
+
+    use super::*;
+
+    #[test]
+    fn the_charts_of_keys_that_come_and_go_do_not_pile_up() {
+        let config = "fields = { k = { type = 'string' } }\nrule = [{ name = 'r', value = 'count()', above = 1, by = ['k'] }]";
+        let (set, values) = (RuleSet::parse(config).unwrap(), GroupValues::default());
+        let (rule, key) = (&set.rules()[0], |nth: u64| Group(vec![("k".into(), nth.to_string())]));
+        for nth in 0..30_000 {
+            values.0.send_modify(|known| {
+                let line = known.lines.entry(rule.fingerprint).or_default().entry(key(nth));
+                Line::extend(line, Reading::new(rule, Tick(nth), &[2]));
+            });
+            values.forget_ended(rule, [key(0), key(nth)].iter());
+        }
+        assert!(values.0.borrow().lines[&rule.fingerprint].len() <= 2 + 2 * ENDED_LINES);
+        let is_kept = |nth| values.read(rule, &key(nth), |_| ()).is_some();
+        assert_eq!([0, 1, 29_000].map(is_kept), [true, false, true]);
     }
 }
