@@ -2,8 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use safezone_protocol::AlertId;
 use safezone_protocol::store::{AlertState, Commit, Stored};
+use safezone_protocol::{AlertId, Term};
 use safezone_rules::RuleSet;
 
 use super::record::{CheckpointPart, Draft, Packed, Stamp};
@@ -52,12 +52,13 @@ pub struct Base {
 impl Base {
     /// A claim restates all that is in force. That seeds an empty store, mends one that went backward, and brings
     /// every copy to agree with the new leader's.
-    pub fn claim(&self, stamp: Stamp) -> anyhow::Result<Packed> {
+    pub fn claim(&self, stamp: Stamp, mended_in: Term) -> anyhow::Result<Packed> {
         let mut draft = self.draft(stamp);
         draft.set_rules(&self.stored.rules, Vec::new());
         draft.set_fleet(&self.stored.fleet);
         draft.set_lineage(&self.stored.lineage);
         draft.set_marks(&self.stored.marks);
+        draft.set_mended_in(mended_in);
         draft.pack()
     }
 

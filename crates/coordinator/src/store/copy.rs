@@ -40,6 +40,7 @@ impl SharedCopy {
         let whole = LocalCopy {
             stamp: Stamp::default(),
             stored: seed.clone(),
+            mended_in: Term::default(),
             statuses: Statuses::default(),
             history: History::default(),
             configs: BTreeMap::new(),
@@ -114,6 +115,7 @@ pub struct LocalCopy {
     /// The last record.
     pub stamp: Stamp,
     pub stored: Stored,
+    pub(super) mended_in: Term,
     pub statuses: Statuses,
     pub history: History,
     /// By version: the running configuration and those that retained changes name, each with its record.
@@ -232,6 +234,7 @@ impl LocalCopy {
             self.term_ends.pop_first();
         }
         self.stamp = stamp;
+        self.mended_in = self.mended_in.max(record.mended_in);
         self.stored.term = stamp.term;
         self.stored.leader = Some(stamp.author);
         self.stored.epoch = self.history.epoch();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Rules};
-use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Lineage, SiteId, Status};
+use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Lineage, SiteId, Status, Term};
 
 use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
 use crate::json::Edit;
@@ -51,6 +51,10 @@ impl Draft {
 
     pub fn set_lineage(&mut self, lineage: &Lineage) {
         self.record.lineage = Some(self.count(lineage.into()));
+    }
+
+    pub fn set_mended_in(&mut self, term: Term) {
+        self.record.mended_in_term = term.0;
     }
 
     pub fn set_marks(&mut self, marks: &BTreeMap<SiteId, HighWaterMark>) {

@@ -16,7 +16,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use prost::Message;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark};
-use safezone_protocol::{AlertId, Change, Epoch, Lineage, SiteId};
+use safezone_protocol::{AlertId, Change, Epoch, Lineage, SiteId, Term};
 
 pub use self::draft::Draft;
 pub use self::inputs::PackedInputs;
@@ -43,6 +43,8 @@ pub struct Record {
     pub ended_rules: BTreeSet<String>,
     pub fleet: Option<Arc<Fleet>>,
     pub lineage: Option<Arc<Lineage>>,
+    /// In a claim, the last term that was claimed from a store that had gone backward. Otherwise 0.
+    pub mended_in: Term,
     pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
     pub alerts: Vec<(AlertId, Option<AlertState>)>,
     pub checkpoint: Option<CheckpointPart>,

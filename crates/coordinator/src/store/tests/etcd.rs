@@ -183,6 +183,8 @@ async fn a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it() {
     let newcomer = replica(&cluster, 2, seed(4)).await;
     assert_eq!(newcomer.store.stored().rules.version, 2);
     assert_eq!(newcomer.changes_after(Epoch(0)), Err(Gone));
+    // Either may lead before the coordinator that mended the store has replaced its old notes.
+    assert_eq!([standby.store.mended_in(), newcomer.store.mended_in()], [Term(6); 2]);
 }
 
 /// The new leader cannot resolve a group that it never knew to fire, so the client must start again.
@@ -239,6 +241,7 @@ fn edits_are_refused_before_a_claim_outgrows_etcd() {
         check_room(&stored, &unlabelled, 520 << 10).is_ok(),
         "a store that is too large can be made smaller"
     );
-    let claim = Base { head: Stamp::default(), stored, checkpoint: None }.claim(Stamp::default()).unwrap();
+    let claim =
+        Base { head: Stamp::default(), stored, checkpoint: None }.claim(Stamp::default(), Term(0)).unwrap();
     assert!((REQUEST_BYTES_MAX / 2..REQUEST_BYTES_MAX * 3 / 4).contains(&claim.0.len()));
 }
