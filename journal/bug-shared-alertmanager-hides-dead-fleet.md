@@ -11,3 +11,5 @@
 **The test.** `fleets_that_share_an_alertmanager_have_watchdogs_of_their_own`.
 
 **What it cost.** A new label. Each fleet still needs a route and a switch of its own. If an earlier release takes over while a ticket of the new one is open, Alertmanager has that ticket twice for up to 15 minutes.
+
+**Review.** Three coordinators were upgraded from 010f926 one by one, with two alerts and a ticket open in a real Alertmanager and at a webhook. Neither was told anything. After a rollback, the tickets that the new release had opened were in Alertmanager twice, as said above, and on-call was told nothing.

@@ -1,6 +1,7 @@
 //! What on-call is told.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use safezone_protocol::{Change, Group};
 use safezone_rules::Rule;
@@ -146,6 +147,17 @@ impl Alert {
     pub(crate) fn continued_as(&self, newer: Self) -> Self {
         let (labels, fleet) = (self.labels.clone(), self.fleet.clone());
         Self { labels, fleet, starts_at_unix_ms: self.starts_at_unix_ms, ..newer }
+    }
+
+    /// Gives it `kind`, if it is a ticket about undelivered pages.
+    ///
+    /// An earlier release drops a whole checkpoint, with every page that waits, for one kind that it does not know. So
+    /// such a ticket is stored as one of the fleet's distance, and its name says what it is.
+    pub(crate) fn recast_undelivered(self: &mut Arc<Self>, kind: Kind) {
+        let name = self.labels.get("alertname").map(String::as_str);
+        if !self.kind.is_finding() && name == Kind::PagesUndelivered.alertname() {
+            Arc::make_mut(self).kind = kind;
+        }
     }
 
     /// About how much it takes in the store.

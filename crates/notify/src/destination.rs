@@ -19,6 +19,10 @@ use crate::paging::Outcome;
 /// A receiver that keeps failing is logged this often.
 const COMPLAIN_EVERY_MS: u64 = 60_000;
 
+/// A request that begins within this long of a slow answer is expected to be slow too. Any later one is not, or an old
+/// spell of slowness would delay a takeover.
+const SLOWNESS_LASTS_MS: u64 = 1500;
+
 type Labels = [(&'static str, String); 1];
 
 /// The metrics of all destinations.
@@ -63,6 +67,9 @@ pub(crate) struct Destination {
     /// On the steady clock, or 0 for never: when a failure was last logged, and since when no request has got through.
     complained_ms: Arc<AtomicU64>,
     unanswered_since_ms: Arc<AtomicU64>,
+    /// When it last answered, and about how long the slowest of its recent answers took.
+    answered_ms: Arc<AtomicU64>,
+    slowest_ms: Arc<AtomicU64>,
     requests: Counter,
     failures: Counter,
     undelivered: Share,
@@ -81,6 +88,8 @@ impl Destination {
             http: http.clone(),
             complained_ms: Arc::default(),
             unanswered_since_ms: Arc::default(),
+            answered_ms: Arc::default(),
+            slowest_ms: Arc::default(),
             requests: metrics.requests.get_or_create(&labels).clone(),
             failures: metrics.failures.get_or_create(&labels).clone(),
             undelivered: share(&metrics.undelivered),
@@ -104,18 +113,18 @@ impl Destination {
         self.unanswered_since_ms.store(0, Relaxed);
     }
 
-    /// For how long requests have been sent to it with none getting through.
+    /// For how long requests have been sent to it with none getting through, beyond what its slowness explains.
     pub fn unanswered_ms(&self) -> u64 {
         match self.unanswered_since_ms.load(Relaxed) {
             0 => 0,
-            since_ms => now().steady_ms.saturating_sub(since_ms),
+            since_ms => now().steady_ms.saturating_sub(since_ms + 2 * self.slowest_ms.load(Relaxed)),
         }
     }
 
-    /// Whether a request that asks for nothing gets through to it. Most receivers answer that with an error.
-    pub async fn is_reachable(&self, timeout: Duration) -> bool {
+    /// How far a request that asks for nothing gets. Most receivers answer that with an error.
+    pub async fn probe(&self, timeout: Duration) -> Access {
         let response = self.http.head(self.url.clone()).timeout(timeout).send().await;
-        response.is_ok_and(|response| outcome_of(response.status()) != Outcome::Unavailable)
+        response.map_or(Access::None, |response| Access::of(outcome_of(response.status())))
     }
 
     /// What it answers to a GET, if that succeeds.
@@ -130,6 +139,9 @@ impl Destination {
         let request = request.header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, json.len());
         self.requests.inc();
         let now_ms = now().steady_ms.max(1);
+        if now_ms > self.answered_ms.load(Relaxed) + SLOWNESS_LASTS_MS {
+            self.slowest_ms.store(0, Relaxed);
+        }
         let _ = self.unanswered_since_ms.compare_exchange(0, now_ms, Relaxed, Relaxed);
         let (outcome, answer) = match request.body(fence.guard(json)).send().await {
             Ok(response) => (outcome_of(response.status()), response.status().to_string()),
@@ -138,8 +150,11 @@ impl Destination {
                 format!("{:#}", anyhow::Error::from(error.without_url())),
             ),
         };
-        if matches!(outcome, Outcome::Taken | Outcome::Refused(_)) {
+        if Access::of(outcome) == Access::Open {
             self.unanswered_since_ms.store(0, Relaxed);
+            let took_ms = now().steady_ms.saturating_sub(now_ms);
+            self.answered_ms.store(now_ms + took_ms, Relaxed);
+            self.slowest_ms.store(took_ms.max(self.slowest_ms.load(Relaxed) * 3 / 4), Relaxed);
         }
         let complained_ms = self.complained_ms.load(Relaxed);
         if outcome != Outcome::Taken {
@@ -153,6 +168,25 @@ impl Destination {
             tracing::info!(destination = self.name, "can page again");
         }
         outcome
+    }
+}
+
+/// How far a coordinator's requests get toward a receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Access {
+    None,
+    /// It may lack a password, or a place on a list of addresses, that other coordinators have.
+    Denied,
+    Open,
+}
+
+impl Access {
+    fn of(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Unavailable | Outcome::TimedOut => Self::None,
+            Outcome::Refused(401 | 403 | 407) => Self::Denied,
+            Outcome::Taken | Outcome::Refused(_) => Self::Open,
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use safezone_protocol::Term;
 use tokio::time::{Instant, sleep};
 
 use crate::Source;
-use crate::destination::Destination;
+use crate::destination::{Access, Destination};
 use crate::saving::read;
 
 /// The leader asks once its requests have not got through for this long.
@@ -39,7 +39,7 @@ const QUESTION: &str = "reach/question";
 /// A term, and when its leader asked.
 type Question = (Term, u64);
 
-/// Where a standby that can reach so many receivers copies the question to.
+/// Where a standby with this score from [`Reach::probe`] copies the question to.
 fn answer_name(reach: usize) -> String {
     format!("reach/answer/{reach}")
 }
@@ -82,14 +82,14 @@ impl Reach {
             || (!self.alertmanagers.is_empty() && self.alertmanagers.iter().all(is_silent))
     }
 
-    /// How many receivers this coordinator can reach. Alertmanager's replicas count as one.
+    /// This coordinator's [`Access`] to each receiver, added up. Alertmanager's replicas count as one.
     async fn probe(&self) -> usize {
         let probe = |all: &[Destination]| {
             let all = all.to_vec();
-            async move { join_all(all.iter().map(|to| to.is_reachable(PROBE_TIMEOUT))).await }
+            async move { join_all(all.iter().map(|to| to.probe(PROBE_TIMEOUT))).await }
         };
         let (alertmanagers, webhooks) = tokio::join!(probe(&self.alertmanagers), probe(&self.webhooks));
-        usize::from(alertmanagers.contains(&true)) + webhooks.into_iter().filter(|it| *it).count()
+        alertmanagers.into_iter().max().into_iter().chain(webhooks).map(|access| access as usize).sum()
     }
 
     /// Whether some standby can reach more receivers than this leader.
@@ -98,7 +98,7 @@ impl Reach {
         let round_trips = Duration::from_millis(ANSWER_ROUND_TRIPS * source.extra_round_trip_ms());
         let deadline = Instant::now() + ANSWER_WITHIN + round_trips;
         let ((), own) = tokio::join!(write(source, QUESTION, question), self.probe());
-        let all = usize::from(!self.alertmanagers.is_empty()) + self.webhooks.len();
+        let all = (usize::from(!self.alertmanagers.is_empty()) + self.webhooks.len()) * Access::Open as usize;
         while Instant::now() < deadline {
             for reach in own + 1..=all {
                 // A receiver that is slow, or has just come back, may answer only the later probe. So the leader

@@ -24,7 +24,7 @@ use crate::{Page, Source};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How often it looks whether a page is due to be tried again, and the least time between requests that do not get through.
+/// How often it looks whether a page is due to be tried again, and the pause between rules while requests do not get through.
 const RETRY_STEP: Duration = Duration::from_millis(20);
 
 const MIN_SECRET_BYTES: usize = 16;
@@ -76,6 +76,7 @@ impl Webhook {
         let (mut storms, mut saves, mut paging) =
             (Storms::default(), session.saves.subscribe(), session.paging.subscribe());
         paging.mark_changed();
+        let mut unavailable_for = None::<Page>;
         loop {
             saves.mark_unchanged();
             self.destination.set_backlog(session.paging.borrow().backlog(&self.receiver));
@@ -84,6 +85,10 @@ impl Webhook {
                 let _ = timeout(RETRY_STEP, saves.changed()).await;
                 continue;
             };
+            // One rule's tries have their own pauses, but there may be a thousand rules.
+            if unavailable_for.take().is_some_and(|last| last.alert.rule() != page.alert.rule()) {
+                sleep(RETRY_STEP).await;
+            }
             if storm::key(&page.alert).is_some() && paging.has_changed().unwrap_or(false) {
                 storms = paging
                     .borrow_and_update()
@@ -93,7 +98,7 @@ impl Webhook {
             session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &page, outcome));
             match outcome {
                 Outcome::Taken => delivered.notify_one(),
-                Outcome::Unavailable => sleep(RETRY_STEP).await,
+                Outcome::Unavailable => unavailable_for = Some(page),
                 Outcome::Refused(_) | Outcome::TimedOut => {}
             }
         }

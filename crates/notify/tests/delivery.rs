@@ -490,3 +490,78 @@ async fn while_the_store_lacks_the_fleets_rules_their_alerts_are_kept_from_lapsi
     }
     panic!("the alert is not repeated");
 }
+
+#[tokio::test]
+async fn an_alert_that_a_proxy_refuses_holds_up_no_other_of_its_rule() {
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    let (sender, mut keys) = mpsc::unbounded_channel();
+    let take = async move |Json(alerts): Json<Vec<Value>>| {
+        if alerts.iter().any(|alert| alert["labels"]["key"] == "3") {
+            return StatusCode::FORBIDDEN;
+        }
+        alerts
+            .iter()
+            .filter_map(|it| it["labels"]["key"].as_str())
+            .for_each(|it| _ = sender.send(it.to_owned()));
+        StatusCode::OK
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    (0..10).for_each(|key| store.commit("keyed", Some(key), true));
+    store.elect(&paging_at(&url));
+    let mut paged = HashSet::new();
+    while paged.len() < 9 {
+        paged.insert(timeout(10 * PATIENCE, keys.recv()).await.expect("the other keys are paged").unwrap());
+    }
+    assert!(!paged.contains("3"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "another rule's page is late")]
+async fn a_page_on_which_the_receiver_hangs_holds_up_no_other() {
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    let (sender, mut arrivals) = mpsc::unbounded_channel();
+    let take = async move |Json(page): Json<Value>| {
+        let _ = sender.send(());
+        if page["alert"]["labels"]["rule"] == "keyed" {
+            std::future::pending::<()>().await;
+        }
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    // The 5 s for which a request may hang begin after this, so a slow machine cannot make the test pass.
+    let began = std::time::Instant::now();
+    store.commit("keyed", Some(0), true);
+    store.elect(&NotifyArgs { webhook: vec![url], ..NotifyArgs::default() });
+    arrivals.recv().await;
+    store.commit("slow", None, true);
+    arrivals.recv().await;
+    assert!(began.elapsed() < Duration::from_secs(4), "another rule's page is late");
+}
+
+#[tokio::test]
+async fn a_leader_that_its_receiver_denies_gives_way_to_a_standby_that_it_admits() {
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    tokio::spawn(axum::serve(listener, Router::new().fallback(async || StatusCode::FORBIDDEN)).into_future());
+    store.elect(&paging_at(&url));
+    store.start(Term(0), &paging_at(&Receiver::start().await.url));
+    timeout(10 * PATIENCE, store.gave_way.notified()).await.expect("it gives way");
+}
+
+#[tokio::test]
+async fn a_receiver_that_is_always_slow_is_not_taken_for_out_of_reach() {
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    let (sender, mut pages) = mpsc::unbounded_channel();
+    let take = async move || {
+        let _ = sender.send(());
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    (0..3).for_each(|key| store.commit("keyed", Some(key), true));
+    store.elect(&NotifyArgs { webhook: vec![url], ..NotifyArgs::default() });
+    // Until the first answer, the leader cannot know how slow it is.
+    pages.recv().await;
+    pages.recv().await;
+    let question = || store.saved.lock().unwrap().get("reach/question").cloned();
+    let asked = question();
+    pages.recv().await;
+    assert_eq!(question(), asked);
+}

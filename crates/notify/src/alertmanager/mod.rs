@@ -175,7 +175,8 @@ async fn keep_sending(
 /// Sends alerts, and gives how many were in requests that were refused. None if Alertmanager takes nothing just now.
 ///
 /// A request that is refused for one alert in it must not be sent for ever, or it would hold up all the rest. So it is
-/// split until each part is of one rule, and Alertmanager then keeps those of a part's alerts that are valid.
+/// split until each part is of one rule. Alertmanager then keeps those of a part's alerts that are valid, but a proxy in
+/// front of it does not, so such a part is split further as long as that takes few requests.
 async fn send(
     to: &Destination,
     session: &Session<'_, impl Source>,
@@ -184,23 +185,28 @@ async fn send(
     storms: &Storms,
 ) -> Option<usize> {
     const TOO_LARGE: u16 = 413;
+    /// Enough to single out two alerts in a full request.
+    const SPLITS_MAX: usize = 20;
     let post = |alerts: &[Arc<Alert>], forgotten: &[Held]| {
         let body = body(alerts, forgotten, storms, &session.links(), &session.fleet);
         to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence)
     };
     match post(alerts, forgotten).await {
         Outcome::Taken => return Some(0),
-        Outcome::Refused(400 | TOO_LARGE | 422) if post(&[], &[]).await == Outcome::Taken => {}
+        Outcome::Refused(400..500) if post(&[], &[]).await == Outcome::Taken => {}
         _ => return None,
     }
     let mut by_rule = alerts.to_vec();
     by_rule.sort_by(|one, other| one.rule().cmp(other.rule()));
-    let (mut parts, mut refused) = (vec![&by_rule[..]], 0);
+    let (mut parts, mut refused, mut splits) = (vec![&by_rule[..]], 0, 0);
     while let Some(part) = parts.pop() {
         let is_mixed = part.first().map(|it| it.rule()) != part.last().map(|it| it.rule());
         match post(part, &[]).await {
             Outcome::Taken => {}
-            Outcome::Refused(status) if part.len() > 1 && (is_mixed || status == TOO_LARGE) => {
+            Outcome::Refused(status)
+                if part.len() > 1 && (is_mixed || status == TOO_LARGE || splits < SPLITS_MAX) =>
+            {
+                splits += usize::from(!is_mixed);
                 let (first, second) = part.split_at(part.len() / 2);
                 parts.extend([second, first]);
             }

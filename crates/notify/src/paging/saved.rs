@@ -11,9 +11,9 @@ use super::findings::Partial;
 use super::log::{Checkpoint, Entry, Log, Recent};
 use super::outbox::{Outbox, Progress, SavedOutbox};
 use super::{Bounds, PagingState};
-use crate::Alert;
 use crate::alert::Subject;
 use crate::labels::Labels;
+use crate::{Alert, Kind};
 
 /// A resolved alert is saved for this long. A new leader finds older ones by asking Alertmanager what it holds.
 const SAVE_RESOLVED_MS: u64 = 60_000;
@@ -37,6 +37,15 @@ pub(crate) struct Saved {
 }
 
 impl Saved {
+    /// See [`Alert::recast_undelivered`].
+    fn with_undelivered_as(mut self, kind: Kind) -> Self {
+        let pages = self.outboxes.values_mut().flat_map(|outbox| &mut outbox.pages);
+        for alert in self.alerts.iter_mut().chain(pages.map(|page| &mut page.alert)) {
+            alert.recast_undelivered(kind);
+        }
+        self
+    }
+
     pub fn outline(&self) -> Checkpoint {
         let pages: usize = self.outboxes.values().map(|outbox| outbox.pages.len()).sum();
         Checkpoint { last_page: self.last_page, epoch: self.epoch, size: self.alerts.len() + pages }
@@ -110,7 +119,7 @@ impl PagingState {
     ) -> Self {
         let outline = saved.outline();
         let Saved { lineage, epoch, alerts, last_page, outboxes, waits, partials, doubted_before, .. } =
-            saved;
+            saved.with_undelivered_as(Kind::PagesUndelivered);
         if lineage == 0 || recent.lineage != lineage {
             recent = Recent::default();
         }
@@ -170,6 +179,7 @@ impl PagingState {
             partials: self.findings.partials.clone().into_iter().collect(),
             doubted_before: self.findings.doubted_before,
         }
+        .with_undelivered_as(Kind::TooFarApart)
     }
 
     /// How long after the last checkpoint the next is due, if anything has changed.

@@ -30,6 +30,8 @@ pub(super) struct Lane {
     /// The last page that was tried again out of order.
     retried: u64,
     retry: Retry,
+    /// Whether the oldest page has failed, and this lane has not been asked for another since.
+    has_oldest_just_failed: bool,
     /// Its progress before it gave pages up, until the next page leaves. The store has those pages until then, and they
     /// must not pass for delivered: the later pages that outdate them may never be saved.
     before_shedding: Option<LaneProgress>,
@@ -74,6 +76,10 @@ impl Lane {
         self.set_aside
     }
 
+    pub fn has_oldest_just_failed(&self) -> bool {
+        self.has_oldest_just_failed
+    }
+
     pub fn push(&mut self, page: Page) {
         self.bytes += page.alert.bytes();
         self.alerts.entry(ByLabels(page.alert.clone())).or_default().push(page.number);
@@ -99,7 +105,8 @@ impl Lane {
         if self.set_aside == 0 {
             self.retry = Retry::default();
         }
-        let which = self.retry.next(now_ms)?;
+        let follows_oldest = std::mem::take(&mut self.has_oldest_just_failed);
+        let mut which = self.retry.next(now_ms)?;
         let first_in = |after: u64, through: u64| {
             let is_first = |page: &&Page| self.alerts[&ByLabels(page.alert.clone())][0] == page.number;
             self.pages
@@ -111,14 +118,21 @@ impl Lane {
         let set_aside = |after| first_in(after, self.passed).filter(|page| may_leave(page));
         let oldest = self.pages.keys().next().copied()?;
         let again = match which {
-            Try::Oldest => set_aside(0),
+            Try::Oldest | Try::Check => set_aside(0),
             Try::Another => set_aside(self.retried).or_else(|| set_aside(oldest)).or_else(|| set_aside(0)),
             Try::Probe if self.set_aside >= PROBES_MAX => return None,
             Try::Fresh | Try::Probe => None,
         };
-        let page = again.or_else(|| first_in(self.passed, u64::MAX).filter(|page| may_leave(page)))?.clone();
+        let mut page = again.or_else(|| first_in(self.passed, u64::MAX).filter(|page| may_leave(page)))?;
+        if page.number != oldest {
+            which = self.retry.before_overtaking(which, follows_oldest);
+        }
+        if which == Try::Check {
+            page = set_aside(0)?;
+        }
+        let page = page.clone();
         self.before_shedding = None;
-        self.retry.begin(page.number <= self.passed);
+        self.retry.begin(which, page.number <= self.passed);
         if page.number > self.passed {
             self.set_aside += self.pages.range(self.passed + 1..=page.number).count();
             self.passed = page.number;
@@ -131,6 +145,8 @@ impl Lane {
 
     /// `deliveries` counts the pages of any rule that the receiver has taken.
     pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome, deliveries: u64) {
+        let is_oldest = self.pages.keys().next().is_none_or(|oldest| page.number <= *oldest);
+        self.has_oldest_just_failed = is_oldest && outcome != Outcome::Taken;
         match outcome {
             Outcome::Taken => {
                 self.remove(page.number);
@@ -143,7 +159,11 @@ impl Lane {
             }
             Outcome::Unavailable | Outcome::TimedOut => {}
         }
-        self.retry.settle(now_ms, outcome, self.set_aside, deliveries);
+        match outcome {
+            Outcome::Taken if is_oldest => self.retry = Retry::default(),
+            Outcome::Taken => self.retry.overtaken(now_ms),
+            _ => self.retry.failed(now_ms, outcome, self.set_aside, deliveries),
+        }
     }
 
     pub fn progress(&self) -> LaneProgress {

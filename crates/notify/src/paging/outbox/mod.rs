@@ -73,6 +73,9 @@ pub(super) struct Outbox {
     lanes: BTreeMap<String, Lane>,
     /// The rule whose page was tried last.
     turn: String,
+    /// Whether that was its second try in a row, and whether it gets a second now.
+    has_kept_turn: bool,
+    keeps_turn: bool,
     /// The receiver may have seen this epoch, so no page may leave with a lower one.
     epoch: Epoch,
     deliveries: u64,
@@ -118,9 +121,15 @@ impl Outbox {
                     && unrecorded.iter().all(|it| it.labels != page.alert.labels)
             })
         };
-        let page = [(Excluded(turn), Unbounded), (Unbounded, Included(turn))]
+        let kept = std::mem::take(&mut self.keeps_turn).then_some((Included(turn), Included(turn)));
+        let (page, is_kept) = kept
+            .map(|rules| (rules, true))
             .into_iter()
-            .find_map(|rules| self.lanes.range_mut::<str, _>(rules).find_map(&mut pick))?;
+            .chain([(Excluded(turn), Unbounded), (Unbounded, Included(turn))].map(|rules| (rules, false)))
+            .find_map(|(rules, is_kept)| {
+                Some((self.lanes.range_mut::<str, _>(rules).find_map(&mut pick)?, is_kept))
+            })?;
+        self.has_kept_turn = is_kept;
         page.alert.rule().clone_into(&mut self.turn);
         self.raise_to(page.epoch);
         Some(Page { epoch: self.epoch, ..page })
@@ -135,6 +144,9 @@ impl Outbox {
         }
         if let Some(lane) = self.lanes.get_mut(page.alert.rule()) {
             lane.settle(now_ms, page, outcome, self.deliveries);
+            // The sooner a later page follows, the less likely it is that the receiver comes back in between.
+            self.keeps_turn =
+                lane.has_oldest_just_failed() && !self.has_kept_turn && outcome != Outcome::TimedOut;
         }
     }
 

@@ -1,21 +1,24 @@
 //! When a rule's pages that were set aside are tried again, and whether its other pages may go meanwhile.
 //!
 //! A failure may be the receiver's, and the pages should then wait in order. Or it may be that one page's, and the rest
-//! should then go on. No status says for sure which it is. So each round tries the oldest page first, and only if that
-//! fails does it try others.
+//! should then go on. No status says for sure which it is. So the oldest page is first tried alone, many times. After
+//! that another is tried only directly after the oldest has failed, until the receiver takes one and so shows that it
+//! is not down.
 
 use super::Outcome;
 
-const FIRST_PAUSE_MS: u64 = 100;
+const FIRST_PAUSE_MS: u64 = 50;
 const LONGEST_PAUSE_MS: u64 = 2000;
 
-/// A receiver that is unavailable is offered a fresh page once the pause between rounds has grown to this.
-const PROBE_PAUSE_MS: u64 = 800;
+/// A page that fails is tried alone for this long. A receiver that fails at random takes it by then, and the pages
+/// behind one that it never takes are still in time.
+const PATIENCE_MS: u64 = 600;
 
-/// Pages leave one at a time, so one on which the receiver hangs holds up the rest whenever it is tried.
-const HANGING_PAUSE_MS: u64 = 60_000;
+/// Pages leave one at a time, so one on which the receiver hangs holds up the rest whenever it is tried. Its pauses
+/// grow from the first of these to the second, since the receiver may only have been slow twice.
+const HANGING_PAUSES_MS: [u64; 2] = [10_000, 60_000];
 
-/// A round ends after this many refusals, or after two failures of another kind.
+/// A round ends after two failures, or after this many refusals by a receiver that takes other pages.
 const REFUSALS_MAX: usize = 20;
 
 /// Which page to try.
@@ -29,6 +32,8 @@ pub(super) enum Try {
     Fresh,
     /// The same, to learn whether the receiver takes anything.
     Probe,
+    /// The first that was set aside, in place of one that may not overtake it yet.
+    Check,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -36,13 +41,20 @@ pub(super) struct Retry {
     /// When the next round is due, if a page has failed.
     due_ms: Option<u64>,
     pause_ms: u64,
+    /// Until when the oldest page is tried alone.
+    patient_until_ms: Option<u64>,
+    /// Whether the receiver has taken another page since the oldest first failed.
+    takes_others: bool,
     /// How many have failed in this round.
     failures: usize,
     /// Whether the receiver seems to be down, so that fresh pages wait.
     is_down: bool,
     may_probe: bool,
-    /// Whether the page that is being tried had been set aside.
+    /// Whether the last failure was a timeout.
+    hangs: bool,
+    /// Whether the page that is being tried had been set aside, and whether that try is a [`Try::Check`].
     is_again: bool,
+    is_check: bool,
     /// How many pages the receiver had taken when the first of these failed.
     deliveries: u64,
 }
@@ -58,31 +70,56 @@ impl Retry {
         }
     }
 
-    pub fn begin(&mut self, is_again: bool) {
-        self.is_again = is_again;
+    /// Gives the try to make in place of `which`, if that would pass the oldest page. `follows_oldest` says whether
+    /// that page has failed just now.
+    pub fn before_overtaking(&mut self, which: Try, follows_oldest: bool) -> Try {
+        if self.takes_others || follows_oldest {
+            return which;
+        }
+        self.may_probe = which == Try::Probe;
+        Try::Check
+    }
+
+    pub fn begin(&mut self, which: Try, is_again: bool) {
+        (self.is_again, self.is_check) = (is_again, which == Try::Check);
+    }
+
+    /// The receiver has taken a page that passed the oldest. It may just have come back, so that one is tried at once.
+    pub fn overtaken(&mut self, now_ms: u64) {
+        if !std::mem::replace(&mut self.takes_others, true) && !self.hangs {
+            (self.due_ms, self.failures) = (Some(now_ms), 0);
+        }
+        self.is_down = false;
     }
 
     /// `set_aside` is how many pages are set aside now, and `deliveries` how many of any rule have been taken.
-    pub fn settle(&mut self, now_ms: u64, outcome: Outcome, set_aside: usize, deliveries: u64) {
+    pub fn failed(&mut self, now_ms: u64, outcome: Outcome, set_aside: usize, deliveries: u64) {
         let is_refusal = matches!(outcome, Outcome::Refused(_));
-        if outcome == Outcome::Taken {
-            self.is_down = false;
-        } else if self.due_ms.is_none() {
+        let round = if is_refusal && self.takes_others { REFUSALS_MAX } else { 2 };
+        self.hangs = outcome == Outcome::TimedOut;
+        if self.due_ms.is_none() {
             (self.due_ms, self.pause_ms) = (Some(now_ms + FIRST_PAUSE_MS), FIRST_PAUSE_MS);
             (self.is_down, self.deliveries) = (true, deliveries);
+            self.patient_until_ms = Some(now_ms + PATIENCE_MS);
         } else if !self.is_again {
             self.is_down = !is_refusal;
-        } else if outcome == Outcome::TimedOut && deliveries > self.deliveries {
-            (self.due_ms, self.deliveries) = (Some(now_ms + HANGING_PAUSE_MS), deliveries);
+        } else if self.hangs && deliveries > self.deliveries {
+            self.pause_ms = (2 * self.pause_ms).clamp(HANGING_PAUSES_MS[0], HANGING_PAUSES_MS[1]);
+            (self.due_ms, self.deliveries) = (Some(now_ms + self.pause_ms), deliveries);
             (self.is_down, self.failures) = (false, usize::from(self.failures == 0));
-        } else if self.failures + 1 < set_aside.min(if is_refusal { REFUSALS_MAX } else { 2 }) {
+            (self.patient_until_ms, self.takes_others) = (None, true);
+        } else if self.is_check {
+            // The try that this one stood in for comes next.
+        } else if self.patient_until_ms.is_some() {
+            self.due_ms = Some(now_ms + FIRST_PAUSE_MS);
+            self.is_down = self.patient_until_ms.take_if(|until_ms| now_ms >= *until_ms).is_none();
+        } else if self.failures + 1 < set_aside.min(round) {
             self.failures += 1;
         } else {
             self.pause_ms = LONGEST_PAUSE_MS.min(2 * self.pause_ms);
             (self.due_ms, self.failures) = (Some(now_ms + self.pause_ms), 0);
             self.is_down &= !is_refusal;
-            self.may_probe =
-                self.is_down && (self.pause_ms >= PROBE_PAUSE_MS || outcome == Outcome::TimedOut);
+            self.may_probe = self.is_down;
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Receivers that fail, and notes that a new leader cannot take at their word.
 
+use std::cell::Cell;
+
 use serde_json::json;
 
 use super::world::{Answer, World};
@@ -33,6 +35,65 @@ fn a_receiver_that_was_down_gets_a_rules_pages_in_order() {
     world.turn("keyed", 20..21);
     world.settle();
     assert!(world.heard.is_sorted_by_key(|page| page.number));
+}
+
+#[test]
+fn a_receiver_that_refused_everything_gets_a_rules_pages_in_order() {
+    for (failure, last_ms) in [Outcome::Refused(500), Outcome::Unavailable].into_iter().zip([700, 900]) {
+        let mut world = World::new(Bounds::default());
+        for nth in 0..30 {
+            // Each key fires and resolves, so some pages must wait until the one before is recorded.
+            world.turn("keyed", nth / 2..nth / 2 + 1);
+            world.run(3000, |_| Answer::Fails(failure));
+        }
+        world.run(last_ms, |_| Answer::Fails(failure));
+        world.turn("keyed", 30..40);
+        world.land(world.checkpoint());
+        while world.paging.backlog(RECEIVER).0 > 0 {
+            if !world.deliver(|_| Answer::Takes) {
+                world.now_ms += 20;
+                world.land(world.progress());
+            }
+        }
+        assert!(world.heard.is_sorted_by_key(|page| page.number), "after {failure:?}");
+    }
+}
+
+#[test]
+fn a_receiver_that_fails_now_and_then_gets_a_rules_pages_in_order() {
+    for failure in [Outcome::Refused(500), Outcome::Unavailable] {
+        let (mut world, requests) = (World::new(Bounds::default()), Cell::new(0));
+        world.turn("keyed", 0..50);
+        world.run(600_000, |_| {
+            requests.set(requests.get() + 1);
+            if requests.get() % 10 < 6 { Answer::Fails(failure) } else { Answer::Takes }
+        });
+        world.assert_right();
+        assert!(world.heard.is_sorted_by_key(|page| page.number), "with {failure:?}");
+    }
+}
+
+#[test]
+fn many_pages_that_are_refused_hold_up_the_next_of_their_rule_for_under_a_second() {
+    let mut world = World::new(Bounds::default());
+    world.turn("keyed", 0..100);
+    world.run(1000, |alert| {
+        if alert.group["key"] == "99" { Answer::Takes } else { Answer::Fails(Outcome::Refused(500)) }
+    });
+    assert_eq!(world.heard.len(), 1);
+}
+
+#[test]
+fn an_earlier_release_can_read_a_checkpoint_with_a_ticket_about_undelivered_pages() {
+    let (mut world, trouble) = (World::new(Bounds::default()), crate::troubles::of_destination(0, "webhook"));
+    for now_ms in [0, trouble.delay_ms] {
+        world.paging.see_troubles(now_ms, [(trouble.alert.labels.clone(), trouble.clone())].into());
+    }
+    let pages = world.paging.undelivered(RECEIVER).unwrap();
+    world.land(world.checkpoint());
+    assert!(!String::from_utf8_lossy(&world.store["pages"]).contains("pages_undelivered"));
+    world.fail_over();
+    assert_eq!(world.paging.undelivered(RECEIVER).unwrap()[0].alert, pages[0].alert);
 }
 
 #[test]
