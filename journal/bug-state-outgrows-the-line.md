@@ -11,5 +11,6 @@ for fetching also starts at 8.4 kB and doubles with each round trip, which takes
 **What was tried.** Nothing that mends it. Giving every key's age in the start of a stream made `seed-840` worse, and was taken out again. A window that grows faster would overfill the narrowest of these lines
 sooner, and was not tried. A real fix is for standbys to keep the streams' names, or for a rule to be judged from an update's most urgent keys before the rest have come.
 
-`takeover-restates-a-crowd-first` and `restarted-site-waits-for-the-next-beat` were late by 0.1 s. Nothing was done about their causes, and both keep their marks. The first passes under its own timings now. The second, in which a keyed rule is
-whole only at the next beat after a site's restart, fails under a later timing.
+`takeover-restates-a-crowd-first` and `restarted-site-waits-for-the-next-beat` were late by 0.1 s. Nothing was done about their causes, and both still fail now and then. The first passes under its own timings now. The second, in which a keyed rule is
+whole only at the next beat after a site's restart, passes under its own timings too. Its timing 106 still fails, and is saved as `restarted-site-is-whole-only-at-the-next-beat`.
+The checker calls that one wrong, because the UNCERTAIN comes a lease after a fault, though it lasts only 0.1 s.

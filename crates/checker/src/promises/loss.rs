@@ -7,10 +7,13 @@ use super::Verdict;
 
 /// The part that may be late. `docs/guarantees.md` gives it too.
 const ALLOWED: f64 = 0.01;
+/// In the second count, a run stands for at most this many changes. Nearly four in five have no more.
+const CHANGES_PER_RUN_MAX: f64 = 10.0;
 
 /// How often deadlines were missed under random loss. It takes many runs to tell.
 ///
-/// Each key has every promise, so each key's change counts as one, even if 1,000 wait for the same packet.
+/// Each key has every promise, so each key's change counts as one, even if 1,000 wait for the same packet. But 1,000 that
+/// are in time must not hide the other runs, so the limit also holds if such a run counts as one with a few.
 #[derive(Clone, Debug, Default)]
 pub struct LossRate {
     /// How many runs had so many misses, and so many changes that fell due.
@@ -33,8 +36,20 @@ impl LossRate {
 
     /// Whether no more were late than the guarantees allow. Two standard deviations are left to chance.
     pub fn is_allowed(&self) -> bool {
-        let expected = ALLOWED * self.total(|_, owed| owed);
-        self.total(|late, _| late) <= (expected + 2.0 * expected.sqrt()).ceil()
+        [f64::INFINITY, CHANGES_PER_RUN_MAX].into_iter().all(|most| {
+            let (late, owed) = self.counts(most);
+            let expected = ALLOWED * owed;
+            late <= (expected + 2.0 * expected.sqrt()).ceil()
+        })
+    }
+
+    /// The misses and the changes, if a run counts for at most so many changes, with the same part of them late.
+    fn counts(&self, most: f64) -> (f64, f64) {
+        let weight = |late: f64, owed: f64| (most / late.max(owed)).min(1.0);
+        (
+            self.total(|late, owed| weight(late, owed) * late),
+            self.total(|late, owed| weight(late, owed) * owed),
+        )
     }
 
     /// The sum over all runs of something that follows from a run's misses and changes.
@@ -45,16 +60,18 @@ impl LossRate {
 
 impl fmt::Display for LossRate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (late, owed) = (self.total(|late, _| late), self.total(|_, owed| owed));
+        let ((late, owed), capped) = (self.counts(f64::INFINITY), self.counts(CHANGES_PER_RUN_MAX));
         let (changes, runs) = (owed.max(1.0), self.runs.values().sum::<u64>());
         let rate = late / changes;
         // Two standard errors of a ratio, of which the runs are the samples.
         let error = 2.0 * self.total(|late, owed| (late - rate * owed).powi(2)).sqrt() / changes;
         write!(
             f,
-            "under loss, {:.1}% ± {:.1} of the changes were late, in {runs} runs ({late} of {owed})",
+            "under loss, {:.1}% ± {:.1} of the changes were late, in {runs} runs ({late} of {owed}), \
+             or {:.1}% if a run counts for at most {CHANGES_PER_RUN_MAX}",
             100.0 * rate,
-            100.0 * error
+            100.0 * error,
+            100.0 * capped.0 / capped.1.max(1.0)
         )
     }
 }
@@ -80,8 +97,14 @@ mod tests {
     fn keys_that_are_late_together_count_one_by_one() {
         let one = rate(&[(398, 0, 5), (1, 1000, 1000)]);
         assert!(!one.is_allowed());
-        let text = "under loss, 33.4% ± 44.6 of the changes were late, in 399 runs (1000 of 2990)";
+        let text = "under loss, 33.4% ± 44.6 of the changes were late, in 399 runs (1000 of 2990), \
+                    or 0.5% if a run counts for at most 10";
         assert_eq!(one.to_string(), text);
+    }
+
+    #[test]
+    fn one_run_with_many_keys_in_time_does_not_hide_the_others() {
+        assert!(!rate(&[(180, 0, 5), (20, 1, 5), (1, 0, 5000)]).is_allowed());
     }
 
     #[test]

@@ -163,3 +163,27 @@ impl Sides {
         runs
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use safezone_rules::RuleSet;
+
+    use super::*;
+
+    #[test]
+    fn a_group_with_no_value_is_back_only_if_it_has_too_few_records() {
+        let rules = RuleSet::parse(
+            "window = '10s'
+             fields = { customer = { type = 'string' }, status = { type = 'number' } }
+             [[rule]]
+             name = 'errors'
+             value = 'mean(status >= 500) / mean(status < 500)'
+             by = ['customer']
+             above = 1
+             min_records = 5",
+        )
+        .unwrap();
+        let keeps_firing = |errors| Side::of(&rules.rules()[0], &[errors, errors, 0]).keeps_firing;
+        assert_eq!([0, 4, 5].map(keeps_firing), [Some(false), Some(false), Some(true)]);
+    }
+}

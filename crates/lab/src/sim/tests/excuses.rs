@@ -2,7 +2,7 @@
 
 use safezone_coordinator::json::State;
 
-use super::wrong_or_late::{find, with_other_rules};
+use super::wrong_or_late::{add_fault, find, with_other_rules};
 use super::*;
 use crate::promises::Severity::{Late, Wrong};
 use crate::promises::{FaultKind, Promise};
@@ -40,6 +40,20 @@ fn a_key_that_was_not_firing_when_a_site_went_missing_is_owed_safe_after_a_blind
 fn a_fault_prolongs_the_doubt_after_a_blind_spell_by_only_one_more_wait() {
     let verdict = falsified("outage-breaks-the-wait-after-a-blind-spell", |record| {
         *record = with_other_rules(record, "for = \"6000ms\"", "for = \"1000ms\"");
+    });
+    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
+}
+
+#[test]
+fn a_brief_silence_does_not_prolong_the_doubt_after_a_blind_spell() {
+    let verdict = falsified("outage-breaks-the-wait-after-a-blind-spell", |record| {
+        // Each outage is said to have been one site's, and to have ended when it did after only 0.1 s.
+        let is_outage =
+            |kind: &FaultKind| kind.is_outside_model() || matches!(kind, FaultKind::CoordinatorLost(_));
+        let last_ms =
+            record.faults.iter().filter(|it| is_outage(&it.kind)).map(|it| it.until_ms).max().unwrap();
+        record.faults.retain(|fault| matches!(fault.kind, FaultKind::RefusingLate(_)));
+        add_fault(record, last_ms - 100..last_ms, FaultKind::Unreachable(1));
     });
     assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
 }

@@ -1,0 +1,33 @@
+# A review of the changes to the simulator's checker
+
+Every change to `crates/checker` and to the simulator's excuses since `010f926` was read by someone who wrote none of them. Each was asked three things: whether it is no wider than its cause,
+whether [the guarantees](../docs/guarantees.md) of `010f926` back it, and whether a falsified record still fails. The tests are in [`excuses.rs`](../crates/lab/src/sim/tests/excuses.rs) and
+[`hand_overs.rs`](../crates/lab/src/sim/tests/hand_overs.rs), unless a row names another file.
+
+## What was too wide
+
+| Change | What it let through | Now | Test |
+|---|---|---|---|
+| A fault prolongs the doubt after a blind spell (`blind.rs`) | Any fault within a wait did so, even a site's silence of 0.1 s, and even when the value had long been back | Only a fault that comes while the doubt may last does, and not one that a wait of `for` must outlast | `a_brief_silence_does_not_prolong_the_doubt_after_a_blind_spell` |
+| `unknown_past` is excused (`blind.rs`) | One loss of every coordinator excused it for the rest of the run. It had no falsified record | Only an alert that may have been across at its first finding after that loss is excused | `only_a_recent_loss_of_every_coordinator_excuses_an_unknown_past` |
+| FIRING does not undo a partial finding that is back (`findings.rs`) | Under `resolve_on_partial` it does, and pages again. Such a finding also made the checker forget the alert's cut, so that a SAFE on an older one passed | Both fail | `a_partial_finding_that_is_back_hides_no_cut_that_is_out_of_order` |
+| Lateness under loss is counted key by key (`loss.rs`) | One run with 5,000 keys in time hid twenty late runs, and the test that forbade this had been removed | The limit holds under both counts, and that test is back | `one_run_with_many_keys_in_time_does_not_hide_the_others`, in `loss.rs` |
+| The guarantees dropped the exception for the cut of a key with no room | The checker still left those cuts unjudged | Their batches and values are judged. Their waits are not, since the ledger does not show which site had room | The seeds and plans that have floods. There is no falsified record |
+
+The plan `restarted-site-waits-for-the-next-beat` had been given another seed by `--unmark`. It has its own again, and passes. The one that fails is `restarted-site-is-whole-only-at-the-next-beat`.
+
+## What stands
+
+| Change | Why |
+|---|---|
+| `wait_goes_on`, and waits that go on through edits (`served.rs`) | They only bring deadlines forward. A fault of the store or the coordinators, or one in a wait's first 3 s (two leases for a slow rule), still restarts the deadline, as the guarantees allow |
+| A region that is left to a site on leave (`blind.rs`) | It holds only while every site of the region is out of the fleet or moving, when nothing is due of the region anyway. It excuses only UNCERTAIN |
+| An alert fires on behind a partial finding (`blind.rs`) | Only SAFE ends an alert's firing, and the excuse still needs a value that is across |
+| A group with no value goes on firing (`sides.rs`) | It forbids a recovery that used to pass. One with too few records must still recover, which `a_group_with_no_value_is_back_only_if_it_has_too_few_records` now shows |
+| No page is owed over no site (`timeline.rs`) | It holds only while all of a rule's sites are away. By itself it allowed such a page too, which `findings.rs` must refuse |
+| A blind recovery is held to the `keep_firing_for` of its time (`waits.rs`) | It takes the shorter of two only while the edit is on its way |
+| The lease runs from a clone's last message (`leases.rs`) | The guarantees say that such a clone looks like a restart. It needs the site to stay away, and the loss not to have been named |
+| The doubt runs from a new log id (`reach.rs`) | The guarantees say so. Only a new id within a lease and 2 s of the return counts |
+| A report's framing counts against its bound (`blind.rs`) | It is 96 bytes |
+| `excuse_lone_start`, and a standby that starts without the store | Both excuse less than they did. A lone start is excused only on a store that knows no site, or with a wrong clock |
+| `ReportsFit` | It is a new check. It passes over a site that sends a huge caveat at any time of the run |
