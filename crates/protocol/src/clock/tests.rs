@@ -144,17 +144,27 @@ fn a_lone_coordinator_that_hears_nobody_goes_by_a_wall_clock_that_its_store_make
         (0, known(4, START_MS), true),
         (240 * HOUR_MS, known(4, START_MS), true),
         (-HOUR_MS, known(4, START_MS), false),
-        (24_000 * HOUR_MS, known(4, START_MS), false),
         (0, known(4, 0), false),
         (0, KnownFleet { term_ms: START_MS + 60_000, ..known(4, START_MS) }, false),
         (0, KnownFleet { is_lone: false, ..known(4, START_MS) }, false),
     ];
     for (wall_error_ms, fleet, is_known) in cases {
-        let machine = Machine { wall_error_ms, ..Machine::default() };
-        let mut clock = CoordinatorClock::new(machine.read(0));
-        clock.step(machine.read(2_000), || Some(fleet), [].into_iter());
-        assert_eq!(clock.is_known(), is_known, "{wall_error_ms}, {fleet:?}");
+        assert_eq!(knows_the_time_alone(wall_error_ms, fleet), is_known, "{wall_error_ms}, {fleet:?}");
     }
+}
+
+/// A known issue: see journal/bug-lone-coordinator-a-year-ahead.md.
+#[test]
+#[should_panic(expected = "it serves nothing")]
+fn a_lone_coordinator_that_hears_nobody_serves_although_its_clock_is_years_ahead() {
+    assert!(knows_the_time_alone(24_000 * HOUR_MS, known(4, START_MS)), "it serves nothing");
+}
+
+fn knows_the_time_alone(wall_error_ms: i64, fleet: KnownFleet) -> bool {
+    let machine = Machine { wall_error_ms, ..Machine::default() };
+    let mut clock = CoordinatorClock::new(machine.read(0));
+    clock.step(machine.read(2_000), || Some(fleet), [].into_iter());
+    clock.is_known()
 }
 
 #[test]
