@@ -22,6 +22,18 @@ a claim would need an operator. Version numbers repeat once the old store is edi
 **The cost.** A few bits in each report and order, one more save of a site's state for each edit, and up to 5 KB in each claim and edit. Until the operator acts, a site that
 runs lost rules is not watched.
 
-An incident that is open may page once more, since an empty store has no record of what a webhook was told.
+An incident that is open may page once more, since an empty store has no record of what a webhook was told. That is the repeat with a new id
+that [pages.md](../docs/reference/pages.md) allows after a cold start: had any coordinator kept running, its claim would have restored the store.
 
-**What it cannot see.** A lost grant or end of maintenance. An edit that no member of the old fleet had heard of. And anything at a site that still runs a release before wire version 6.
+**What it cannot see.** A lost grant of maintenance, whose site is then missing. An edit that no member of the old fleet had heard of. And [some losses](bug-old-sites-follow-an-old-store.md)
+at sites that still run a release before wire version 6.
+
+**Review.** Late sites, lying sites, failovers and sites of the last release found seven faults. Each is mended, and has a story in `lost_store.rs` or a test in `unknown_past.rs`.
+
+- Sites with no edition took an empty store's rules. Their term and the digest of their rules now stand in for one.
+- A leader that began just after the mending edit called a forgotten alert SAFE while it waited afresh. The lineage now says that the past is unknown, until a leader has judged every alert.
+- A lone coordinator on an empty store claims term 1 if no site dials in its first second. It then never noticed the terms that the store had lost, with the same result.
+- A backup from before a maintenance was ended said SAFE without that site. An early end now makes an edition. The cost is that a backup with sites on maintenance needs a confirmation, if it lacks any edit.
+- In a fleet of two, one site could put every rule in doubt until an administrator acted. It now takes two sites there too.
+- No confirmation covered a single site whose edition was dated in the future.
+- An empty store with the right rules and fleet needed a confirmation, if it was edited before every site had dialled.

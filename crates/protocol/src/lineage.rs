@@ -5,6 +5,8 @@
 //! has followed an edit that the store lacks. Giving it the store's rules would destroy sums, and a status over the
 //! store's fleet could leave out the site that fails. See the stories in `lost_store.rs`.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{SiteId, Tick};
@@ -12,7 +14,7 @@ use crate::{SiteId, Tick};
 /// A store lists this many editions. A site that has missed more edits than that is taken to be behind, and not ahead.
 const EDITIONS_MAX: usize = 256;
 
-/// The rules, the members and their labels, as one edit left them.
+/// The rules, the members and their labels, as one edit left them. Cutting a maintenance short makes a new one too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Edition {
     /// When that edit was made, or 0 for what a store began with. It tells an edit from one that it took back.
@@ -30,6 +32,10 @@ pub struct Lineage {
     pub known_before: Tick,
     /// The latest edition that sites run and the store lacks, with one such site. While there is one, the store is behind.
     pub lost: Option<(SiteId, Edition)>,
+    /// The ticks over which sites are on maintenance. An unknown edit from among them may have ended one.
+    pub maintenance: Range<Tick>,
+    /// Whether the store is or was behind, and no leader has judged every alert since. Any of them may have been firing.
+    pub has_unknown_past: bool,
 }
 
 impl Lineage {
@@ -40,9 +46,17 @@ impl Lineage {
 
     /// Whether a site that follows this edition has seen an edit that the store lacks.
     pub(crate) fn lacks(&self, edition: Edition) -> bool {
-        self.current().is_some_and(|current| current.digest != edition.digest)
+        // An empty store may begin with the very rules and fleet that the sites follow, and be edited before all have dialled.
+        let then = self.editions.iter().rfind(|it| it.since <= edition.since);
+        let is_alike = self.editions.last().into_iter().chain(then).any(|it| it.digest == edition.digest);
+        (!is_alike || self.maintenance.contains(&edition.since))
             && edition.since >= self.known_before
             && !self.editions.contains(&edition)
+    }
+
+    /// A maintenance has been cut short. Were the store to lose that, it would say SAFE without a site that is missing.
+    pub(crate) fn note_early_end(&mut self, tick: Tick, digest: u64) {
+        self.editions.push(Edition { since: tick, digest });
     }
 
     /// The rules and the fleet have this digest from `tick` on. If that is what was lost, the store has been mended.
@@ -50,8 +64,9 @@ impl Lineage {
         if self.current().is_none_or(|current| current.digest != digest) {
             self.editions.push(Edition { since: tick, digest });
         }
-        if let Some((_, lost)) = self.lost.filter(|(_, lost)| lost.digest == digest) {
-            self.confirm(lost.since.min(tick));
+        let is_made_again = |lost: &Edition| lost.digest == digest && !self.maintenance.contains(&lost.since);
+        if let Some(lost) = self.lost.map(|(_, lost)| lost).filter(is_made_again) {
+            self.confirm(lost.since.min(tick), []);
         }
         for dropped in self.editions.drain(..self.editions.len().saturating_sub(EDITIONS_MAX)) {
             self.known_before = self.known_before.max(tick.min(dropped.since + 1));
@@ -61,15 +76,17 @@ impl Lineage {
     /// A site runs this edition. Nothing changes unless the store lacks it, and has heard of no later one.
     pub(crate) fn note_lost(&mut self, site: SiteId, edition: Edition) {
         if self.lacks(edition) && self.lost.is_none_or(|(_, lost)| lost < edition) {
-            self.lost = Some((site, edition));
+            (self.lost, self.has_unknown_past) = (Some((site, edition)), true);
         }
     }
 
-    /// The edition in force is to replace all from before `tick`, and the lost one whatever its date.
-    pub(crate) fn confirm(&mut self, tick: Tick) {
+    /// The edition in force is to replace all from before `tick`, and the lost one and these `others` whatever their dates.
+    pub(crate) fn confirm(&mut self, tick: Tick, others: impl IntoIterator<Item = Edition>) {
         self.known_before = self.known_before.max(tick);
-        if let Some((_, lost)) = self.lost.take() {
-            self.editions.insert(self.editions.len().saturating_sub(1), lost);
+        for edition in self.lost.take().map(|(_, lost)| lost).into_iter().chain(others) {
+            if edition.since >= self.known_before && !self.editions.contains(&edition) {
+                self.editions.insert(self.editions.len().saturating_sub(1), edition);
+            }
         }
     }
 }

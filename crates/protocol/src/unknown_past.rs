@@ -3,11 +3,13 @@
 //! A coordinator that keeps running restores what the store forgets. One that has just started cannot, and a store that was
 //! restored from a backup looks just like one that nobody has written to since.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::message::Report;
 use crate::store::Stored;
 use crate::timing::MARKS_MS;
-use crate::{Term, Tick};
+use crate::{Edition, SiteId, Term, Tick};
 
 /// What one coordinator knows of the time before it started.
 #[derive(Clone, Debug, Default)]
@@ -16,9 +18,20 @@ pub(crate) struct UnknownPast {
     has_served: bool,
     /// The latest term that a site has followed, until its first claim.
     followed: Term,
-    /// The terms between the store's last and its own first, if it had not served by then. None of them should exist.
-    skipped: Option<Range<Term>>,
+    /// The terms between the store's last and its own first, and between its own until it serves. None of them should exist.
+    /// A lone coordinator on an empty store claims term 1 if no site has told it the time yet, and only later a proper one.
+    skipped: Vec<Range<Term>>,
     has_lost_terms: bool,
+    /// What each site first reported, for as long as it has no edition and goes on with other rules than the store's.
+    first_reports: BTreeMap<SiteId, Option<FirstReport>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct FirstReport {
+    term: Term,
+    rules_digest: u64,
+    /// Its rules, with the store's fleet.
+    edition: Edition,
 }
 
 impl UnknownPast {
@@ -27,8 +40,8 @@ impl UnknownPast {
     }
 
     pub fn note_claim(&mut self, expected: Term, term: Term) {
-        if self.skipped.is_none() && !self.has_served {
-            self.skipped = Some(Term(expected.0 + 1)..term);
+        if !self.has_served && self.skipped.last().is_none_or(|last| last.end == expected) {
+            self.skipped.push(Term(expected.0 + 1)..term);
             self.note_followed(self.followed);
         }
     }
@@ -36,9 +49,27 @@ impl UnknownPast {
     /// A site follows this term. True if that is the first sign that the store has forgotten one.
     pub fn note_followed(&mut self, term: Term) -> bool {
         self.followed = self.followed.max(term);
-        let is_news = !self.has_lost_terms && self.skipped.as_ref().is_some_and(|it| it.contains(&term));
+        let is_news = !self.has_lost_terms && self.is_lost(term);
         self.has_lost_terms |= is_news;
         is_news
+    }
+
+    /// The edition that stands in for that of a site which has none, because it runs an earlier release or has only just
+    /// been upgraded. If it came with a term that the store has lost, then a leader gave it its rules.
+    pub fn presumed_edition(&mut self, site: SiteId, report: &Report, stored: &Stored) -> Option<Edition> {
+        let Report { term, rules_digest, .. } = *report;
+        let first = self.first_reports.entry(site).or_insert_with(|| {
+            let since = Tick::at(term.0.saturating_mul(1_000));
+            let edition = Edition { since, digest: stored.fleet.digest_with(rules_digest) };
+            Some(FirstReport { term, rules_digest, edition })
+        });
+        let is_apart = report.edition.is_none() && rules_digest != stored.rules.set.digest();
+        *first = first.filter(|first| is_apart && first.rules_digest == rules_digest);
+        (*first).filter(|first| self.is_lost(first.term)).map(|first| first.edition)
+    }
+
+    fn is_lost(&self, term: Term) -> bool {
+        self.skipped.iter().any(|terms| terms.contains(&term))
     }
 
     /// The ticks that a store which has just been claimed says nothing of.
@@ -53,5 +84,19 @@ impl UnknownPast {
         let last = stored.marks.values().map(|mark| mark.tick).max()?;
         let usual_ms = MARKS_MS + stored.rules.set.lease_ms();
         (last.end_ms() + usual_ms < started_unix_ms).then(|| last..Tick::at(started_unix_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_term_is_noticed_although_the_first_claim_came_before_any_site() {
+        let mut past = UnknownPast::default();
+        past.note_claim(Term(0), Term(1));
+        past.note_claim(Term(1), Term(2_000));
+        assert!(!past.note_followed(Term(1)) && !past.note_followed(Term(2_000)));
+        assert!(past.note_followed(Term(1_500)));
     }
 }

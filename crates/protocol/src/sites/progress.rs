@@ -114,7 +114,9 @@ impl SiteProgress {
             return None;
         }
         self.edition = report.edition;
-        self.lost_edition = report.edition.filter(|edition| expected.lineage.lacks(*edition));
+        // While the store is behind, the rules of a site that has no edition may be the lost ones.
+        let presumed = expected.lineage.lost.filter(|_| !same_rules).map(|(_, edition)| edition);
+        self.lost_edition = report.edition.or(presumed).filter(|edition| expected.lineage.lacks(*edition));
         // It keeps the rules that it runs, and so can give no sums for the store's.
         if self.lost_edition.is_some() && !same_rules {
             return None;

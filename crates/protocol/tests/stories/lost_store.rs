@@ -1,9 +1,9 @@
 //! The store comes back empty, or from a backup, without edits that the sites have followed.
 
-use safezone_protocol::store::{Fleet, Stored};
+use safezone_protocol::store::{Fleet, Maintenance, Stored};
 use safezone_protocol::{Edition, Reason, SiteId, Status, Tick};
 
-use crate::stage::{Stage, config};
+use crate::stage::{SKEWED, Stage, config};
 
 fn is_behind(stage: &Stage) -> bool {
     matches!(stage.changes.last().unwrap().status, Status::Uncertain { reason: Reason::StoreBehind(_), .. })
@@ -159,4 +159,140 @@ fn one_site_that_makes_up_an_edition_is_named_and_leaves_nothing_behind() {
     stage.edit_fleet(|fleet| fleet.sites[2].retired = true);
     stage.run(3_000);
     assert!(is_safe(&stage));
+}
+
+#[test]
+fn one_site_of_two_that_makes_up_an_edition_leaves_nothing_behind() {
+    let mut stage = Stage::settled(1);
+    stage.edit_fleet(|fleet| fleet.sites[0].retired = true);
+    stage.run(3_000);
+    stage.forgery = Some(|report| report.edition = Some(Edition { since: Tick(u64::MAX), digest: 1 }));
+    stage.run(10_000);
+    assert!(is_behind(&stage));
+    assert_eq!(stage.back_up().lineage.lost, None);
+    stage.forgery = None;
+    stage.run(12_000);
+    assert!(is_safe(&stage));
+}
+
+/// It may come from a fleet whose time was ahead.
+#[test]
+fn a_confirmation_covers_one_site_whose_edition_is_dated_in_the_future() {
+    let mut stage = Stage::settled(1);
+    stage.forgery = Some(|report| report.edition = Some(Edition { since: Tick(1 << 40), digest: 1 }));
+    stage.run(10_000);
+    let (leader, now) = stage.first();
+    leader.confirm_store(now).unwrap();
+    let transcript = stage.run(12_000);
+    assert!(is_safe(&stage), "{transcript}");
+}
+
+#[test]
+fn an_empty_store_with_the_running_rules_may_be_edited_before_every_site_has_dialled() {
+    let (mut stage, _) = edited(1, edit_rules);
+    let running = stage.back_up();
+    stage.cut_off.insert((2, 0));
+    stage.restore(Stored::new(running.rules, running.fleet));
+    stage.run(5_000);
+    label(&mut stage);
+    stage.run(3_000);
+    stage.cut_off.clear();
+    stage.redial(2);
+    let transcript = stage.run(5_000);
+    assert!(is_safe(&stage), "{transcript}");
+}
+
+#[test]
+fn a_leader_that_starts_just_after_the_store_was_mended_does_not_call_a_forgotten_alert_safe() {
+    let slow = config("10s", "for = '30s'");
+    let mut stage = Stage::new(1);
+    let empty = stage.back_up();
+    stage.run(5_000);
+    stage.apply_rules(&slow);
+    stage.windows[0] = SKEWED;
+    stage.run(60_000);
+    assert!(stage.has_paged());
+    stage.installs = 0;
+    stage.restore(empty);
+    assert_held(&mut stage);
+    stage.apply_rules(&slow);
+    stage.run(10);
+    assert_eq!(stage.back_up().lineage.lost, None);
+    // It knows no past tick, and neither does the next leader.
+    stage.restart(1);
+    stage.restore(stage.back_up());
+    let transcript = stage.run(60_000);
+    assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+    assert!(!stage.back_up().lineage.has_unknown_past);
+}
+
+fn end_maintenance(stage: &mut Stage) {
+    stage.edit_fleet(|fleet| fleet.sites[2].maintenance = None);
+}
+
+#[test]
+fn a_store_that_has_lost_the_end_of_a_maintenance_is_not_safe_without_that_site() {
+    let mut stage = Stage::settled(1);
+    let leave = Maintenance { until_unix_ms: 9_000_000, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[2].maintenance = Some(leave));
+    stage.run(3_000);
+    let old = stage.back_up();
+    end_maintenance(&mut stage);
+    stage.run(3_000);
+    stage.cut_off.insert((2, 0));
+    stage.restore(old);
+    assert_held(&mut stage);
+    end_maintenance(&mut stage);
+    stage.cut_off.clear();
+    stage.redial(2);
+    stage.run(5_000);
+    assert!(is_safe(&stage));
+}
+
+/// The sites forget their editions, as if they ran a release that has none, and the coordinator starts on `store`.
+fn restore_under_old_sites(stage: &mut Stage, store: Stored) {
+    stage.cut_off = (0..3).map(|site| (site, 0)).collect();
+    (0..3).for_each(|site| stage.restart(site));
+    stage.run(1_000);
+    stage.cut_off.clear();
+    stage.restore(store);
+}
+
+#[test]
+fn sites_that_have_no_edition_keep_their_rules_if_the_store_has_lost_their_term() {
+    for is_confirmed in [false, true] {
+        let (mut stage, [empty, _]) = edited(1, edit_rules);
+        restore_under_old_sites(&mut stage, empty);
+        assert_held(&mut stage);
+        stage.restore(stage.back_up());
+        assert_held(&mut stage);
+        if is_confirmed {
+            let (leader, now) = stage.first();
+            leader.confirm_store(now).unwrap();
+        } else {
+            edit_rules(&mut stage);
+        }
+        let transcript = stage.run(3_000);
+        assert!(is_safe(&stage) && stage.installs == if is_confirmed { 3 } else { 0 }, "{transcript}");
+    }
+}
+
+#[test]
+fn sites_that_have_no_edition_need_no_operator_if_an_empty_store_has_their_rules() {
+    let (mut stage, [empty, _]) = edited(1, |_| {});
+    restore_under_old_sites(&mut stage, empty);
+    let mut transcript = stage.run(5_000);
+    edit_rules(&mut stage);
+    transcript += &stage.run(3_000);
+    assert!(is_safe(&stage) && !transcript.contains("StoreBehind"), "{transcript}");
+}
+
+/// A known issue: see journal/bug-old-sites-follow-an-old-store.md.
+#[test]
+#[should_panic(expected = "the sites took the old rules")]
+fn sites_that_have_no_edition_keep_their_rules_under_a_backup_from_their_own_term() {
+    let (mut stage, [_, old]) = edited(1, edit_rules);
+    restore_under_old_sites(&mut stage, old);
+    stage.run(6_000);
+    assert_eq!(stage.installs, 0, "the sites took the old rules");
 }
