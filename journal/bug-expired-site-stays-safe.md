@@ -13,3 +13,6 @@ renewed closes each such link earlier, at a random time in the second half of wh
 **The test** is `a_link_closes_when_a_certificate_ends`.
 
 **The cost.** One more handshake for each link and renewal.
+
+**Review.** A link went by the certificate that it was made with, while shippers are shown the newest. So a site that was given one that ends *sooner* stayed present after that end.
+It now closes its links then. The test is `a_link_closes_when_a_certificate_ends_that_has_replaced_a_longer_one`.

@@ -207,3 +207,13 @@ async fn a_link_closes_when_a_certificate_ends() {
     assert!(matches!(timeout(hour, at_east.recv()).await, Ok(Err(LinkError::Revoked(_)))));
     assert!(timeout(day, from_west.recv()).await.is_err());
 }
+
+/// Shippers are shown the new certificate, whichever the link was made with.
+#[tokio::test]
+async fn a_link_closes_when_a_certificate_ends_that_has_replaced_a_longer_one() {
+    let mut pki = Pki::new();
+    let hub = Hub::start(&pki.of("hub"));
+    let (_to_hub, mut at_east) = hub.dial(&pki.of("east"), site("east")).await.unwrap().split();
+    pki.0.renew(&["east".into()], 0).unwrap();
+    assert!(matches!(timeout(PATIENCE, at_east.recv()).await, Ok(Err(LinkError::Revoked(_)))));
+}
