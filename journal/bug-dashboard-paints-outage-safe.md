@@ -11,3 +11,6 @@
 **Test.** `dashboard::a_time_with_no_coordinator_is_not_shown_as_safe`.
 
 **Cost.** One small read of the store by each replica every 2 s, and one write by the leader. Outages from before this release are not known. Nor is a time in which only one rule had no status.
+
+**Review.** A leader whose clock was ahead left a span in the future. Every answer then had an outage from now until then, and the dashboard would say "SAFE since" a time to come.
+Such an outage is now left out. The test is `a_clock_that_was_ahead_leaves_no_outage_in_the_future`.

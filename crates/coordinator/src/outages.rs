@@ -27,7 +27,8 @@ impl Outages {
     pub fn until(&self, now_ms: u64) -> Vec<Outage> {
         self.add([(now_ms, now_ms)]);
         let between = |pair: &[(u64, u64)]| Outage { from_unix_ms: pair[0].1, to_unix_ms: pair[1].0 };
-        self.0.borrow().windows(2).map(between).collect()
+        // A leader whose clock was ahead has noted a time that is yet to come.
+        self.0.borrow().windows(2).map(between).filter(|outage| outage.to_unix_ms <= now_ms).collect()
     }
 
     /// Runs for ever.
@@ -84,5 +85,12 @@ mod tests {
         assert_eq!(outages.until(60_000), [gap(20_000, 40_000), gap(50_000, 60_000)]);
         outages.add([(15_000, 45_000)]);
         assert_eq!(outages.until(61_000), [gap(50_000, 60_000)]);
+    }
+
+    #[test]
+    fn a_clock_that_was_ahead_leaves_no_outage_in_the_future() {
+        let outages = Outages::default();
+        outages.add([(0, 10_000), (900_000, 910_000)]);
+        assert_eq!(outages.until(11_000), []);
     }
 }
