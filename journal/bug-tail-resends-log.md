@@ -18,11 +18,21 @@ before `tail` started passed for intact, and its new lines were skipped in silen
 
 Lines without times repeat, so a new log is taken for a copy by its lines only if most of them differ from each other.
 
-**What it cannot know.** If a disk that ignores the sync loses over 1,024 sent lines, `tail` warns and goes on at the old offset or
-the file's end, whichever comes first. A file in which *every* line has been rewritten shares nothing with the old one, and is a new log.
+What it cannot know is [still open](bug-tail-loses-its-place.md).
 
-**The tests** are in `crates/site/src/tail/tests.rs`, from `a_log_that_lost_its_end_goes_on_with_the_new_lines_however_many_came_before_the_start` to
+**The tests** are in `crates/site/src/tail/tests/mod.rs`, from `a_log_that_lost_its_end_goes_on_with_the_new_lines_however_many_came_before_the_start` to
 `a_new_log_whose_lines_are_like_the_old_ones_is_no_copy`.
 
 **The cost.** One more fsync for each batch, on the log's disk. The state file grows by about 11 kB for each file that is being written.
 The new fields are optional, so the earlier release's state is read.
+
+**Review.** Five kinds of log were still sent again. Each now has a test in `tail/tests/edits.rs`, which failed first.
+
+- Where lines repeat, the remembered ones were found long before their own place: 8,896 lines were counted of 5,020. `tail` now goes on after their last run before its old offset.
+- Such a log was taken for a new one when a copy without one of its lines replaced it. Its first 4 KiB now show that it is a copy.
+- An edit that rewrote every second or fifth line left no eight alike in a row. Lines now also match by being in their places.
+- A slow `cp backup access.log` was seen half done, and the rest was taken for new. Lines that come back are now passed over. If a running `tail` finds all of its remembered lines gone,
+  it waits until the file has been still for a second, and for 10 s at most. That wait is the cost.
+- A log that lost its first lines and was then rotated, all while `tail` was down, was not looked for among the rotations.
+
+With those mended, a real `tail`, running or stopped, counted each of 100,200 lines once through 14 uses of `sed -i`, `cp`, `tail -n`, `grep -v`, `truncate` and rotation.

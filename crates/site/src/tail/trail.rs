@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,33 +49,62 @@ impl Trail {
         self.0.len() >= TELLING_LINES && 2 * self.0.iter().collect::<HashSet<_>>().len() > self.0.len()
     }
 
-    /// Where the last of these lines ends that the file has after `start`. Some of them may be missing from it.
+    /// Where the last of these lines ends that the file has after `start`. Some may be missing from it, or rewritten.
     pub fn find(&self, source: &mut Source, start: u64) -> io::Result<Option<u64>> {
         let mut places: HashMap<u32, Vec<usize>> = HashMap::new();
         self.0.iter().enumerate().for_each(|(place, &hash)| places.entry(hash).or_default().push(place));
-        // The place in the trail that comes next, and how many lines in a row have been in it, or have not.
-        let (mut next, mut hits, mut misses, mut found) = (0, 0, 0, None);
-        source.scan(start, |offset, lines| {
-            let mut end = offset;
-            for line in lines.split_inclusive(|&byte| byte == b'\n') {
-                let is_first = end == start;
-                end += line.len() as u64;
-                let place = places.get(&hash(line)).and_then(|all| all.iter().find(|&&place| place >= next));
-                match (place, found) {
-                    (Some(&place), _) => {
-                        (next, hits, misses) = (place + 1, hits + 1, 0);
-                        let is_sure = hits >= TELLING_LINES.min(self.0.len()) || is_first && place == 0;
-                        found = (is_sure || found.is_some()).then_some(end);
-                    }
-                    (None, None) => (next, hits) = (0, 0),
-                    (None, Some(_)) if misses < MAX_LINES => misses += 1,
-                    (None, Some(_)) => return ControlFlow::Break(()),
-                }
+        // The place after the last line that was in the trail, how many have been in it, and how many since have not.
+        let (mut next, mut hits, mut misses) = (0, 0, 0);
+        let (mut found, mut is_rewritten, mut is_first) = (None, false, true);
+        each_line(source, start, |hash, end| {
+            // Lines that were rewritten leave the others in their places.
+            let in_step = Some(next + misses).filter(|&place| hits > 0 && self.0.get(place) == Some(&hash));
+            let known = places.get(&hash);
+            if known.is_some() && in_step.is_none() && found.is_none() && misses > 0 {
+                (next, hits, is_rewritten) = (0, 0, false);
             }
-            ControlFlow::Continue(())
+            if let Some(place) = in_step.or_else(|| known?.iter().copied().find(|&place| place >= next)) {
+                is_rewritten |= in_step.is_some() && misses > 0;
+                (next, hits, misses) = (place + 1, hits + 1, 0);
+                let is_sure = hits >= TELLING_LINES.min(self.0.len()) || is_first && place == 0;
+                found = (is_sure || found.is_some()).then_some(end);
+            } else {
+                misses += 1;
+                found =
+                    found.map(|last| if is_rewritten && next + misses <= self.0.len() { end } else { last });
+            }
+            is_first = false;
+            found.is_none() || misses <= MAX_LINES
         })?;
         Ok(found)
     }
+
+    /// Where the last run of these lines, in any order, ends within `bytes`. One at the very start may be short.
+    /// Also gives how far the file has been read, if it ends before `bytes` does.
+    pub fn last_run(&self, source: &mut Source, bytes: Range<u64>) -> io::Result<(Option<u64>, Option<u64>)> {
+        let known: HashSet<u32> = self.0.iter().copied().collect();
+        let (mut run, mut found, mut read) = (TELLING_LINES, None, bytes.start);
+        each_line(source, bytes.start, |hash, end| {
+            (run, read) = (if known.contains(&hash) { run + 1 } else { 0 }, end);
+            if run >= TELLING_LINES && end <= bytes.end {
+                found = Some(end);
+            }
+            end < bytes.end
+        })?;
+        Ok((found, (read < bytes.end).then_some(read)))
+    }
+}
+
+/// Shows `visit` the hash and the end of each line from `start` on, for as long as it answers true.
+fn each_line(source: &mut Source, start: u64, mut visit: impl FnMut(u32, u64) -> bool) -> io::Result<()> {
+    let outcome = source.scan(start, |mut end, lines| {
+        let goes_on = lines.split_inclusive(|&byte| byte == b'\n').all(|line| {
+            end += line.len() as u64;
+            visit(hash(line), end)
+        });
+        if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    outcome.map(drop)
 }
 
 fn hash(line: &[u8]) -> u32 {

@@ -1,5 +1,7 @@
 //! Following a log through every way of rotating it.
 
+mod edits;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;

@@ -1,0 +1,117 @@
+//! Logs whose lines repeat, are rewritten, or are copied back slowly.
+
+use std::fs::File;
+use std::time::{Duration, SystemTime};
+
+use super::{Bench, numbered};
+
+impl Bench {
+    fn count(&mut self, follower: &mut super::Follower) -> usize {
+        self.drain(follower).split(' ').count()
+    }
+
+    fn set_modified(&self, time: SystemTime) {
+        File::options().write(true).open(self.path("log")).unwrap().set_modified(time).unwrap();
+    }
+
+    /// Does as `sed -i` does, to every line whose number is a multiple of `every`.
+    fn rewrite(&self, lines: u32, every: u32) {
+        let edit = |number: u32| match number % every {
+            0 => format!("redacted-{number}\n"),
+            _ => numbered(number..number + 1),
+        };
+        self.write("copy", (0..lines).map(edit).collect::<String>());
+        self.rename("copy", "log");
+    }
+}
+
+#[test]
+fn a_log_whose_lines_repeat_is_not_sent_again_when_it_has_lost_its_end() {
+    for period in [1, 7, 700, 1500] {
+        let lines = |count| (0..count).map(|line| format!("{}\n", line % period)).collect::<String>();
+        let (mut bench, _) = Bench::having_sent(lines(5000));
+        bench.cut(lines(4900).len());
+        bench.write("log", "new\n".repeat(20));
+        assert_eq!(bench.count(&mut bench.start()), 5020, "every {period} lines");
+    }
+}
+
+#[test]
+fn a_log_whose_lines_repeat_is_not_sent_again_when_a_copy_without_one_replaces_it() {
+    let many = "a\n".repeat(3000);
+    for is_running in [false, true] {
+        let (mut bench, running) = Bench::having_sent(format!("{many}secret\n{many}"));
+        bench.write("copy", format!("{many}{many}new\n"));
+        bench.rename("copy", "log");
+        assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 6002);
+    }
+}
+
+#[test]
+fn a_log_in_which_many_lines_were_rewritten_is_not_sent_again() {
+    for (every, is_running) in [2, 5, 30].into_iter().flat_map(|every| [(every, false), (every, true)]) {
+        let (mut bench, running) = Bench::having_sent(numbered(0..3001));
+        bench.rewrite(3001, every);
+        bench.write("log", numbered(3001..3100));
+        bench.assert_counts(&mut if is_running { running } else { bench.start() }, 0..3100);
+    }
+}
+
+#[test]
+fn a_log_that_is_copied_back_slowly_is_not_sent_again() {
+    for (lines, is_in_place) in [(900, true), (900, false), (5000, true), (5000, false)] {
+        let text = numbered(0..lines);
+        let (mut bench, mut follower) = Bench::having_sent(&text);
+        match is_in_place {
+            true => bench.cut(0),
+            false => bench.rename("log", "backup"),
+        }
+        for part in text.as_bytes().chunks(5000) {
+            bench.write("log", part);
+            // However long this test is held up, the copy does not seem to have ended.
+            bench.set_modified(SystemTime::now() + Duration::from_secs(3600));
+            bench.drain(&mut follower);
+        }
+        bench.write("log", numbered(lines..lines + 10));
+        bench.assert_counts(&mut follower, 0..lines + 10);
+    }
+}
+
+#[test]
+fn new_lines_wait_only_a_moment_for_a_copy_that_does_not_come() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..3000));
+    bench.cut(numbered(0..500).len());
+    bench.drain(&mut follower);
+    bench.write("log", numbered(3000..3100));
+    bench.set_modified(SystemTime::now() - Duration::from_secs(2));
+    bench.assert_counts(&mut follower, 0..3100);
+}
+
+#[test]
+fn a_log_that_was_trimmed_and_then_rotated_while_it_was_down_is_not_sent_again() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..2000));
+    bench.write("copy", numbered(700..2010));
+    bench.rename("copy", "log");
+    bench.rename("log", "log.1");
+    bench.write("log", numbered(2010..2020));
+    bench.assert_counts(&mut bench.start(), 0..2020);
+}
+
+/// A known issue: nothing tells the new lines from those that were sent before the ones that it remembers.
+#[test]
+#[should_panic(expected = "3000 lines of 3100")]
+fn new_lines_count_after_a_log_has_lost_more_than_its_remembered_lines() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..3000));
+    bench.cut(numbered(0..1000).len());
+    bench.write("log", numbered(3000..3100));
+    bench.assert_counts(&mut bench.start(), 0..3100);
+}
+
+/// A known issue: such a file has nothing in common with the log.
+#[test]
+#[should_panic(expected = "200 lines of 100")]
+fn a_log_in_which_every_line_was_rewritten_is_not_sent_again() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+    bench.rewrite(100, 1);
+    bench.assert_counts(&mut follower, 0..100);
+}
