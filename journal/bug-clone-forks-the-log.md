@@ -15,3 +15,6 @@ A process may die between the leader's mark and its own note. So nothing is conc
 
 **The cost.** One bit in each report of wire version 6, about 15 bytes in a process's first reports, and an optional field in `state`. The mark does not say whether its process took
 input, so a clone that took none, or an older copy of an idle site's disk, costs the same window.
+
+**Review.** A real site was killed and started 67 times, often before a leader had heard it, while the leader was paused or killed or all coordinators were.
+Its log kept its id, and the rule was SAFE again each time.

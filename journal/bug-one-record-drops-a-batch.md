@@ -21,3 +21,6 @@ Arrow is unchanged: a bad value there was already absent for its own record alon
 **The tests** are `crates/ingest/tests/formats/bad_records.rs` and `a_refused_body_counts_as_a_usual_batch_of_rejected_records`.
 
 **The cost.** One more search of a JSON body for backslashes, and a copy of a body that has a lone surrogate. It was not measured.
+
+**Review.** 1,292 arrays and OTLP bodies were sent to a real site, each with one flawed key or value between two good records. No mix of escapes, surrogates and bad bytes
+cost another record. The bare values `.5`, `+1`, `0x1f`, `nulll` and `''` count as errors of punctuation, and their bodies got 400.

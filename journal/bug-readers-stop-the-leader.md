@@ -11,3 +11,5 @@
 **Test.** `readers::a_crowd_that_asks_about_every_site_under_every_rule_delays_no_alert`.
 
 **Cost.** Those calls have one thread where they had two. A crowd still makes other readers of them wait, since they all hold the same token and cannot be told apart.
+
+**Review.** A leader was paused for ten lengths from 0.1 s to 1.9 s, to see whether heartbeats that are sent for it on waking hold up a takeover. A standby served each crossing within 1 s.

@@ -15,8 +15,8 @@ use utoipa::ToSchema;
 use crate::window;
 
 const SITES_AT_ONCE: usize = 64;
-/// A site reads its whole window, and perhaps another auditor's first.
 const MAX_TESTIMONY_BYTES: usize = 1 << 20;
+/// A site reads its whole window, and perhaps another auditor's first.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 /// How far a reported value may be from the exact one, relatively.
 const TOLERANCE: f64 = 1e-9;
