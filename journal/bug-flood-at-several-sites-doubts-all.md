@@ -1,12 +1,19 @@
 # A large flood puts every calm customer in doubt while it lasts
 
-**Open.**
+**Open.** The case that showed it is mended, and a flood eight times as large still shows it.
 
-**How it shows.** The trial `floods` of `checks/operations.py`, with seed 3222. Three sites each turn away 12,000 made-up keys. Every old customer is then UNCERTAIN until the flood has left the window, and an
+**How it showed.** The trial `floods` of `checks/operations.py`, with seed 3222. Three sites each turned away 12,000 made-up keys. Every old customer was then UNCERTAIN until the flood had left the window, and an
 alert with `for` was 4 s late. The guarantees allow a doubt only about the keys that found no room.
 
-**Cause.** This is from reading. The leader tells the replicas which keys are unwatched, as hashes. A set holds 32,768 and then stands for every key, and the leader joins all sites' sets into one.
+**Cause.** The leader tells the replicas which keys are unwatched, as hashes. A set held 32,768 and then stood for every key, and the leader joined all sites' sets into one of that size.
 
-**What was weighed.** A higher bound only moves the limit, and each leader's view would have to carry it. The mend is to say which keys *are* watched once that is the shorter list, or to ask the sites about a key that is looked up. Neither was built.
+**What was mended.** The leader's own set now holds 262,144 keys, and so does a view on a link of wire version 6. A standby on an older link is told that any key may be unwatched, as before.
 
-**Test.** `floods_at_several_sites_cast_no_doubt_on_an_old_key` in `key_set.rs`, which is expected to fail.
+**Tests.** `an_old_key_is_not_in_doubt_although_all_sites_together_leave_more_keys_unwatched_than_one_can_list` in the stories, and `floods_at_several_sites_cast_no_doubt_on_an_old_key` in `key_set.rs`.
+Both fail with the old bound. A test in `tests/wire` takes a link of version 5 past its bound and back.
+
+**Cost.** The first heartbeat of a large flood can take 1 MiB for one rule. All rules together still take at most 8 MiB. At the bound, one calm key in 16,000 shares a hash with an unwatched one, and is UNCERTAIN.
+
+**What is left.** Every calm key is still in doubt past 32,768 keys at one site, past 262,144 in all, or when the sites' lists add up to over a million with their repeats.
+`the_largest_floods_cast_no_doubt_on_an_old_key` shows it, and is expected to fail. A longer list would hold up the leader's heartbeats. No bounded list can do, since any key may be asked for and the leader
+does not know the calm ones. The mend is to ask the sites about a key that is looked up, which was not built.

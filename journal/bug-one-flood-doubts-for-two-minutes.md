@@ -15,4 +15,4 @@ The doubt now ends with the last refused key, 7 s after the flood in the script.
 
 **Cost.** Up to 216 kB for each flooded stream at the leader, with the default `max_groups`.
 
-**What is left.** While more than 32,768 keys are unwatched, a calm key is still answered UNCERTAIN, which is [a bug of its own](bug-flood-at-several-sites-doubts-all.md).
+**What is left.** While more than 32,768 keys of one site are unwatched, a calm key is still answered UNCERTAIN, which is [a bug of its own](bug-flood-at-several-sites-doubts-all.md).

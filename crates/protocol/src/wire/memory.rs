@@ -12,7 +12,7 @@ const MAX_REMEMBERED: usize = 1 << 16;
 /// Nothing is remembered of rules beyond this many.
 const MAX_RULES: usize = 1 << 12;
 
-/// The most sets of unwatched keys that one link remembers, which take 8 MiB.
+/// The most sets of unwatched keys that one link remembers, which take up to 1 MiB each.
 const MAX_KEY_SETS: usize = 64;
 
 /// Names a series of numbers that one another predict.

@@ -143,7 +143,7 @@ fn a_full_site_casts_doubt_only_on_the_keys_that_it_turned_away() {
 }
 
 /// Whether the leader's view vouches for each of these customers, although the rule is in doubt.
-fn are_vouched_for<const N: usize>(stage: &mut Stage, customers: [&str; N]) -> [bool; N] {
+pub fn are_vouched_for<const N: usize>(stage: &mut Stage, customers: [&str; N]) -> [bool; N] {
     let (leader, now) = stage.first();
     let unwatched = leader.view(now).unwrap().rules[0].unwatched.clone().filter(|it| !it.regions.is_empty());
     customers.map(|key| unwatched.as_ref().is_some_and(|it| !it.keys.contains(key.as_bytes())))

@@ -2,7 +2,7 @@
 
 use safezone_protocol::Bounds;
 
-use crate::floods::{ERRORS, junk, settled};
+use crate::floods::{ERRORS, are_vouched_for, junk, settled};
 use crate::stage::Stage;
 use crate::tell::changes;
 
@@ -65,4 +65,12 @@ fn one_sites_old_keys_leave_room_in_each_query_for_a_new_key_of_another() {
     let told = stage.run(3_000);
     let place = |key: &str| told.find(&format!("{key}\"}} FIRING")).unwrap();
     assert!((0..16).any(|nth| place(&format!("zz-{nth}")) > place("dune")));
+}
+
+#[test]
+fn an_old_key_is_not_in_doubt_although_all_sites_together_leave_more_keys_unwatched_than_one_can_list() {
+    let mut stage = settled("max_groups = 40000", Bounds { key_numbers: 300, ..Bounds::default() });
+    (0..36_000).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [1, 1]));
+    stage.run(4_500);
+    assert_eq!(are_vouched_for(&mut stage, ["acme", &junk(9_999, 0)]), [true, false]);
 }

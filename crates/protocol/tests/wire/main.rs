@@ -140,6 +140,21 @@ fn an_ask_takes_four_bytes_and_an_acknowledgement_one() {
 }
 
 #[test]
+fn a_view_lists_the_unwatched_keys_of_several_sites_and_an_older_link_lists_them_again_once_they_are_few() {
+    let views = [0..30_000, 0..200_000, 100_000..300_000, 0..30_000, 1..30_001].map(examples::flooded_view);
+    send(Version::V6, views.clone());
+
+    let (mut sender, mut receiver) = (Codec::new(Version::V5), Codec::<PeerMessage>::new(Version::V5));
+    let any_key = examples::flooded_view(0..300_000);
+    for (nth, view) in views.iter().enumerate() {
+        let mut bytes = Vec::new();
+        sender.encode(view, &mut bytes);
+        let expected = if matches!(nth, 1 | 2) { &any_key } else { view };
+        assert!(receiver.decode(&bytes).unwrap() == *expected && bytes.len() < 130_000, "view {nth}");
+    }
+}
+
+#[test]
 fn a_view_repeats_no_unwatched_key_and_an_older_link_leaves_them_all_out() {
     let views = [0..1_000, 0..1_000, 1..1_001].map(examples::flooded_view);
     let bytes = Vec::from_iter(send(Version::V5, views.clone()).iter().map(Vec::len));

@@ -143,7 +143,7 @@ impl Statements {
         (self.window, self.again) =
             (update.window.clone(), update.again || self.pushes_all || !self.pushed.is_empty());
         if update.amends_unwatched {
-            self.window.unwatched = self.said_unwatched.toggled(&update.window.unwatched);
+            self.window.unwatched = self.said_unwatched.toggled(&update.window.unwatched, KeySet::MAX_KEYS);
         }
         self.said_unwatched = self.window.unwatched.clone();
         self.refused.unwatched().iter().for_each(|keys| self.window.leave_unwatched(keys));

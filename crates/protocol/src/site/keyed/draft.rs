@@ -176,8 +176,13 @@ impl Draft<'_> {
 
     /// Has an update give only how the keys that are not watched have changed, and returns all of those.
     fn abridge_unwatched(&self, update: &mut Update) -> Option<KeySet> {
+        // The leader reads no more than this of one site.
+        update.window.unwatched = update.window.unwatched.at_most(KeySet::MAX_KEYS);
         let mut all = Some(update.window.unwatched.clone()).filter(|_| update.window.crowded)?;
-        let change = self.unwatched_before.as_ref().map_or(KeySet::ALL, |before| before.toggled(&all));
+        let change = self
+            .unwatched_before
+            .as_ref()
+            .map_or(KeySet::ALL, |before| before.toggled(&all, KeySet::MAX_KEYS));
         if change != KeySet::ALL && change.bytes() <= all.bytes() {
             (update.window.unwatched, update.amends_unwatched) = (change, true);
         }
