@@ -20,6 +20,9 @@ impl Leader {
         mut report: Report,
         outbox: &mut Outbox,
     ) {
+        let owes_updates = self.sites.is_on_probation(now, site)
+            && self.monitored_at(site).filter_map(Monitored::keyed).any(|it| it.monitor.lacks_updates(site));
+        self.sites.hold_back(now, site, owes_updates);
         let Some(accepted) = self.sites.handle_report(now, site, arrival, &report) else { return };
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();

@@ -68,6 +68,8 @@ pub(super) struct SiteProgress {
     pub probed_ms: Option<u64>,
     /// Whether it has spoken since it was last probed, and not in time.
     pub was_late: bool,
+    /// Whether it is on probation and the leader lacks some of its keyed updates. It cannot become present meanwhile.
+    pub is_held_back: bool,
     /// When it last said anything, however late.
     pub spoke_ms: u64,
     pub lag_ms: Option<i64>,
@@ -162,7 +164,7 @@ impl SiteProgress {
     fn attend(&mut self, now: Now, report: &Report, expected: &Expected) -> bool {
         self.lease.renew(now, lag_ms(now, report), expected.rules.lease_ms());
         self.through = self.through.max(report.through);
-        let has_arrived = !self.lease.is_present() && self.confirmed.is_up_to_date();
+        let has_arrived = !self.lease.is_present() && self.confirmed.is_up_to_date() && !self.is_held_back;
         if has_arrived {
             self.lease.presence = Presence::Present;
         }
@@ -208,7 +210,7 @@ impl SiteProgress {
                 self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + patience_ms)
             }
             // A site whose confirmation came too late to count believes that it is back.
-            Presence::Joining => is_owed || self.was_late,
+            Presence::Joining => is_owed || self.was_late || self.is_held_back,
             Presence::Present => is_owed,
         }
     }

@@ -261,21 +261,43 @@ fn a_site_that_does_not_answer_is_not_sent_many_names_with_every_probe() {
     assert!(orders.len() > 6 && (1..=2).contains(&large), "{large} of {} orders", orders.len());
 }
 
+/// Has a report announce each of its updates as a large one, and give no answer.
+fn only_announce(report: &mut Report) {
+    for (_, section) in &mut report.keyed {
+        let announce =
+            |number| Piece { part: Part::Update(number), length: 1 << 20, offset: 0, bytes: Vec::new() };
+        section.pieces = section.updates.drain(..).map(|update| announce(update.number)).collect();
+        section.answer = None;
+    }
+}
+
 #[test]
 fn a_site_that_announces_large_updates_and_never_sends_them_is_missing_after_ten_seconds() {
     let others = (0..3).map(|nth| {
         format!("[[rule]]\nname = 'r{nth}'\nby = ['customer']\nvalue = 'count()'\nabove = 9{nth}\n")
     });
     let mut stage = settled(&String::from_iter(others), Bounds::default());
-    stage.forgery = Some(|report| {
-        for (_, section) in &mut report.keyed {
-            let announce =
-                |number| Piece { part: Part::Update(number), length: 1 << 20, offset: 0, bytes: Vec::new() };
-            section.pieces = section.updates.drain(..).map(|update| announce(update.number)).collect();
-            section.answer = None;
-        }
-    });
+    stage.forgery = Some(only_announce);
     stage.edit_fleet(|_| ());
     let found = changes(&stage.run(14_000));
     assert!(found.iter().any(|change| change.contains("MissingSites")), "{found:?}");
+}
+
+#[test]
+fn a_site_that_never_sends_its_large_updates_holds_up_the_rule_only_once() {
+    let mut stage = settled("", Bounds::default());
+    stage.forgery = Some(only_announce);
+    stage.set(0, "acme", [2_000, 1_000]);
+    stage.run(14_000);
+    for second in 0..120 {
+        stage.run(1_000);
+        assert_eq!(stage.answer_for("acme"), Some("UNCERTAIN"), "after {second} s");
+    }
+
+    // Once it is mended it comes back, even if its line is slow and it has much to say.
+    (0..5_000).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
+    (stage.forgery, stage.bulk_delay_ms) = (None, 200);
+    stage.run(5_000);
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+    assert!(!changes(&stage.run(10_000)).iter().any(|change| change.contains("MissingSites")));
 }

@@ -74,3 +74,18 @@ fn an_old_key_is_not_in_doubt_although_all_sites_together_leave_more_keys_unwatc
     stage.run(4_500);
     assert_eq!(are_vouched_for(&mut stage, ["acme", &junk(9_999, 0)]), [true, false]);
 }
+
+/// See journal/bug-flood-in-waves-takes-the-room-of-old-keys.md.
+#[test]
+#[should_panic(expected = "the old keys did not fire")]
+fn old_keys_fire_in_time_although_a_flood_came_calm_and_its_newest_keys_fail_first() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}max_groups = 10"));
+    (0..OLD_KEYS).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [1, 0]));
+    stage.run(15_000);
+    for (wave, sums) in [(0, [1, 0]), (1, [1, 0]), (2, [2, 1]), (1, [2, 1]), (0, [2, 1])] {
+        (0..100).for_each(|nth| stage.set(2, &junk(1_000 * wave + nth, 0), sums));
+        stage.run(3_000);
+    }
+    fail_old_keys(&mut stage);
+    assert_eq!(firing(&stage.run(3_000)), OLD_KEYS, "the old keys did not fire");
+}
