@@ -14,4 +14,4 @@ relayed the report without that.
 
 **Cost.** One bit in each relayed report, and a few bytes in those that have a reading.
 
-**What is left.** The plan passes under its own 12 timings. Under a much later one, the duplicate is [still noticed late](bug-hung-site-is-seen-late-beside-its-clone.md).
+**Review.** The plan passed under its own 12 timings, and failed under a much later one. That had [another cause](bug-hung-site-is-seen-late-beside-its-clone.md), which is fixed too. It now passes under 1,500 timings.
