@@ -1,6 +1,6 @@
 # A large flood puts every calm customer in doubt while it lasts
 
-**Open.** The case that showed it is mended, and a flood eight times as large still shows it.
+**Open.** It is mended for floods of up to 32,768 keys at each site and 262,144 in all. A larger one still shows it.
 
 **How it showed.** The trial `floods` of `checks/operations.py`, with seed 3222. Three sites each turned away 12,000 made-up keys. Every old customer was then UNCERTAIN until the flood had left the window, and an
 alert with `for` was 4 s late. The guarantees allow a doubt only about the keys that found no room.
@@ -15,5 +15,6 @@ Both fail with the old bound. A test in `tests/wire` takes a link of version 5 p
 **Cost.** The first heartbeat of a large flood can take 1 MiB for one rule. All rules together still take at most 8 MiB. At the bound, one calm key in 16,000 shares a hash with an unwatched one, and is UNCERTAIN.
 
 **What is left.** Every calm key is still in doubt past 32,768 keys at one site, past 262,144 in all, or when the sites' lists add up to over a million with their repeats.
+The trial now holds through its flood at three sites, and still fails from its next one, of 60,000 keys at one site. The alert is still 4 s late.
 `the_largest_floods_cast_no_doubt_on_an_old_key` shows it, and is expected to fail. A longer list would hold up the leader's heartbeats. No bounded list can do, since any key may be asked for and the leader
 does not know the calm ones. The mend is to ask the sites about a key that is looked up, which was not built.
