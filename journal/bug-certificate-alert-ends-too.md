@@ -11,3 +11,5 @@
 **The test.** The second case of [`safezone.rules.test.yml`](../deploy/prometheus/safezone.rules.test.yml), and `a_secured_fleet_alerts_and_only_its_coordinators_reach_etcd` for the new metric.
 
 **What it cost.** One more series for each node.
+
+**Review.** The test of the rules fails on those of 010f926.

@@ -11,3 +11,5 @@
 **The test.** `a_group_of_a_field_that_starts_with_a_digit_has_a_label_that_alertmanager_takes`.
 
 **What it cost.** Webhooks get the new name too.
+
+**Review.** The test fails with the fix taken out.

@@ -13,3 +13,5 @@
 **What it cost.** Several rules that flood at once can hold that much each.
 
 **What was tried.** At first a rule's pages went on leaving after some had been dropped in memory. The randomised test showed that a new leader then sent the dropped ones, which were still in the store, after later ones (seed 64). They now wait for a checkpoint. Seed 479 showed that they must not be recorded as delivered meanwhile.
+
+**Review.** The first test fails when all rules share one bound.

@@ -11,3 +11,5 @@
 **The test.** `a_note_of_any_size_that_was_written_can_be_read`.
 
 **What it cost.** Nothing new. A new leader still reads the whole note before it pages, which takes seconds for one that large.
+
+**Review.** The test fails with the fix taken out.

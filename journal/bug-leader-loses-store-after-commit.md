@@ -11,3 +11,5 @@
 **The test.** `a_leader_whose_pages_wait_for_the_store_is_made_to_commit`.
 
 **What it cost.** Up to ten small commits a second while the store is slow or a large note is being written.
+
+**Review.** The test fails with the fix taken out.

@@ -565,3 +565,24 @@ async fn a_receiver_that_is_always_slow_is_not_taken_for_out_of_reach() {
     pages.recv().await;
     assert_eq!(question(), asked);
 }
+
+#[tokio::test]
+async fn an_incident_that_an_old_store_never_heard_of_is_not_resolved_as_the_one_before() {
+    const LATER: &str = "2100-01-01T00:00:00.000Z";
+    let labels = json!({"alertname": "slow", "rule": "slow"});
+    let held = json!([{"labels": labels, "startsAt": LATER, "generatorURL": "http://standby/#/rules/slow"}]);
+    let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
+    let store = Arc::new(Store::default());
+    store.is_behind.store(true, SeqCst);
+    (0..2).for_each(|_| store.flip());
+    store.elect(&paging_at(&alertmanager.url));
+    // The first request has the end of the earlier incident, which is news to a leader with no notes.
+    alertmanager.next().await;
+    for _ in 0..6 {
+        if let [alert, watchdog] = &alertmanager.next().await.as_array().unwrap()[..] {
+            assert!(alert["endsAt"].as_str() > watchdog["endsAt"].as_str(), "it is resolved");
+            return assert_eq!(alert["startsAt"], LATER);
+        }
+    }
+    panic!("the alert is not repeated");
+}

@@ -27,7 +27,7 @@ use crate::links::Links;
 use crate::paging::{ALERT_LIFETIME_MS, Outcome};
 use crate::session::Session;
 use crate::storm::Storms;
-use crate::{Alert, CategoryShare, OwnValue, Source};
+use crate::{Alert, CategoryShare, OwnValue, PagingState, Source};
 
 /// Up to one request's worth of alerts, what a stale leader said or a restart made Alertmanager forget is wrong for
 /// no longer than this. More alerts than that take turns.
@@ -71,6 +71,16 @@ impl Held {
         let mut labels = self.labels.clone();
         labels.retain(|name, _| name != FLEET || self.labels.contains_key("rule"));
         labels
+    }
+
+    /// The paging state's alert for it. A store that came back old may have only an earlier incident with these labels,
+    /// whose end says nothing of this one.
+    fn alert_in<'a>(&self, paging: &'a PagingState) -> Option<&'a Arc<Alert>> {
+        let start = humantime::parse_rfc3339(&self.starts_at).unwrap_or(UNIX_EPOCH);
+        paging.alert(&self.known_as()).filter(|alert| {
+            labels_of(alert) == self.labels
+                && alert.ends_at_unix_ms.is_none_or(|ms| start <= UNIX_EPOCH + Duration::from_millis(ms))
+        })
     }
 }
 
@@ -126,9 +136,7 @@ async fn keep_sending(
         };
         is_in_backlog = false;
         let mut over = forgotten.split_off(forgotten.len().saturating_sub(ALERTS_PER_REQUEST));
-        over.retain(|held| {
-            paging.borrow().alert(&held.known_as()).is_none_or(|it| labels_of(it) != held.labels)
-        });
+        over.retain(|held| held.alert_in(&paging.borrow()).is_none());
         if let Some(refused) = send(to, session, &alerts, &over, &storms).await {
             last_refusal = (refused > 0).then(|| (Instant::now(), refused)).or(last_refusal);
             last_refusal.take_if(|(at, _)| at.elapsed() > REFUSAL_LASTS);
@@ -154,7 +162,7 @@ async fn keep_sending(
             for held in held {
                 let labels = held.known_as();
                 let is_ours = labels.contains_key("rule") || held.labels.get(FLEET) == Some(&session.fleet);
-                match paging.alert(&labels).filter(|alert| labels_of(alert) == held.labels) {
+                match held.alert_in(&paging) {
                     Some(alert) => is_wrong |= !alert.is_firing() && sent.take_back(alert, asked),
                     // A store that came back old has forgotten it, and it would go on firing until it lapsed.
                     None if is_ours && paging.is_at_rest(&labels, &stored) => forgotten.push(held),
