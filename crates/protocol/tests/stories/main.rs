@@ -6,6 +6,7 @@
 mod edits_in_a_row;
 mod floods;
 mod floors;
+mod gone_fields;
 mod groups;
 mod hand_overs;
 mod keyed_waits;

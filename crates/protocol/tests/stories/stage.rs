@@ -12,7 +12,7 @@ use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored,
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
     AlertId, Bounds, Caveat, Change, CoordinatorId, Epoch, Group, GroupSums, KeySet, LogId, Now, SealedTick,
-    SiteId, Status, Term, Tick,
+    SiteId, Status, Term, Tick, Uncounted,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
@@ -96,6 +96,8 @@ pub struct Stage {
     pub filling: bool,
     /// What every site says of its sums otherwise.
     pub caveat: Option<Caveat>,
+    /// What each site says that it cannot count.
+    pub uncounted: [Uncounted; 3],
     /// With a keyed rule, each site's window instead: requests and errors for each customer.
     pub customers: [BTreeMap<String, [i128; 2]>; 3],
     /// The tick at which each site first had each customer.
@@ -190,6 +192,7 @@ impl Stage {
             keeps_marks: false,
             filling: false,
             caveat: None,
+            uncounted: Default::default(),
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             arrivals: Default::default(),
             crowded: None,
@@ -459,7 +462,7 @@ impl Stage {
                     log: LogId(7),
                     position: 0,
                     input: Default::default(),
-                    uncounted: Default::default(),
+                    uncounted: self.uncounted[index].clone(),
                 },
             );
         }
