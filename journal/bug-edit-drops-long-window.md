@@ -23,4 +23,12 @@ Counting the whole pane would give a value that is not the rule's. So the pane i
 windows of up to five hours. Its oracle adds up the records by itself, and knows from which tick on the site must have every sum.
 It found two mistakes in the first version of this fix: a second edit before a fill narrowed the search for silent keys, and a newly listed value was taken to be empty although "other" had been turned away. Each now has a test of its own.
 
-**Cost.** Converting a long keyed window is one pass over its panes, during which the site seals nothing. That was not measured. Until the fill is done the site holds that window twice. Checkpoints have more at their end, which the last release ignores.
+**Cost.** Converting a long keyed window is one pass over its panes, on the thread that builds the fill. Only a second edit before that is over makes the site wait for it. Until the fill is done the site holds that window twice. Checkpoints have more at their end, which the last release ignores.
+
+**Review.** Converting 12 hours of 100,000 keys took 1.9 s in a test build, and its first seal 0.4 s more, while the site sealed nothing. Every site would have gone missing at once. The builder of the fill now does both,
+and the edit took 10 ms (`an_old_table_is_converted_by_the_builder_of_the_fill_and_not_by_the_edit`). Windows with offsets were put through 3,000 random runs of edits, restores and fills from a short log, and no sum without a caveat was wrong
+(`window/tests/short_log.rs` keeps 200). A real site of 010f926 started on this release's checkpoint and `state`, without its old log, and had every sum. After an edit that it could not have carried over itself it said `short_log`,
+and this release had every sum again on the same disk.
+
+[A window with finer steps](bug-finer-steps-are-in-doubt.md) is still open. A newly listed value is not, since no design can do better within bounds: a site would have to count every text that a category's field has ever held,
+and the list of values is there to spare it that. Two fleets whose "other" records differ only in those texts have the same sums and the same log, and their true values differ.

@@ -14,3 +14,5 @@ The first version went on removing once the fill was done, and the randomised te
 `a_short_window_that_is_whole_before_its_fill_begins_is_still_filled_for_its_silent_keys`.
 
 **Cost.** Up to two more checkpoints for each edit. The log does not shrink while edits come every few seconds, unless the disk is full. A start within seconds of an edit says `filling` until it has read its log again.
+
+**Review.** The hand-over of silent keys and the recovery were read against the rule that an edit and a restart pass on the same state, and their tests and saved plans were run again. Nothing was found.

@@ -47,9 +47,10 @@ impl Fill {
         }
     }
 
-    /// Leaves out the rules that are not waiting for it. That compiles the others anew, so it is for the builder
-    /// to do, before the first push.
+    /// Leaves out the rules that are not waiting for it, and converts the old tables of the others. Both take a while, so
+    /// they are for the builder to do, before the first push.
     pub fn narrow(&mut self) {
+        self.tables.convert_pasts();
         self.generation = Generation::new(Arc::new(self.generation.rules.only(&self.waiting)), Tick(0));
         self.tables = std::mem::take(&mut self.tables).only(&self.generation.rules);
     }

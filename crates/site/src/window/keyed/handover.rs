@@ -3,6 +3,8 @@
 //! A table is kept as it is if the edited rule would have built just the same one. Otherwise a new one begins, and waits
 //! for its older part. That comes from the log or, for a window that is longer than the log, from an old table.
 
+use std::sync::{Arc, LazyLock};
+
 use safezone_protocol::{Caveat, Tick};
 use safezone_rules::{Rule, RuleSet};
 
@@ -17,6 +19,21 @@ pub(super) struct Past {
     pub table: Table,
     pub gaps: Gaps,
     pub first_position: u64,
+}
+
+/// A [`Past`] that is worked out when it is first needed. That takes seconds for a day of many keys, and a site that seals
+/// nothing meanwhile goes missing. So it is left to the thread that builds the fill.
+#[derive(Clone, Debug)]
+pub(super) struct LazyPast(Arc<LazyLock<Past, Box<dyn FnOnce() -> Past + Send>>>);
+
+impl LazyPast {
+    pub fn new(work_out: impl FnOnce() -> Past + Send + 'static) -> Self {
+        Self(Arc::new(LazyLock::new(Box::new(work_out))))
+    }
+
+    pub fn get(&self) -> &Past {
+        &self.0
+    }
 }
 
 /// The tables from before an edit, and their rules.
@@ -63,19 +80,24 @@ impl<'a> Older<'a> {
     }
 
     /// The best that an old table can give a rule. The log has all that a short window held, and is read at leisure.
-    fn past(self, rule: &Rule, shape: &Shape, now: Tick) -> Option<Past> {
+    fn past(self, rule: &Rule, shape: &Shape, now: Tick) -> Option<LazyPast> {
         let long = self.all().filter(|(old_rule, _)| old_rule.span_ticks() > RECORD_TICKS);
         let ranked = long.filter_map(|(old_rule, old)| {
-            let conversion = old.table.plan_conversion(old_rule, rule, shape, now)?;
-            let mut shortfall = conversion.shortfall;
+            let mut shortfall = old.table.plan_conversion(old_rule, rule, shape, now)?.shortfall;
             let gap = old.gaps.last_tick().filter(|gap| gap.0 >= rule.span_at(now.0).start);
             shortfall.lacks_through = shortfall.lacks_through.max(gap);
-            Some(((shortfall, old.table.is_overflowing(now), old_rule.name != rule.name), conversion, old))
+            Some(((shortfall, old.table.is_overflowing(now), old_rule.name != rule.name), old_rule, old))
         });
-        let (_, conversion, old) = ranked.min_by_key(|(rank, ..)| *rank)?;
-        let (table, mut gaps) = conversion.carry_out(now);
-        gaps.merge(old.gaps.unfilled());
-        Some(Past { table, gaps, first_position: old.first_position })
+        let (_, old_rule, old) = ranked.min_by_key(|(rank, ..)| *rank)?;
+        let (old_table, old_gaps, first_position) =
+            (old.table.clone(), old.gaps.unfilled(), old.first_position);
+        let (old_rule, rule, shape) = (old_rule.clone(), rule.clone(), shape.clone());
+        Some(LazyPast::new(move || {
+            let conversion = old_table.plan_conversion(&old_rule, &rule, &shape, now);
+            let (table, mut gaps) = conversion.expect("it was planned from just these").carry_out(now);
+            gaps.merge(old_gaps);
+            Past { table, gaps, first_position }
+        }))
     }
 }
 
@@ -90,7 +112,7 @@ impl Tables {
     ) -> Self {
         for entry in &mut self.entries {
             if let Some(past) = entry.past.take() {
-                entry.prepend(*past, from);
+                entry.prepend(past.get().clone(), from);
             }
             let first = first_position(self.rules[entry.source].0).unwrap_or(next_position);
             // The batches of a window that is still filling are not all known.
@@ -105,7 +127,7 @@ impl Tables {
             match older.keep(&sharers, &entry.table.shape, from) {
                 Some(kept) => *entry = Entry { source: entry.source, ..kept },
                 None => {
-                    entry.past = older.past(sharers[0], &entry.table.shape, from).map(Box::new);
+                    entry.past = older.past(sharers[0], &entry.table.shape, from);
                     (entry.fill_until, entry.first_position) = (Some(from), next_position);
                     entry.gaps.note(Caveat::Filling, from - 1);
                 }
@@ -117,6 +139,25 @@ impl Tables {
             }
         }
         next
+    }
+
+    /// Has the empty tables of a fill work out the older parts for those that wait for it. See [`Self::convert_pasts`].
+    pub fn share_pasts_of(&mut self, waiting: &Self) {
+        self.entries
+            .iter_mut()
+            .zip(&waiting.entries)
+            .for_each(|(ours, theirs)| ours.past.clone_from(&theirs.past));
+    }
+
+    /// Works out every older part that comes from an old table. This takes a while.
+    pub fn convert_pasts(&self) {
+        self.entries.iter().flat_map(|entry| &entry.past).for_each(|past| _ = past.get());
+    }
+
+    /// Whether some older part has yet to be worked out.
+    #[cfg(test)]
+    pub fn owes_a_conversion(&self) -> bool {
+        self.entries.iter().flat_map(|entry| &entry.past).any(|past| LazyLock::get(&past.0).is_none())
     }
 
     /// Puts the tables of a fill, which ends before `until` and begins with the batch `first`, in front of those that wait for them.
@@ -138,9 +179,10 @@ impl Tables {
             entry.arrivals = arrivals;
             // What an old table lacks of a field, the log lacks too.
             let in_window = |gap: Option<Tick>| gap.filter(|gap| now < logged.table.expiry(*gap));
-            match entry.past.take().filter(|past| in_window(past.gaps.last_missing()) < in_window(log_gap)) {
+            let past = entry.past.take().map(|past| past.get().clone());
+            match past.filter(|past| in_window(past.gaps.last_missing()) < in_window(log_gap)) {
                 Some(past) => {
-                    entry.prepend(*past, now);
+                    entry.prepend(past, now);
                     if entry.table.keeps_silent_keys() {
                         entry.table.remember_keys_of(&logged.table, now, |key| Some(key.clone()));
                     }

@@ -6,7 +6,7 @@ use safezone_protocol::Tick;
 use safezone_rules::{GroupKey, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use super::handover::Past;
+use super::handover::{LazyPast, Past};
 use super::table::{SavedTable, Table, TableDetails};
 use super::{Arrivals, Entry, Tables};
 use crate::window::Gaps;
@@ -71,6 +71,7 @@ impl Tables {
             past: entry
                 .past
                 .as_ref()
+                .map(LazyPast::get)
                 .map(|it| (it.table.save(), it.table.save_details(), it.gaps.clone(), it.first_position)),
             first_position: entry.first_position,
             fill_from: entry.fill_from,
@@ -98,7 +99,7 @@ impl Tables {
                 let mut table = Table::new(entry.table.shape.clone());
                 table.restore(saved, tick)?;
                 table.restore_details(details)?;
-                entry.past = Some(Box::new(Past { table, gaps, first_position }));
+                entry.past = Some(LazyPast::new(move || Past { table, gaps, first_position }));
             }
             (entry.first_position, entry.fill_from, entry.sought) = (first_position, fill_from, sought);
             (entry.lacks_keys_through, entry.turned_away_through) = (lacks_keys_through, turned_away_through);

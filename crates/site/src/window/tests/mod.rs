@@ -1,4 +1,5 @@
 mod groups;
+mod short_log;
 
 use std::collections::BTreeMap;
 
@@ -47,9 +48,17 @@ impl Site {
     }
 
     fn build_fill(&self) -> Option<Fill> {
+        self.build_fill_from(Tick(0))
+    }
+
+    /// The same from a log that has lost the ticks before `oldest`.
+    fn build_fill_from(&self, oldest: Tick) -> Option<Fill> {
         let mut fill = self.window.wanted_fill()?;
         fill.narrow();
-        let ticks = fill.ticks();
+        let ticks = fill.ticks().start.max(oldest)..fill.ticks().end;
+        if fill.ticks().start < oldest {
+            fill.gaps.note(Caveat::ShortLog, oldest.min(ticks.end) - 1);
+        }
         for ((tick, batch), position) in self.log.iter().zip(1..).filter(|((t, _), _)| ticks.contains(t)) {
             fill.push(*tick, Span { first: position, last: position }, &Pane::of(fill.rules(), batch));
         }

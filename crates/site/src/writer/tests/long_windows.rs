@@ -154,6 +154,30 @@ fn a_window_that_starts_inside_a_longer_pane_says_that_it_is_short() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the shorter window is in doubt")]
+fn a_window_that_is_shortened_to_finer_steps_is_never_in_doubt() {
+    let mut site = Site::with_old_records(&config(TWO, "1d", "value = 'sum(x)'"), &["east"]);
+    install(&mut site, &config(TWO, "1h", "value = 'sum(x)'"));
+    site.sums();
+    site.pass(29 * MINUTE_MS);
+    for _ in 0..40 {
+        site.pass(5000);
+        assert!(site.sums().1.is_none(), "the shorter window is in doubt");
+    }
+}
+
+#[test]
+fn a_window_with_an_offset_keeps_the_sums_that_have_yet_to_enter_it() {
+    for (by, key) in [("", ""), ("by = ['who']", "a ")] {
+        let rule = |offset| config(TWO, "10m", &format!("value = 'sum(x) offset {offset}'\n{by}"));
+        let mut site = Site::with_old_records(&rule("45m"), &["east"]);
+        assert_eq!(site.sums_under(&rule("40m")), whole(&format!("{key}[0, 0]")));
+        site.idle(10);
+        assert_eq!(site.sums(), whole(&format!("{key}[1, 10]")));
+    }
+}
+
 /// A real site of the last release wrote the file, with the rules that are in it.
 #[test]
 fn a_checkpoint_of_the_last_release_is_read_with_all_of_its_sums_and_can_be_edited() {

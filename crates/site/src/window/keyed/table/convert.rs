@@ -85,6 +85,8 @@ impl Conversion<'_> {
             let last = self.old.queues[queue].last_pane_with(place);
             last.into_iter().for_each(|last| gaps.note(Caveat::LacksField(field.clone()), last.min(now)));
         }
+        // This adds the panes up, which the first seal would otherwise have to do.
+        self.new.slide_to(now - 1);
         (self.new, gaps)
     }
 

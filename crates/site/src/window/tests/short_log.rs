@@ -1,0 +1,66 @@
+//! Edits of windows that reach further back than the log.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::log::RECORD_TICKS;
+
+const VALUES: &[&str] = &[
+    "sum(x)",
+    "sum(x) offset 7m",
+    "sum(x) offset 45m",
+    "sum(x) offset 3605s",
+    "sum(x) offset 5h",
+    "sum(x) - sum(x) offset 20m",
+    "sum(x)[30s] - sum(x) offset 1h",
+    "sum(x)[2h] - sum(x)",
+    "sum(y)[6h] - sum(x) offset 10m",
+];
+const WINDOW_TICKS: &[u64] = &[300, 3000, 6050, 12_000, 36_000, 216_000];
+
+fn any_rules(rng: &mut StdRng) -> Arc<RuleSet> {
+    let mut draw = |by| (*VALUES.choose(rng).unwrap(), *WINDOW_TICKS.choose(rng).unwrap(), by);
+    let sets = std::iter::repeat_with(|| try_rules(&[draw(""), draw("by = ['key']"), draw("by = ['key']")]));
+    Arc::new(sets.flatten().next().unwrap())
+}
+
+#[test]
+fn what_has_no_caveat_is_exact_through_edits_of_offsets_and_steps() {
+    for seed in 0..200 {
+        println!("seed {seed}");
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut site = Site::new(any_rules(rng));
+        for _ in 0..200 {
+            match rng.random_range(0..40) {
+                0 | 1 => site.window.install(any_rules(rng), site.tick),
+                2 => site.save_and_restore(),
+                3..12 => {
+                    let fill = site.build_fill_from(site.tick - RECORD_TICKS);
+                    fill.into_iter().for_each(|fill| site.window.handle_filled(fill));
+                }
+                _ => {
+                    let most_ticks = *[30, 700, 12_000].choose(rng).unwrap();
+                    site.tick = site.tick + rng.random_range(0..most_ticks);
+                    site.take(["a", "b", "c"].choose(rng).unwrap(), rng.random_range(1..1000));
+                    site.tick = lookback::round_up(site.tick, 15);
+                    site.seal();
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_old_table_is_converted_by_the_builder_of_the_fill_and_not_by_the_edit() {
+    let over = |ticks| rules(&[("sum(x)", ticks, "by = ['key']")]);
+    let mut site = Site::new(over(864_000));
+    site.take("a", 1);
+    site.seal();
+    site.window.install(over(432_000), site.tick);
+    site.seal();
+    assert!(site.window.wanted_fill().is_some() && site.window.tables.owes_a_conversion());
+    site.build_fill();
+    assert!(!site.window.tables.owes_a_conversion());
+}
