@@ -4,6 +4,7 @@
 //! field that seldom comes, such as an error's code, is missing from a healthy fleet's windows too. So a field has gone
 //! only if most records had it, it is not known to come and go, and the records that lack it are not of another kind.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use safezone_protocol::{NoKeys, TICK_MS, Tick};
@@ -11,7 +12,7 @@ use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A field is usual once most records have had it, and at least this many, over at least this many ticks.
+/// A field is usual once most records have had it, and at least this many, over at least this many ticks unless all had it.
 const USUAL_RECORDS: u64 = 20;
 const USUAL_TICKS: u64 = 3;
 /// A field is absent once this many records in a row have lacked it, or fewer if hardly any did before…
@@ -35,9 +36,11 @@ struct History {
     /// The last tick at which it came, and how many records have lacked it since.
     last: Option<Tick>,
     lacking: u64,
-    is_absent: bool,
-    /// How many of those records look like the ones that had it, and when that became too many for a usual field.
+    /// How many of those look like the ones that had it, when the last of them came, and whether they are too many.
     lacking_alike: u64,
+    last_lacked: Tick,
+    is_absent: bool,
+    /// When they became too many, if it was a usual field.
     gone_since: Option<Tick>,
     /// The [`bit`] of each field that has been in one record with it.
     companions: u128,
@@ -55,8 +58,17 @@ enum Absences {
     ComesAndGoes,
 }
 
+/// How many of some records have a field.
+#[derive(Clone, Copy)]
+struct Count {
+    bit: u128,
+    companions: u128,
+    with: u64,
+}
+
 impl History {
-    fn push(&mut self, tick: Tick, with: u64, without: u64) {
+    /// Of the records `without` it, so many are `alike`: not of another kind of log.
+    fn push(&mut self, tick: Tick, with: u64, without: u64, alike: u64) {
         if with > 0 {
             if self.is_absent {
                 let is_first = self.gone_since.is_some() && self.absences == Absences::None;
@@ -71,21 +83,61 @@ impl History {
             (self.last, self.lacking, self.lacking_alike) = (Some(tick), 0, 0);
         } else if without > 0 {
             self.lacking = self.lacking.saturating_add(without);
-            self.is_absent |= self.is_too_long_without(self.lacking, tick);
+            self.lacking_alike = self.lacking_alike.saturating_add(alike);
+            if alike > 0 {
+                self.last_lacked = tick;
+            }
+            self.is_absent |= self.is_too_long_without(self.lacking_alike, tick);
+            if self.is_absent && self.is_relied_on() {
+                self.gone_since.get_or_insert(tick);
+            }
         }
     }
 
     fn is_too_long_without(&self, records: u64, tick: Tick) -> bool {
-        let never_lacked = self.without <= self.with / 100;
-        let enough = if never_lacked { ABSENT_RECORDS_IF_NEVER_BEFORE } else { ABSENT_RECORDS };
+        let enough = if self.hardly_ever_lacked() { ABSENT_RECORDS_IF_NEVER_BEFORE } else { ABSENT_RECORDS };
         records >= enough && self.last.is_none_or(|last| tick.since(last) >= ABSENT_TICKS)
     }
 
-    /// Whether it is usual, has not come in the latest records, and is not yet known to have gone.
-    fn may_be_going(&self) -> bool {
-        let is_usual = self.with >= USUAL_RECORDS && self.ticks >= USUAL_TICKS && self.with > self.without;
-        is_usual && self.lacking > 0 && self.gone_since.is_none() && self.absences != Absences::ComesAndGoes
+    fn is_usual(&self) -> bool {
+        let is_steady = self.ticks >= USUAL_TICKS || self.without == 0;
+        self.with >= USUAL_RECORDS && self.with > self.without && is_steady
     }
+
+    fn is_relied_on(&self) -> bool {
+        self.is_usual() && self.absences != Absences::ComesAndGoes
+    }
+
+    fn hardly_ever_lacked(&self) -> bool {
+        self.without <= self.with / 100
+    }
+
+    /// The tick from which the site no longer says that it has the field for `rule`, if there is one.
+    ///
+    /// One site that has it keeps the rule from being blind. A quiet one takes long to be sure that it has gone, and if its
+    /// old records spoke for it meanwhile, a page would resolve as the busy sites' windows empty. A keyed rule's table
+    /// speaks for its own window, and must not deny a key merely because the field comes and goes.
+    fn vouches_until(&self, rule: &Rule) -> Option<Tick> {
+        let is_lapsing = self.lacking_alike > 0 && self.is_relied_on() && self.hardly_ever_lacked();
+        let ticks = match rule.is_keyed() {
+            true => is_lapsing.then_some(ABSENT_TICKS)?,
+            false if is_lapsing || self.is_absent => ABSENT_TICKS.min(rule.span_ticks()),
+            false => rule.span_ticks(),
+        };
+        Some(self.last.map_or(Tick(0), |last| last + ticks))
+    }
+}
+
+/// How many records have a field that is not among `companions`. They are of another kind of log, and say only that the
+/// first kind has paused. `counts` has the commonest field first, which stands for all that come with it.
+fn of_other_kinds(counts: &[Count], companions: u128) -> u64 {
+    let (mut counted, mut records) = (companions, 0u64);
+    for count in counts {
+        if counted & count.bit == 0 && count.with > 0 {
+            (counted, records) = (counted | count.companions, records.saturating_add(count.with));
+        }
+    }
+    records
 }
 
 /// Stands for a field in a set. Two fields seldom share one.
@@ -97,27 +149,38 @@ impl Presence {
     /// Takes in the records of `tick`, and how many of them have each field of `rules`.
     pub fn push(&mut self, tick: Tick, rules: &RuleSet, records: u64, with_field: &[u64]) {
         let fields = || rules.fields().iter().map(|field| &field.name).zip(with_field.iter().copied());
-        let bits: Vec<(u128, u64)> = fields().map(|(name, with)| (bit(name), with)).collect();
+        let now = self.counts(fields());
+        let earlier = self.counts(fields().map(|(name, _)| (name, self.history_of(name).with)));
         for (name, with) in fields() {
             let mut history = self.history_of(name);
-            history.push(tick, with, records.saturating_sub(with));
-            if with > 0 {
-                // Two fields that together outnumber the records were both in some of them.
-                let together = bits.iter().filter(|(_, others)| with + others > records);
-                history.companions = together.fold(history.companions, |all, (bit, _)| all | bit);
-            } else if records > 0 && history.may_be_going() {
-                // A record with any other field is of another kind of log, and says only that the first kind has paused.
-                let strangers = bits.iter().filter(|(bit, _)| history.companions & bit == 0);
-                let of_another_kind = strangers.map(|(_, with)| *with).max();
-                let alike = records.saturating_sub(of_another_kind.unwrap_or(0));
-                history.lacking_alike = history.lacking_alike.saturating_add(alike);
-                history.gone_since = history.is_too_long_without(history.lacking_alike, tick).then_some(tick);
+            // Two fields that together outnumber the records were both in some of them.
+            let together = now.iter().filter(|other| with + other.with > records);
+            let companions = together.fold(0, |all, other| all | other.bit);
+            if with > 0 && history.last.is_none() {
+                // Only now can it be told which of the records before it were of its kind.
+                let alike = history.lacking.saturating_sub(of_other_kinds(&earlier, companions));
+                history.is_absent |= history.is_too_long_without(alike, tick);
             }
+            let alike = records.saturating_sub(of_other_kinds(&now, history.companions));
+            history.push(tick, with, records.saturating_sub(with), alike);
+            history.companions |= companions;
             match self.0.get_mut(name) {
                 Some(known) => *known = history,
                 None => _ = self.0.insert(name.clone(), history),
             }
         }
+    }
+
+    /// Sorts fields, each with how many records have it, for [`of_other_kinds`].
+    fn counts<'a>(&self, fields: impl Iterator<Item = (&'a String, u64)>) -> Vec<Count> {
+        let count = |(name, with): (&String, u64)| Count {
+            bit: bit(name),
+            companions: self.history_of(name).companions,
+            with,
+        };
+        let mut counts: Vec<Count> = fields.map(count).collect();
+        counts.sort_by_key(|count| Reverse(count.with));
+        counts
     }
 
     fn history_of(&self, field: &str) -> History {
@@ -126,7 +189,9 @@ impl Presence {
 
     /// Whether a window can have had it at `tick`.
     pub fn fits(&self, tick: Tick) -> bool {
-        self.0.values().all(|history| history.last.max(history.gone_since) <= Some(tick))
+        self.0
+            .values()
+            .all(|history| history.last.max(history.gone_since).max(Some(history.last_lacked)) <= Some(tick))
     }
 
     /// Forgets the fields that `rules` do not declare.
@@ -137,6 +202,11 @@ impl Presence {
     /// How many fields have gone.
     pub fn gone_fields(&self) -> usize {
         self.0.values().filter(|history| history.gone_since.is_some()).count()
+    }
+
+    /// Whether a field would pass for a usual one, were it not known to come and go.
+    pub fn has_a_burst(&self) -> bool {
+        self.0.values().any(|history| history.absences == Absences::ComesAndGoes && history.is_usual())
     }
 
     /// Adds to what a keyed rule's table knows: `None` if this site sees records with all the fields of `rule`.
@@ -152,10 +222,12 @@ impl Presence {
     ) -> Option<NoKeys> {
         let read = rule.fields.iter().filter(|&&field| !rule.by.iter().any(|by| by.field() == Some(field)));
         let histories = read.map(|&field| self.history_of(&rules.fields()[field].name));
-        let gone_since = histories.clone().filter_map(|history| history.gone_since).min();
-        let expiries = histories.map(|history| history.last.map_or(Tick(0), |last| last + rule.span_ticks()));
-        let empty_since = expiries.min().filter(|expiry| !rule.is_keyed() && *expiry <= tick);
-        let since = [of_table.map(|it| it.since), gone_since, empty_since].into_iter().flatten().min()?;
+        // A window that holds no record at all is just empty, whatever the last ones lacked.
+        let missed = histories.clone().filter(|history| tick < history.last_lacked + rule.span_ticks());
+        let gone_since = missed.filter_map(|history| history.gone_since).min();
+        let lapsed =
+            histories.filter_map(|history| history.vouches_until(rule)).min().filter(|it| *it <= tick);
+        let since = [of_table.map(|it| it.since), gone_since, lapsed].into_iter().flatten().min()?;
         Some(NoKeys { since, keyless_since: gone_since.or(of_table.and_then(|it| it.keyless_since)) })
     }
 }

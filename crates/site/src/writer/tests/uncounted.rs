@@ -133,3 +133,99 @@ fn a_pause_in_one_of_two_kinds_of_log_is_no_field_that_has_gone() {
     assert!(!site.misses_field_after(2, &(RENAMED.repeat(3) + first_kind)));
     assert!(!site.misses_field_after(30, RENAMED));
 }
+
+const THREE_KINDS: &str = "window = '1m'\n[fields]\nx = { type = 'number' }\nhost = { type = 'string' }\n\
+    job = { type = 'string' }\nqueue = { type = 'string' }\n\
+    [[rule]]\nname = 'r'\nvalue = 'count()'\nwhere = 'x >= 500'\nabove = 10\n";
+const JOB: &str = "{\"job\": \"backup\"}\n";
+const QUEUE: &str = "{\"queue\": \"mail\"}\n";
+
+#[test]
+fn a_field_does_not_seem_to_come_and_go_because_another_kind_of_log_comes_first_or_in_between() {
+    for (before, between) in [(1, 0), (0, 2)] {
+        let mut site = Site::new(THREE_KINDS);
+        site.misses_field_after(before, JOB);
+        for _ in 0..3 {
+            assert!(!site.misses_field_after(4, WITH_X));
+            assert!(!site.misses_field_after(between, JOB));
+        }
+        assert!(site.misses_field_after(2, RENAMED), "{before} before and {between} between");
+    }
+}
+
+#[test]
+fn a_pause_beside_two_other_kinds_of_log_is_no_field_that_has_gone() {
+    let mut site = Site::new(THREE_KINDS);
+    assert!(!site.misses_field_after(5, WITH_X));
+    assert!(!site.misses_field_after(5, &format!("{JOB}{QUEUE}")));
+    assert!(site.misses_field_after(2, &format!("{JOB}{QUEUE}{RENAMED}")));
+}
+
+#[test]
+fn a_field_is_not_missed_once_the_window_holds_no_record_that_lacks_it() {
+    let mut site = Site::new(ERRORS);
+    site.misses_field_after(3, WITH_X);
+    assert!(site.misses_field_after(2, RENAMED));
+    site.idle(1);
+    assert_eq!(site.has_keyless(), Some(false));
+}
+
+#[test]
+fn a_restart_in_a_burst_that_is_longer_than_the_log_does_not_make_its_field_a_usual_one() {
+    let mut site = Site::new(ERRORS);
+    site.misses_field_after(2, RENAMED);
+    for _ in 0..10 {
+        site.misses_field_after(3, WITH_X);
+        site.idle(1);
+    }
+    site.restart_with(ERRORS);
+    assert!(!site.misses_field_after(5, RENAMED));
+}
+
+#[test]
+fn a_field_that_every_record_had_is_missed_although_they_all_came_in_one_batch() {
+    let mut site = Site::new(ERRORS);
+    assert!(!site.misses_field_after(1, WITH_X));
+    assert!(site.misses_field_after(2, RENAMED));
+}
+
+#[test]
+fn old_records_do_not_vouch_for_a_field_that_the_latest_lack() {
+    // The first site is too quiet to know that it has gone. At the second it seemed to come and go.
+    for (calm_seconds, renamed) in [(0, 1), (1, 20)] {
+        let mut site = Site::new(ERRORS);
+        site.misses_field_after(calm_seconds, RENAMED);
+        site.misses_field_after(3, WITH_X);
+        assert_eq!(site.has_keyless(), None);
+        site.take(&RENAMED.repeat(renamed));
+        assert_eq!(site.has_keyless(), Some(false));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rename went unnoticed")]
+fn a_field_that_a_minority_of_records_had_is_missed_once_it_is_renamed() {
+    let (mut site, neither) = (Site::new(ERRORS), "{\"host\": \"a\"}\n".repeat(2));
+    assert!(!site.misses_field_after(60, &format!("{WITH_X}{neither}")));
+    assert!(site.misses_field_after(90, &format!("{RENAMED}{neither}")), "the rename went unnoticed");
+}
+
+#[test]
+#[should_panic(expected = "a healthy site misses the field")]
+fn a_field_that_only_errors_have_is_not_missed_although_the_site_began_in_an_incident() {
+    let mut site = Site::new(ERRORS);
+    assert!(!site.misses_field_after(10, WITH_X));
+    assert!(!site.misses_field_after(90, "{\"host\": \"a\"}\n"), "a healthy site misses the field");
+}
+
+#[test]
+#[should_panic(expected = "the count is back first")]
+fn a_count_that_was_only_just_across_is_not_back_before_its_field_is_missed() {
+    let mut site = Site::new(&ERRORS.replace("1m", "3s").replace("above = 10", "above = 25"));
+    for tick in 0..80 {
+        site.take(if tick < 50 { WITH_X } else { RENAMED });
+        let sealed = site.try_seal().unwrap();
+        let is_missed = sealed.uncounted.no_keys.iter().any(|(_, it)| it.keyless_since.is_some());
+        assert!(tick < 50 || sealed.sums[0] > 25 || is_missed, "the count is back first");
+    }
+}
