@@ -30,5 +30,8 @@ After string fields and checkpoints, two minutes each at 4a074f8, again with no 
 5788 edges, `log` 7.8 million, `arrow` 5.9, `otlp` 7.7 and `json` 2.9. The checkpoint's target edits a valid file and mends its
 checksum, and whatever is accepted must then slide and seal as a window.
 
+After the tolerant JSON reader and wire version 6, all ten ran for two minutes each at 5a3b292, from the seeds of `run.sh`, on three shared cores. None failed.
+In millions of inputs: `log` 3.7, `gzip` 2.7, `otlp` 2.6, `arrow` 2.6, `wire` 1.9, `log_format` 1.5, `json` 1.5, `expression` 0.45, `checkpoint` 0.19 and `config` 0.15.
+
 What they do not reach: inputs over 4 KiB, a site's recovery across several segments and its other files, and what the
 state machines do with a message that decodes but makes no sense.
