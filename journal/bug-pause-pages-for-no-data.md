@@ -12,3 +12,5 @@ The checker used to demand that page, and now takes a fleet with no site at hand
 **The test.** The story `a_count_over_no_site_pages_nobody`, which fails without the fix.
 
 **What it cost.** If all of a rule's sites are really down, a rule such as `rate()` with `below` is UNCERTAIN and does not page. The missing sites raise their tickets.
+
+**Review.** With either side allowed, the checker would have passed the false page itself. It now refuses a partial finding over no site whose value is across.
