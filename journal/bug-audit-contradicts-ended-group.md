@@ -11,3 +11,6 @@
 **The test.** `a_group_that_has_lost_its_sites_is_not_contradicted_by_a_count_of_nothing`, and the story `a_region_that_has_lost_its_sites_is_resolved_and_then_uncertain`.
 
 **What it cost.** One more change for each such region.
+
+**Review.** A region that was calm got no change when it lost its sites, so its last epoch was still SAFE on the stream and UNCERTAIN in a poll. It now gets the UNCERTAIN too
+(`a_calm_region_that_has_lost_its_sites_is_not_left_safe`).

@@ -66,6 +66,13 @@ fn a_region_that_has_lost_its_sites_is_resolved_and_then_uncertain() {
 }
 
 #[test]
+fn a_calm_region_that_has_lost_its_sites_is_not_left_safe() {
+    let mut stage = with_regions("by = ['site.region']");
+    stage.edit_fleet(|fleet| fleet.sites[2].retired = true);
+    assert_eq!(changes(&stage.run_to(8.0)), [format!("{US} UNCERTAIN (NoSites)")]);
+}
+
+#[test]
 fn a_new_label_does_not_interrupt_a_grouped_rules_partial_finding() {
     let mut stage = with_regions("by = ['site.region']");
     stage.windows[0] = SKEWED;
