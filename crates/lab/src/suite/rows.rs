@@ -155,11 +155,12 @@ pub(super) fn all() -> Vec<Row> {
         |name, scenarios, targets| Row::of(name, scenarios, targets).with(|case| case.for_s = Some(60));
     let at_once =
         |name, scenarios, targets| Row::of(name, scenarios, targets).with(|case| case.for_s = Some(0));
+    // The calm and the sparse row with `for` include the cost in journal/bug-restart-puts-off-a-slow-alert.md.
     let customers = [
         waiting("customers", &["customers"], &[Messages(0.17), TimesPushBytes(0.05)]),
-        waiting("customers-calm", &["customers-calm"], &[Messages(0.13), Bytes(50.0)]),
+        waiting("customers-calm", &["customers-calm"], &[Messages(0.134), Bytes(81.0)]),
         at_once("customers-3s", &["customers"], &[Messages(0.80), TimesPushBytes(0.05)]),
-        waiting("customers-sparse", &["customers-sparse"], &[Messages(0.17), TimesPushBytes(0.25)]),
+        waiting("customers-sparse", &["customers-sparse"], &[Messages(0.231), TimesPushBytes(0.25)]),
         at_once("customers-sparse-3s", &["customers-sparse"], &[Messages(0.80), TimesPushBytes(0.25)]),
         waiting("customers-bad-day", bad_days, &[Messages(0.25), TimesPushBytes(0.5)]),
         at_once("customers-bad-day-3s", bad_days, &[Messages(1.0), TimesPushBytes(0.5)]),
