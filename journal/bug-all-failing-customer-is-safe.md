@@ -14,3 +14,5 @@ refuses a recovery there. A group that has not fired yet still needs a value tha
 **What it cost.** Such a group's page stays open until it has a value again, or too few records.
 
 **What else was weighed.** To call every such group UNCERTAIN would put the whole rule in doubt whenever a small customer's only request had failed.
+
+**Review.** A group that has not fired yet is still SAFE when all of its requests fail. That is [open](bug-group-that-never-had-a-value-is-safe.md).

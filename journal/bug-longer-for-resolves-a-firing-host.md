@@ -16,3 +16,5 @@ If an alert changed between two beats, the new monitor asks for that very tick. 
 `labels_in_a_row_do_not_resolve_a_rule_that_has_just_fired`, and the four plans. Each fails without the fix.
 
 **What it cost.** A field in the store, which earlier releases pass over. One more query, if an edit or a takeover comes between such a change and the next judged tick.
+
+**Review.** The fix held no tick for a key that had come to rest, so a takeover could [fire it again](bug-takeover-pages-on-an-older-cut.md). That is fixed too.

@@ -12,3 +12,6 @@ A window that reaches back further than the log had the same flaw.
 **Test.** The story `unknowns::a_window_that_is_known_only_in_part_pages_nobody`.
 
 **Cost.** A real outage under such a rule is UNCERTAIN, and does not page as a finding, until the window is whole.
+
+**Review.** Every total with `above` was taken to grow with its records, so `1000 - sum(x)` still paged. Such a total now pages only if it is also across with many more records of the same kind
+(`a_total_that_falls_as_records_come_pages_nobody_over_part_of_its_window`). By reading, another caveat at the first site could hide these two at the others. They now come first.

@@ -15,3 +15,7 @@ The checker allows that reason only for an alert that is across, after every coo
 
 **What it cost.** A backup from the term of the incident cannot be told from a store that nobody has written to since. So after all coordinators have been down for about as long as a rule's `for`,
 a value that crossed meanwhile is UNCERTAIN, and not pending, until it fires. The reason is new in wire version 6 and in the store. Earlier releases show it as `unrecognized`.
+
+**Review.** After a long outage of the coordinators, a key was `unknown_past` although the sites' past ticks showed that it had only just crossed. A whole finding that is back now ends the doubt
+(`a_key_that_has_only_just_crossed_is_pending_after_a_long_outage`). Rules that were applied again to an empty store had been mended twice, and the code is now in one place. The trials `empty-store` and `lone-empty-store`
+of `checks/operations.py` hold. A very recent backup, and an alert that only `recover_at` keeps firing, are [open](bug-recent-backup-calls-a-firing-alert-safe.md).

@@ -101,9 +101,15 @@ pub(super) fn source_of<'a>(
 ) -> (Source, Option<Reason>) {
     let (inputs, caveats): (Vec<_>, Vec<_>) = parts.unzip();
     let is_left_out = |site: &SiteId| inputs.binary_search_by_key(site, |inputs| inputs.site).is_err();
-    // A site that is filling has sent zeros in place of its sums, which is worse than any other caveat.
+    // A site that is filling has sent zeros in place of its sums, which is worse than any other caveat. Next comes a
+    // window that is known only in part, since that decides whether a total may page.
     let caveats = inputs.iter().zip(caveats).filter_map(|(inputs, caveat)| Some((inputs.site, caveat?)));
-    let worst = caveats.min_by_key(|(_, caveat)| **caveat != Caveat::Filling);
+    let worst = caveats.min_by_key(|(_, caveat)| match caveat {
+        Caveat::Filling => 0,
+        Caveat::LacksField(_) => 1,
+        Caveat::ShortLog => 2,
+        _ => 3,
+    });
     let missing = scope.present.iter().any(is_left_out).then_some(Reason::MissingSites);
     let flaw = worst.map(|(site, caveat)| Reason::Incomplete(site, caveat.clone())).or(missing);
     // With no inputs there is a finding only if sites are missing: it ends a partial finding that they were part of.

@@ -1,8 +1,8 @@
 //! An edit, a restart and a takeover change no answer.
 
-use safezone_protocol::Status;
+use safezone_protocol::{Caveat, Status};
 
-use crate::groups::{ERRORS, FAILING, seconds_to_fire, settled, with_many_keys};
+use crate::groups::{ERRORS, FAILING, HEALTHY, seconds_to_fire, settled, with_many_keys};
 use crate::stage::{KEYED_CONFIG, SKEWED, Stage};
 
 /// Asserts that the one alert which fires goes on doing so, and that no status of it names an older cut than the last.
@@ -161,5 +161,69 @@ fn a_rule_that_an_old_store_lacked_is_not_safe_when_it_is_applied_again() {
     stage.run(5_000);
     stage.changes.clear();
     stage.apply_rules(&renamed);
+    assert_fires_before_it_is_safe(&mut stage, "acme");
+}
+
+/// A site's return has the key cut between two heartbeats. It was across at the earlier one, and at all before.
+#[test]
+fn a_new_leader_does_not_go_back_to_the_heartbeat_before_a_key_recovered() {
+    let mut stage = settled(3, &format!("{ERRORS}for = '10s'"));
+    stage.set(1, "acme", FAILING);
+    stage.run_to(49.0);
+    assert!(stage.has_paged());
+    stage.set(1, "acme", HEALTHY);
+    stage.caveat = Some(Caveat::InputBlocked);
+    stage.run(1_000);
+    stage.caveat = None;
+    assert!(stage.run(3_000).contains("acme\"} SAFE"));
+    stage.dead = Some(0);
+    let after = stage.run(20_000);
+    assert!(!after.contains("FIRING") && stage.stored_alerts() == 0, "{after}");
+}
+
+/// The sites' past ticks show that it was back after the gap, so it cannot have been firing.
+#[test]
+fn a_key_that_has_only_just_crossed_is_pending_after_a_long_outage() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '8s'"));
+    stage.keeps_marks = true;
+    stage.run(15_000);
+    stage.dead = Some(0);
+    stage.run_to(59.0);
+    stage.set(1, "acme", FAILING);
+    stage.run_to(60.5);
+    stage.dead = None;
+    stage.restore(stage.back_up());
+    stage.run(4_000);
+    assert_eq!((stage.answer_for("acme"), stage.is_pending("acme")), (Some("SAFE"), true));
+}
+
+/// See journal/bug-recent-backup-calls-a-firing-alert-safe.md.
+#[test]
+#[should_panic(expected = "Some(\"SAFE\")")]
+fn an_alert_that_a_backup_of_seconds_ago_has_forgotten_is_not_safe() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '8s'"));
+    stage.keeps_marks = true;
+    stage.run(2_000);
+    let backup = stage.back_up();
+    stage.set(1, "acme", FAILING);
+    assert!(seconds_to_fire(&mut stage).is_some());
+    stage.changes.clear();
+    stage.restore(backup);
+    assert_fires_before_it_is_safe(&mut stage, "acme");
+}
+
+/// The same journal entry has this one.
+#[test]
+#[should_panic(expected = "Some(\"SAFE\")")]
+fn a_forgotten_alert_that_is_short_of_recover_at_is_not_safe() {
+    let mut stage = settled(1, &format!("{ERRORS}recover_at = 0.05"));
+    let backup = stage.back_up();
+    stage.restore(backup.clone());
+    stage.set(1, "acme", FAILING);
+    assert!(seconds_to_fire(&mut stage).is_some());
+    stage.set(1, "acme", [2_000, 300]);
+    stage.run(3_000);
+    stage.changes.clear();
+    stage.restore(backup);
     assert_fires_before_it_is_safe(&mut stage, "acme");
 }

@@ -89,6 +89,18 @@ fn a_site_that_returns_alone_pages_within_3_s() {
 }
 
 #[test]
+fn a_finding_that_was_put_off_does_not_wait_for_the_next_beat() {
+    for phase in 0..15 {
+        let mut stage = with_every_link_cut();
+        stage.run(phase * 100);
+        stage.cut_off.remove(&(0, 0));
+        stage.redial(0);
+        let transcript = stage.run(2_200);
+        assert!(stage.has_paged(), "{transcript}");
+    }
+}
+
+#[test]
 fn a_count_over_no_site_pages_nobody() {
     let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'traffic'\nvalue = 'sum(x)'\nbelow = 100";
     let mut stage = Stage::with_config(1, rule);
@@ -120,4 +132,38 @@ fn a_window_that_is_known_only_in_part_pages_nobody() {
         stage.run(10_000);
         assert_eq!((stage.was_uncertain_since(5.0), stage.has_paged()), (true, must_page), "{limit}");
     }
+}
+
+/// A line that drops packets heals as each site's TCP tries again, which takes longer than a new dial.
+#[test]
+fn sites_that_return_over_a_second_apart_do_not_page_by_themselves() {
+    let mut stage = with_every_link_cut();
+    for site in 0..3 {
+        stage.cut_off.remove(&(site, 0));
+        stage.redial(site);
+        stage.run(1_100);
+    }
+    stage.run(3_000);
+    assert_eq!((stage.answer_for("acme"), stage.has_paged()), (Some("SAFE"), false));
+}
+
+#[test]
+fn a_total_that_falls_as_records_come_pages_nobody_over_part_of_its_window() {
+    let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = '1000 - sum(x)'\nabove = 0";
+    let mut stage = Stage::with_config(1, rule);
+    stage.run(5_000);
+    (stage.caveat, stage.windows) = (Some(Caveat::LacksField("x".into())), [[10, 100]; 3]);
+    stage.run(10_000);
+    assert_eq!((stage.was_uncertain_since(5.0), stage.has_paged()), (true, false));
+}
+
+/// See journal/bug-group-that-never-had-a-value-is-safe.md.
+#[test]
+#[should_panic(expected = "every request has failed")]
+fn a_key_that_has_never_had_a_success_is_not_safe() {
+    let mut stage = settled(1, "value = '1 / mean(status < 500)'\nabove = 2\nmin_records = 10\n");
+    stage.set(1, "cove", [100, 0]);
+    stage.run(6_000);
+    let has_spoken = stage.changes.iter().any(|change| change.group.0.iter().any(|(_, name)| name == "cove"));
+    assert!(has_spoken, "every request has failed, and the customer is SAFE");
 }
