@@ -18,3 +18,6 @@ line is full no site is late, and the 10 s that a large update may take do not r
 `one_site_cannot_fill_the_line_however_many_rules_it_announces_parts_for` in `transfers.rs`.
 
 **Cost.** While one site holds more than half of the window, the bytes on their way can be one and a half windows.
+
+**Review.** The site was left to run on, and also made to restart, to dial again, and to hold back only its answers. It was missing after 10 s each time, but [came back for another 10 s](bug-liar-returns-to-hold-the-rule-again.md), which is fixed too.
+The script and its control pass. By reading, a site that does deliver each update just within its 10 s is still waited for each time, as a slow line would be.

@@ -16,3 +16,5 @@ The doubt now ends with the last refused key, 7 s after the flood in the script.
 **Cost.** Up to 216 kB for each flooded stream at the leader, with the default `max_groups`.
 
 **What is left.** While more than 32,768 keys of one site are unwatched, a calm key is still answered UNCERTAIN, which is [a bug of its own](bug-flood-at-several-sites-doubts-all.md).
+
+**Review.** The script was run again with the longer lists of unwatched keys, and the rule was SAFE 7 s after the flood.

@@ -26,3 +26,6 @@ Those are three seeds under loss. The last row was 3.1 to 3.2 s while answers we
 
 **Cost.** Nothing while the fleet is calm. In a storm these bytes do not wait for the leader's window: up to 4 for each sum, from all sites at once. The line has to carry about as many at each later beat, since
 the keys are pushed. A site that has a storm alone reports at every beat for two minutes.
+
+**Review.** The storm at 700 of 800 sites, at 1% loss, took 2.3 to 2.8 s under six seeds. In the simulator, 1,000 customers failed at 18 or all of 24 sites, on lines of 0.4 to 4 Mbit/s. All fired within 1.9 s, and no site went missing.
+In stories, three storms in a row of 250 keys came to one, two or three sites, with room for as few as 300 keys, and a takeover, a restart or an edit in the second. All fired and recovered within 3 s, and nothing was UNCERTAIN.
