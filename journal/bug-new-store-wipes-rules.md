@@ -8,7 +8,7 @@ sums and stopped logging a field. It also refused a site that had been added sin
 **The cause.** Nothing in a store says that it is old, and a site adopted whatever rules it was sent.
 
 **The fix.** Sites remember the edition of the rules and the fleet that they last followed, and the store lists the editions that led to its own.
-[The store](../docs/internals/store.md#when-the-store-goes-backward) has the details. The leader sends no rules to a site whose edition the store lacks, and gives
+[The store](../docs/internals/store.md#when-the-store-goes-backward) has the details. A site whose edition the store lacks keeps its rules, and the leader gives
 the reason `store_behind`, with a ticket at once. Making the edits again ends that, and so does the new `safezone store confirm`.
 
 The outside check then found that a rule with `for`, applied again to an empty store, was SAFE while it waited afresh, which resolved its pages. Every edit or
@@ -19,8 +19,8 @@ a claim would need an operator. Version numbers repeat once the old store is edi
 
 **The tests.** The stories in `crates/protocol/tests/stories/lost_store.rs`, and on real processes `crates/safezone/tests/fleet/lost_store.rs`, which follows the runbook.
 
-**The cost.** A few bits in each report and order, one more save of a site's state for each edit, and up to 5 KB in each claim and edit. Until the operator acts, a site that
-runs lost rules is not watched.
+**The cost.** A few bits in each report and order, one more save of a site's state for each edit, and up to 5 KB in each claim and edit. Until the operator acts,
+[rules page only as partial findings](bug-lost-edit-doubts-every-rule.md), and lost ones not at all.
 
 An incident that is open may page once more, since an empty store has no record of what a webhook was told. That is the repeat with a new id
 that [pages.md](../docs/reference/pages.md) allows after a cold start: had any coordinator kept running, its claim would have restored the store.

@@ -87,6 +87,9 @@ pub struct Site {
     is_heard: bool,
     term: Term,
     edition: Option<Edition>,
+    /// The rules that ticks are sealed with. They differ from the plan's only while the leader's store lacks `edition`. The
+    /// site then keeps all its sums, and answers for those of the leader's rules that it runs too.
+    running: Arc<RuleSet>,
     plan: SitePlan,
     history: History,
     keyed: KeyedRules,
@@ -136,6 +139,7 @@ impl Site {
             is_heard: false,
             term: boot.term,
             edition: boot.edition,
+            running: boot.rules.clone(),
             plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
             history: History::default(),
             keyed: KeyedRules::default(),
@@ -322,6 +326,9 @@ impl Site {
         if order.rules_digest == self.plan.rules.digest() {
             if order.version >= self.plan.version {
                 self.take_edition(order);
+                if order.replaces_edition {
+                    self.run_plan();
+                }
                 self.keyed.handle_order(None, &self.plan.rules, order);
             } else {
                 self.keyed.handle_overtaken(&self.plan.rules, order);
@@ -349,10 +356,20 @@ impl Site {
     /// Switches to the rules that an order carries. Without them, the next report tells the leader.
     fn install(&mut self, order: &Order) {
         if let Some(Ok(rules)) = order.rules.as_deref().map(RuleSet::parse) {
-            let rules = Arc::new(rules);
-            self.outputs.push_back(Output::Install(rules.clone()));
-            self.start_over(rules, order.distance);
+            self.start_over(Arc::new(rules), order.distance);
             self.keyed.follow(order.leader);
+            // A leader of an earlier release knows nothing of editions.
+            if order.edition.is_none() {
+                self.run_plan();
+            }
+        }
+    }
+
+    /// Has ticks sealed with the plan's rules, which drops the sums that those do not need.
+    fn run_plan(&mut self) {
+        if self.running.digest() != self.plan.rules.digest() {
+            self.running = self.plan.rules.clone();
+            self.outputs.push_back(Output::Install(self.running.clone()));
         }
     }
 
@@ -471,6 +488,14 @@ impl Site {
     fn caveats(&self) -> Vec<(RuleIndex, Caveat)> {
         let Some(latest) = self.history.latest() else { return Vec::new() };
         let rules = self.plan.rules.rules().iter().enumerate();
-        rules.filter_map(|(index, rule)| Some((index, history::caveat(latest, index, rule)?))).collect()
+        // A rule that a lost edit has redefined must not page on its old limit.
+        let is_running = |rule: &Rule| {
+            self.running.digest() == self.plan.rules.digest()
+                || self.running.rules().iter().any(|running| running.fingerprint == rule.fingerprint)
+        };
+        let caveat = |index, rule| {
+            if is_running(rule) { history::caveat(latest, index, rule) } else { Some(Caveat::Filling) }
+        };
+        rules.filter_map(|(index, rule)| Some((index, caveat(index, rule)?))).collect()
     }
 }

@@ -9,7 +9,7 @@ use super::confirmations::{Confirmations, Floors};
 use super::identity::Identity;
 use super::integrity::LogIntegrity;
 use super::lease::{Lease, Presence};
-use super::{MAX_LEAD_MS, is_timely, lag_ms};
+use super::{Arrival, MAX_LEAD_MS, is_timely, lag_ms};
 use crate::message::{LogRepair, Report, RuleIndex, ToSite};
 use crate::route::Route;
 use crate::store::HighWaterMark;
@@ -98,7 +98,7 @@ impl SiteProgress {
     pub fn handle_report(
         &mut self,
         now: Now,
-        via: Option<CoordinatorId>,
+        Arrival { via, presumed_edition, .. }: Arrival,
         report: &Report,
         expected: &Expected,
     ) -> Option<Accepted> {
@@ -117,10 +117,11 @@ impl SiteProgress {
         }
         self.edition = report.edition;
         // While the store is behind, the rules of a site that has no edition may be the lost ones.
-        let presumed = expected.lineage.lost.filter(|_| !same_rules).map(|(_, edition)| edition);
+        let presumed =
+            presumed_edition.or(expected.lineage.lost.map(|(_, lost)| lost)).filter(|_| !same_rules);
         self.lost_edition = report.edition.or(presumed).filter(|edition| expected.lineage.lacks(*edition));
-        // It keeps the rules that it runs, and so can give no sums for the store's.
-        if self.lost_edition.is_some() && !same_rules {
+        // It would drop its sums if it were sent the store's rules, and so can give none for them.
+        if self.lost_edition.is_some() && report.edition.is_none() {
             return None;
         }
         (self.spoke_ms, self.input) = (now.steady_ms, Some(report.input));
@@ -183,7 +184,8 @@ impl SiteProgress {
         Addressee {
             via: self.route.via,
             version: self.confirmed.version,
-            needs_rules: replaces_edition && self.rules_digest != Some(rules.digest()),
+            needs_rules: (replaces_edition || self.edition.is_some())
+                && self.rules_digest.is_some_and(|digest| digest != rules.digest()),
             replaces_edition,
             repair: self.confirmed.incarnation.and_then(repair),
         }

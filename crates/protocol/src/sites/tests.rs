@@ -94,7 +94,13 @@ impl Coordinator {
 
     fn arrival(&self, ms: u64) -> Arrival {
         let via = (!self.is_direct).then_some(CoordinatorId(1));
-        Arrival { links: self.links, uptime_ms: ms, via, sent: Some(at(ms).tick() - 1) }
+        Arrival {
+            links: self.links,
+            uptime_ms: ms,
+            via,
+            sent: Some(at(ms).tick() - 1),
+            presumed_edition: None,
+        }
     }
 
     fn hears(&mut self, ms: u64, process: Process, position: u64) -> bool {

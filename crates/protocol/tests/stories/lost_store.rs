@@ -296,3 +296,29 @@ fn sites_that_have_no_edition_keep_their_rules_under_a_backup_from_their_own_ter
     stage.run(6_000);
     assert_eq!(stage.installs, 0, "the sites took the old rules");
 }
+
+/// The store has lost `edit`, and then the value crosses.
+fn crossed_after_losing(edit: fn(&mut Stage)) -> Stage {
+    let (mut stage, [empty, _]) = edited(1, edit);
+    stage.restore(empty);
+    assert_held(&mut stage);
+    stage.windows[0] = SKEWED;
+    stage.run(3_000);
+    assert_eq!(stage.installs, 0);
+    stage
+}
+
+#[test]
+fn a_rule_that_no_lost_edit_touched_still_pages_and_one_that_was_redefined_does_not() {
+    assert!(crossed_after_losing(edit_rules).has_paged());
+    let move_limit = |stage: &mut Stage| stage.apply_rules(&config("10s", "").replace("0.8", "0.1"));
+    assert!(!crossed_after_losing(move_limit).has_paged());
+}
+
+/// A known issue: see journal/bug-lost-edit-doubts-every-rule.md.
+#[test]
+#[should_panic(expected = "it does not fire")]
+fn a_rule_that_no_lost_edit_touched_fires_before_the_store_is_mended() {
+    let status = crossed_after_losing(edit_rules).last_change.unwrap().status;
+    assert!(matches!(status, Status::Firing(_)), "it does not fire: {status:?}");
+}
