@@ -11,3 +11,5 @@
 **The test.** `edits_are_refused_before_a_claim_outgrows_etcd`.
 
 **The cost.** On etcd, the rules and the fleet may take 1 MiB together, compressed. A store that an earlier release has already overfilled needs a higher `--max-request-bytes` for etcd.
+
+**Review.** The test fails with the check taken out. It calls the check directly, so it does not show that the API makes it.

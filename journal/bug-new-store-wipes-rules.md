@@ -37,3 +37,6 @@ at sites that still run a release before wire version 6.
 - In a fleet of two, one site could put every rule in doubt until an administrator acted. It now takes two sites there too.
 - No confirmation covered a single site whose edition was dated in the future.
 - An empty store with the right rules and fleet needed a confirmation, if it was edited before every site had dialled.
+
+On real processes, none of these needed a confirmation or was UNCERTAIN: an upgrade from the last release with a site that had missed an edit, a rollback with an edit under it, a restart with
+other rules in the flags, an empty store under unchanged rules, and sites that started first with a rule file of their own.

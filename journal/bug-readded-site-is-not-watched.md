@@ -11,3 +11,5 @@
 **The test.** `a_name_that_returns_has_the_labels_that_it_last_left_with`.
 
 **The cost.** A name that is reused for a site elsewhere must be labelled again.
+
+**Review.** The test fails with the fix taken out. Reading the change found nothing more.

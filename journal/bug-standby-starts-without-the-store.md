@@ -13,3 +13,5 @@ after 1.5 s without a majority, and a majority without this coordinator includes
 **The tests.** The plan, and `a_standby_that_starts_without_the_store_lets_the_other_take_over`. The simulator's coordinators now start as the daemon does.
 
 **The cost.** None. For its first 2 s such a standby still counts as lost.
+
+**Review.** The argument for the wait was read again for a paused leader and for five coordinators, and no hole was found. Those cases were not run.
