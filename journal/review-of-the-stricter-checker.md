@@ -14,6 +14,8 @@ whether [the guarantees](../docs/guarantees.md) of `010f926` back it, and whethe
 | Lateness under loss is counted key by key (`loss.rs`) | One run with 5,000 keys in time hid twenty late runs, and the test that forbade this had been removed | The limit holds under both counts, and that test is back | `one_run_with_many_keys_in_time_does_not_hide_the_others`, in `loss.rs` |
 | The guarantees dropped the exception for the cut of a key with no room | The checker still left those cuts unjudged | Their batches and values are judged. Their waits are not, since the ledger does not show which site had room | The seeds and plans that have floods. There is no falsified record |
 
+The first three tests were seen to fail on the checker as it was before the review.
+
 The plan `restarted-site-waits-for-the-next-beat` had been given another seed by `--unmark`. It has its own again, and passes. The one that fails is `restarted-site-is-whole-only-at-the-next-beat`.
 
 ## What stands
