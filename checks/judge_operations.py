@@ -217,15 +217,15 @@ def one_incident_is_one_page(record, history):
     """After each blackout, what still fires may be paged once more, also when it has waited anew. What has resolved may not."""
     for words, alert, pages in pages_by_alert(record, history):
         last, states, repeats = None, {}, history.during("blackout", "lost store", after=100) | alert.lost_waits
-        repeated_at = 0
+        paged_at = 0
         for at, name, fires, cut, wakes in pages:
             if fires and wakes:
                 cut = cut or tick_at(at)
-                is_allowed = last is None or alert.may_have_been_back(last, cut)
-                if not is_allowed and any(states.values()) and tick_at(at) in repeats:
-                    is_allowed, repeated_at = any(repeated_at < it["began"] < at for it in history.deeds["blackout"]), at
+                # A page that was on its way may arrive just after a blackout has begun.
+                is_first_repeat = tick_at(at) in repeats and any(paged_at - 1000 < it["began"] < at for it in history.deeds["blackout"])
+                is_allowed = last is None or alert.may_have_been_back(last, cut) or any(states.values()) and is_first_repeat
                 yield at, not is_allowed and f"{words} paged for tick {cut}, after a page for tick {last} and with no recovery between them"
-                last = max(cut, last or 0)
+                last, paged_at = max(cut, last or 0), at
             states[name] = fires
 
 
