@@ -5,9 +5,27 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 [`operations.py`](../checks/README.md#edits-restarts-and-the-runbooks-procedures), and ran the old and the new checks before and after the fixes.
 
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
-Every run had four cores of a busy machine. All are listed here, and none was repeated to make it pass.
+Every run had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
-## Still broken at 3369c8e
+## What the latest runs found
+
+- **A store that loses one edit leaves every rule UNCERTAIN until an operator acts** (B1, D1, D3, D4, D5, R1). The trials of `promises.py` sometimes add a rule and then restore or wipe the store, and no operator comes.
+  `lost-stores`, `lone`, `lone-short` and `lone-ambushes` failed at 74d5caf. In the first, nothing fired again, and 1,659 of 2,099 checks of the 3 s failed. 010f926 holds `lost-stores` and `lone-short` on the same seeds,
+  so this is new: it is the price of [not wiping the sites' rules](bug-new-store-wipes-rules.md). The judges ask only what the list promises, so they were not changed, and `promises.py` will often fail on it.
+  Since 884b936 untouched rules page as partial findings, and the rest [is still open](bug-lost-edit-doubts-every-rule.md).
+- **An old store resolved a page in Alertmanager during its incident** (D4, P2). The backup remembered an earlier incident of the same rule as resolved, and the pager sent that resolution again.
+  It is in the record of `lone-short` at 74d5caf, 0.1 s after the judged part ends, and was found by reading that record. d404644 is the fix, and no run here has met the case since.
+- **A slow disk under etcd takes the API down, and delays pages** (B1, P1, O1). For some 20 s of one run, each `fsync` of the machine took 100 to 360 ms. In six trials every replica then answered 503 for up to 12 s,
+  and pages were up to 8 s late, though streams kept their deadlines. To isolate it, `strace` added 190 ms to each of etcd's syncs for 25 s. The longest time with no answer was 7.8 and 6.0 s at 010f926,
+  and 24.4 and 22.4 s at 5a3b292. So it is an old weakness that has become worse. A read of the store is given 250 ms. Why more of them now miss that was not traced.
+- **A resolution reaches Alertmanager 0.3 to 0.6 s late when the leader gives way** (P1). `leader-without-receivers` showed it in both runs at 5a3b292, beside stalls of up to 0.3 s. From reading, the new leader takes the
+  resolution for sent until it has listed Alertmanager's alerts.
+- **Over 32,768 unwatched keys at one site still put old keys in doubt** (W4, D2, D3), and a slow alert was up to 1.8 s late. The smaller floods at three sites no longer do. This is [a known issue](bug-flood-at-several-sites-doubts-all.md).
+- **The webhook fell behind a flood's 900 pages** (P3). With ten trials at once it took about 40 a second, where it had taken 200 at 4d126f5, and had not caught up when the trial ended. It was late with five trials at once too.
+  The stand-in shares its process with the load, so this may be the check's own slowness.
+- One page was 21 ms late after the cold start of `restored-store`, with ten trials at once. It was not traced.
+
+## What was broken at 3369c8e
 
 The first of these was then fixed by a62c41e, and both of its trials held at 4d126f5. The second was still there, and the third was not run again.
 
@@ -41,6 +59,11 @@ And at 010f926 the partial finding of a rule with `lacks_field` named batches th
 | 3369c8e | `groups.py --seconds 110` | 3234 | Held. That seed has a lone coordinator |
 | 3369c8e | `storm.py` | | **Broken**, as above. Its other 14 judges found nothing |
 | 4d126f5 | `operations.py --older` 010f926: `empty-store`, `lone-empty-store`, `floods`, `power-losses`, `upgrade`, `rollback` | 3241 | Only `floods` broke a promise. Its slow alert was under 0.1 s late |
+| 74d5caf | `promises.py --duration 110`, all 20 trials, four to six at a time | 4101 to 4104 | **4 broke a promise**, all after a lost edit. The other 16 held, and their slowest crossing took 1.8 s. Three mutations were each missed once |
+| 010f926 | The same: `lone-short` and `lost-stores` | 4101, 4102 | Both held. One mutation was missed |
+| 74d5caf | `groups.py --seconds 130`, with three coordinators | 4105 | Held |
+| 5a3b292 | `operations.py --older` 010f926, 19 trials, ten at a time | 4110 | **8 broke a promise**: `floods`, `restored-store`, and on the slow disk `empty-store`, `restored-under-a-leader`, `power-losses`, `receivers-refuse` and both `leader-without-` trials. All were late or UNCERTAIN, or gave 503. No record was lost |
+| 5a3b292 | Five of those again, to tell the disk's part from the rest. The first results stand | 4110 | **`floods` and `leader-without-receivers` broke a promise.** `leader-without-etcd`, `receivers-refuse` and `restored-store` held |
 
 ## What each new trial found
 
@@ -75,10 +98,25 @@ Each of these was changed after it had complained, so that it asks what the docu
 - The time without an answer was measured for rules that are asked for too seldom (3211).
 - Two falsehoods were each missed in one record, because they were put where the truth was open either way (3211, 3221). They were moved.
 
+**Review.** Each of the first five had a sound reason, and each went further than its promise. All were narrowed, and each now has a falsehood of its own that must be caught.
+
+| Allowance | What it also let through | What is asked now |
+|---|---|---|
+| The first stream counts | A healthy replica whose stream is always late (O1, E4) | Every stream is in time unless its own replica is lost or cut off, and one is in any case |
+| The webhook behind a flood | Any delay, so long as one made-up page came each second | At most 10 ms for each page of the flood, which is the figure in pages.md |
+| A lost store need not resolve | Every alert from before the loss, even one that the backup knew or that still fired | Only one that opened after the backup, or within 3 s before it, and ended before it could fire anew, and only if every coordinator was lost |
+| A repeat after the wait | Any number of repeats in that time | One for each blackout. It may still come after the wait, since the alert is UNCERTAIN until then |
+| Gaps only for rules that are often asked for | A rule that every replica refuses for good | The other rules are judged too, from the first refusal to the last |
+
+Twelve earlier records (3231 and 3241) were judged again, and no trial that had held failed. With seed 4110 two falsehoods were each missed once. One was a second repeat, so that judge was narrowed again, and now catches it in all five records.
+The other repeats a page after its resolution, which the webhook of `floods` never got.
+
 `promises.py` reported "a wait is not shown" as missed with seed 3201, and "a partial finding is not paged" with 3202. Each was caught in other runs. It tries a mutation on the first record that seems to suit it.
 The first was a record with no wait to hide, and the second probably one whose partial findings came after a lost store, where they are not judged. Neither judge was changed.
+The second was missed again with seeds 4101 and 4102 (010f926), "keep firing for is a lease short" with 4103, and "a page comes again after its resolution" with 4104. The last repeated the final page of an alert that had come
+just before a coordinator's loss, which P4 allows. The others were not traced.
 
 ## What has not been run
 
-The other 16 trials of `promises.py` have not run since the fixes, and no older check ran at its default length but `storm.py`. Only the six trials of the last row ran on a commit after 3369c8e.
+`storm.py` has not run since 3369c8e, nor `long-window-edits` since 627c24a. No older check ran at its default length but `storm.py`. Each row names its commit, and later fixes have not been through the whole check.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
