@@ -586,3 +586,25 @@ async fn an_incident_that_an_old_store_never_heard_of_is_not_resolved_as_the_one
     }
     panic!("the alert is not repeated");
 }
+
+#[tokio::test]
+async fn a_recovery_that_the_last_leader_could_not_send_is_sent_after_the_first_listing() {
+    let held = json!([{"labels": {"alertname": "slow", "rule": "slow"}, "startsAt": "2020-01-01T00:00:00Z"}]);
+    let asked = Arc::new(AtomicBool::new(false));
+    let list_once =
+        async move || if asked.swap(true, SeqCst) { Err(StatusCode::BAD_GATEWAY) } else { Ok(Json(held)) };
+    let mut alertmanager = Receiver::also_serving(get(list_once)).await;
+    let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
+    (0..2).for_each(|_| store.flip());
+    store.elect(&paging_at(&hung_url));
+    while !store.saved.lock().unwrap().contains_key("pages") {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    store.elect(&paging_at(&alertmanager.url));
+    for _ in 0..4 {
+        if alertmanager.next().await[0]["labels"]["rule"] == "slow" {
+            return;
+        }
+    }
+    panic!("the recovery is not sent");
+}

@@ -97,7 +97,11 @@ pub(crate) fn alerts_url(base: &Url) -> Url {
 /// Keeps one Alertmanager's picture fresh. It never returns.
 pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl Source>) {
     let (sender, listings) = mpsc::channel(1);
-    tokio::join!(keep_listing(to, sender), keep_sending(to, session, listings));
+    // The last leader may have failed to send these. They count as sent before the first listing, so that it can
+    // correct that.
+    let mut sent = Sent::default();
+    sent.note(Instant::now(), session.resolved_earlier.clone(), &Storms::default());
+    tokio::join!(keep_listing(to, sender), keep_sending(to, session, sent, listings));
 }
 
 async fn keep_listing(to: &Destination, listings: mpsc::Sender<Listing>) {
@@ -113,12 +117,11 @@ async fn keep_listing(to: &Destination, listings: mpsc::Sender<Listing>) {
 async fn keep_sending(
     to: &Destination,
     session: &Session<'_, impl Source>,
+    mut sent: Sent,
     mut listings: mpsc::Receiver<Listing>,
 ) {
-    let (mut paging, mut sent, mut forgotten) =
-        (session.paging.subscribe(), Sent::default(), Vec::<Held>::new());
-    let mut last_refusal = None;
-    sent.note(Instant::now(), session.resolved_earlier.clone(), &Storms::default());
+    let (mut paging, mut forgotten, mut last_refusal) =
+        (session.paging.subscribe(), Vec::<Held>::new(), None);
     let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
     loop {
         // Ranking reads every alert. Doing that for each request of a flood would be quadratic, and would keep
