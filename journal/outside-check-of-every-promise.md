@@ -13,6 +13,7 @@ Every run had four or six cores of a busy machine. All are listed here, and none
   `lost-stores`, `lone`, `lone-short` and `lone-ambushes` failed at 74d5caf. In the first, nothing fired again, and 1,659 of 2,099 checks of the 3 s failed. 010f926 holds `lost-stores` and `lone-short` on the same seeds,
   so this is new: it is the price of [not wiping the sites' rules](bug-new-store-wipes-rules.md). The judges ask only what the list promises, so they were not changed, and `promises.py` will often fail on it.
   Since 884b936 untouched rules page as partial findings, and the rest [is still open](bug-lost-edit-doubts-every-rule.md).
+  At 0e0628f the same seed showed those pages, and failed the same judges. It also failed once on `audit` (C2): the sites refused to audit a cut, since they had never run the configuration that it named.
 - **An old store resolved a page in Alertmanager during its incident** (D4, P2). The backup remembered an earlier incident of the same rule as resolved, and the pager sent that resolution again.
   It is in the record of `lone-short` at 74d5caf, 0.1 s after the judged part ends, and was found by reading that record. d404644 is the fix, and no run here has met the case since.
 - **A slow disk under etcd takes the API down, and delays pages** (B1, P1, O1). For some 20 s of one run, each `fsync` of the machine took 100 to 360 ms. In six trials every replica then answered 503 for up to 12 s,
@@ -22,7 +23,7 @@ Every run had four or six cores of a busy machine. All are listed here, and none
   resolution for sent until it has listed Alertmanager's alerts.
 - **Over 32,768 unwatched keys at one site still put old keys in doubt** (W4, D2, D3), and a slow alert was up to 1.8 s late. The smaller floods at three sites no longer do. This is [a known issue](bug-flood-at-several-sites-doubts-all.md).
 - **The webhook fell behind a flood's 900 pages** (P3). With ten trials at once it took about 40 a second, where it had taken 200 at 4d126f5, and had not caught up when the trial ended. It was late with five trials at once too.
-  The stand-in shares its process with the load, so this may be the check's own slowness.
+  The stand-in shares its process with the load, and with four trials at once, at 0e0628f, it took up to 400 a second and was in time. So this is probably the check's own slowness.
 - One page was 21 ms late after the cold start of `restored-store`, with ten trials at once. It was not traced.
 
 ## What was broken at 3369c8e
@@ -64,6 +65,8 @@ And at 010f926 the partial finding of a rule with `lacks_field` named batches th
 | 74d5caf | `groups.py --seconds 130`, with three coordinators | 4105 | Held |
 | 5a3b292 | `operations.py --older` 010f926, 19 trials, ten at a time | 4110 | **8 broke a promise**: `floods`, `restored-store`, and on the slow disk `empty-store`, `restored-under-a-leader`, `power-losses`, `receivers-refuse` and both `leader-without-` trials. All were late or UNCERTAIN, or gave 503. No record was lost |
 | 5a3b292 | Five of those again, to tell the disk's part from the rest. The first results stand | 4110 | **`floods` and `leader-without-receivers` broke a promise.** `leader-without-etcd`, `receivers-refuse` and `restored-store` held |
+| 0e0628f | `operations.py`: `floods`, `empty-store`, `lone-restored-store` | 4120 | **`floods` broke a promise**, by UNCERTAIN alone. Nothing was late, and every falsehood was caught |
+| 0e0628f | `promises.py --duration 100`: `lost-stores`, to see what 884b936 changed | 4102 | **Broken**, as above. One mutation was missed |
 
 ## What each new trial found
 
@@ -113,7 +116,7 @@ The other repeats a page after its resolution, which the webhook of `floods` nev
 
 `promises.py` reported "a wait is not shown" as missed with seed 3201, and "a partial finding is not paged" with 3202. Each was caught in other runs. It tries a mutation on the first record that seems to suit it.
 The first was a record with no wait to hide, and the second probably one whose partial findings came after a lost store, where they are not judged. Neither judge was changed.
-The second was missed again with seeds 4101 and 4102 (010f926), "keep firing for is a lease short" with 4103, and "a page comes again after its resolution" with 4104. The last repeated the final page of an alert that had come
+The second was missed again with seeds 4101 and 4102 (010f926 and 0e0628f), "keep firing for is a lease short" with 4103, and "a page comes again after its resolution" with 4104. The last repeated the final page of an alert that had come
 just before a coordinator's loss, which P4 allows. The others were not traced.
 
 ## What has not been run
