@@ -26,7 +26,7 @@ The plan `restarted-site-waits-for-the-next-beat` had been given another seed by
 | A region that is left to a site on leave (`blind.rs`) | It holds only while every site of the region is out of the fleet or moving, when nothing is due of the region anyway. It excuses only UNCERTAIN |
 | An alert fires on behind a partial finding (`blind.rs`) | Only SAFE ends an alert's firing, and the excuse still needs a value that is across |
 | A group with no value goes on firing (`sides.rs`) | It forbids a recovery that used to pass. One with too few records must still recover, which `a_group_with_no_value_is_back_only_if_it_has_too_few_records` now shows |
-| No page is owed over no site (`timeline.rs`) | It holds only while all of a rule's sites are away. By itself it allowed such a page too, which `findings.rs` must refuse |
+| No page is owed over no site (`timeline.rs`) | It holds only while all of a rule's sites are away. By itself it allowed such a page too, which `findings.rs` now refuses. That check has no falsified record |
 | A blind recovery is held to the `keep_firing_for` of its time (`waits.rs`) | It takes the shorter of two only while the edit is on its way |
 | The lease runs from a clone's last message (`leases.rs`) | The guarantees say that such a clone looks like a restart. It needs the site to stay away, and the loss not to have been named |
 | The doubt runs from a new log id (`reach.rs`) | The guarantees say so. Only a new id within a lease and 2 s of the return counts |

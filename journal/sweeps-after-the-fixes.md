@@ -1,0 +1,31 @@
+# Sweeps of fresh seeds after the fixes
+
+Seeds are counted as they first came out. There were 10,252, of which only 2,702 ran after the last change to `protocol`. That is far short of the 100,000 that a change to the kernel calls for,
+and a defect that shows in one run of 5,000 could well have been missed.
+
+| Commit | Seeds | Kind | Count | Wrong | Only late |
+|---|---|---|---|---|---|
+| `3878bbd` | 880000000..880002500 | shipped policy | 2,500 | 1 | 2 |
+| `ecacfd6`, with the [reviewed checker](review-of-the-stricter-checker.md) | 880002500..880003100 | `--policy none` | 600 | 0 | |
+| The same | 880003100..880005600 | shipped policy | 2,500 | 0 | 1 |
+| The same | 880005600..880006300 | `--policy random` | 700 | 0 | |
+| The same | 880006300..880006550 | `--crowded` | 250 | 0 | 0 |
+| `5a3b292` | 880010000..880011000 | shipped policy | 1,000 | 0 | 1 |
+| `0e0628f` | 880011000..880011100 | `--crowded` | 100 | 0 | 0 |
+| `0e0628f` | 880011100..880012100, 880012702..880013702 | shipped policy | 2,000 | 0 | 0 |
+| `0e0628f` | 880012100..880012400 | `--policy none` | 300 | 0 | |
+| `0e0628f` | 880012400..880012700 | `--policy random` | 300 | 0 | |
+| `0e0628f` | 880012700..880012702 | `--large` | 2 | 0 | 0 |
+
+None crashed. One more range, from 880006550, was stopped for a newer build after a minute, with no failure, and is not counted.
+
+| Seed | What it showed |
+|---|---|
+| 880002373 | Wrong: [a key fires on an older cut](bug-returned-site-pages-on-an-older-cut.md). The simulator of `010f926` cannot run its plan, so whether it is new is not known |
+| 880001177, 880010161 | [Late](bug-rare-late-seeds.md), by 0.5 s and by 3.1 s |
+| 880000829 | One answer about a key was UNCERTAIN while [the line was full](bug-state-outgrows-the-line.md). It was not shrunk |
+| 880004693 | One answer about a key was UNCERTAIN with `lost_input`, when the checker saw no more cause for it. Shrinking did not finish in 45 s, and it is not traced |
+
+The checker and the generator are harsher than at `010f926`, so these rates cannot be compared with [the earlier ones](last-wrong-answers.md).
+
+`scripts/plant-bugs.py` caught all 24 of its bugs on `ecacfd6` with the reviewed checker. Later commits were only checked for whether its edits still fit.
