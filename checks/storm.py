@@ -10,6 +10,7 @@ import itertools
 import json
 import multiprocessing
 import random
+import re
 import signal
 import sys
 import threading
@@ -333,7 +334,14 @@ def verdicts(record, truth):
     yield "a duplicate's doubt outlives the leader", ((poll["at"], poll["status"]["status"] != "UNCERTAIN" and str(poll)) for poll in later)
 
 
-def judge(out):
+def is_late_across_a_kill(record, promise, complaints):
+    """The known issue of journal/bug-storm-across-a-failover-is-late.md: customers that cross near a kill fire under a second late."""
+    kills = [step["at"] for step in record["step"] if step["step"].startswith("the leader is killed")]
+    is_known = lambda at, complaint: any(abs(at - kill) < DEADLINE_MS for kill in kills) and re.search(r"FIRING after 3\d{3} ms$", complaint)
+    return promise in ("each customer keeps the 3 s", "Alertmanager hears of a failure within 3 s") and all(is_known(*it) for it in complaints)
+
+
+def judge(out, expects_known_issue):
     record = defaultdict(list)
     for path in out.glob("*.jsonl"):
         for entry in map(json.loads, path.read_text().split("\n")[:-1]):
@@ -343,8 +351,9 @@ def judge(out):
     for promise, checks in verdicts(record, truth):
         checks = list(checks)
         complaints = sorted(check for check in checks if check[1])
-        broken += bool(complaints) or not checks
-        print(f"{promise:<58}{len(checks):>7} checks  {f'{len(complaints)} BROKEN' if complaints else 'kept' if checks else 'NOT TRIED'}")
+        is_expected = expects_known_issue and complaints and is_late_across_a_kill(record, promise, complaints)
+        broken += (bool(complaints) and not is_expected) or not checks
+        print(f"{promise:<58}{len(checks):>7} checks  {f'{len(complaints)} BROKEN' if complaints else 'kept' if checks else 'NOT TRIED'}{' (expected)' if is_expected else ''}")
         for (before, _), (at, complaint) in zip([(0, None), *complaints], complaints):
             step = max((step for step in record["step"] if step["at"] < at + 2000), key=lambda step: step["at"], default=record["step"][0])
             if at - before > 2000:
@@ -357,7 +366,8 @@ if __name__ == "__main__":
     parser.add_argument("out", type=Path, help="a new folder for the record")
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
     parser.add_argument("--judge", action="store_true", help="run nothing, and judge the record that is there")
+    parser.add_argument("--expect-known-issue", action="store_true", help="still print customers that are late across a kill, but exit with 0")
     args = parser.parse_args()
     if not args.judge:
         run(args.binary.resolve(), args.out.resolve())
-    sys.exit(judge(args.out))
+    sys.exit(judge(args.out, args.expect_known_issue))
