@@ -18,6 +18,7 @@ tools=(
     chromedriver:chromium-driver
     nft:nftables
     ss:iproute2
+    strace:strace
     curl:curl
     jq:jq
     useradd:passwd
