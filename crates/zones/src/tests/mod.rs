@@ -72,10 +72,12 @@ impl Fleet {
         let (mut total, mut size) = (0.0, zone.guard_weight + whole.abs());
         for (share, drift) in self.deal(reference, &drift) {
             let margin = zone.margin(share, &drift);
-            let tripled = zone.margin(3.0 * share, &drift.iter().map(|sum| 3 * sum).collect::<Vec<_>>());
+            // A power of two leaves the rounding as it is. Another factor would not, and for a standard deviation that is
+            // near zero beside its mean, the margin is little but its allowance for rounding.
+            let scaled = zone.margin(4.0 * share, &drift.iter().map(|sum| 4 * sum).collect::<Vec<_>>());
             prop_assert!(margin.is_finite());
             let rounding = 1e-7 * (zone.guard_weight + margin.abs());
-            prop_assert!((tripled - 3.0 * margin).abs() <= rounding, "not homogeneous: {tripled}, {margin}");
+            prop_assert!((scaled - 4.0 * margin).abs() <= rounding, "not homogeneous: {scaled}, {margin}");
             total += margin;
             size += margin.abs();
         }

@@ -69,7 +69,13 @@ async fn a_day_with_a_gradual_storm_keeps_to_20_notifications_and_delays_no_othe
 
     day.ramp(502, 7).await?;
     day.send(&[0, 1, 2, 3], &only("teapot"), 418, 1).await?;
-    day.is_paged_at_once("rule", "teapots").await?;
+    // The last customers are held back until 2 s after they fire, and they may fire a beat later than the other rule.
+    let all_fire = async || {
+        let listed = day.fleet.cluster.get(Node::Coordinator(0), "/v1/rules/errors/groups?limit=0").await?;
+        (listed["total"] == 600).then_some(())
+    };
+    let last_fire = wait_until("every customer fires", PROMISE, all_fire);
+    tokio::try_join!(day.is_paged_at_once("rule", "teapots"), last_fire)?;
     let fires = |alert: &Value| alert["labels"]["rule"] == "errors";
     let has_all = async || (day.fleet.alerts().await?.into_iter().filter(fires).count() == 600).then_some(());
     wait_until("Alertmanager itself has every alert", PROMISE, has_all).await?;
