@@ -76,3 +76,140 @@ Older entries use the names that the code had then:
 | [a fair push](fair-push.md) | The rival gets a range coder, and our lead in bytes shrinks by more than half |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |
 | [a host's record](test-bed-record.md), [full scale](full-scale.md) | 120 million records a second, and 10,000 sites, on 204 machines: what held and what did not |
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix and its test. [What the fixes cost in all](cost-of-the-fixes.md) has the traffic before and after. They were checked
+[from outside](outside-check-of-every-promise.md) and by [sweeps](sweeps-after-the-fixes.md) under [a stricter checker](review-of-the-stricter-checker.md). A few [tests failed by chance](tests-that-failed-by-chance.md).
+
+### Open
+
+- [`audit` can be refused while the store lacks an edit](bug-audit-is-refused-while-the-store-is-behind.md)
+- [After a second process has used a site's name, the site is doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
+- [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
+- [A flood of firing keys delays other rules' pages](bug-firing-flood-delays-other-pages.md)
+- [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
+- [A flood that fails in waves keeps old customers of its site from firing](bug-flood-in-waves-takes-the-room-of-old-keys.md)
+- [A customer whose every request fails from the start is SAFE](bug-group-that-never-had-a-value-is-safe.md)
+- [A page on which a webhook hangs holds up the others for 5 s](bug-hanging-page-holds-up-others.md)
+- [An incident that falls wholly inside a gap in the history is not paged](bug-incident-inside-a-gap-is-not-paged.md)
+- [A key that finds room stays UNCERTAIN for longer than the guarantees allow](bug-key-that-found-room-waits-out-its-for.md)
+- [A stream was 53 ms late when the leader lost the store beside a paused standby](bug-leader-loses-the-store-beside-a-paused-standby.md)
+- [A lone coordinator whose clock is a year ahead answers 503 until it hears a site](bug-lone-coordinator-a-year-ahead.md)
+- [A lone coordinator that started on a wrong clock was late with its first statuses](bug-lone-coordinator-on-a-wrong-clock-is-late.md)
+- [After the store loses one edit, no rule is SAFE or FIRING until an administrator acts](bug-lost-edit-doubts-every-rule.md)
+- [Sites of an earlier release follow a store that has lost edits](bug-old-sites-follow-an-old-store.md)
+- [Keys that fit into a query do not fit with their past ticks](bug-past-ticks-overfill-a-query.md)
+- [Rare runs in which statuses are late](bug-rare-late-seeds.md)
+- [An alert that a restored store has forgotten can still be SAFE](bug-recent-backup-calls-a-firing-alert-safe.md)
+- [A site that restarted while nobody led is called missing, and its rule is late](bug-restarted-site-is-missing-under-two-leaders.md)
+- [A key fires again on an older cut when its region's only site is retired and added again](bug-returned-site-pages-on-an-older-cut.md)
+- [A slow disk under etcd stops statuses](bug-slow-etcd-disk-stops-statuses.md)
+- [Some renamed fields go unnoticed, and one healthy field passes for renamed](bug-some-renames-go-unnoticed.md)
+- [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
+- [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
+- [`tail` loses its place in a log that is damaged or edited beyond recognition](bug-tail-loses-its-place.md)
+
+### Fixed
+
+- [A customer's page resolved when the last of its requests began to fail](bug-all-failing-customer-is-safe.md)
+- [`audit` called the end of a region's alert forged](bug-audit-contradicts-ended-group.md)
+- [A site never starts again after a bad sector](bug-bad-sector-stops-site.md)
+- [A site stamps a batch with a tick that had ended](bug-batch-stamped-early.md)
+- [A blind rule was SAFE for a moment when a site was retired](bug-blindness-leaves-with-its-site.md)
+- [Keys that had only been pending stayed in the store for good](bug-calm-keys-stay-stored.md)
+- [The warning that a certificate would end resolved when it did](bug-certificate-alert-ends-too.md)
+- [The simulator's checker failed runs that kept every promise](bug-checker-asks-too-much.md)
+- [The simulator's checker passed runs in which clients got a wrong answer](bug-checker-excuses-wrong-answers.md)
+- [After large edits, nobody could lead](bug-claim-outgrows-etcd.md)
+- [A clone's records are left out in silence once the real site restarts](bug-clone-forks-the-log.md)
+- [A key that had not been watched was SAFE after a cold start](bug-cold-start-calls-unwatched-key-safe.md)
+- [A key's cut named batches that its value left out](bug-cut-names-uncounted-batches.md)
+- [The dashboard painted a time with no coordinator green](bug-dashboard-paints-outage-safe.md)
+- [A rule grouped by a field such as `3ds` never reached Alertmanager](bug-digit-field-never-pages.md)
+- [A harmless edit throws away a day's sums](bug-edit-drops-long-window.md)
+- [An edit of `where` makes a silent customer SAFE](bug-edit-forgets-silent-key.md)
+- [Nothing paged while a script made one edit after another](bug-edits-in-a-row-stop-alerts.md)
+- [A site that returned on an empty disk delayed the finding of a rule that had been added](bug-empty-disk-delays-an-added-rules-finding.md)
+- [A pause in one kind of log is taken for a renamed field](bug-ended-traffic-is-taken-for-a-renamed-field.md)
+- [Epochs went backward when everything had forgotten the term, and a clock was behind](bug-epoch-goes-back-on-a-slow-clock.md)
+- [With a whole region missing, the evidence was 57 years old](bug-evidence-is-57-years-old.md)
+- [A site whose certificate has ended takes no records, and its rules stay SAFE](bug-expired-site-stays-safe.md)
+- [A flood of one rule's pages made other rules' pages vanish](bug-firing-flood-loses-other-pages.md)
+- [Made-up keys make every site drop its link until a restart](bug-firing-names-cut-every-link.md)
+- [An interrupted first start stopped every later one](bug-first-start-spoils-store.md)
+- [After a flood, old customers that begin to fail never fire](bug-flood-elsewhere-hides-old-hosts.md)
+- [A confirmed edit was lost when the store forgot a claim](bug-forgotten-claim-loses-a-leave.md)
+- [A site never recovers from a full Btrfs disk](bug-full-btrfs-wedges-site.md)
+- [The fuzz targets do not compile](bug-fuzz-targets-compile.md)
+- [Keys that had long gone went on firing, because they outnumbered a query](bug-given-up-key-fires-on.md)
+- [A key that had been given up kept its whole rule UNCERTAIN](bug-given-up-key-keeps-an-old-doubt.md)
+- [Grafana showed no rule firing or pending while a site was missing](bug-grafana-green-while-site-is-missing.md)
+- [An edit that was followed by a takeover restarted a wait](bug-hand-over-restarts-a-wait.md)
+- [Links that healed one by one paged for what was never across](bug-healing-links-page.md)
+- [Recoveries that the history had forgotten were never paged](bug-history-overtakes-the-pager.md)
+- [For a moment, a cut trusts the wrong one of two processes of a site](bug-hung-site-is-seen-late-beside-its-clone.md)
+- [Keyed rules that match nothing make another rule's storm late](bug-idle-rules-slow-a-storm.md)
+- [A large backlog of pages was thrown away at a failover](bug-large-backlog-is-thrown-away.md)
+- [A leader that alone could not reach Alertmanager kept its place, and nobody was paged](bug-leader-cannot-reach-receivers.md)
+- [A page was 11 s late if the leader lost etcd just after storing the alert](bug-leader-loses-store-after-commit.md)
+- [One false report keeps a site missing after it has been mended](bug-liar-locks-out-its-successor.md)
+- [One site holds every rule at 503, and is never named](bug-liar-never-missing.md)
+- [A site that never sends its large updates holds a rule at 503 again and again](bug-liar-returns-to-hold-the-rule-again.md)
+- [A lone coordinator that heard no site answered 503, and its pages lapsed](bug-lone-coordinator-hears-no-site.md)
+- [An edit resolved a page on a cut from before it fired](bug-longer-for-resolves-a-firing-host.md)
+- [A retry counts twice after a window is lengthened](bug-longer-window-counts-a-retry-twice.md)
+- [After a mass recovery, tens of thousands of pages stayed open](bug-mass-recovery-stays-open.md)
+- [A missing site closed a rule's ticket as over](bug-missing-site-closes-rules-ticket.md)
+- [While a site was missing, keys that were long gone piled up](bug-missing-site-keeps-dead-keys.md)
+- [An everyday edit pages for every customer](bug-new-field-pages-everyone.md)
+- [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](bug-new-store-wipes-rules.md)
+- [An old store resolved a later incident in Alertmanager](bug-old-store-resolves-a-later-incident.md)
+- [Every customer is UNCERTAIN for two minutes after a short flood](bug-one-flood-doubts-for-two-minutes.md)
+- [One record makes a site drop the rest of its batch, and nothing counts it](bug-one-record-drops-a-batch.md)
+- [A long storm grew each member of etcd by 1 GiB an hour](bug-pages-note-fills-etcds-memory.md)
+- [After two failovers in a row, a partial finding paged before its `for` was over](bug-partial-finding-pages-early.md)
+- [A coordinator that woke from a pause paged for a rate of 0](bug-pause-pages-for-no-data.md)
+- [Raising `max_groups` makes silent keys SAFE](bug-raised-bound-loses-silent-keys.md)
+- [A site that was retired and added again was not watched](bug-readded-site-is-not-watched.md)
+- [Readers that took no answers exhausted the leader's memory](bug-readers-exhaust-memory.md)
+- [A crowd of readers had each leader in turn replaced](bug-readers-stop-the-leader.md)
+- [`/readyz` was 200 while every status got 503](bug-ready-without-the-store.md)
+- [After a takeover, a recovery reached Alertmanager a second later than it could](bug-recovery-waits-for-a-second-listing.md)
+- [One page that a webhook refused held up all others for good](bug-refused-page-blocks-all.md)
+- [A site whose disk hangs is not seen to run beside its clone](bug-relay-drops-the-sign-of-life.md)
+- [A renamed field resolves pages and leaves rules SAFE](bug-renamed-field-is-safe.md)
+- [A repeated `rules apply` silently undid another's edit](bug-repeated-apply-undoes-edit.md)
+- [Several flooded rules make a report that the coordinator must refuse](bug-report-outgrows-its-link.md)
+- [Made-up keys filled the leader's memory with resolved alerts](bug-resolved-alerts-pile-up.md)
+- [A restart after a flood leaves every customer UNCERTAIN](bug-restart-after-flood-doubts-all.md)
+- [A customer that is down turns SAFE after a restart that follows an edit](bug-restart-forgets-silent-key.md)
+- [`status --check` passed for a site with no input, after its restart](bug-restart-passes-for-input.md)
+- [A site's restart left a failing customer SAFE for up to a minute past its deadline](bug-restart-puts-off-a-slow-alert.md)
+- [A restart brings back a key that had been forgotten](bug-restart-revives-forgotten-key.md)
+- [After a restore of the store, an incident that was going on was SAFE, and its page resolved](bug-restore-resolves-a-firing-page.md)
+- [After etcd was restored, every finished incident paged again](bug-restored-store-replays-pages.md)
+- [A new leader leaves out a site that had just come back](bug-returned-site-is-still-marked-silent.md)
+- [A revoked coordinator is shown the new admin token, and a revoked etcd is trusted](bug-revoked-coordinator-gets-new-token.md)
+- [A coordinator trusts a member of etcd that has been revoked](bug-revoked-etcd-is-trusted.md)
+- [Rolling a coordinator back resolved the pages of every rule with `for`](bug-rollback-resolves-pages.md)
+- [`rules test` gave its sites no name](bug-rules-test-has-no-site-name.md)
+- [`rules test` took a lull for a recovery](bug-rules-test-restarts-for.md)
+- [Fleets that shared an Alertmanager hid each other's death](bug-shared-alertmanager-hides-dead-fleet.md)
+- [One site could end a term every second](bug-site-cuts-coordinators-apart.md)
+- [One site could take all of a standby's memory](bug-site-exhausts-standby-memory.md)
+- [A claim that took over 700 ms threw away the candidate's cut](bug-slow-claim-throws-away-a-cut.md)
+- [Nobody led while a standby had started without the store](bug-standby-starts-without-the-store.md)
+- [A large storm had a healthy leader replaced](bug-storm-deposes-leader.md)
+- [During a growing storm, other alerts lapsed in Alertmanager](bug-storm-lets-other-alerts-lapse.md)
+- [An event stream goes on after its token is withdrawn](bug-stream-outlives-its-token.md)
+- [Thousands of customers that fail together fire after the 3 s](bug-sudden-storm-is-late.md)
+- [`tail` drops a rotated file that is compressed before its turn](bug-tail-drops-waiting-file.md)
+- [`tail` counts a whole log twice after a power loss, or after `sed -i`](bug-tail-resends-log.md)
+- [`tail` sends nothing more once a part of a gzip log is cut short](bug-tail-stops-at-cut-gzip.md)
+- [After a takeover, a key that has just recovered fires again on an older cut](bug-takeover-pages-on-an-older-cut.md)
+- [A forgotten `https://` sends the admin token in the clear](bug-token-sent-in-clear.md)
+- [A group that was asked for by a value that no key can have was SAFE](bug-undeclared-value-is-safe.md)
+- [A lull counted toward `keep_firing_for`](bug-undefined-spell-ends-keep-firing.md)
+- [A key was SAFE past its deadline after the leader had spent a lease on fetching](bug-wait-lapses-while-fetching.md)
+- [`watch` printed incidents that were over before it began](bug-watch-replays-old-incidents.md)

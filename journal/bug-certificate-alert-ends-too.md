@@ -1,6 +1,6 @@
 # The warning that a certificate would end resolved when it did
 
-**Fixed.**
+**Fixed.** Its reproduction is `certificate_alert_ends_too`.
 
 **How it showed.** `SafezoneCertificateEndsSoon` resolved at the moment that the site stopped taking records.
 

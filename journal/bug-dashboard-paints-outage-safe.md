@@ -1,6 +1,6 @@
 # The dashboard painted a time with no coordinator green
 
-**Fixed.**
+**Fixed.** Its reproduction is `dashboard_paints_outage_safe`.
 
 **How it showed.** No coordinator ran for 20 s, and the value was far across for half of that. Afterward the strip was SAFE throughout, and the page said "SAFE since" a time before it.
 

@@ -1,6 +1,6 @@
 # A rule grouped by a field such as `3ds` never reached Alertmanager
 
-**Fixed.**
+**Fixed.** Its reproduction is `digit_field_never_pages`.
 
 **How it showed.** The rule was accepted and fired, and Alertmanager answered 400.
 

@@ -1,6 +1,6 @@
 # A flood of one rule's pages made other rules' pages vanish
 
-**Fixed.**
+**Fixed.** Its reproduction is `firing_flood_loses_other_pages`.
 
 **How it showed.** While a webhook was away, made-up hosts fired and resolved. One real incident of another rule was never heard of, and a second stayed open for good.
 

@@ -1,6 +1,6 @@
 # An interrupted first start stopped every later one
 
-**Fixed.**
+**Fixed.** Its reproduction is `first_start_spoils_store`.
 
 **How it showed.** A lone coordinator's first start met a full disk. Every later start failed with `I/O error: invalid data`. A truncated `store.redb` aborted with a panic.
 

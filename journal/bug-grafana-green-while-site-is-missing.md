@@ -1,6 +1,6 @@
 # Grafana showed no rule firing or pending while a site was missing
 
-**Fixed.**
+**Fixed.** Its reproduction is `grafana_green_while_site_is_missing`.
 
 **How it showed.** One region was FIRING and another rule was waiting out its `for`, while a site elsewhere was missing. Both panels were a green 0.
 

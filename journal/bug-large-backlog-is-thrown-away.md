@@ -1,6 +1,6 @@
 # A large backlog of pages was thrown away at a failover
 
-**Fixed.**
+**Fixed.** Its reproduction is `large_backlog_is_thrown_away`.
 
 **How it showed.** With a webhook down, a flood took the saved pages past 256 MiB. The next leader called the note damaged, and every rule's waiting pages were lost.
 

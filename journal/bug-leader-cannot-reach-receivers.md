@@ -1,6 +1,6 @@
 # A leader that alone could not reach Alertmanager kept its place, and nobody was paged
 
-**Fixed.**
+**Fixed.** Its reproduction is `leader_cannot_reach_receivers`.
 
 **How it showed.** Only the leader's way to Alertmanager was cut. Both standbys could have paged, but it led for ever.
 

@@ -1,6 +1,6 @@
 # A page was 11 s late if the leader lost etcd just after storing the alert
 
-**Fixed.**
+**Fixed.** Its reproduction is `leader_loses_store_after_commit`.
 
 **How it showed.** The leader was cut off from etcd right after it stored FIRING. Streams had the alert at once, but on-call was paged 11 s later, and a crossing of 5 s was never notified.
 

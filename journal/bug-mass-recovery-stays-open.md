@@ -1,6 +1,6 @@
 # After a mass recovery, tens of thousands of pages stayed open
 
-**Fixed.**
+**Fixed.** Its reproduction is `mass_recovery_stays_open`.
 
 **How it showed.** 60,000 hosts were paged and then recovered together. The webhook got only the last 25,000 resolutions.
 

@@ -1,6 +1,6 @@
 # A missing site closed a rule's ticket as over
 
-**Fixed.**
+**Fixed.** Its reproduction is `missing_site_closes_rules_ticket`.
 
 **How it showed.** A rule had too few records throughout. Its `SafezoneUncertain` was closed whenever a site went missing, and opened again at its return.
 

@@ -1,6 +1,6 @@
 # A long storm grew each member of etcd by 1 GiB an hour
 
-**Fixed.**
+**Fixed.** Its reproduction is `pages_note_fills_etcds_memory`.
 
 **How it showed.** While 10,000 hosts fired and a few came and went, the leader wrote the whole note of its pages at every beat. etcd keeps its last 100,000 writes in memory.
 

@@ -1,6 +1,6 @@
 # A site that was retired and added again was not watched
 
-**Fixed.**
+**Fixed.** Its reproduction is `readded_site_is_not_watched`.
 
 **How it showed.** After `sites retire` and `sites add`, as the runbook says, the site was present but counted for no rule that goes by its region. Those rules were SAFE while it failed.
 

@@ -1,6 +1,6 @@
 # Readers that took no answers exhausted the leader's memory
 
-**Fixed.**
+**Fixed.** Its reproduction is `readers_exhaust_memory`.
 
 **How it showed.** While 10,000 groups fired, 2,000 connections asked for the list and read nothing. The leader reached 2.5 GiB.
 

@@ -1,6 +1,6 @@
 # A crowd of readers had each leader in turn replaced
 
-**Fixed.**
+**Fixed.** Its reproduction is `readers_stop_the_leader`.
 
 **How it showed.** 1,500 connections asked for `/v1/coverage` of 800 sites and 100 rules. Each leader missed its heartbeats, and the page was late or never came.
 

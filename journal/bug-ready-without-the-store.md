@@ -1,6 +1,6 @@
 # `/readyz` was 200 while every status got 503
 
-**Fixed.**
+**Fixed.** Its reproduction is `ready_without_the_store`.
 
 **How it showed.** A standby lost etcd while all was calm. A load balancer went on sending to it.
 

@@ -1,6 +1,6 @@
 # After etcd was restored, every finished incident paged again
 
-**Fixed.**
+**Fixed.** Its reproduction is `restored_store_replays_pages`.
 
 **How it showed.** etcd was put back from a snapshot while the coordinators ran. The webhook was sent `firing` for each incident since.
 

@@ -1,6 +1,6 @@
 # `rules test` gave its sites no name
 
-**Fixed.**
+**Fixed.** Its reproduction is `rules_test_has_no_site_name`.
 
 **How it showed.** With `by = ["site.name"]`, a case that expected SAFE passed on records that make a fleet fire.
 

@@ -1,6 +1,6 @@
 # `rules test` took a lull for a recovery
 
-**Fixed.**
+**Fixed.** Its reproduction is `rules_test_restarts_for`.
 
 **How it showed.** A rule fired, had too few records for a while, and was then across again. A fleet is FIRING at once. `rules test` began `for` anew.
 

@@ -1,6 +1,6 @@
 # Fleets that shared an Alertmanager hid each other's death
 
-**Fixed.**
+**Fixed.** Its reproduction is `shared_alertmanager_hides_dead_fleet`.
 
 **How it showed.** One fleet's watchdog kept the dead man's switch quiet after the other had died, and each closed the other's tickets about a site of the same name.
 

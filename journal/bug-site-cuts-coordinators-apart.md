@@ -1,6 +1,6 @@
 # One site could end a term every second
 
-**Fixed.**
+**Fixed.** Its reproduction is `site_cuts_coordinators_apart`.
 
 **How it showed.** A site sent a message that a standby could just decode. The leader refused the relayed copy, closed its link from that standby, and lost its majority.
 

@@ -1,6 +1,6 @@
 # One site could take all of a standby's memory
 
-**Fixed.**
+**Fixed.** Its reproduction is `site_exhausts_standby_memory`.
 
 **How it showed.** A site sent reports of 110 kB that decode to 47 MB each, on four links. The standby reached 3 GiB in seconds.
 

@@ -1,6 +1,6 @@
 # During a growing storm, other alerts lapsed in Alertmanager
 
-**Fixed.**
+**Fixed.** Its reproduction is `storm_lets_other_alerts_lapse`.
 
 **How it showed.** While a storm kept changing in size, no other alert was repeated. After 15 minutes Alertmanager called it resolved, and one that restarted never got it back.
 

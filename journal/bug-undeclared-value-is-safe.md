@@ -1,6 +1,6 @@
 # A group that was asked for by a value that no key can have was SAFE
 
-**Fixed.**
+**Fixed.** Its reproduction is `undeclared_value_is_safe`.
 
 **How it showed.** Every record had the origin `north`, which the category does not declare, and the version `1.5`, and every one failed. `?origin=north` and `?version=1.5` were answered SAFE.
 

@@ -1,6 +1,6 @@
 # `watch` printed incidents that were over before it began
 
-**Fixed.**
+**Fixed.** Its reproduction is `watch_replays_old_incidents`.
 
 **How it showed.** At its first reconnection, `watch` printed FIRING for a host that had recovered before it was started. After a 410 it had the opposite fault: a group that recovered in the gap stayed FIRING in its output.
 
