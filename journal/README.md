@@ -109,6 +109,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
 - [`tail` loses its place in a log that is damaged or edited beyond recognition](bug-tail-loses-its-place.md)
+- [Eight fresh seeds fail, and are not traced](bug-untraced-seeds.md)
 
 ### Fixed
 

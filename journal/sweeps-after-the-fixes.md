@@ -29,3 +29,5 @@ None crashed. One more range, from 880006550, was stopped for a newer build afte
 The checker and the generator are harsher than at `010f926`, so these rates cannot be compared with [the earlier ones](last-wrong-answers.md).
 
 `scripts/plant-bugs.py` caught all 24 of its bugs on `ecacfd6` with the reviewed checker. Later commits were only checked for whether its edits still fit.
+
+A later sweep of 18,000 seeds, after the last of these fixes, is in [its own file](bug-untraced-seeds.md).
