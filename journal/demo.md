@@ -5,7 +5,7 @@ product wins by most where there are many customers, so the demo now has 2,000, 
 
 ## Measuring push
 
-Push's bytes here are in its earlier code. [With a fair one](fair-push.md) they are fewer, so the demo now prints a smaller saving in bytes.
+Push's bytes here are in its earlier code. [With a fair one](fair-push.md) they are fewer, so the shares of bytes below no longer hold. For the whole story, one run at `010f926` printed 115% of push's bytes, where the last table here has 39%.
 
 With groups, push's bytes depend on which keys changed, so no formula gives them. The demo records every request that a site
 acknowledged, and the loss of the site, and replays them through the backtest's `push`. That sends only the sums that changed, and sends those of a rule
