@@ -1,10 +1,13 @@
-# `audit` can be refused while the store lacks an edit
+# `audit` could be refused while the store lacked an edit
 
-**Open.** It came with the fix that lets [untouched rules page](bug-lost-edit-doubts-every-rule.md) while the store is behind. No fix has been tried.
+**Fixed.** It came with the fix that lets [untouched rules page](bug-lost-edit-doubts-every-rule.md) while the store is behind.
 
 **How it showed.** The outside check audited a partial finding after a store was lost, and the sites refused.
 
-**Cause.** The finding names the store's configuration. The sites are not sent that while it lacks an edit, and a site audits only by a configuration that it has run.
-It could accept one in which that rule is defined as in one that it has run.
+**The cause.** The finding names the store's configuration. The sites keep their own while the store lacks an edit, and a site audited only by a configuration that it had run.
 
-**Test.** `lost_store::a_finding_can_be_audited_while_the_store_is_behind` is expected to fail.
+**The fix.** A site also notes each configuration that a leader sends it and that it does not run. To accept any file that defines the rule alike was rejected: the site would have to parse whatever a holder of the read token sends.
+
+**The test.** `lost_store::a_finding_can_be_audited_while_the_store_is_behind`.
+
+**The cost.** One small write at each site for each edit of a store that is behind.

@@ -19,8 +19,8 @@ a claim would need an operator. Version numbers repeat once the old store is edi
 
 **The tests.** The stories in `crates/protocol/tests/stories/lost_store.rs`, and on real processes `crates/safezone/tests/fleet/lost_store.rs`, which follows the runbook.
 
-**The cost.** A few bits in each report and order, one more save of a site's state for each edit, and up to 5 KB in each claim and edit. Until the operator acts,
-[rules page only as partial findings](bug-lost-edit-doubts-every-rule.md), and lost ones not at all.
+**The cost.** A few bits in each report and order, one more save of a site's state for each edit, and up to 8 KB in each claim and edit. Until the operator acts,
+nothing is SAFE, and only [the rules that no lost edit touched](bug-lost-edit-doubts-every-rule.md) fire.
 
 An incident that is open may page once more, since an empty store has no record of what a webhook was told. That is the repeat with a new id
 that [pages.md](../docs/reference/pages.md) allows after a cold start: had any coordinator kept running, its claim would have restored the store.

@@ -84,7 +84,11 @@ impl Inspector {
         let mut troubles = Vec::new();
         let rules: HashMap<_, _> = stored.rules.set.rules().iter().map(|rule| (&rule.name, rule)).collect();
         for RuleView { name, reason, .. } in &health.view.rules {
-            let (Some(rule), Some(reason)) = (rules.get(name), reason) else { continue };
+            // A rule that fires names no reason, but the store must be mended all the same.
+            let behind = stored.lineage.lost.map(|(site, _)| Reason::StoreBehind(site));
+            let (Some(rule), Some(reason)) = (rules.get(name), reason.as_ref().or(behind.as_ref())) else {
+                continue;
+            };
             let faulty_site = match *reason {
                 Reason::MissingSites | Reason::Maintenance => None,
                 Reason::DuplicateSite(site)
@@ -186,7 +190,9 @@ pub(crate) fn of_destination(now_ms: u64, destination: &str) -> Trouble {
 }
 
 fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trouble {
-    let summary = format!("{} is UNCERTAIN: {explanation}", rule.name);
+    let state =
+        if matches!(reason, Reason::StoreBehind(_)) { "UNCERTAIN unless it fires" } else { "UNCERTAIN" };
+    let summary = format!("{} is {state}: {explanation}", rule.name);
     let evidence = Evidence {
         status: Some("UNCERTAIN".into()),
         summary,

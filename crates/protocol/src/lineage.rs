@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 
+use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
 use crate::{SiteId, Tick};
@@ -21,6 +22,28 @@ pub struct Edition {
     pub since: Tick,
     /// See [`crate::store::Fleet::digest_with`].
     pub digest: u64,
+    /// A digest of the members' names alone, or 0 if they are not known.
+    #[serde(default)]
+    pub members: u32,
+    /// The same with their labels.
+    #[serde(default)]
+    pub labels: u32,
+}
+
+/// What a store may have lost of the fleet, beside any rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct FleetLoss {
+    members: bool,
+    labels: bool,
+    end_of_maintenance: bool,
+}
+
+impl FleetLoss {
+    /// Whether a rule may be over other sites than the store says. `has_excluded` says that it leaves some out for maintenance.
+    pub fn touches(self, rule: &Rule, has_excluded: bool) -> bool {
+        let reads_labels = rule.sites.is_some() || rule.by.iter().any(|entry| entry.field().is_none());
+        self.members || (self.labels && reads_labels) || (self.end_of_maintenance && has_excluded)
+    }
 }
 
 /// The editions that a store knows of.
@@ -54,15 +77,24 @@ impl Lineage {
             && !self.editions.contains(&edition)
     }
 
-    /// A maintenance has been cut short. Were the store to lose that, it would say SAFE without a site that is missing.
-    pub(crate) fn note_early_end(&mut self, tick: Tick, digest: u64) {
-        self.editions.push(Edition { since: tick, digest });
+    /// Adds to `loss` how the fleet of a lost edition differs from the one in force.
+    pub(crate) fn add_fleet_loss(&self, loss: &mut FleetLoss, lost: Edition) {
+        let current = self.current().unwrap_or_default();
+        loss.members |= lost.members != current.members;
+        loss.labels |= lost.labels != current.labels;
+        loss.end_of_maintenance |= self.maintenance.contains(&lost.since);
     }
 
-    /// The rules and the fleet have this digest from `tick` on. If that is what was lost, the store has been mended.
-    pub(crate) fn note_edit(&mut self, tick: Tick, digest: u64) {
+    /// A maintenance has been cut short. Were the store to lose that, it would say SAFE without a site that is missing.
+    pub(crate) fn note_early_end(&mut self, edition: Edition) {
+        self.editions.push(edition);
+    }
+
+    /// The rules and the fleet are now of this edition. If that is what was lost, the store has been mended.
+    pub(crate) fn note_edit(&mut self, edition: Edition) {
+        let Edition { since: tick, digest, .. } = edition;
         if self.current().is_none_or(|current| current.digest != digest) {
-            self.editions.push(Edition { since: tick, digest });
+            self.editions.push(edition);
         }
         let is_made_again = |lost: &Edition| lost.digest == digest && !self.maintenance.contains(&lost.since);
         if let Some(lost) = self.lost.map(|(_, lost)| lost).filter(is_made_again) {
@@ -96,12 +128,12 @@ mod tests {
     use super::*;
 
     fn edition(since: u64, digest: u64) -> Edition {
-        Edition { since: Tick(since), digest }
+        Edition { since: Tick(since), digest, ..Edition::default() }
     }
 
     fn of(edits: impl IntoIterator<Item = (u64, u64)>) -> Lineage {
         let mut lineage = Lineage::default();
-        edits.into_iter().for_each(|(tick, digest)| lineage.note_edit(Tick(tick), digest));
+        edits.into_iter().for_each(|(tick, digest)| lineage.note_edit(edition(tick, digest)));
         lineage
     }
 
@@ -128,9 +160,9 @@ mod tests {
     fn only_the_latest_lost_edition_mends_a_store() {
         let mut lineage = of([(0, 1)]);
         [edition(20, 3), edition(10, 2)].into_iter().for_each(|lost| lineage.note_lost(SiteId(0), lost));
-        lineage.note_edit(Tick(30), 2);
+        lineage.note_edit(edition(30, 2));
         assert!(lineage.lost.is_some());
-        lineage.note_edit(Tick(40), 3);
+        lineage.note_edit(edition(40, 3));
         assert_eq!((lineage.lost, lineage.current()), (None, Some(edition(40, 3))));
         assert!(!lineage.lacks(edition(10, 2)) && lineage.lacks(edition(25, 4)));
     }

@@ -195,6 +195,8 @@ pub enum BlindSpot {
     Unwatched(SiteId),
     /// See [`Reason::UnknownPast`].
     UnknownPast,
+    /// See [`Reason::StoreBehind`].
+    StoreBehind(SiteId),
 }
 
 impl From<BlindSpot> for Reason {
@@ -204,6 +206,7 @@ impl From<BlindSpot> for Reason {
             BlindSpot::NoKeys(site) => Self::NoKeys(site),
             BlindSpot::Unwatched(site) => Self::Incomplete(site, Caveat::TooManyGroups),
             BlindSpot::UnknownPast => Self::UnknownPast,
+            BlindSpot::StoreBehind(site) => Self::StoreBehind(site),
         }
     }
 }

@@ -60,7 +60,8 @@ impl UnknownPast {
         let Report { term, rules_digest, .. } = *report;
         let first = self.first_reports.entry(site).or_insert_with(|| {
             let since = Tick::at(term.0.saturating_mul(1_000));
-            let edition = Edition { since, digest: stored.fleet.digest_with(rules_digest) };
+            let edition =
+                Edition { since, digest: stored.fleet.digest_with(rules_digest), ..Edition::default() };
             Some(FirstReport { term, rules_digest, edition })
         });
         let is_apart = report.edition.is_none() && rules_digest != stored.rules.set.digest();

@@ -49,13 +49,14 @@ pub enum Refusal {
     Disk(String),
 }
 
-/// Each request but `batches` replaces the one before it.
+/// Each request but `batches` and `auditable` replaces the one before it.
 #[derive(Default)]
 pub struct Requests {
     pub batches: Vec<Submission>,
     pub term: Option<Term>,
     pub edition: Option<Option<Edition>>,
     pub rules: Option<Arc<RuleSet>>,
+    pub auditable: Vec<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
     pub lost_through: Option<Tick>,
     pub heard: Option<Predecessor>,

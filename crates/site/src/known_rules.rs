@@ -1,4 +1,4 @@
-//! The rule files that this site has run, by hash.
+//! The rule files that this site has run or has been sent by a leader, by hash.
 //!
 //! An audit names the file to work with. A file can be made to cost any amount of memory and time, so a site works
 //! only with those that an administrator has applied, and a token that can only read cannot bring its own.

@@ -182,6 +182,9 @@ impl Uplink {
                     self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))
                 }
                 Output::RenewLog(log) => self.shared.inbox.ask(|requests| requests.renew_log = Some(log)),
+                Output::AllowAudits(rules) => {
+                    self.shared.inbox.ask(|requests| requests.auditable.push(rules))
+                }
                 Output::Install(rules) if rules.source() == self.rules.source() => {}
                 Output::Install(rules) => {
                     tracing::info!(rules = rules.rules().len(), "installing new rules");

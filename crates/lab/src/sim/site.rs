@@ -402,6 +402,7 @@ impl SiteHost {
                 Output::Heard(process) => {
                     (self.log.unheard_start, self.log.last_heard) = (None, Some(process))
                 }
+                Output::AllowAudits(_) => {}
                 Output::Install(rules) => {
                     self.log.rules = rules.clone();
                     process.sequencer.install(rules);

@@ -74,6 +74,8 @@ pub enum Output {
     Heard(Predecessor),
     /// Save these rules, and seal ticks with them as soon as can be. Sealing must not pause meanwhile.
     Install(Arc<RuleSet>),
+    /// The leader's statuses name these rules, although this site keeps its own for now. Accept audits by them.
+    AllowAudits(Arc<RuleSet>),
     /// This log was rolled back. If it is still the current one, give it a new id.
     RenewLog(LogId),
     /// Input up to this tick was lost. Save that, and seal ticks with [`Caveat::LostInput`] while it is in a window.
@@ -361,6 +363,8 @@ impl Site {
             // A leader of an earlier release knows nothing of editions.
             if order.edition.is_none() {
                 self.run_plan();
+            } else if !order.replaces_edition {
+                self.outputs.push_back(Output::AllowAudits(self.plan.rules.clone()));
             }
         }
     }

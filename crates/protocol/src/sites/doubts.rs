@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use crate::lineage::FleetLoss;
 use crate::message::RuleIndex;
-use crate::{Caveat, Reason, SiteId, Tick};
+use crate::{Caveat, Edition, Lineage, Reason, SiteId, Tick};
 
 /// The doubts about one set of sites, gathered once for all the rules over that set.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -12,8 +13,10 @@ pub(crate) struct Doubts {
     pub missing: Vec<SiteId>,
     /// A site that keeps dropping out.
     pub flapping: Option<SiteId>,
-    /// A site that has followed an edit which the store lacks.
-    pub(super) ahead: Option<SiteId>,
+    /// A site that has followed an edit which the store lacks. No rule is SAFE while there is one.
+    pub ahead: Option<SiteId>,
+    /// What such edits may have changed of the fleet. A rule that this touches is not FIRING either.
+    pub fleet_loss: FleetLoss,
     pub(super) duplicate: Option<SiteId>,
     /// The latest loss of input.
     pub(super) loss: Option<(Tick, SiteId)>,
@@ -29,7 +32,14 @@ impl Doubts {
         let caveat =
             || self.caveats.get(&rule).map(|(site, caveat)| Reason::Incomplete(*site, caveat.clone()));
         let duplicate = self.duplicate.map(Reason::DuplicateSite);
-        self.ahead.map(Reason::StoreBehind).or(duplicate).or(missing).or(lost).or_else(caveat)
+        let reason = duplicate.or(missing).or(lost).or_else(caveat)?;
+        // A store that is behind may be the cause: a site says that it is filling a rule which it defines otherwise.
+        Some(self.ahead.map_or(reason, Reason::StoreBehind))
+    }
+
+    pub(super) fn add_lost_edition(&mut self, site: SiteId, edition: Edition, lineage: &Lineage) {
+        self.ahead.get_or_insert(site);
+        lineage.add_fleet_loss(&mut self.fleet_loss, edition);
     }
 
     /// A site whose lost input still matters at `tick` to a rule that reaches back so far.

@@ -135,6 +135,12 @@ impl SiteProgress {
             is_news = self.reported.uncounted != report.uncounted;
             self.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
         }
+        // Only its caveats say which rules it defines otherwise, so they must be known before any of its sums are judged.
+        let is_unknown = |it: &(RuleIndex, Caveat)| it.1 == Caveat::Filling && !self.caveats.contains(it);
+        if same_rules && self.lost_edition.is_some() && report.caveats.iter().any(is_unknown) {
+            self.caveats.clone_from(&report.caveats);
+            is_news = true;
+        }
         let lacks_rules = !same_rules && self.rules_digest != Some(report.rules_digest);
         self.rules_digest = Some(report.rules_digest);
         if self.confirmed.follow_process(incarnation) | self.log.check(report) | lacks_rules {

@@ -66,6 +66,8 @@ pub enum Place {
     Allowance,
     EditionSince,
     EditionDigest,
+    EditionMembers,
+    EditionLabels,
 
     /// A number that is expected to be near 0, and is not remembered.
     None,

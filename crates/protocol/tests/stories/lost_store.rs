@@ -3,7 +3,7 @@
 use safezone_protocol::store::{Fleet, Maintenance, Stored};
 use safezone_protocol::{Edition, Reason, SiteId, Status, Tick};
 
-use crate::stage::{SKEWED, Stage, config};
+use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config};
 
 fn is_behind(stage: &Stage) -> bool {
     matches!(stage.changes.last().unwrap().status, Status::Uncertain { reason: Reason::StoreBehind(_), .. })
@@ -151,7 +151,9 @@ fn a_site_that_was_away_during_edits_follows_them() {
 #[test]
 fn one_site_that_makes_up_an_edition_is_named_and_leaves_nothing_behind() {
     let mut stage = Stage::settled(1);
-    stage.forgery = Some(|report| report.edition = Some(Edition { since: Tick(u64::MAX), digest: 1 }));
+    stage.forgery = Some(|report| {
+        report.edition = Some(Edition { since: Tick(u64::MAX), digest: 1, ..Edition::default() })
+    });
     stage.run(10_000);
     let status = &stage.changes.last().unwrap().status;
     assert!(matches!(status, Status::Uncertain { reason: Reason::StoreBehind(SiteId(2)), .. }), "{status:?}");
@@ -166,7 +168,9 @@ fn one_site_of_two_that_makes_up_an_edition_leaves_nothing_behind() {
     let mut stage = Stage::settled(1);
     stage.edit_fleet(|fleet| fleet.sites[0].retired = true);
     stage.run(3_000);
-    stage.forgery = Some(|report| report.edition = Some(Edition { since: Tick(u64::MAX), digest: 1 }));
+    stage.forgery = Some(|report| {
+        report.edition = Some(Edition { since: Tick(u64::MAX), digest: 1, ..Edition::default() })
+    });
     stage.run(10_000);
     assert!(is_behind(&stage));
     assert_eq!(stage.back_up().lineage.lost, None);
@@ -179,7 +183,9 @@ fn one_site_of_two_that_makes_up_an_edition_leaves_nothing_behind() {
 #[test]
 fn a_confirmation_covers_one_site_whose_edition_is_dated_in_the_future() {
     let mut stage = Stage::settled(1);
-    stage.forgery = Some(|report| report.edition = Some(Edition { since: Tick(1 << 40), digest: 1 }));
+    stage.forgery = Some(|report| {
+        report.edition = Some(Edition { since: Tick(1 << 40), digest: 1, ..Edition::default() })
+    });
     stage.run(10_000);
     let (leader, now) = stage.first();
     leader.confirm_store(now).unwrap();
@@ -315,10 +321,64 @@ fn a_rule_that_no_lost_edit_touched_still_pages_and_one_that_was_redefined_does_
     assert!(!crossed_after_losing(move_limit).has_paged());
 }
 
-/// A known issue: see journal/bug-lost-edit-doubts-every-rule.md.
+fn is_firing(stage: &Stage) -> bool {
+    matches!(stage.changes.last().unwrap().status, Status::Firing(_))
+}
+
 #[test]
-#[should_panic(expected = "it does not fire")]
 fn a_rule_that_no_lost_edit_touched_fires_before_the_store_is_mended() {
-    let status = crossed_after_losing(edit_rules).last_change.unwrap().status;
-    assert!(matches!(status, Status::Firing(_)), "it does not fire: {status:?}");
+    // The rule goes by no label.
+    for edit in [edit_rules, label] {
+        let mut stage = crossed_after_losing(edit);
+        assert!(is_firing(&stage), "it does not fire: {:?}", stage.last_change);
+        stage.windows[0] = CALM;
+        assert_held(&mut stage);
+        edit(&mut stage);
+        let transcript = stage.run(3_000);
+        assert!(is_safe(&stage), "{transcript}");
+    }
+}
+
+#[test]
+fn a_group_fires_after_its_wait_and_through_a_failover_while_the_store_is_behind() {
+    let rule = "value = 'mean(status >= 500)'\nabove = 0.2\nfor = '8s'";
+    let mut stage = Stage::keyed(3, rule);
+    let empty = stage.back_up();
+    stage.run(5_000);
+    stage.apply_rules(&format!("{KEYED_CONFIG}{rule} # edited"));
+    stage.run(3_000);
+    stage.restore(empty);
+    stage.run(6_000);
+    stage.set(1, "acme", [2_000, 2_000]);
+    stage.run(7_000);
+    assert_eq!(stage.answer_for("acme"), Some("UNCERTAIN"));
+    stage.run(4_000);
+    assert_eq!(["acme", "bolt"].map(|it| stage.answer_for(it)), [Some("FIRING"), Some("UNCERTAIN")]);
+    stage.dead = stage.back_up().leader.map(|leader| leader.0);
+    let transcript = stage.run(3_000);
+    assert!(is_firing(&stage), "{transcript}");
+    stage.set(1, "acme", [2_000, 0]);
+    let transcript = stage.run(20_000);
+    assert!(is_behind(&stage) && !transcript.contains("SAFE"), "{transcript}");
+}
+
+#[test]
+fn a_rule_whose_sites_a_lost_edit_may_have_changed_pages_only_as_a_partial_finding() {
+    let retire = |stage: &mut Stage| stage.edit_fleet(|fleet| fleet.sites[2].retired = true);
+    let stage = crossed_after_losing(retire);
+    assert!(stage.has_paged() && is_behind(&stage));
+
+    let mut stage = Stage::with_config(1, &config("10s", "sites = \"region != 'eu'\""));
+    stage.run(5_000);
+    stage.edit_fleet(|fleet| {
+        fleet.sites.iter_mut().for_each(|site| _ = site.labels.insert("region".into(), "us".into()));
+    });
+    stage.run(5_000);
+    let old = stage.back_up();
+    label(&mut stage);
+    stage.run(3_000);
+    stage.restore(old);
+    stage.windows[1] = SKEWED;
+    stage.run(6_000);
+    assert!(stage.has_paged() && is_behind(&stage));
 }

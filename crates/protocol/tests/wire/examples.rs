@@ -279,7 +279,8 @@ pub fn flooded_view(hashes: std::ops::Range<u32>) -> PeerMessage {
     message
 }
 
-const EDITION: Option<Edition> = Some(Edition { since: Tick(17_989_000_000), digest: !DIGEST });
+const EDITION: Option<Edition> =
+    Some(Edition { since: Tick(17_989_000_000), digest: !DIGEST, members: 0x1234_5678, labels: 0x9abc_def0 });
 
 /// From a site that has followed an edit.
 pub fn report_with_an_edition() -> Report {

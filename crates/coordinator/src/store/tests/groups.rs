@@ -190,7 +190,9 @@ fn a_record_of_an_earlier_release_still_reads_the_same() {
 #[test]
 fn why_an_alert_is_not_safe_and_how_the_fleet_last_changed_are_stored() {
     for blind_spot in
-        [BlindSpot::LateRecords, BlindSpot::NoKeys, BlindSpot::Unwatched, |_| BlindSpot::UnknownPast]
+        [BlindSpot::LateRecords, BlindSpot::NoKeys, BlindSpot::Unwatched, BlindSpot::StoreBehind, |_| {
+            BlindSpot::UnknownPast
+        }]
     {
         let mut commit = specimen();
         let state = commit.alerts[0].1.as_mut().unwrap();

@@ -145,4 +145,7 @@ fn a_store_that_is_behind_is_a_ticket_at_once_and_blames_no_site() {
     assert_eq!(story.at(1, None).len(), 1);
     assert!(story.first_alert().evidence.summary.contains("StoreBehind"));
     story.expect(600, "", &[]);
+    // The rule names no reason while it fires.
+    story.reason = None;
+    story.expect(1_200, "", &[]);
 }
