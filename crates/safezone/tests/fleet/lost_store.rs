@@ -51,7 +51,9 @@ async fn recover_the_rules(cluster: &Cluster) {
     let post = post.header("content-type", "application/x-ndjson").body("{\"status\": 502}\n".repeat(10));
     post.send().await.unwrap().error_for_status().unwrap();
     apply(cluster, &rules_of_a_site(cluster));
-    until(cluster, "errors", "reason_code", "store_behind").await;
+    // The store still lacks a label, which neither rule goes by.
+    assert_eq!(until(cluster, "errors", "status", "FIRING").await["value"], 10.0);
+    until(cluster, "busy", "reason_code", "store_behind").await;
 }
 
 #[tokio::test]
@@ -71,6 +73,7 @@ async fn a_restored_store_destroys_nothing_and_serves_once_it_is_confirmed() {
     cluster.restart(COORDINATOR).await.unwrap();
     recover_the_rules(&cluster).await;
     run(&cluster, &["store", "confirm"]);
+    until(&cluster, "busy", "status", "SAFE").await;
     assert_eq!(until(&cluster, "errors", "status", "FIRING").await["value"], 10.0);
 }
 
@@ -96,6 +99,7 @@ async fn a_fleet_goes_from_one_coordinator_to_three_and_loses_no_record() {
             run(&three, &["sites", "label", name, &format!("{label}={}", value.as_str().unwrap())]);
         }
     }
+    until(&three, "busy", "status", "SAFE").await;
     assert_eq!(until(&three, "errors", "status", "FIRING").await["value"], 10.0);
 }
 
