@@ -1,8 +1,10 @@
 //! Each plan named `checker-*` passes because of one excuse. Here its record is falsified, so that the excuse does not fit.
 
-use safezone_coordinator::json::State;
+use safezone_coordinator::json::{Cut, Partial, State};
+use safezone_protocol::Tick;
+use safezone_rules::RuleSet;
 
-use super::wrong_or_late::{add_fault, find, with_other_rules};
+use super::wrong_or_late::{add_fault, find, keyed, sound, with_other_rules};
 use super::*;
 use crate::promises::Severity::{Late, Wrong};
 use crate::promises::{FaultKind, Promise};
@@ -97,4 +99,45 @@ fn the_doubt_after_a_new_log_id_is_no_longer_than_it_has_to_be() {
 fn names_that_fit_a_report_with_its_framing_are_owed_a_status() {
     let verdict = falsified("two-long-names-fill-a-report", |record| record.report_bytes = Some(2048 + 100));
     find(&verdict, Promise::UncertainOnlyWithCause, Late);
+}
+
+#[test]
+fn a_count_over_no_site_is_not_across() {
+    let rules = "window = '10s'\nlease = '3s'\nrule = [{ name = 'silence', value = 'count()', below = 5 }]";
+    let isolate = |site| episode(40_000, 15_000, Fault::Isolate(Target::Site(site), Way::Both));
+    let (rules, episodes) = (RuleSet::parse(rules).unwrap().into(), (0..3).map(isolate).collect());
+    let mut record = sound(&Plan { rules, episodes, ..plan(1, 3, FLOOD).0 });
+    let blind = record.sightings.iter().find(|seen| seen.status.missing_sites.len() == 3).unwrap();
+    let (epoch, tick) = (blind.status.epoch, Tick::at(blind.at_ms).0 - 2);
+    for seen in record.sightings.iter_mut().filter(|seen| seen.status.epoch == epoch) {
+        seen.status.partial = Some(Partial { across: true, value: Some(0.0), pending_since_tick: None });
+        seen.status.cut_tick = Some(tick);
+    }
+    let (value, sites) = (Some(0.0), Vec::new());
+    let cut = Cut { epoch, tick, value, sites, across: true, partial: true, ..record.cuts[0].clone() };
+    record.cuts.push(cut);
+    assert_says(&promises::check(&record), "it is across only for a count over no site");
+}
+
+/// Each site has room for two of the three keys. All are across, also while one site is missing.
+fn record_with_too_little_room() -> Record {
+    let mut plan = keyed("1", "max_groups = 2");
+    plan.episodes.push(episode(40_000, 20_000, Fault::Isolate(Target::Site(0), Way::Both)));
+    sound(&plan)
+}
+
+#[test]
+fn the_partial_finding_of_a_key_that_may_have_had_no_room_has_a_true_value() {
+    let mut record = record_with_too_little_room();
+    for cut in record.cuts.iter_mut().filter(|cut| cut.partial && !cut.group.is_empty()) {
+        cut.value = cut.value.map(|value| value + 1.0);
+    }
+    assert_says(&promises::check(&record), "but the inputs at tick");
+}
+
+#[test]
+fn the_partial_finding_of_a_key_that_may_have_had_no_room_is_on_its_true_side() {
+    let mut record = with_other_rules(&record_with_too_little_room(), "above = 1\n", "above = 1e9\n");
+    record.sightings.retain(|seen| seen.status.group.is_empty() || seen.status.partial.is_some());
+    assert_says(&promises::check(&record), "it is on the other side of the limit in force");
 }
