@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass, replace
 
 import clocks
+import lost_edits
 import web
 from record import now_ms
 
@@ -236,6 +237,8 @@ def copy_disks(record, fault):
     with outage(record, Fault(fault.nodes, "pause", 0)):
         for node in fault.nodes:
             node.copy_disk()
+        if fault.nodes[0].role != "site":
+            record.add("backup", at=now_ms())
 
 
 def inject(record, load, fault):
@@ -248,6 +251,9 @@ def inject(record, load, fault):
         with outage(record, fault) as began:
             gates.close()
             time.sleep(fault.seconds)
+            if fault.disk != "kept" and any(node.role == "coordinator" for node in fault.nodes):
+                followed = [lost_edits.added_rule(text) for text in lost_edits.files_of(load.sites)]
+                record.add("cold_store", began=began, at=now_ms(), disk=fault.disk, followed=followed)
     if fault.disk == "kept":
         for site in sites:
             load.repeat_keys(site, began)

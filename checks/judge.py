@@ -12,6 +12,7 @@ from fractions import Fraction
 import options
 import workload
 from alerts import group_of, partial_is_across
+from lost_edits import is_behind
 from record import PROMISE_MS, TICK_MS
 from truth import SKEW_MS
 
@@ -32,6 +33,13 @@ def sightings(record):
     return sorted(record["event"] + answered_polls(record), key=lambda sighting: sighting["at"])
 
 
+def is_due(truth, due, status, start, end):
+    """While the store lacks an edit, `store_behind` is owed in place of SAFE. FIRING is owed as ever, since no edit touches these rules."""
+    if due == "SAFE" and is_behind(status):
+        return truth.may_lack_an_edit(start, end)
+    return status["status"] == due and not (due == "SAFE" and truth.lacks_an_edit(start, end))
+
+
 def waits(record, truth):
     """For each tick that begins 3 s on one side: how long after its end a stream held that status."""
     for rule in workload.RULES:
@@ -42,7 +50,7 @@ def waits(record, truth):
             if due not in ("SAFE", "FIRING") or not (truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span)):
                 continue
             held = max(bisect.bisect_right(events, start, key=lambda event: event["at"]) - 1, 0)
-            at = next((event["at"] for event in events[held:] if event["status"]["status"] == due), float("inf"))
+            at = next((event["at"] for event in events[held:] if is_due(truth, due, event["status"], *span)), float("inf"))
             yield rule, tick, due, max(at - start, 0)
 
 
@@ -68,7 +76,8 @@ def partial_findings_come_within_3_s(record, truth):
 def a_new_rule_is_decided_within_3_s(record, truth):
     for applied in record["apply"]:
         span = (applied["sent"], applied["at"] + PROMISE_MS)
-        if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span):
+        # No site is sent a new rule while the store lacks an edit.
+        if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span) and not truth.may_lack_an_edit(*span):
             said = {event["status"]["status"] for event in truth.alert(applied["rule"], ()).events if event["at"] <= span[1]}
             yield verdict(applied["at"], applied["code"] == 0 and said - {"UNCERTAIN"}, f"{applied} was followed by {said}")
             pages = [page for page in record["page"] if page["page"]["alert"]["labels"].get("rule") == applied["rule"] and page["at"] <= span[1]]
@@ -285,7 +294,28 @@ def a_healthy_fleet_is_never_uncertain(record, truth):
         # A rule with a long `for` sees the trial's first records at a heartbeat.
         first_at = truth.began + (truth.lease_ms + PROMISE_MS if alert.rule.for_s * 1000 >= truth.lease_ms else 0)
         if alert.rule is not workload.ADDED and first_at <= at < truth.ended and truth.fleet_is_whole(*span, alert.sites) and truth.coordinators_can_work(*span):
-            yield verdict(at, alert.is_certain_enough(status, *span), f"{alert} is UNCERTAIN: {status['reason']}")
+            stands_for_safe = is_behind(status) and truth.may_lack_an_edit(*span) and not alert.is_owed(True, at, sighting["at"])
+            yield verdict(at, stands_for_safe or alert.is_certain_enough(status, *span), f"{alert} is UNCERTAIN: {status['reason']}")
+
+
+def a_lost_edit_is_never_taken_for_calm(record, truth):
+    """Until the store is mended nothing is SAFE, no page of a rule resolves, and a ticket is open."""
+    for sighting in sightings(record):
+        status = sighting["status"]
+        if truth.lacks_an_edit(at := sighting.get("sent") or status["changed_at_unix_ms"], sighting["at"]):
+            yield verdict(at, status["status"] != "SAFE", f"the store lacks an edit, yet {status}")
+    pages = [{"at": page["at"], "labels": page["page"]["alert"]["labels"], "fires": page["page"]["state"] == "firing"} for page in record["page"]]
+    for word in pages + record["alertmanager_turn"]:
+        if word["labels"]["alertname"] in workload.RULES and truth.lacks_an_edit(word["at"], word["at"]):
+            # The resolution of an incident that ended before the loss may still have been waiting.
+            said = (event["status"]["status"] for event in reversed(truth.alert(word["labels"]["alertname"], ()).events) if event["at"] <= word["at"])
+            was_over = next((status for status in said if status != "UNCERTAIN"), None) == "SAFE"
+            yield verdict(word["at"], word["fires"] or was_over, f"the store lacks an edit, yet {word['labels']} resolved")
+    for poll in answered_polls(record):
+        span = (poll["sent"] - 2 * PROMISE_MS, poll["at"])
+        if is_behind(poll["status"]) and truth.lacks_an_edit(*span) and truth.coordinators_can_work(*span):
+            tickets = {str(turn["labels"]): turn["fires"] for turn in record["alertmanager_turn"] if turn["at"] <= poll["at"] and turn["labels"]["alertname"] == "SafezoneUncertain"}
+            yield verdict(poll["sent"], any(tickets.values()), "the store lacks an edit, and Alertmanager has no ticket")
 
 
 def lasting_sides(truth, rule):
@@ -383,4 +413,5 @@ JUDGES = {
     changes_are_true_at_their_cuts: "2, 5",
     a_healthy_fleet_is_never_uncertain: "6",
     a_new_rule_is_decided_within_3_s: "6",
+    a_lost_edit_is_never_taken_for_calm: "store",
 }

@@ -7,6 +7,7 @@ import judge_options
 import options
 import workload
 from alerts import partial_is_across
+from lost_edits import is_behind
 from record import PROMISE_MS, Record
 from truth import Truth
 
@@ -381,6 +382,66 @@ def a_missing_site_is_not_paged(record, truth):
     record["page"][:] = [page for page in record["page"] if page["page"]["alert"]["kind"] != "site_missing"]
 
 
+def while_an_edit_is_lost(truth, side):
+    """A rule, and the start of 3 s in which it was truly on that side and the store surely lacked an edit."""
+    starts = ((rule, (tick + 1) * 100) for rule, tick, due, _ in judge.waits(truth.record, truth) if due == side)
+    return middle((rule, start) for rule, start in starts if truth.lacks_an_edit(start - PROMISE_MS, start + PROMISE_MS))
+
+
+def a_lost_edit_leaves_a_rule_safe(record, truth):
+    middle(poll for poll in judge.answered_polls(record) if truth.lacks_an_edit(poll["sent"], poll["at"]))["status"]["status"] = "SAFE"
+
+
+def no_stream_tells_of_a_lost_edit(record, truth):
+    while_an_edit_is_lost(truth, "SAFE")
+    record["event"][:] = [event for event in record["event"] if not is_behind(event["status"])]
+
+
+def a_lost_edit_stops_other_rules_from_firing(record, truth):
+    while_an_edit_is_lost(truth, "FIRING")
+    for each in judge.sightings(record):
+        if each["status"]["status"] == "FIRING" and truth.may_lack_an_edit(each["at"], each["at"]):
+            each["status"] |= {"status": "UNCERTAIN", "reason_code": "store_behind"}
+
+
+def one_answer_blames_a_lost_edit_in_place_of_firing(record, truth):
+    polls = (poll for poll in decided_polls(record, truth) if poll["status"]["status"] == "FIRING" and truth.lacks_an_edit(poll["sent"], poll["at"]))
+    middle(polls)["status"] |= {"status": "UNCERTAIN", "reason_code": "store_behind"}
+
+
+def a_lost_edit_stops_the_pages_of_other_rules(record, truth):
+    firings = [(start, deadline) for rule in workload.RULES for side, start, deadline in judge.lasting_sides(truth, rule) if side == "FIRING"]
+    middle(span for span in firings if truth.lacks_an_edit(*span) and not truth.webhook_is_held_up(*span))
+    for page in record["page"]:
+        if truth.lacks_an_edit(page["at"], page["at"]) or page["at"] < truth.lacks[-1].asked:
+            page["page"]["state"] = "resolved"
+
+
+def a_lost_edit_resolves_a_page(record, truth):
+    rule, start = while_an_edit_is_lost(truth, "FIRING")
+    record.add("alertmanager_turn", at=start + PROMISE_MS, labels={"alertname": rule, "rule": rule}, fires=False)
+
+
+def a_lost_edit_raises_no_ticket(record, truth):
+    while_an_edit_is_lost(truth, "SAFE")
+    record["alertmanager_turn"][:] = [turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] != "SafezoneUncertain"]
+
+
+def a_store_that_lost_no_edit_is_called_behind(record, truth):
+    while_an_edit_is_lost(truth, "SAFE")
+    record["apply"].clear()
+    for loss in record["cold_store"]:
+        loss["followed"].clear()
+
+
+def a_mended_store_is_called_behind_for_3_s(record, truth):
+    owed = {(rule, (tick + 1) * 100) for rule, tick, due, _ in judge.waits(record, truth) if due == "SAFE"}
+    rule, start = middle((rule, start) for rule, start in sorted(owed) for lack in truth.lacks if 0 < start - lack.mended <= 100)
+    for event in record["event"]:
+        if event["status"]["rule"] == rule and start - PROMISE_MS < event["at"] <= start + PROMISE_MS:
+            event["status"] |= {"status": "UNCERTAIN", "reason_code": "store_behind"}
+
+
 MUTATIONS = {
     events_come_3_s_late: judge.alerts_come_within_3_s,
     the_wrong_side_is_served: judge.no_old_status_is_served,
@@ -441,6 +502,15 @@ MUTATIONS = {
     the_page_of_a_group_lacks_its_label: judge_options.each_group_and_partial_finding_is_paged,
     one_page_of_a_group_is_lost: judge_options.no_page_of_a_group_is_lost_or_made_up,
     a_missing_site_is_not_paged: judge_options.a_missing_site_is_one_alert,
+    a_lost_edit_leaves_a_rule_safe: judge.a_lost_edit_is_never_taken_for_calm,
+    no_stream_tells_of_a_lost_edit: judge.alerts_come_within_3_s,
+    a_lost_edit_stops_other_rules_from_firing: judge.alerts_come_within_3_s,
+    one_answer_blames_a_lost_edit_in_place_of_firing: judge.a_healthy_fleet_is_never_uncertain,
+    a_lost_edit_stops_the_pages_of_other_rules: judge.each_change_of_side_is_paged,
+    a_lost_edit_resolves_a_page: judge.a_lost_edit_is_never_taken_for_calm,
+    a_lost_edit_raises_no_ticket: judge.a_lost_edit_is_never_taken_for_calm,
+    a_store_that_lost_no_edit_is_called_behind: judge.a_healthy_fleet_is_never_uncertain,
+    a_mended_store_is_called_behind_for_3_s: judge.alerts_come_within_3_s,
 }
 
 

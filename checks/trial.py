@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import clocks
 import faults
+import lost_edits
 import options
 import web
 import workload
@@ -16,7 +17,7 @@ from network import Network
 from receiver import Receiver
 from record import TICK_MS, Record, now_ms
 from senders import Load
-from watchers import Watchers
+from watchers import Watchers, spawn
 
 BEAT_S = 1.5
 # The promises assume one lost coordinator in any 3 s.
@@ -79,6 +80,7 @@ class Trial:
         if self.option_rules:
             self.load.send_requests(self.traffic, record.setup["regions"])
         self.watchers = Watchers(record, cluster, self.option_rules)
+        spawn(lost_edits.administer, record, cluster)
 
     def run(self, duration_s):
         """With no duration, it goes through the episodes once."""

@@ -5,6 +5,7 @@ import itertools
 from collections import defaultdict
 from functools import cache, cached_property
 
+import lost_edits
 import options
 import workload
 from alerts import Alert, group_of
@@ -133,6 +134,17 @@ class Truth:
     def lost_store(self, start, end):
         outages = self.outages("etcd", start, end) + self.outages("coordinator", start, end)
         return any(outage["disk"] != "kept" for outage in outages)
+
+    @cached_property
+    def lacks(self):
+        return lost_edits.lacks(self.record)
+
+    def lacks_an_edit(self, start, end):
+        """Whether the store surely did, for all of this time."""
+        return any(lack.up <= start and end < lack.asked for lack in self.lacks)
+
+    def may_lack_an_edit(self, start, end):
+        return any(lack.began <= end and start <= lack.mended for lack in self.lacks)
 
     def fleet_is_whole(self, start, end, sites=None):
         troubled = {outage["node"] for outage in self.outages("site", start, end)} | self.lost_input(start, end)
