@@ -150,6 +150,30 @@ def no_wait_is_cut_short(record, truth):
                 yield verdict(event["at"], holds, f"{alert}: {status['status']} after {last - earliest} ticks, not {wait_ticks}")
 
 
+def batches_named_by(cut, truth):
+    """By position alone, since a site on an old disk may give its log a new id. None if some are not on record."""
+    bodies = []
+    for part in (part for part in cut["sites"] if part["first"] is not None):
+        acks = truth.acks[part["site"]][slice(*truth.span(part["site"], cut["tick"]))]
+        named = [ack for ack in acks if part["first"] <= ack["answer"]["position"] <= part["last"]]
+        if len(named) != part["last"] - part["first"] + 1:
+            return None
+        bodies += [truth.record["body"][ack["body"]] for ack in named]
+    return bodies
+
+
+def a_grouped_rule_is_true_at_its_own_cut(record, truth):
+    """Its own status has no value. But without waits it is across just if a group is, over the batches that its cut names."""
+    for entry in (entry for entry in record["cut"] if entry["code"] == 200 and entry["cut"]["tick"] in truth.ticks[:-10]):
+        cut, own = entry["cut"], truth.alert_of(entry["cut"])
+        sites = {part["site"] for part in cut["sites"]}
+        if own.is_summary and not own.rule.for_s and not own.rule.keep_s and sites and (bodies := batches_named_by(cut, truth)) is not None:
+            values = {str(alert): alert.value_of_bodies(bodies) for alert in truth.alerts_of(own.name) if sites <= alert.sites}
+            # A key that no site of the cut remembers does not fire by its silence.
+            is_across = any(options.is_beyond(own.rule, value, cut["across"]) for value in values.values() if value or cut["across"])
+            yield verdict(entry["at"], is_across == cut["across"], f"{cut['epoch']} says across is {cut['across']} at {values}, over {sorted(sites)}")
+
+
 def safe_answers(record, truth):
     for poll in answered_polls(record) + record["group_poll"]:
         alert = truth.alert_of(poll["status"])
@@ -294,6 +318,7 @@ JUDGES = {
     each_partial_finding_comes_by_its_deadline: "1",
     no_old_status_is_served_for_any_alert: "1",
     the_list_of_groups_has_those_that_fire: "1",
+    a_grouped_rule_is_true_at_its_own_cut: "5",
     no_wait_is_cut_short: "for",
     a_wait_shows_as_pending: "for",
     the_wait_of_a_key_shows_as_pending: "for",

@@ -217,6 +217,12 @@ def a_rule_is_safe_while_a_group_fires(record, _):
         status["status"] = "SAFE"
 
 
+def the_own_finding_of_a_grouped_rule_is_untrue(record, truth):
+    judged = {at for at, _ in judge_options.a_grouped_rule_is_true_at_its_own_cut(record, truth)}
+    cuts = (cut["cut"] for cut in record["cut"] if cut["at"] in judged)
+    middle(cut for cut in cuts if cut["rule"] == "keyed-bare" and not cut.get("group") and cut["partial"])["across"] ^= True
+
+
 def a_firing_group_is_not_listed(record, _):
     middle(record["listing"])
     for listing in record["listing"]:
@@ -476,6 +482,7 @@ MUTATIONS = {
     a_group_has_no_partial_finding: judge_options.each_partial_finding_comes_by_its_deadline,
     a_firing_key_is_served_as_safe: judge_options.no_old_status_is_served_for_any_alert,
     a_rule_is_safe_while_a_group_fires: judge_options.no_old_status_is_served_for_any_alert,
+    the_own_finding_of_a_grouped_rule_is_untrue: judge_options.a_grouped_rule_is_true_at_its_own_cut,
     a_firing_group_is_not_listed: judge_options.the_list_of_groups_has_those_that_fire,
     for_is_a_lease_short: judge_options.no_wait_is_cut_short,
     keep_firing_for_is_a_lease_short: judge_options.no_wait_is_cut_short,
