@@ -83,7 +83,7 @@ def report(folder):
         complaints = sorted((at, complaint) for at, complaint in verdicts if complaint)
         broken[check.__name__] = len(complaints)
         outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
-        lines.append(f"  {promise:<5}{check.__name__.replace('_', ' '):<52}{len(verdicts):>7} checks  {outcome}")
+        lines.append(f"  {promise:<6}{check.__name__.replace('_', ' '):<52}{len(verdicts):>7} checks  {outcome}")
         for (before, _), (at, complaint) in zip([(0, None), *complaints], complaints):
             if at - before > 2000:
                 lines.append(f"       at {at:.0f}: {complaint[:400]}\n         near it: {diagnosis(record, truth, at)}")

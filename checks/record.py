@@ -1,5 +1,6 @@
 """The record of a trial: one JSON object a line, each with a `kind`. Times are Unix milliseconds."""
 
+import gc
 import gzip
 import json
 import time
@@ -15,6 +16,8 @@ def now_ms():
 
 class Record:
     def __init__(self):
+        # A record is millions of objects with no cycle. Each search of them for garbage stopped every client for seconds.
+        gc.disable()
         self.entries = defaultdict(list)
 
     def add(self, kind, **entry):
