@@ -83,6 +83,11 @@ def one_rule_is_refused_for_15_s(record, _):
         poll["code"] = 503 if poll["rule"] == "east" and poll["at"] > record["end"][0]["at"] - 15_000 else poll["code"]
 
 
+def one_rule_is_never_answered_for(record, _):
+    for poll in record["poll"]:
+        poll["code"] = 503 if poll["rule"] == "customers" else poll["code"]
+
+
 def an_event_comes_twice(record, _):
     record["event"].append(record["event"][-1] | {"after": record["event"][-1]["id"]})
 
@@ -173,6 +178,7 @@ FALSEHOODS = {
     a_calm_key_is_uncertain: judges.a_healthy_fleet_is_never_uncertain,
     nobody_answers_for_5_s: judges.some_replica_answers_in_any_3_s,
     one_rule_is_refused_for_15_s: judges.some_replica_answers_in_any_3_s,
+    one_rule_is_never_answered_for: judges.some_replica_answers_in_any_3_s,
     an_event_comes_twice: judges.epochs_rise,
     an_epoch_goes_back_at_the_webhook: judges.epochs_rise,
     events_come_3_s_later: judges.the_stream_keeps_each_deadline,

@@ -85,7 +85,7 @@ def silences(record, history, rules):
     """The spans with no answer. A rule with few groups is seldom asked for, so its span runs from the first refusal to the last."""
     polls = sorted((it for it in record["poll"] if it["rule"] in rules), key=lambda it: it["at"])
     if {"customers", "slow"} & set(rules):
-        return itertools.pairwise([*(it["at"] for it in polls if it["code"] == 200), history.end * TICK_MS])
+        return itertools.pairwise([0, *(it["at"] for it in polls if it["code"] == 200), history.end * TICK_MS])
     replicas = {it["node"] for it in polls}
     runs = (list(run) for is_answered, run in itertools.groupby(polls, lambda it: it["code"] == 200) if not is_answered)
     return ((run[0]["at"], run[-1]["at"]) for run in runs if {it["node"] for it in run} == replicas)
