@@ -33,6 +33,8 @@ class Load:
         self.recent, self.counts, self.counts_lock = deque(), [0] * 4, threading.Lock()
         sizes = itertools.cycle(STEADY_SIZES)
         self.threads = [threading.Thread(target=self.feed, args=pair, daemon=True) for pair in zip(sites, sizes)]
+        # The trial begins with its first batch. On busy cores it has taken 4 s to make the pools.
+        record.setup["at"] = now_ms()
         for thread in self.threads:
             thread.start()
 

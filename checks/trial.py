@@ -201,7 +201,7 @@ def run(name, plan, binary, directory, seed, duration_s):
         regions = options.regions_of(sites) if plan.option_rules else {}
         for site, region in regions.items():
             cluster.run("sites", "label", site, f"region={region}").check_returncode()
-        record.add("setup", name=name, seed=seed, at=now_ms(), sites=sites, regions=regions, **vars(plan))
+        record.add("setup", name=name, seed=seed, sites=sites, regions=regions, **vars(plan))
         Trial(record, cluster, receiver, network, plan, f"{name}/{seed}").run(duration_s)
         for node in cluster.nodes:
             if not node.is_alive():
