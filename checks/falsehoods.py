@@ -73,6 +73,11 @@ def a_calm_key_is_uncertain(record, history):
     misreport(record, history, "SAFE", "UNCERTAIN", lambda alert, tick: tick not in alert.may_be_uncertain)
 
 
+def a_flood_puts_a_key_that_never_left_in_doubt(record, history):
+    flooded = history.during("flood")
+    misreport(record, history, "SAFE", "UNCERTAIN", lambda alert, tick: alert.group == "calm-0" and tick in flooded and tick not in alert.may_be_late)
+
+
 def nobody_answers_for_5_s(record, _):
     for poll in record["poll"]:
         poll["code"] = 503 if poll["at"] > record["end"][0]["at"] - 5000 else poll["code"]
@@ -176,6 +181,7 @@ FALSEHOODS = {
     a_silent_key_is_forgotten: judges.nothing_is_safe_over_a_failure,
     a_recovered_key_still_fires: judges.nothing_fires_after_its_recovery,
     a_calm_key_is_uncertain: judges.a_healthy_fleet_is_never_uncertain,
+    a_flood_puts_a_key_that_never_left_in_doubt: judges.a_healthy_fleet_is_never_uncertain,
     nobody_answers_for_5_s: judges.some_replica_answers_in_any_3_s,
     one_rule_is_refused_for_15_s: judges.some_replica_answers_in_any_3_s,
     one_rule_is_never_answered_for: judges.some_replica_answers_in_any_3_s,

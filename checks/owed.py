@@ -72,10 +72,17 @@ class Alert:
         self.lost_waits = history.during("lost store", after=self.wait(history.end) + self.grace(history.end))
         self.may_be_old = outages | edits | history.during("membership")
         self.may_be_late = self.may_be_old | history.during("blackout") | self.lost_waits
-        self.may_be_uncertain = self.may_be_late | history.during("label")
+        self.may_be_uncertain = self.may_be_late | history.during("label") | (self.without_room() if is_keyed and "origin" not in self.rule else set())
         self.breaks = history.during("blackout", "lost store", "membership", "label", after=0)
         self.breaks |= ticks_in(span(edit, after=0) for edit in self.edits if {"above", "for"} & edit["settings"].keys())
         self.stalls = ticks_in(span(deed, after=0) for deed in history.site_outages + self.edits)
+
+    def without_room(self):
+        """The ticks at which a key may be unwatched, because it came back to a site's window while a flood filled that site's table."""
+        arrivals = (self.history.ticks[self.cohort, site] for site in self.history.batches)
+        returns = [tick for ticks in arrivals for before, tick in itertools.pairwise(ticks) if tick - before >= self.window]
+        floods = [span(flood, LEASE + DEADLINE, self.window) for flood in self.history.deeds["flood"]]
+        return ticks_in((tick, last + self.window + LEASE + DEADLINE) for first, last in floods for tick in returns if first <= tick <= last)
 
     def settings(self, key, tick):
         """Each value of a setting that the tick may have been judged by."""
