@@ -12,7 +12,7 @@ whether [the guarantees](../docs/guarantees.md) of `010f926` back it, and whethe
 | `unknown_past` is excused (`blind.rs`) | One loss of every coordinator excused it for the rest of the run. It had no falsified record | Only an alert that may have been across at its first finding after that loss is excused | `only_a_recent_loss_of_every_coordinator_excuses_an_unknown_past` |
 | FIRING does not undo a partial finding that is back (`findings.rs`) | Under `resolve_on_partial` it does, and pages again. Such a finding also made the checker forget the alert's cut, so that a SAFE on an older one passed | Both fail | `a_partial_finding_that_is_back_hides_no_cut_that_is_out_of_order` |
 | Lateness under loss is counted key by key (`loss.rs`) | One run with 5,000 keys in time hid twenty late runs, and the test that forbade this had been removed | The limit holds under both counts, and that test is back | `one_run_with_many_keys_in_time_does_not_hide_the_others`, in `loss.rs` |
-| The guarantees dropped the exception for the cut of a key with no room | The checker still left those cuts unjudged | Their batches and values are judged. Their waits are not, since the ledger does not show which site had room | The seeds and plans that have floods. There is no falsified record |
+| The guarantees dropped the exception for the cut of a key with no room | The checker still left those cuts unjudged | Their batches and values are judged. Their waits are not, since the ledger does not show which site had room | `the_partial_finding_of_a_key_that_may_have_had_no_room_has_a_true_value` |
 
 The first three tests were seen to fail on the checker as it was before the review.
 
@@ -26,10 +26,26 @@ The plan `restarted-site-waits-for-the-next-beat` had been given another seed by
 | A region that is left to a site on leave (`blind.rs`) | It holds only while every site of the region is out of the fleet or moving, when nothing is due of the region anyway. It excuses only UNCERTAIN |
 | An alert fires on behind a partial finding (`blind.rs`) | Only SAFE ends an alert's firing, and the excuse still needs a value that is across |
 | A group with no value goes on firing (`sides.rs`) | It forbids a recovery that used to pass. One with too few records must still recover, which `a_group_with_no_value_is_back_only_if_it_has_too_few_records` now shows |
-| No page is owed over no site (`timeline.rs`) | It holds only while all of a rule's sites are away. By itself it allowed such a page too, which `findings.rs` now refuses. That check has no falsified record |
+| No page is owed over no site (`timeline.rs`) | It holds only while all of a rule's sites are away. By itself it allowed such a page too, which `findings.rs` now refuses. `a_count_over_no_site_is_not_across` shows that |
 | A blind recovery is held to the `keep_firing_for` of its time (`waits.rs`) | It takes the shorter of two only while the edit is on its way |
 | The lease runs from a clone's last message (`leases.rs`) | The guarantees say that such a clone looks like a restart. It needs the site to stay away, and the loss not to have been named |
 | The doubt runs from a new log id (`reach.rs`) | The guarantees say so. Only a new id within a lease and 2 s of the return counts |
 | A report's framing counts against its bound (`blind.rs`) | It is 96 bytes |
 | `excuse_lone_start`, and a standby that starts without the store | Both excuse less than they did. A lone start is excused only on a store that knows no site, or with a wrong clock |
 | `ReportsFit` | It is a new check. It passes over a site that sends a huge caveat at any time of the run |
+
+## A second review
+
+Someone else, who wrote none of the product either, then read what the reviewers had changed, beside the judges of `010f926`.
+
+| Change | As strict as `010f926`? |
+|---|---|
+| Cuts in order, lateness under loss, `ReportsFit` | Stricter. Each check of `010f926` is still made |
+| The cut of a key with no room | Stricter, since it was not judged at all. But it still passed a finding that was across at a value that was not. Now it does so only under a wait. `the_partial_finding_of_a_key_that_may_have_had_no_room_is_on_its_true_side` failed before that |
+| A finding over no site | It demands the opposite: `010f926` owed that page, and now it is forbidden. That follows [the fix](bug-healing-links-page.md), and both sides are checked |
+| A fault prolongs the doubt after a blind spell | **Looser**, but no wider than the guarantees of `010f926`, which let such a fault break a wait |
+| `unknown_past` is excused | **Looser, and wider than those guarantees.** It is excused after any loss of every coordinator, even on a store that lost nothing. `010f926` owed SAFE and pending 3 s after such an outage. It is [the cost of a fix](bug-restore-resolves-a-firing-page.md), and only ever UNCERTAIN in place of SAFE |
+| The five narrowings in `checks/judge_operations.py` | Each is narrower than what it replaced, and its falsehood is caught. That file is newer than `010f926`. One gap was left: a rule that no replica ever answered for had no span between two answers, and passed. It now fails |
+| The zones test multiplies by four | As strict about a margin's shape: a constant term or a wrong degree shows at least as much at four as at three, under the same tolerance. It no longer tests rounding, which a margin never promised to scale. The tests of superadditivity and soundness, whose shares are arbitrary, still do. This is from reading |
+
+One looseness is left in `checks/owed.py`: after a lost store it excuses UNCERTAIN for every alert of a rule until its `for` is over, and not only for those that are across.
