@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -29,6 +30,9 @@ pub struct Flow {
     /// Dots after the number make a name this long.
     #[serde(default)]
     pub name_bytes: usize,
+    /// Whether random letters and digits follow the first of those dots instead, so that the names do not compress.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_random_names: bool,
     /// The customers' numbers.
     pub customers: Range<u32>,
     /// Each request goes to one of these.
@@ -43,6 +47,14 @@ pub struct Flow {
     pub records: u32,
     /// Their status.
     pub status: i64,
+}
+
+impl Flow {
+    fn padded(&self, name: &str, number: u32) -> String {
+        let letters = if self.has_random_names { self.name_bytes.saturating_sub(name.len() + 1) } else { 0 };
+        let random = Alphanumeric.sample_string(&mut SmallRng::seed_from_u64(number.into()), letters);
+        format!("{name:.<0$}{random}", self.name_bytes - letters)
+    }
 }
 
 #[derive(Debug)]
@@ -64,7 +76,7 @@ impl Requests {
                 let mut rng = SmallRng::seed_from_u64(u64::from(flow.seed) << 32 | u64::from(number));
                 let name =
                     if flow.prefix.is_empty() { String::new() } else { format!("{}{number}", flow.prefix) };
-                requests.add(flow, &format!("{name:.<0$}", flow.name_bytes).into(), &mut rng);
+                requests.add(flow, &flow.padded(&name, number).into(), &mut rng);
             }
         }
         requests

@@ -21,9 +21,11 @@ pub fn settled(options: &str, bounds: Bounds) -> Stage {
     stage
 }
 
-/// A made-up name that shares next to nothing with its neighbours, and comes after those of the real customers.
+/// A made-up name that shares next to nothing with its neighbours, does not compress, and comes after those of the real customers.
 pub fn junk(nth: usize, bytes: usize) -> String {
-    format!("z{nth}-{}", "0".repeat(bytes))
+    let hash = |place: usize| xxhash_rust::xxh3::xxh3_64_with_seed(&place.to_le_bytes(), nth as u64);
+    let letter = |place| char::from(b'a' + (hash(place) % 26) as u8);
+    format!("z{nth}-{}", String::from_iter((0..bytes).map(letter)))
 }
 
 /// Whether acme fires, whole, within 3 s of failing at a site.

@@ -114,6 +114,7 @@ impl Market<'_> {
             seed: self.dice.within(0..u32::MAX),
             prefix: prefix.into(),
             name_bytes: 0,
+            has_random_names: false,
             customers,
             sites: if self.dice.one_in(2) {
                 (0..self.sites).collect()
@@ -239,6 +240,7 @@ impl Market<'_> {
         self.flows.push(Flow {
             when_ms: at_ms..at_ms + for_ms.cast_signed(),
             name_bytes: self.dice.pick(&[0, 0, 300, 1000]),
+            has_random_names: true,
             every_ms: for_ms,
             is_random: self.dice.one_in(2),
             status: self.dice.pick(&[OK, FAILED, FAILED]),

@@ -23,6 +23,7 @@ fn requests(prefix: &str, site: usize, when_ms: Range<i64>, every_ms: u64) -> Fl
         seed: 1,
         prefix,
         name_bytes: 0,
+        has_random_names: false,
         customers: 0..1,
         sites,
         when_ms,

@@ -19,6 +19,7 @@ fn errors_at(at_ms: i64) -> Plan {
         seed: 1,
         prefix: "acme-".into(),
         name_bytes: 0,
+        has_random_names: false,
         customers: 0..1,
         sites: vec![1],
         when_ms: at_ms..at_ms + 1,
