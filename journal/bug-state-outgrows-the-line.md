@@ -1,16 +1,38 @@
 # On a narrow line, statuses are late after a takeover or a site's return
 
-**Open.**
+**Open.** It is fixed for names that compress, and not for random ones.
 
-**How it shows.** The plans `failover-on-a-full-line`, `seed-840`, `flooded-leader` and `stream-start-overfills-a-narrow-line`. The line into the coordinator is narrow beside what the sites have to
-say of their keys: 1,000 failing keys at each of 24 sites on 1.2 Mbit/s, or names of 1,000 bytes on 0.3 to 2.8 Mbit/s. A keyed rule is then late, by about 0.4 s in the plans with long names.
+**How it shows.** The line into the coordinator is narrow beside what the sites have to say of their keys: 1,000 failing keys at each of 24 sites on 1.2 Mbit/s, or names of 1,000 bytes on 0.3 to 2.8 Mbit/s.
+A keyed rule is then about 0.5 s late.
 
 **Cause.** A new leader trusts nothing of the old one's, and a site that returns starts a new stream. So every exception is spelled out again before any key of the rule is judged. The leader's window
 for fetching also starts at 8.4 kB and doubles with each round trip, which takes a second at 200 ms.
 
-**What was tried.** Nothing that mends it. Giving every key's age in the start of a stream made `seed-840` worse, and was taken out again. A window that grows faster would overfill the narrowest of these lines
-sooner, and was not tried. A real fix is for standbys to keep the streams' names, or for a rule to be judged from an update's most urgent keys before the rest have come.
+| Plan | Bytes | Time on the line | Time from the announcement to the deadline |
+|---|--:|--:|--:|
+| `seed-840`, `flooded-leader` | 131 kB | 0.9 s | 1.45 s, of which the first fetch, a query and a commit take about 0.6 s |
+| `failover-on-a-full-line` | 246 kB | 0.7 s | 1.65 s |
+| `stream-start-overfills-a-narrow-line` | 13 kB | 0.3 s | 1.85 s |
 
-`takeover-restates-a-crowd-first` and `restarted-site-waits-for-the-next-beat` were late by 0.1 s. Nothing was done about their causes, and both still fail now and then. The first passes under its own timings now. The second, in which a keyed rule is
-whole only at the next beat after a site's restart, passes under its own timings too. Its timing 106 still fails, and is saved as `restarted-site-is-whole-only-at-the-next-beat`.
+So the first needs fewer bytes. In the other two the bytes would fit, for a leader that knew the line's speed beforehand. It does not, and TCP loses packets once a burst is over 100 ms of the line.
+
+**What is fixed.** A part that the leader fetches is now compressed with DEFLATE, if that halves it. Names had shared only their first 62 bytes with their neighbours, and sums and floors nothing.
+The four plans above and `takeover-restates-a-crowd-first` now pass. Each but `seed-840`, which is `flooded-leader` with other timings, was run under 20 timings: before, the three in the table failed under 20, 10 and 10.
+Their names are regular, as numbered customers, hosts and paths are. A list of paths becomes less than a quarter as long. Random ids gain nothing.
+
+**Cost.** A site keeps the bytes of each part that it has announced, and compresses them once. A compressed part is padded to a sixteenth of its length, which bounds the work that a hostile site can cause.
+Only a leader that speaks wire version 6 is sent one.
+
+**What was tried for random names, and failed.**
+
+- *A window that also counts half of what is in transit*, so that far sites can fill the line. It reached 60 kB in place of 33 kB, but packets were lost and TCP slowed down. `failover-on-a-full-line` was late under the same 10 of 20 timings.
+- *A first fetch of 4.2 kB in place of 8.4 kB.* On 312 kbit/s even that overflows the queue, and there are more round trips. `stream-start-overfills-a-narrow-line` then failed under all 20 timings.
+- *Every key's age in the start of a stream* made `seed-840` worse.
+
+**Not tried.** Standbys could keep the streams' names, which would mend a takeover and not a site's return. A rule could be judged from an update's most urgent keys before the rest have come.
+
+**Tests.** The five plans, and the tests in `message/keyed/piece.rs`. `failover-on-a-full-line-with-random-names` and `stream-start-overfills-a-narrow-line-with-random-names` are expected to fail.
+The simulator now draws long names with random letters, so that they fill its lines as they did before.
+
+`restarted-site-waits-for-the-next-beat`, in which a keyed rule is whole only at the next beat after a site's restart, passes under its own timings. Its timing 106 is saved as `restarted-site-is-whole-only-at-the-next-beat`.
 The checker calls that one wrong, because the UNCERTAIN comes a lease after a fault, though it lasts only 0.1 s.

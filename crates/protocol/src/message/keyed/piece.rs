@@ -4,6 +4,8 @@
 //! seconds. Leases and other rules' answers would wait behind them. So a site only announces a large part, and the
 //! leader fetches it piece by piece, as fast as its line allows.
 
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
 use super::KeyedReport;
@@ -12,6 +14,16 @@ use crate::wire::{Codec, Version};
 
 /// This many bytes of a rule take about one packet. A site may always send them unasked.
 pub(crate) const PACKET_BYTES: usize = 1_400;
+
+/// The first byte of a part that is compressed with DEFLATE. Any other starts with a session of 0, which is a bit that is set.
+const COMPRESSED: u8 = 0;
+
+/// The fastest level of compression.
+const LEVEL: u8 = 1;
+
+/// A compressed part is padded until it grows no more than this many times, so that a hostile site cannot make the leader
+/// do much work for few bytes.
+const MAX_GROWTH: usize = 16;
 
 /// Names a part of a stream. An answer sorts first, since the leader's rounds wait for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,7 +70,53 @@ impl KeyedReport {
         bytes
     }
 
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        Codec::new(Version::V5).decode(bytes).ok()
+    /// The same for a leader that speaks version 6. Names such as paths and hosts repeat much that their neighbours in the
+    /// list do not start with. Compression that saves under half is not worth the leader's time.
+    pub(crate) fn to_fewest_bytes(&self) -> Vec<u8> {
+        let plain = self.to_bytes();
+        let mut compressed = [&[COMPRESSED], &compress_to_vec(&plain, LEVEL)[..]].concat();
+        compressed.resize(compressed.len().max(plain.len().div_ceil(MAX_GROWTH)), 0);
+        if 2 * compressed.len() <= plain.len() { compressed } else { plain }
+    }
+
+    /// `None` if they are malformed, or grow to more than `max_bytes`.
+    pub(crate) fn from_bytes(bytes: &[u8], max_bytes: usize) -> Option<Self> {
+        let decode = |plain: &[u8]| Codec::new(Version::V5).decode(plain).ok();
+        let [COMPRESSED, compressed @ ..] = bytes else { return decode(bytes) };
+        decode(&decompress_to_vec_with_limit(compressed, max_bytes.min(MAX_GROWTH * bytes.len())).ok()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use safezone_rules::GroupKey;
+
+    use super::*;
+    use crate::message::keyed::Update;
+
+    fn naming(name: impl Fn(u32) -> String) -> KeyedReport {
+        let names = (0..500).map(|nth| GroupKey::new([name(nth)])).collect();
+        KeyedReport { updates: vec![Update { names, ..Update::default() }.into()], ..KeyedReport::default() }
+    }
+
+    #[test]
+    fn a_part_comes_back_whether_it_is_compressed_padded_or_plain() {
+        let paths = naming(|nth| format!("/api/v2/accounts/{nth}/orders/history?format=json"));
+        let padded = naming(|nth| format!("{nth:.<1000}"));
+        let random = naming(|nth| format!("{:x}", xxhash_rust::xxh3::xxh3_64(&nth.to_le_bytes())));
+        for (part, gain) in [(paths, 4..MAX_GROWTH), (padded, 15..MAX_GROWTH + 1), (random, 1..2)] {
+            let (plain, fewest) = (part.to_bytes(), part.to_fewest_bytes());
+            assert!(gain.contains(&(plain.len() / fewest.len())), "{} for {}", fewest.len(), plain.len());
+            assert_eq!(KeyedReport::from_bytes(&fewest, plain.len()).as_ref(), Some(&part));
+            assert_eq!(KeyedReport::from_bytes(&plain, plain.len()), Some(part));
+        }
+    }
+
+    #[test]
+    fn a_part_that_grows_too_much_is_refused() {
+        let part = naming(|nth| format!("{nth:.<1000}"));
+        let unpadded = [&[COMPRESSED], &compress_to_vec(&part.to_bytes(), LEVEL)[..]].concat();
+        assert_eq!(KeyedReport::from_bytes(&unpadded, usize::MAX), None);
+        assert_eq!(KeyedReport::from_bytes(&part.to_fewest_bytes(), part.to_bytes().len() - 1), None);
     }
 }

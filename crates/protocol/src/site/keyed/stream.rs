@@ -1,7 +1,7 @@
 //! Getting one rule's updates and answers to one leader or candidate, in order.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use safezone_rules::{Rule, RuleSet};
 
@@ -67,23 +67,29 @@ pub(super) struct Stream {
     news_rate: f32,
     number: u64,
     /// The latest updates with their bytes, and the number of the last one that need not be sent.
-    updates: VecDeque<(Arc<Update>, usize)>,
+    updates: VecDeque<(Arc<Update>, usize, Encoded)>,
     sent: u64,
     /// The number of the last update that has ever been sent or announced.
     offered: u64,
     /// How many bytes may be sent unasked, and how many the rule may ever take in one report.
     allowance: Option<usize>,
     max_bytes: usize,
+    /// Whether the asker can read a part that is compressed.
+    may_compress: bool,
     query: Option<Arc<Query>>,
     answer: Option<KeptAnswer>,
     urgency: Urgency,
 }
+
+/// The bytes of a part that has been announced. They stay the same, whichever way later orders come.
+type Encoded = OnceLock<Vec<u8>>;
 
 /// The answer to the last query.
 #[derive(Clone, Debug)]
 struct KeptAnswer {
     answer: Arc<Answer>,
     bytes: usize,
+    encoded: Encoded,
     is_owed: bool,
     was_offered: bool,
 }
@@ -119,6 +125,7 @@ impl Stream {
             offered: number,
             allowance: None,
             max_bytes,
+            may_compress: false,
             query: None,
             answer: None,
             urgency: Urgency::Silent,
@@ -156,6 +163,8 @@ impl Stream {
         let is_new = self.session.replace(order.session).or(self.paused.take()) != Some(order.session);
         (self.index, self.ordered, self.allowance) = (index, sealed, order.allowance);
         (self.interval, self.every_round) = (order.interval, order.every_round);
+        // Only an order that has come all the way in version 6 says how the leader stands for room.
+        self.may_compress = order.space.is_some();
         if is_new {
             // The asker may hold updates of a stream that it was sent as a candidate, and that has since been dropped.
             (self.query, self.answer, self.number) = (None, None, self.number.max(highest));
@@ -200,7 +209,7 @@ impl Stream {
                 have > 0 && update.number == have + 1
             }
         };
-        let Some(first) = self.updates.iter().map(|(update, _)| update).find(follows) else { return false };
+        let Some(first) = self.updates.iter().map(|(update, ..)| update).find(follows) else { return false };
         (self.sent, self.urgency) = (first.number - 1, Urgency::Due);
         true
     }
@@ -224,7 +233,7 @@ impl Stream {
         while self.next <= sealed {
             let urgency = match self.updates.back() {
                 None => Urgency::Due,
-                Some((last, _)) if last.again => Urgency::Routine,
+                Some((last, ..)) if last.again => Urgency::Routine,
                 Some(_) => Urgency::News,
             };
             self.check(history.groups_at(self.next, index, rule), urgency);
@@ -236,7 +245,8 @@ impl Stream {
                 let ticks = (0..query.depth() as u64).map(|back| query.tick - back * self.interval);
                 let snapshots: Vec<_> = ticks.map(|tick| history.groups_at(tick, index, rule)).collect();
                 let (answer, bytes) = self.statements.answer(&query, &snapshots)?;
-                Some(KeptAnswer { answer: Arc::new(answer), bytes, is_owed: true, was_offered: false })
+                let (answer, encoded) = (Arc::new(answer), Encoded::new());
+                Some(KeptAnswer { answer, bytes, encoded, is_owed: true, was_offered: false })
             });
             self.urgency = Urgency::Due;
         }
@@ -248,7 +258,7 @@ impl Stream {
             self.statements.check(&snapshot, self.checked.as_ref(), std::mem::take(&mut self.starts));
         let tick = self.checked.insert(snapshot).tick;
         self.news_rate += NEWS_WEIGHT * (f32::from(update.has_news()) - self.news_rate);
-        let is_same = self.updates.back().is_some_and(|(last, _)| {
+        let is_same = self.updates.back().is_some_and(|(last, ..)| {
             (&last.window.caveat, last.version) == (&update.window.caveat, update.version)
                 && last.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) < SIZE_STEP
                 && unwatched.as_ref() == self.statements.unwatched()
@@ -270,7 +280,7 @@ impl Stream {
                 last: span.last.wrapping_sub(before.last),
             };
         }
-        self.updates.push_back((Arc::new(update), bytes));
+        self.updates.push_back((Arc::new(update), bytes, Encoded::new()));
         while self.keeps_too_many() {
             self.updates.pop_front();
         }
@@ -282,7 +292,7 @@ impl Stream {
     }
 
     fn keeps_too_many(&self) -> bool {
-        let later_bytes: usize = self.updates.iter().skip(1).map(|(_, bytes)| bytes).sum();
+        let later_bytes: usize = self.updates.iter().skip(1).map(|(_, bytes, _)| bytes).sum();
         let is_small = later_bytes <= self.max_bytes / KEPT_UPDATES;
         self.updates.len() > if is_small { KEPT_SMALL_UPDATES } else { KEPT_UPDATES + 1 }
     }
@@ -303,7 +313,7 @@ impl Stream {
         let mut report = KeyedReport { session: self.session?, ..KeyedReport::default() };
         let sent = self.sent.min(self.number.saturating_sub(repeat.into()));
         let updates =
-            self.updates.iter().filter(|(update, _)| update.number > sent).map(|(update, bytes)| {
+            self.updates.iter().filter(|(update, ..)| update.number > sent).map(|(update, bytes, _)| {
                 let moved = if update.start.is_some() { 0 } else { update.differences.len() };
                 (Part::Update(update.number), *bytes, update.number <= self.offered, moved * MOVED_SUM_BYTES)
             });
@@ -319,7 +329,7 @@ impl Stream {
         for (part, most_bytes, was_offered, expected) in updates.chain(answer) {
             let limit =
                 |allowance| if was_offered { COPY_BYTES } else { (allowance + expected) / copies.max(1) };
-            let is_small = |limit: usize| most_bytes <= limit || self.bytes_of(part).len() <= limit;
+            let is_small = |limit: usize| most_bytes <= limit || self.alone(part).to_bytes().len() <= limit;
             // A part is over the rule's bound only if it could not be made any smaller.
             let bytes = if self.allowance.is_some() { most_bytes } else { most_bytes.min(self.max_bytes) };
             let fits = bytes <= room.min(*left);
@@ -370,17 +380,25 @@ impl Stream {
 
     /// Puts a part into a report, if it is still kept.
     fn add(&self, part: Part, report: &mut KeyedReport) {
-        let updates = self.updates.iter().map(|(update, _)| update);
+        let updates = self.updates.iter().map(|(update, ..)| update);
         report.updates.extend(updates.filter(|update| part == Part::Update(update.number)).cloned());
         if let Some(kept) = self.answer.as_ref().filter(|kept| part == Part::Answer(kept.answer.id)) {
             report.answer = Some(kept.answer.clone());
         }
     }
 
-    /// The bytes of a part, or none if it is no longer kept.
-    fn bytes_of(&self, part: Part) -> Vec<u8> {
+    fn alone(&self, part: Part) -> KeyedReport {
         let mut alone = KeyedReport::default();
         self.add(part, &mut alone);
-        if alone.is_empty() { Vec::new() } else { alone.to_bytes() }
+        alone
+    }
+
+    /// The bytes in which a part is fetched, or none if it is no longer kept.
+    fn bytes_of(&self, part: Part) -> &[u8] {
+        let updates = self.updates.iter().map(|(update, _, encoded)| (Part::Update(update.number), encoded));
+        let answer = self.answer.iter().map(|kept| (Part::Answer(kept.answer.id), &kept.encoded));
+        let Some((_, encoded)) = updates.chain(answer).find(|(kept, _)| *kept == part) else { return &[] };
+        let encode = if self.may_compress { KeyedReport::to_fewest_bytes } else { KeyedReport::to_bytes };
+        encoded.get_or_init(|| encode(&self.alone(part)))
     }
 }
