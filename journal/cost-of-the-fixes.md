@@ -27,7 +27,11 @@ at `010f926` and at `74d5caf`. Each figure is the worst of the row's runs, on on
 | `customers-bad-day` | 0.157 → **0.236** | 285 → 308 | 0.274 → **0.368** | 435 → 467 |
 
 A single figure did not change. Without loss, rules that have no keys cost what they did. Keyed rules with a long `for` take up to half as many messages again, since
-[every open key is now cut at once](bug-restart-puts-off-a-slow-alert.md). The rises of `many-rules` and `customers-calm` under loss were not traced to a fix.
+[every open key is now cut at once](bug-restart-puts-off-a-slow-alert.md).
+
+The rise of `customers-calm` under loss [was a bug](bug-calm-keys-are-all-asked-for.md), and it is back at 36 bytes. That of `many-rules` seems to be chance. The policy for plain rules has not changed.
+Under loss its budget runs out now and then, and all 64 rules push for about 50 s, which happened three times in this run. Three minutes of the scenario under seeds 1 to 3 cost 484, 1,302 and 1,153 bytes at `010f926`,
+and 636, 1,040 and 776 at `928f132`.
 
 `customers-3s`, `customers-bad-day-3s`, `many-calm` and `window-1m` did not finish in the five minutes that they were given, at either commit, and `many-rules` may have been cut short.
 The other rows were not run, and nothing was run at 800 sites.

@@ -2,7 +2,7 @@
 
 use safezone_rules::{Rule, RuleSet};
 
-use crate::timing::{BEAT_STEP_TICKS, PROMISE_MS, Schedule};
+use crate::timing::{BEAT_STEP_TICKS, CUT_DEADLINE_MS, PATIENCE_MS, PROMISE_MS, Schedule};
 use crate::{Now, TICK_MS, Tick};
 
 /// An order is sent this many ticks before the end of the tick that it asks for, so that sites have it when they seal.
@@ -50,6 +50,13 @@ impl Cadence {
     /// is longer. It is 0 unless the rule is keyed and slow.
     pub fn backlog_ticks(self) -> u64 {
         if self.is_slow { self.past * self.interval } else { 0 }
+    }
+
+    /// For how long open keys may wait for new lenders, whose floors may make most of a query needless. Those may have to
+    /// be fetched in pieces, and only a slow keyed rule has the time for that. See `calm_keys_are_not_asked_for_while_lenders_are_slow`.
+    pub fn patience_ms(self) -> u64 {
+        let spare_ms = self.backlog_ticks().min(self.interval) * TICK_MS / 3;
+        spare_ms.clamp(PATIENCE_MS, 2 * CUT_DEADLINE_MS)
     }
 
     /// The first judged tick after `tick`.

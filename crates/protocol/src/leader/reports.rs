@@ -35,7 +35,8 @@ impl Leader {
         let via = self.sites.addressee(site).via;
         accepted.ack.into_iter().for_each(|ack| outbox.send(site, via, ack));
         if accepted.wants_probe {
-            outbox.send(site, via, self.probe(now, site));
+            let probe = self.probe(now, site);
+            self.send(now, site, probe, outbox);
         }
     }
 

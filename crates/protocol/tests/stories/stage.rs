@@ -109,6 +109,8 @@ pub struct Stage {
     /// The bytes of the longest message so far, each way.
     pub longest_report: usize,
     pub longest_order: usize,
+    /// The same for what the leader has sent a site through a standby.
+    pub longest_relayed: usize,
     /// The bytes of all reports so far.
     pub report_bytes: usize,
     /// How long a report of over a packet takes, beyond the usual. Those behind it on its link wait for it.
@@ -199,6 +201,7 @@ impl Stage {
             turned_away: KeySet::ALL,
             longest_report: 0,
             longest_order: 0,
+            longest_relayed: 0,
             report_bytes: 0,
             bulk_delay_ms: 0,
             last_change: None,
@@ -503,6 +506,9 @@ impl Stage {
                 self.sites[site].handle_message(now, CoordinatorId(from), over_the_wire(&message));
             }
             Packet::Peer(from, to, message) => {
+                if let PeerMessage::Down(_, relayed) = &message {
+                    self.longest_relayed = self.longest_relayed.max(encode(relayed).len());
+                }
                 self.coordinators[usize::from(to)].handle_peer(
                     now,
                     CoordinatorId(from),

@@ -1,6 +1,6 @@
 //! Many customers fail together. Among hundreds of sites every round trip waits for some lost packet, so these count them.
 
-use crate::floods::ERRORS;
+use crate::floods::{ERRORS, junk};
 use crate::stage::Stage;
 
 const CUSTOMERS: usize = 2_000;
@@ -34,4 +34,41 @@ fn a_storm_at_every_site_fires_with_no_round_trip() {
 #[test]
 fn a_storm_at_most_sites_fires_after_one_round_trip() {
     assert!(delay_ms(2) < 350, "{} ms", delay_ms(2));
+}
+
+/// A fleet in which every customer has the same requests and errors at a site.
+fn set_customers(stage: &mut Stage, customers: std::ops::Range<usize>, sums: [[i128; 2]; 3]) {
+    for (site, nth) in (0..3).flat_map(|site| customers.clone().map(move |nth| (site, nth))) {
+        stage.set(site, &junk(nth, 8), sums[site]);
+    }
+}
+
+/// The largest site's floors cover the smallest site's errors, but a lost packet holds them up.
+#[test]
+fn calm_keys_are_not_asked_for_while_lenders_are_slow() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}\nfor = '1m'"));
+    set_customers(&mut stage, 0..CUSTOMERS, [[1_000, 0], [100, 0], [2, 1]]);
+    stage.bulk_delay_ms = 400;
+    let story = stage.run(20_000);
+    assert!(stage.is_serving() && stage.longest_order < 200, "{} bytes\n{story}", stage.longest_order);
+}
+
+#[test]
+fn a_large_order_does_not_go_through_a_standby_for_one_lost_packet() {
+    let mut stage = Stage::keyed(3, &format!("{ERRORS}\nfor = '1m'"));
+    set_customers(&mut stage, 0..150, [[1_000, 0], [100, 0], [100, 0]]);
+    stage.run_to(22.0);
+    set_customers(&mut stage, 0..150, [[1_000, 500], [100, 0], [100, 0]]);
+    stage.run_to(30.0);
+    // The heartbeat is lost, and so is the copy of the probe that takes the direct link.
+    stage.lost_reports[2] = 1;
+    stage.cut_off.insert((2, 0));
+    let mut story = stage.run_to(30.52);
+    stage.cut_off.clear();
+    story += &stage.run_to(32.0);
+    assert!(
+        stage.is_pending(&junk(0, 8)) && stage.longest_relayed < 200,
+        "{} bytes\n{story}",
+        stage.longest_relayed
+    );
 }
