@@ -1,12 +1,27 @@
 # A storm that meets a failover is late
 
-**Open.** This is the outside check's finding AL. It also covers `fleet_failovers` with `--customers 10000 --for 0s`.
+**Open.** It is less late than it was. This is the outside check's finding AL. It also covers `checks/fleet_failovers.py` with `--customers 10000 --for 0s`.
 
-**How it shows.** In `checks/storm.py`, thousands of customers cross just before the leader is killed. At `3369c8e`, 1,500 of them fired after about 3.2 s, on cores that were shared. Before the other fixes it was up to 0.9 s late,
-and with 1% loss and 800 sites, on cores that were saturated, up to 2.9 s. That larger run has not been repeated.
+**How it shows.** In `checks/storm.py`, 3,000 customers with random names of 223 bytes cross 1.3 s before the leader is killed, while 3,000 others fire already. At `928f132` all of them fired late, the first after 3.36 s,
+and Alertmanager heard of the first after 3.56 s. At `010f926`, with 1% loss and 800 sites on cores that were saturated, alerts were up to 2.9 s late.
 
-**Cause.** It has not been traced. Every site names its failing keys again to the new leader before any is judged, as in [the simulator's plans](bug-state-outgrows-the-line.md).
+**Cause.** From the kill, in that run:
 
-**What was tried.** Nothing that was aimed at it. [A storm's sums now go unasked](bug-sudden-storm-is-late.md), and [a slow claim keeps its cut](bug-slow-claim-throws-away-a-cut.md).
+| Until | |
+|--:|---|
+| 0.4 s | A standby takes over |
+| 1.6 s | Every site names its failing keys again, 4 MB in all. A site that is 160 ms away took five round trips for its 334 kB, since it was asked for 64 KiB and then for as much again as it had delivered |
+| 2.1 s | The 6,000 statuses are stored and streamed. Those that fired already came first |
+| 2.6 s | Alertmanager is told |
 
-**Test.** `python3 checks/storm.py NEW_FOLDER --expect-known-issue` prints the late customers, and fails only for something else. It takes three minutes and is not part of `test.sh`.
+The [budget](../docs/guarantees.md#the-timing-model) has 0.2 s to spare when a crossing just misses a beat and the leader dies just before its commit. It allows for one round trip to the sites. A link that has been idle
+needs five for 334 kB, as TCP starts with 14 kB and doubles. So no way of fetching can keep the 3 s in that worst case. Standbys would have to hold the names beforehand, even those of keys that have only just failed.
+
+**What was done.** A site whose last piece came promptly is now asked for four times as much as it has delivered. And when 100 or more groups of a rule change together, those that did not fire before come first.
+Names that are not random are also [compressed](bug-state-outgrows-the-line.md). In one run afterward, 1,000 customers were late in place of 3,000, the first after 3.03 s. Alertmanager heard of 2,000 late in place of 5,176, the first after 3.6 s.
+Both runs shared a busy machine, and each run meets the beats at another phase, so those figures are rough.
+
+**Cost.** A site's other reports can wait behind four times as many bytes on its link as it has just carried in 250 ms.
+
+**Tests.** `a_far_site_on_a_fast_line_sends_a_storm_of_long_names_in_two_round_trips` and `a_new_leader_announces_new_alerts_before_it_restates_old_ones` show those two changes.
+`python3 checks/storm.py NEW_FOLDER --expect-known-issue` prints the late customers, and fails only for something else. It takes three minutes and is not part of `test.sh`.

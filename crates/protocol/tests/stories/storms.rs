@@ -72,3 +72,20 @@ fn a_large_order_does_not_go_through_a_standby_for_one_lost_packet() {
         stage.longest_relayed
     );
 }
+
+#[test]
+fn a_new_leader_announces_new_alerts_before_it_restates_old_ones() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    set_customers(&mut stage, 0..CUSTOMERS, [[200, 0]; 3]);
+    stage.run_to(10.0);
+    set_customers(&mut stage, 0..CUSTOMERS / 2, [[200, 100]; 3]);
+    stage.run_to(16.7);
+    set_customers(&mut stage, CUSTOMERS / 2..CUSTOMERS, [[200, 100]; 3]);
+    stage.run_to(18.1);
+    stage.dead = Some(0);
+    let old = std::collections::BTreeSet::from_iter(stage.changes.drain(..).map(|change| change.group));
+    stage.run_to(19.7);
+    let groups = stage.changes.iter().filter(|change| !change.group.is_empty());
+    let are_old = Vec::from_iter(groups.map(|change| old.contains(&change.group)));
+    assert_eq!(are_old, [[false; CUSTOMERS / 2], [true; CUSTOMERS / 2]].concat());
+}
