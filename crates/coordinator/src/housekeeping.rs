@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use safezone_notify::Source;
+use safezone_protocol::Epoch;
 use safezone_protocol::store::Stored;
 
 use crate::render;
 use crate::replica::Replica;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
+
+const SHARE_PAGED_EVERY: Duration = Duration::from_secs(2);
 
 /// How often the leader reads the store's head.
 pub const CHECK_STORE_EVERY: Duration = Duration::from_secs(1);
@@ -16,7 +20,7 @@ pub const CHECK_STORE_EVERY: Duration = Duration::from_secs(1);
 const LOGGED_CHANGES_MAX: usize = 100;
 
 /// Runs for ever, once the store has been read. `seed` is what the flags would put in an empty one.
-pub async fn run(replica: Replica, seed: Stored) {
+pub async fn run(replica: Replica, seed: Stored, is_paging: bool) {
     let coordinators = replica.peers.len();
     if coordinators > 0 && coordinators.is_multiple_of(2) {
         tracing::warn!(
@@ -32,7 +36,7 @@ pub async fn run(replica: Replica, seed: Stored) {
     if fleet != seed.fleet {
         tracing::info!("the flags differ from the stored fleet, which counts; see `safezone sites`");
     }
-    tokio::join!(narrate(&replica), sweep(&replica), check_store(&replica));
+    tokio::join!(narrate(&replica), sweep(&replica), check_store(&replica), share_paged(&replica, is_paging));
 }
 
 /// While this coordinator leads, looks whether the store has gone backward. A calm leader seldom writes, and would not notice.
@@ -42,6 +46,18 @@ async fn check_store(replica: &Replica) {
         if replica.leader() == Some(replica.id) && replica.store.has_gone_backward().await {
             replica.driver.call(|machine, _| machine.handle_store_behind()).await;
         }
+    }
+}
+
+/// Lets the standbys forget the changes that the leader has paged.
+async fn share_paged(replica: &Replica, is_paging: bool) {
+    let mut shared = Epoch(0);
+    if !is_paging {
+        return;
+    }
+    loop {
+        tokio::time::sleep(SHARE_PAGED_EVERY).await;
+        shared = replica.store.share_paged(replica.leading(), shared).await;
     }
 }
 

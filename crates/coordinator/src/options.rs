@@ -18,7 +18,7 @@ use safezone_rules::RuleSet;
 use crate::json::FleetChange;
 use crate::links::Peer;
 use crate::membership;
-use crate::store::Retention;
+use crate::store::{Retention, UNPAGED_MAX};
 
 /// How to run a coordinator.
 #[derive(Clone, Debug, clap::Args)]
@@ -155,6 +155,7 @@ impl Options {
     }
 
     pub(crate) fn retention(&self) -> Retention {
-        Retention { changes: self.retain_changes, bytes: self.retain_mib.saturating_mul(1 << 20) }
+        let unpaged = self.pages.has_receivers().then_some(UNPAGED_MAX);
+        Retention { changes: self.retain_changes, bytes: self.retain_mib.saturating_mul(1 << 20), unpaged }
     }
 }

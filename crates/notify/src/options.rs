@@ -60,6 +60,11 @@ impl Default for NotifyArgs {
 }
 
 impl NotifyArgs {
+    /// Whether there is anywhere to page.
+    pub fn has_receivers(&self) -> bool {
+        !(self.alertmanager.is_empty() && self.webhook.is_empty())
+    }
+
     /// The links to these coordinators, unless the flags name another place.
     pub(crate) fn links(&self, coordinators: Vec<String>) -> Links {
         let external =

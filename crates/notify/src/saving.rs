@@ -68,6 +68,7 @@ impl<S: Source> Session<'_, S> {
             let saved = paging.borrow_and_update().save(now().unix_ms, self.term);
             let outline = saved.outline();
             self.save(CHECKPOINT, saved).await;
+            self.source.note_saved(outline.epoch);
             self.quietly(|paging| paging.checkpoint_saved(outline));
             self.saves.send_replace(());
             last = Instant::now();

@@ -145,13 +145,15 @@ impl LocalCopy {
         self.history.newest_first().chain(older)
     }
 
-    /// The retained changes after `cursor`, oldest first. If the history has lost some, those still in force are here.
+    /// The retained changes after `cursor`, oldest first. If the history has lost some, those that are still in force or
+    /// wait for the pager are here.
     pub fn retained_after(&self, cursor: Epoch) -> Vec<&Arc<Published>> {
         if self.history.after(cursor, 1).is_ok() {
             return self.history.held_after(cursor).collect();
         }
-        let mut changes: Vec<_> = self.newest_first().filter(|past| past.change.epoch > cursor).collect();
-        changes.reverse();
+        let mut changes: Vec<_> = self.retained().filter(|past| past.change.epoch > cursor).collect();
+        changes.sort_by_cached_key(|past| past.change.epoch);
+        changes.dedup_by_key(|past| past.change.epoch);
         changes
     }
 
@@ -192,7 +194,7 @@ impl LocalCopy {
     }
 
     fn retained(&self) -> impl Iterator<Item = &Arc<Published>> {
-        self.history.newest_first().chain(self.statuses.all())
+        self.history.newest_first().chain(self.history.unpaged.all()).chain(self.statuses.all())
     }
 
     fn apply(&mut self, mut record: Record) {

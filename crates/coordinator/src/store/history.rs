@@ -7,6 +7,7 @@ use bytes::Bytes;
 use safezone_protocol::{Change, Epoch, Inputs, Term};
 
 use super::record::{PackedInputs, Record, Stamp};
+use super::unpaged::Unpaged;
 
 /// How much history to keep. What is still in force is kept whatever its age.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +16,8 @@ pub struct Retention {
     pub changes: usize,
     /// The most bytes of changes and cuts, before compression.
     pub bytes: usize,
+    /// The most changes and bytes that are kept besides, until the pager has saved them. None if nothing is paged.
+    pub unpaged: Option<(usize, usize)>,
 }
 
 /// A committed change.
@@ -29,7 +32,7 @@ pub struct Published {
     previous: Epoch,
     inputs: Option<PackedInputs>,
     /// Its share of that record's size.
-    bytes: usize,
+    pub(super) bytes: usize,
 }
 
 impl Published {
@@ -58,6 +61,7 @@ pub struct History {
     bytes: usize,
     /// The last epoch, whether or not its change is held.
     epoch: Epoch,
+    pub(super) unpaged: Unpaged,
 }
 
 impl History {
@@ -96,6 +100,11 @@ impl History {
         let (stamp, mut previous) = (record.stamp, record.previous);
         let bytes = record.bytes / record.changes.len().max(1);
         let held = self.changes.len();
+        if previous > self.epoch {
+            // Some records have been deleted, which they are only once they are paged. Among those before them, an
+            // incident may have its beginning and lack its end.
+            self.unpaged.release(previous);
+        }
         self.epoch = self.epoch.max(previous);
         for (change, inputs) in record.changes.drain(..) {
             let epoch = change.epoch;
@@ -132,6 +141,9 @@ impl History {
             && let Some(oldest) = self.changes.pop_front_if(|oldest| oldest.change.epoch <= spared)
         {
             self.bytes -= oldest.bytes;
+            if let Some(room) = retention.unpaged {
+                self.unpaged.push(oldest, room);
+            }
         }
     }
 }

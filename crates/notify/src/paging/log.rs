@@ -62,7 +62,7 @@ impl Recent {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Checkpoint {
     pub(super) last_page: u64,
-    pub(super) epoch: Epoch,
+    pub epoch: Epoch,
     /// Its alerts and pages.
     pub(super) size: usize,
 }

@@ -4,6 +4,7 @@ mod embedded;
 mod etcd;
 mod groups;
 mod measure;
+mod unpaged;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -19,7 +20,7 @@ use super::compose::{Base, CommitPlan};
 use super::record::{Packed, Stamp};
 use super::{Gone, Retention, Store, Writer};
 
-const AMPLE: Retention = Retention { changes: 10_000, bytes: 1 << 30 };
+const AMPLE: Retention = Retention { changes: 10_000, bytes: 1 << 30, unpaged: None };
 
 /// Rules `a` and `b`. Only `a` differs between versions.
 fn rules(version: u64) -> Rules {

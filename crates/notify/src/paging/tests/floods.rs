@@ -66,17 +66,6 @@ fn a_group_resolves_although_the_history_has_forgotten_its_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "the incident was never paged")]
-fn an_incident_is_paged_although_the_history_has_forgotten_all_of_it() {
-    let mut world = World::new(Bounds::default());
-    (0..2).for_each(|_| world.commit("plain", 0));
-    (0..10).for_each(|key| world.commit("keyed", key));
-    world.forget_history(10);
-    world.settle();
-    assert_eq!(world.heard_of("plain"), [true, false], "the incident was never paged");
-}
-
-#[test]
 fn keys_that_come_and_go_do_not_pile_up() {
     let mut world = World::new(TIGHT);
     (0..100).for_each(|wave| world.turn("keyed", wave / 2 * 20..wave / 2 * 20 + 20));

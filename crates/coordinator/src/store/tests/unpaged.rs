@@ -1,0 +1,84 @@
+//! The changes that wait for the pager.
+
+use std::time::Duration;
+
+use safezone_notify::{PagingState, Source};
+
+use super::embedded::open;
+use super::*;
+use crate::replica::Replica;
+use crate::site_views::SiteViews;
+
+const TIGHT: Retention = Retention { changes: 2, unpaged: Some((10, 1 << 30)), ..AMPLE };
+
+/// An incident of rule `a`, and then so many changes of `b`, each in a record of its own.
+async fn incident_and_flood(author: &mut Author, flood: u64) {
+    assert!(author.claims(0, 5).await);
+    for count in 1..=3 + flood {
+        let mut commit = commit(5, &[(if count <= 3 { "a" } else { "b" }, count)]);
+        if count == 2 {
+            commit.changes[0].status = Status::Firing(Decision { across: true, ..Decision::default() });
+        }
+        assert!(author.commits(commit).await);
+    }
+}
+
+/// What a pager gets that has taken in the first change.
+fn news(author: &Author) -> Vec<u64> {
+    author.store.copy().retained_after(epoch(5, 1)).iter().map(|it| it.change.epoch.0 - epoch(5, 0).0).collect()
+}
+
+#[tokio::test]
+async fn an_incident_is_paged_although_the_history_has_forgotten_all_of_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), TIGHT).await;
+    incident_and_flood(&mut author, 10).await;
+    let (driver, sites) = (crate::driver::channel().0, SiteViews::new(Duration::MAX));
+    let replica = Replica::new(CoordinatorId(0), Vec::new(), author.store, driver, sites);
+    let mut paging = PagingState::default();
+    paging.set_receivers(["webhook"]);
+    paging.catch_up(0, &replica.news(Epoch(0)), |_, _| String::new());
+    let pages = paging.undelivered("webhook").unwrap();
+    let fires: Vec<_> = pages.iter().map(|page| page.alert.ends_at_unix_ms.is_none()).collect();
+    assert_eq!(fires, [true, false], "the incident was never paged");
+}
+
+#[tokio::test]
+async fn changes_are_kept_until_they_are_paged_even_through_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), TIGHT).await;
+    incident_and_flood(&mut author, 5).await;
+    author.store.note_paged(epoch(5, 1));
+    assert_eq!(author.changes_after(epoch(5, 1)), Err(Gone));
+    assert_eq!(news(&author), [2, 3, 4, 5, 6, 7, 8]);
+    author.store.sweep().await;
+    drop(author);
+
+    let author = open(directory.path(), TIGHT).await;
+    assert_eq!(news(&author), [2, 3, 4, 5, 6, 7, 8]);
+    author.store.note_paged(epoch(5, 8));
+    assert_eq!(news(&author), [3, 7, 8]);
+}
+
+#[tokio::test]
+async fn a_flood_that_fills_the_room_for_unpaged_changes_takes_none_from_another_rule() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), TIGHT).await;
+    incident_and_flood(&mut author, 20).await;
+    assert_eq!(news(&author), [2, 3, 15, 16, 17, 18, 19, 20, 21, 22, 23]);
+}
+
+#[tokio::test]
+async fn a_standby_keeps_them_until_the_leader_says_that_they_are_paged() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut leader = open(directory.path(), TIGHT).await;
+    incident_and_flood(&mut leader, 5).await;
+    leader.store.note_paged(epoch(5, 4));
+    assert_eq!(leader.store.share_paged(Some(Term(5)), Epoch(0)).await, epoch(5, 4));
+    drop(leader);
+
+    let standby = open(directory.path(), TIGHT).await;
+    assert_eq!(news(&standby), [2, 3, 4, 5, 6, 7, 8]);
+    assert_eq!(standby.store.share_paged(None, Epoch(0)).await, epoch(5, 4));
+    assert_eq!(news(&standby), [3, 5, 6, 7, 8]);
+}
