@@ -49,11 +49,16 @@ pub(crate) async fn read<T: DeserializeOwned + Default + Send + 'static>(
 }
 
 /// Thousands of alerts take a while to encode, and Alertmanager should not wait for that.
-async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(outcome) => outcome,
-        // The runtime is stopping.
-        Err(_) => std::future::pending().await,
+pub(crate) fn off_the_runtime<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    let working = tokio::task::spawn_blocking(work);
+    async {
+        match working.await {
+            Ok(outcome) => outcome,
+            // The runtime is stopping.
+            Err(_) => std::future::pending().await,
+        }
     }
 }
 

@@ -1,4 +1,7 @@
 //! One term of paging: the state that the destinations' loops share, and the loops that keep it fresh and saved.
+//!
+//! They share one task, and a page needs about ten turns of it to leave. So work that grows with a flood is done a slice
+//! at a time, or on another thread.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +14,8 @@ use tokio::time::sleep;
 use crate::destination::Destination;
 use crate::fence::Fence;
 use crate::links::Links;
+use crate::saving::off_the_runtime;
+use crate::storm::Storms;
 use crate::troubles::{self, Inspector};
 use crate::{Alert, NotifyArgs, PagingState, STEP, Source};
 
@@ -32,12 +37,6 @@ pub(crate) struct Session<'a, S> {
     pub saves: watch::Sender<()>,
 }
 
-pub(crate) fn catch_up(paging: &mut PagingState, source: &impl Source) -> bool {
-    paging.catch_up(now().unix_ms, &source.news(paging.epoch()), |reason, missing| {
-        source.explain(reason, missing)
-    })
-}
-
 impl<S: Source> Session<'_, S> {
     pub fn links(&self) -> Links {
         self.args.links(self.source.urls())
@@ -53,10 +52,32 @@ impl<S: Source> Session<'_, S> {
         outcome
     }
 
+    /// Does `work` on the alerts as they are now, and on their storms, on a thread of its own.
+    pub fn study<T: Send + 'static, W: FnOnce(&[Arc<Alert>], Storms) -> T + Send + 'static>(
+        &self,
+        paging: &mut watch::Receiver<PagingState>,
+        work: W,
+    ) -> impl Future<Output = T> + use<T, W, S> {
+        let (snapshot, source) = (paging.borrow_and_update().snapshot(), self.source.clone());
+        off_the_runtime(move || {
+            work(&snapshot.alerts, snapshot.storms(|rule, group| source.latest_counts(rule, group)))
+        })
+    }
+
+    fn step(&self, paging: &mut PagingState) -> bool {
+        let news = self.source.news(paging.epoch());
+        paging.step(now().unix_ms, &news, |reason, missing| self.source.explain(reason, missing))
+    }
+
     pub async fn keep_following(&self) {
         loop {
-            sleep(STEP).await;
-            self.paging.send_if_modified(|paging| catch_up(paging, &**self.source));
+            let is_behind = self.paging.borrow().is_behind();
+            if is_behind {
+                tokio::task::yield_now().await;
+            } else {
+                sleep(STEP).await;
+            }
+            self.paging.send_if_modified(|paging| self.step(paging));
         }
     }
 
@@ -74,9 +95,8 @@ impl<S: Source> Session<'_, S> {
                     trouble.alert.fleet = Some(self.fleet.clone());
                 }
                 // Catching up first gives these pages an epoch of this term.
-                self.paging.send_if_modified(|paging| {
-                    catch_up(paging, &**self.source) | paging.see_troubles(now_ms, troubles)
-                });
+                self.paging
+                    .send_if_modified(|paging| self.step(paging) | paging.see_troubles(now_ms, troubles));
             }
             sleep(INSPECT_EVERY).await;
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
+use futures::FutureExt;
 use reqwest::header::{HeaderMap, HeaderValue};
 use ring::{digest, hmac};
 use safezone_net::now;
@@ -26,6 +27,9 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How often it looks whether a page is due to be tried again, and the pause between rules while requests do not get through.
 const RETRY_STEP: Duration = Duration::from_millis(20);
+
+/// How long a group's page waits for fresh words about its storm.
+const RANKING_PATIENCE: Duration = Duration::from_millis(100);
 
 const MIN_SECRET_BYTES: usize = 16;
 
@@ -76,7 +80,7 @@ impl Webhook {
         let (mut storms, mut saves, mut paging) =
             (Storms::default(), session.saves.subscribe(), session.paging.subscribe());
         paging.mark_changed();
-        let mut unavailable_for = None::<Page>;
+        let (mut unavailable_for, mut ranking) = (None::<Page>, None);
         loop {
             saves.mark_unchanged();
             self.destination.set_backlog(session.paging.borrow().backlog(&self.receiver));
@@ -89,10 +93,16 @@ impl Webhook {
             if unavailable_for.take().is_some_and(|last| last.alert.rule() != page.alert.rule()) {
                 sleep(RETRY_STEP).await;
             }
-            if storm::key(&page.alert).is_some() && paging.has_changed().unwrap_or(false) {
-                storms = paging
-                    .borrow_and_update()
-                    .storms(|rule, group| session.source.latest_counts(rule, group));
+            // A flood takes long to rank, and its pages go on with the last words about it meanwhile.
+            let is_due = ranking.is_none() && paging.has_changed().unwrap_or(false);
+            if is_due && storm::key(&page.alert).is_some() {
+                let mut begun = Box::pin(session.study(&mut paging, |_, storms| storms));
+                match timeout(RANKING_PATIENCE, &mut begun).await {
+                    Ok(ranked) => storms = ranked,
+                    Err(_) => ranking = Some(begun),
+                }
+            } else if let Some(ranked) = ranking.as_mut().and_then(FutureExt::now_or_never) {
+                (storms, ranking) = (ranked, None);
             }
             let outcome = self.post(&page, &storms, session).await;
             session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &page, outcome));

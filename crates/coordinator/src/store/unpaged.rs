@@ -44,7 +44,8 @@ impl Unpaged {
         while self.changes > changes_max || self.bytes > bytes_max {
             let is_too_many = self.changes > changes_max;
             let rules = self.rules.values_mut();
-            let largest = rules.max_by_key(|(bytes, changes)| if is_too_many { changes.len() } else { *bytes });
+            let largest =
+                rules.max_by_key(|(bytes, changes)| if is_too_many { changes.len() } else { *bytes });
             let Some((bytes, changes)) = largest else { return };
             let Some(oldest) = changes.pop_front() else { return };
             *bytes -= oldest.bytes;

@@ -124,15 +124,16 @@ async fn keep_sending(
         (session.paging.subscribe(), Vec::<Held>::new(), None);
     let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
     loop {
-        // Ranking reads every alert. Doing that for each request of a flood would be quadratic, and would keep
-        // this task from every other rule's pages.
+        // Ranking reads every alert. Doing that for each request of a flood would be quadratic.
         let is_ranked = is_in_backlog && Instant::now() < resend && !paging.has_changed().unwrap_or(true);
         let (alerts, has_more_news) = if is_ranked {
             sent.next_most_urgent()
         } else {
-            let paging = paging.borrow_and_update();
-            storms = paging.storms(|rule, group| session.source.latest_counts(rule, group));
-            let request = sent.most_urgent(Instant::now(), paging.alerts(), &storms);
+            let rank = move |alerts: &[Arc<Alert>], storms| {
+                (sent.most_urgent(Instant::now(), alerts.iter(), &storms), sent, storms)
+            };
+            let request;
+            (request, sent, storms) = session.study(&mut paging, rank).await;
             resend = Instant::now() + RESEND;
             resend = sent.next_release().map_or(resend, |release| release.min(resend));
             request

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::book::Book;
+use super::intake::Intake;
 use super::log::Entry;
 use crate::alert::Subject;
 use crate::labels::{self, Labels, PAGED_AS};
@@ -37,6 +38,11 @@ pub(super) struct Findings {
     pub doubted_before: Epoch,
     /// The rules whose saved alerts are ahead of the rest, and the last change that each takes in.
     pub taken_through: HashMap<String, Epoch>,
+    pub intake: Intake,
+    /// Whether some rule that has queued changes must then be searched for forgotten alerts, and the last change after
+    /// a gap in the history, if that is why.
+    is_search_due: bool,
+    after_gap: Option<Arc<Change>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +60,11 @@ impl Findings {
         set.rules().get(*indexes.get(name)?)
     }
 
+    /// The running rules.
+    pub fn rules(&self) -> Option<&Arc<RuleSet>> {
+        self.rules.as_ref().map(|(set, _)| set)
+    }
+
     /// Whether these are the labels of one of this rule's findings, whose subject is known to be SAFE.
     pub fn is_at_rest(&self, rule: &Rule, labels: &Labels, stored: &Stored) -> bool {
         let (group, mut labels) = (labels::group_in(labels, rule), labels.clone());
@@ -62,12 +73,13 @@ impl Findings {
             && self.found_safe_by(rule, group, stored).is_some()
     }
 
-    /// True if anything has changed.
+    /// Takes in at most a `slice` of each rule's changes, and queues the rest. True if anything has changed.
     pub fn catch_up(
         &mut self,
         book: &mut Book,
         now_ms: u64,
         news: &News,
+        slice: usize,
         explain: impl Fn(&Reason, &[SiteId]) -> String,
     ) -> bool {
         let set = &news.stored.rules.set;
@@ -83,12 +95,19 @@ impl Findings {
             self.last_changes.insert(change.rule.clone(), change.clone());
         }
         let mut changes: Vec<_> = news.changes.iter().filter(|change| change.epoch > before).collect();
+        let (mut fresh, mut read) = (Vec::new(), before);
         for together in changes.chunk_by_mut(|one, next| fire_together(one, next)) {
-            book.advance_to(together[together.len() - 1].epoch);
-            let index = self.rules.as_ref().and_then(|(_, indexes)| indexes.get(&together[0].rule));
+            let after = std::mem::replace(&mut read, together[together.len() - 1].epoch);
+            self.rule(&together[0].rule).into_iter().for_each(|rule| put_worst_first(together, rule));
+            fresh.extend(together.iter().map(|&change| (after, change.clone())));
+        }
+        let were_behind: Vec<_> = self.intake.rules().cloned().collect();
+        let due = self.intake.next(fresh, slice);
+        for together in due.chunk_by(|(one, _), (next, _)| one == next) {
+            book.advance_to(together.iter().map(|(_, change)| change.epoch).fold(book.epoch, Epoch::max));
+            let index = self.rules.as_ref().and_then(|(_, indexes)| indexes.get(&together[0].1.rule));
             let Some(rule) = index.map(|index| &set.rules()[*index]) else { continue };
-            put_worst_first(together, rule);
-            for change in together {
+            for (_, change) in together {
                 // A grouped rule's own status only sums up its groups, each of which pages by itself.
                 if change.group.0.iter().map(|(name, _)| name).eq(&rule.by_names) {
                     let reason = match &change.status {
@@ -111,13 +130,21 @@ impl Findings {
                 }
             }
         }
-        if has_grouped_rule_changed || (news.has_gap && book.epoch > before) {
-            self.resolve_unmentioned(book, news);
+        book.advance_to(read);
+        let has_gap = news.has_gap && read > before;
+        if has_gap || self.after_gap.is_some() {
+            self.after_gap = news.changes.last().cloned().or(self.after_gap.take());
+        }
+        let has_caught_up = were_behind.iter().any(|rule| self.intake.behind(rule).is_none());
+        if has_grouped_rule_changed || has_gap || (self.is_search_due && has_caught_up) {
+            self.resolve_unmentioned(book, &news.stored);
+            self.is_search_due = self.intake.rules().len() > 0;
+            self.after_gap.take_if(|_| !self.is_search_due);
         }
         if has_new_rules || has_grouped_rule_changed {
             self.partials.retain(|subject, _| book.open(subject).iter().any(Option::is_some));
         }
-        has_new_rules || book.epoch > before
+        has_new_rules || read > before || !were_behind.is_empty()
     }
 
     fn take(&mut self, book: &mut Book, change: &Change, rule: &Rule, evidence: Evidence) {
@@ -214,13 +241,13 @@ impl Findings {
     /// See `a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain`.
     ///
     /// The same is true of a group whose recovery the history has forgotten, in a gap.
-    fn resolve_unmentioned(&self, book: &mut Book, News { stored, changes, has_gap }: &News) {
+    fn resolve_unmentioned(&self, book: &mut Book, stored: &Stored) {
         let of_groups = book.firing().filter(|alert| alert.kind.is_finding() && !alert.group.is_empty());
         for alert in of_groups.cloned().collect::<Vec<_>>() {
             let Some(rule) = self.rule(&alert.labels["rule"]) else { continue };
             let Some(group) = group_of(rule, &alert.group) else { continue };
             let last = self.found_safe_by(rule, group.clone(), stored);
-            let last = last.map(|last| changes.last().filter(|_| *has_gap).map_or(last, |newest| newest));
+            let last = last.map(|last| self.after_gap.as_deref().unwrap_or(last));
             if let Some(last) = last.filter(|last| last.epoch > alert.evidence.epoch) {
                 let summary = format!("{}{group} is no longer across its limit", rule.name);
                 let status = Some("SAFE".into());
@@ -235,7 +262,8 @@ impl Findings {
 
     /// The rule's last change, if that and the stored states together show that the rule or group is SAFE.
     fn found_safe_by(&self, rule: &Rule, group: Group, stored: &Stored) -> Option<&Change> {
-        let last = self.last_changes.get(&rule.name)?;
+        // The stored states are ahead of a rule that has queued changes.
+        let last = self.last_changes.get(&rule.name).filter(|_| self.intake.behind(&rule.name).is_none())?;
         // The leader keeps a key's state until it has said that it is SAFE, even once it has stopped firing.
         // See `a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires`.
         let id = AlertId { rule: rule.name.clone(), group };

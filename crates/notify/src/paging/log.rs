@@ -136,12 +136,12 @@ impl Log {
         self.checkpoint.map_or(0, |it| it.size as u64) * rest_us / 1000
     }
 
-    /// The recent note as of `epoch`, unless a checkpoint is about to do its work.
-    pub fn recent(&self, epoch: Epoch, bounds: &Bounds) -> Option<Recent> {
+    /// The recent note, unless a checkpoint is about to do its work. `epoch` gives the last change that a rule takes in.
+    pub fn recent(&self, epoch: impl Fn(&str) -> Epoch, bounds: &Bounds) -> Option<Recent> {
         let checkpoint = self.checkpoint.filter(|_| !self.is_small(bounds))?;
         let part = |(rule, entries): (&String, &Entries)| {
             let part = if entries.len() <= bounds.recent {
-                (epoch, entries.clone())
+                (epoch(rule), entries.clone())
             } else {
                 self.recent.rules.get(rule).filter(|(epoch, _)| *epoch >= checkpoint.epoch)?.clone()
             };

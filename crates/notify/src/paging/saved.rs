@@ -27,6 +27,8 @@ pub(crate) struct Saved {
     /// The term of the leader that wrote it.
     term: Term,
     epoch: Epoch,
+    /// The rules whose alerts take in later changes than that, and the last of those. There are some only in a flood.
+    ahead: BTreeMap<String, Epoch>,
     alerts: Vec<Arc<Alert>>,
     /// The last number that a page or an entry of the log was given.
     last_page: u64,
@@ -118,13 +120,15 @@ impl PagingState {
         bounds: Bounds,
     ) -> Self {
         let outline = saved.outline();
-        let Saved { lineage, epoch, alerts, last_page, outboxes, waits, partials, doubted_before, .. } =
-            saved.with_undelivered_as(Kind::PagesUndelivered);
+        let Saved {
+            lineage, epoch, ahead, alerts, last_page, outboxes, waits, partials, doubted_before, ..
+        } = saved.with_undelivered_as(Kind::PagesUndelivered);
         if lineage == 0 || recent.lineage != lineage {
             recent = Recent::default();
         }
         let mut paging = Self { book: Book::new(epoch, alerts, last_page, bounds), ..Self::default() };
         let Self { book, findings, inherited_waits, .. } = &mut paging;
+        findings.taken_through = ahead.into_iter().collect();
         findings.partials = partials.into_iter().collect();
         findings.doubted_before = doubted_before.max(recent.doubted_before);
         inherited_waits.extend(if recent.last_page > last_page { recent.waits.clone() } else { waits });
@@ -138,7 +142,8 @@ impl PagingState {
             book.outboxes.insert(receiver, outbox);
         }
         for (rule, (epoch, entries)) in &recent.rules {
-            findings.taken_through.insert(rule.clone(), *epoch);
+            let through = findings.taken_through.entry(rule.clone()).or_default();
+            *through = (*through).max(*epoch);
             for (_, entry) in entries.iter().filter(|(number, _)| *number > last_page).cloned() {
                 match entry {
                     Entry::Page(page) => book.file(page, false),
@@ -168,10 +173,15 @@ impl PagingState {
         let outbox = |(receiver, outbox): (&String, &Outbox)| {
             (receiver.clone(), SavedOutbox { pages: outbox.pages() })
         };
+        let behind = self.findings.intake.rules().map(|rule| self.taken_through(rule));
+        let epoch = behind.min().unwrap_or(self.book.epoch);
+        let rules = self.findings.rules().into_iter().flat_map(|set| set.rules());
+        let through = rules.map(|rule| (rule.name.clone(), self.taken_through(&rule.name)));
         Saved {
             lineage: self.book.log.lineage,
             term,
-            epoch: self.book.epoch,
+            epoch,
+            ahead: through.filter(|(_, through)| *through > epoch).collect(),
             alerts: self.alerts().filter(is_recent).cloned().collect(),
             last_page: self.book.last_page,
             outboxes: self.book.outboxes.iter().map(outbox).collect(),
@@ -193,7 +203,7 @@ impl PagingState {
 
     /// The changes since the last checkpoint, unless the next is about to save them.
     pub(crate) fn recent(&self) -> Option<Recent> {
-        let recent = self.book.log.recent(self.book.epoch, &self.book.bounds)?;
+        let recent = self.book.log.recent(|rule| self.taken_through(rule), &self.book.bounds)?;
         let (last_page, doubted_before) = (self.book.last_page, self.findings.doubted_before);
         Some(Recent { last_page, waits: self.waits(), doubted_before, ..recent })
     }

@@ -18,6 +18,9 @@ use crate::paging::Bounds;
 /// has been tried may have arrived, so its resolution can never be given up.
 const PROBES_MAX: usize = 1000;
 
+/// While it gives pages up, it looks at about this many for each new one.
+const LOOKS_PER_PUSH: usize = 16;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lane {
     pages: BTreeMap<u64, Page>,
@@ -37,6 +40,16 @@ pub(super) struct Lane {
     before_shedding: Option<LaneProgress>,
     /// Its pages and bytes after it last gave some up. Waiting for twice as many keeps the cost of that in proportion.
     shed_to: (usize, usize),
+    /// How far it has got in giving pages up, if it is doing that, and how many more pages it takes before it goes on.
+    shedding: Option<Shedding>,
+    pushes_to_wait: usize,
+}
+
+/// What is being given up, among the pages after this number.
+#[derive(Clone, Copy, Debug)]
+enum Shedding {
+    Outdated(u64),
+    Unheard(u64),
 }
 
 /// Every page up to `passed` has been delivered or given up, but for those that are set aside.
@@ -87,17 +100,22 @@ impl Lane {
     }
 
     pub fn remove(&mut self, number: u64) {
-        let Some(Page { alert, .. }) = self.pages.remove(&number) else { return };
-        self.bytes -= alert.bytes();
-        self.set_aside -= usize::from(number <= self.passed);
-        self.shed_to = (self.shed_to.0.min(self.pages.len()), self.shed_to.1.min(self.bytes));
-        let alert = ByLabels(alert);
+        let Some(alert) = self.take_out(number) else { return };
         if let Some(numbers) = self.alerts.get_mut(&alert) {
             numbers.retain(|other| *other != number);
             if numbers.is_empty() {
                 self.alerts.remove(&alert);
             }
         }
+    }
+
+    /// Takes a page out of everything but `alerts`, and gives its place there.
+    fn take_out(&mut self, number: u64) -> Option<ByLabels> {
+        let Page { alert, .. } = self.pages.remove(&number)?;
+        self.bytes -= alert.bytes();
+        self.set_aside -= usize::from(number <= self.passed);
+        self.shed_to = (self.shed_to.0.min(self.pages.len()), self.shed_to.1.min(self.bytes));
+        Some(ByLabels(alert))
     }
 
     /// The page to try now, if it `may_leave`.
@@ -196,38 +214,66 @@ impl Lane {
 
     /// Beyond its bounds, it gives up the pages that later ones outdate, and then the oldest incidents that are over and
     /// that the receiver has never heard of. What is left is in proportion to the alerts that fire, here or there.
-    /// True if it gave any up.
+    /// It does that a slice at a time, as further pages come, since no other rule's page leaves meanwhile. True if it
+    /// gave any up.
     pub fn keep_within(&mut self, bounds: &Bounds) -> bool {
         let before = self.pages.len();
-        if before <= bounds.pages.max(2 * self.shed_to.0)
-            && self.bytes <= bounds.bytes.max(2 * self.shed_to.1)
-        {
+        let is_within = before <= bounds.pages.max(2 * self.shed_to.0)
+            && self.bytes <= bounds.bytes.max(2 * self.shed_to.1);
+        if self.shedding.is_none() && !is_within {
+            (self.shedding, self.pushes_to_wait) = (Some(Shedding::Outdated(0)), 0);
+        }
+        self.pushes_to_wait = self.pushes_to_wait.saturating_sub(1);
+        if self.shedding.is_none() || self.pushes_to_wait > 0 {
             return false;
         }
-        let (progress, mut kept) = (self.progress(), HashSet::new());
-        for numbers in self.alerts.values() {
-            let (first, last) = (&self.pages[&numbers[0]], numbers[numbers.len() - 1]);
-            let closing =
-                numbers.iter().find(|number| !first.was_closed && !self.pages[number].alert.is_firing());
-            let was_closed = first.was_closed || closing.is_some_and(|number| *number != last);
-            kept.extend(closing.copied().into_iter().chain([last]));
-            self.pages.entry(last).and_modify(|page| page.was_closed = was_closed);
-        }
-        self.retain(|page| kept.contains(&page.number));
-        let (mut pages, mut bytes) = (self.pages.len(), self.bytes);
-        self.retain(|page| {
-            let is_full = pages > bounds.pages / 2 || bytes > bounds.bytes / 2;
-            let goes = is_full && page.was_closed && !page.alert.is_firing();
-            if goes {
-                (pages, bytes) = (pages - 1, bytes - page.alert.bytes());
+        self.pushes_to_wait = bounds.slice / LOOKS_PER_PUSH;
+        let progress = self.progress();
+        for _ in 0..bounds.slice.max(LOOKS_PER_PUSH) {
+            self.shedding = self.shedding.and_then(|shedding| self.shed_next(shedding, bounds));
+            if self.shedding.is_none() {
+                self.shed_to = (self.pages.len(), self.bytes);
+                break;
             }
-            !goes
-        });
-        self.shed_to = (pages, bytes);
-        if pages < before {
+        }
+        if self.pages.len() < before {
             self.before_shedding = Some(progress);
         }
-        pages < before
+        self.pages.len() < before
+    }
+
+    /// Looks at one page, and says how to go on.
+    fn shed_next(&mut self, shedding: Shedding, bounds: &Bounds) -> Option<Shedding> {
+        match shedding {
+            Shedding::Outdated(after) => {
+                let Some((&number, page)) = self.pages.range(after + 1..).next() else {
+                    return Some(Shedding::Unheard(0));
+                };
+                self.drop_outdated(&ByLabels(page.alert.clone()));
+                Some(Shedding::Outdated(number))
+            }
+            Shedding::Unheard(after) => {
+                let is_full = self.pages.len() > bounds.pages / 2 || self.bytes > bounds.bytes / 2;
+                let (&number, page) = self.pages.range(after + 1..).next().filter(|_| is_full)?;
+                if page.was_closed && !page.alert.is_firing() {
+                    self.remove(number);
+                }
+                Some(Shedding::Unheard(number))
+            }
+        }
+    }
+
+    /// Keeps an alert's last page, and the first resolution if the receiver may hold the alert open.
+    fn drop_outdated(&mut self, alert: &ByLabels) {
+        let Some(numbers) = self.alerts.get_mut(alert).filter(|numbers| numbers.len() > 1) else { return };
+        let (first, last) = (&self.pages[&numbers[0]], numbers[numbers.len() - 1]);
+        let closing =
+            numbers.iter().copied().find(|number| !first.was_closed && !self.pages[number].alert.is_firing());
+        let was_closed = first.was_closed || closing.is_some_and(|number| number != last);
+        let outdated: Vec<_> =
+            numbers.extract_if(.., |number| *number != last && Some(*number) != closing).collect();
+        self.pages.entry(last).and_modify(|page| page.was_closed = was_closed);
+        outdated.into_iter().for_each(|number| _ = self.take_out(number));
     }
 
     fn retain(&mut self, mut keeps: impl FnMut(&Page) -> bool) {

@@ -18,7 +18,7 @@ fn two_changes_of_a_group_in_one_storm_are_taken_in_order() {
     story.expect(1, "", &[]);
 }
 
-const TIGHT: Bounds = Bounds { pages: 100, bytes: 1 << 20, resolved: 10, recent: 20, small: 10 };
+const TIGHT: Bounds = Bounds { pages: 100, bytes: 1 << 20, resolved: 10, recent: 20, small: 10, slice: 2000 };
 
 #[test]
 fn a_flood_that_fills_the_outbox_costs_no_other_rule_a_page() {
@@ -96,4 +96,41 @@ fn another_rules_page_does_not_wait_for_a_flood_to_be_saved() {
     world.fail_over();
     world.settle();
     world.assert_right();
+}
+
+#[test]
+fn another_rules_page_does_not_wait_for_a_flood_to_be_taken_in() {
+    let mut world = World::new(Bounds::default());
+    world.settle();
+    (0..10_000).for_each(|key| world.commit("keyed", key));
+    world.commit("plain", 0);
+    world.step();
+    assert!(world.paging.alerts().count() <= 2001, "the whole flood was taken in first");
+    world.save_recent();
+    assert!(world.deliver(|_| Answer::Takes));
+
+    // A checkpoint from the middle of the flood loses none of it, and repeats nothing of the rule that went ahead.
+    world.commit("plain", 0);
+    world.step();
+    world.land(world.checkpoint());
+    assert!(world.paging.is_behind());
+    world.land(world.progress());
+    world.fail_over();
+    world.settle();
+    world.assert_right();
+    assert_eq!((world.heard_of("plain"), world.heard_of("keyed").len()), (vec![true, false], 10_000));
+}
+
+#[test]
+fn a_floods_outdated_pages_are_given_up_a_slice_at_a_time() {
+    let mut world = World::new(Bounds { pages: 2000, slice: 64, ..Bounds::default() });
+    world.turn("keyed", 0..1000);
+    world.turn("keyed", 0..1000);
+    let mut backlogs = vec![2000];
+    for key in 1000..1300 {
+        world.turn("keyed", key..key + 1);
+        backlogs.push(world.paging.backlog(RECEIVER).0);
+    }
+    assert!(backlogs.windows(2).all(|pair| pair[0] <= pair[1] + 64), "{backlogs:?}");
+    assert!(backlogs[300] < 1300);
 }

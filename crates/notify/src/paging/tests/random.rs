@@ -27,7 +27,7 @@ fn is_poison(group: &Group) -> bool {
     group.0.iter().any(|(_, key)| key.ends_with('3'))
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, slice: usize) {
     let mut dice = Dice(seed, 0);
     // A store that has gone backward and a history with a gap, together, leave no trace of what was paged.
     let (is_tight, loss) = (dice.below(2) == 0, dice.below(3));
@@ -35,7 +35,7 @@ fn run(seed: u64) {
     let (recent, small) = (1 + dice.below(20), dice.below(20));
     let pages = if is_tight { 2 + dice.below(30) } else { usize::MAX };
     let mut world =
-        World::new(Bounds { pages, bytes: usize::MAX, resolved: 1 + dice.below(10), recent, small });
+        World::new(Bounds { pages, bytes: usize::MAX, resolved: 1 + dice.below(10), recent, small, slice });
     let refusal = Answer::Fails(FAILURES[dice.below(FAILURES.len())]);
     let refusing = |alert: &Alert, or| if is_poison(&id_of(alert).group) { refusal } else { or };
     let (mut answer, mut is_stalled, mut backup) = (Answer::Takes, false, world.store.clone());
@@ -47,7 +47,7 @@ fn run(seed: u64) {
             3..8 => world.commit("other", dice.below(4)),
             8..14 => world.commit("keyed", dice.below(6)),
             14..16 => (dice.below(40)..40).for_each(|key| world.commit("keyed", key)),
-            16..30 => world.catch_up(),
+            16..30 => world.step(),
             30..60 => {
                 let which = [0, 1, 1, 2, 2][dice.below(5)];
                 match writes[which].take() {
@@ -102,6 +102,11 @@ fn run(seed: u64) {
 fn whatever_fails_every_incident_is_paged_and_none_resolves_early_or_stays_open() {
     let seeds = std::env::var("PAGER_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
-        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} fails");
+        for slice in [usize::MAX, 1 << (seed % 6)] {
+            assert!(
+                std::panic::catch_unwind(|| run(seed, slice)).is_ok(),
+                "seed {seed} fails in slices of {slice}"
+            );
+        }
     }
 }

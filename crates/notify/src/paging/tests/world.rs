@@ -139,6 +139,12 @@ impl World {
         self.paging.catch_up(self.now_ms, &news, |_, _| String::new());
     }
 
+    /// The leader takes in as much as it does between two turns of its other work.
+    pub fn step(&mut self) {
+        let news = self.news(self.paging.epoch());
+        self.paging.step(self.now_ms, &news, |_, _| String::new());
+    }
+
     pub fn checkpoint(&self) -> Write {
         let saved = self.paging.save(self.now_ms, self.takeover.term);
         let outline = saved.outline();
