@@ -30,6 +30,9 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// queue behind another, the copy may then have to catch up, and a lost packet is sent again.
 const PATIENCE_ROUND_TRIPS: u64 = 8;
 
+/// While the store is slow, it also waits for this many of its answers: a read may queue behind another.
+const PATIENCE_DELAYS: u64 = 2;
+
 /// How often a replica reads the store for the sake of `/readyz`, and for how long one read counts.
 const READ_STORE_EVERY: Duration = Duration::from_millis(500);
 const STORE_READ_COUNTS: Duration = Duration::from_secs(2);
@@ -150,7 +153,10 @@ impl Replica {
     }
 
     fn patience(&self) -> Duration {
-        PATIENCE + Duration::from_millis(PATIENCE_ROUND_TRIPS * self.apart().extra_ms())
+        PATIENCE
+            + Duration::from_millis(
+                PATIENCE_ROUND_TRIPS * self.apart().extra_ms() + PATIENCE_DELAYS * self.store.delay_ms(),
+            )
     }
 
     /// How far apart the coordinators are said to be, and are.

@@ -138,6 +138,8 @@ impl Destination {
         let request = self.http.post(self.url.clone()).timeout(timeout).headers(headers);
         let request = request.header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, json.len());
         self.requests.inc();
+        // A wait for the store must not pass for a receiver that does not answer.
+        let _ = tokio::time::timeout(timeout, fence.wait()).await;
         let now_ms = now().steady_ms.max(1);
         if now_ms > self.answered_ms.load(Relaxed) + SLOWNESS_LASTS_MS {
             self.slowest_ms.store(0, Relaxed);

@@ -21,6 +21,9 @@ const FRESH_MS: u64 = 250;
 /// another. A standby needs six before its first page, to claim the term, commit, load the paging state and pass this fence.
 const FRESH_ROUND_TRIPS: u64 = 4;
 
+/// The same holds while the store is slow. A read may queue behind another, and a standby needs four answers.
+const FRESH_DELAYS: u64 = 2;
+
 /// Lets requests through during one term.
 pub(crate) struct Fence(Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>);
 
@@ -28,6 +31,11 @@ impl Fence {
     pub fn new(source: Arc<impl Source>, term: Term) -> Self {
         let fresh_until_ms = Arc::new(AtomicU64::new(0));
         Self(Box::new(move || still_leads(source.clone(), term, fresh_until_ms.clone()).boxed()))
+    }
+
+    /// Waits until a request could pass, or the term is known to be over.
+    pub async fn wait(&self) {
+        self.0().await;
     }
 
     /// A body that needs a fresh answer from the store as it is about to be written, once the slow work of connecting
@@ -45,7 +53,9 @@ async fn still_leads(source: Arc<impl Source>, term: Term, fresh_until_ms: Arc<A
         let now_ms = now().steady_ms;
         if now_ms >= fresh_until_ms.load(Ordering::Relaxed) {
             source.confirm().await;
-            let fresh_ms = FRESH_MS + FRESH_ROUND_TRIPS * source.extra_round_trip_ms();
+            let fresh_ms = FRESH_MS
+                + FRESH_ROUND_TRIPS * source.extra_round_trip_ms()
+                + FRESH_DELAYS * source.store_delay_ms();
             fresh_until_ms.fetch_max(now_ms + fresh_ms, Ordering::Relaxed);
         } else if let Some(current) = source.leading() {
             return current == term;

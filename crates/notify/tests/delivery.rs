@@ -40,6 +40,8 @@ struct Store {
     replay_ms: AtomicU64,
     /// How often it has been asked for a group's counts.
     lookups: AtomicU64,
+    /// How long each read of its head takes.
+    delay_ms: AtomicU64,
     is_behind: AtomicBool,
     gave_way: tokio::sync::Notify,
     changes: Mutex<Vec<Arc<Change>>>,
@@ -109,7 +111,15 @@ impl Source for Leader {
         format!("{:p}", self.store)
     }
 
-    async fn confirm(&self) {}
+    async fn confirm(&self) {
+        if self.store_delay_ms() > 0 {
+            tokio::time::sleep(Duration::from_millis(self.store_delay_ms())).await;
+        }
+    }
+
+    fn store_delay_ms(&self) -> u64 {
+        self.store.delay_ms.load(SeqCst)
+    }
 
     fn extra_round_trip_ms(&self) -> u64 {
         0
@@ -607,4 +617,13 @@ async fn a_recovery_that_the_last_leader_could_not_send_is_sent_after_the_first_
         }
     }
     panic!("the recovery is not sent");
+}
+
+#[tokio::test]
+async fn pages_leave_while_every_read_of_the_store_is_slow() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    store.delay_ms.store(600, SeqCst);
+    store.flip();
+    store.elect(&NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() });
+    timeout(5 * PATIENCE, webhook.bodies.recv()).await.expect("the page leaves");
 }

@@ -1,5 +1,7 @@
 //! The little that the store asks of a database.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use safezone_protocol::Term;
 
@@ -27,6 +29,11 @@ pub trait Backend: Send + Sync {
     /// The size of the largest record that it takes.
     fn record_bytes_max(&self) -> usize {
         usize::MAX
+    }
+
+    /// How long its answers have lately been taking, if it is slow.
+    fn delay(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// The head, at some instant during the call.

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::delay::Delay;
 use super::grpc::{Failure, Member};
 use crate::store::backend::Rejected;
 
@@ -32,12 +33,13 @@ pub struct Members {
     pub all: Vec<Member>,
     /// A moving average of how long an answer takes. It grows with distance and with load.
     usual: Mutex<Duration>,
+    delay: Mutex<Delay>,
 }
 
 impl Members {
     pub fn new(all: Vec<Member>) -> Self {
         assert!(!all.is_empty());
-        Self { all, usual: Mutex::default() }
+        Self { all, usual: Mutex::default(), delay: Mutex::default() }
     }
 
     /// The first answer, however long that takes. Attempts start at least `gap` apart, and stop at a permanent error.
@@ -68,6 +70,7 @@ impl Members {
                         }
                         // An answer that waited for an election says little about the next one.
                         *self.usual() = (7 * usual + started.elapsed().min(2 * usual + GAP)) / 8;
+                        self.delay().note(began);
                         return Ok(answer);
                     }
                     Err(Failure::Permanent(why)) => {
@@ -93,6 +96,10 @@ impl Members {
                 }
             }
         }
+    }
+
+    pub fn delay(&self) -> MutexGuard<'_, Delay> {
+        self.delay.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn usual(&self) -> MutexGuard<'_, Duration> {

@@ -1,5 +1,6 @@
 //! The replicas' database: etcd, used through transactions alone. Its leases are too slow to elect with.
 
+mod delay;
 mod follow;
 mod grpc;
 mod hedge;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use async_trait::async_trait;
 use safezone_protocol::Term;
+use tokio::time::Instant;
 
 use self::grpc::{Failure, Member};
 use self::hedge::{GAP, Members, SLOW_GAP};
@@ -111,6 +113,10 @@ impl Backend for Etcd {
         REQUEST_BYTES_MAX
     }
 
+    fn delay(&self) -> Duration {
+        self.members.delay().get()
+    }
+
     async fn head(&self) -> Head {
         let head = |member: &Member, found| {
             Ok(Head { stamp: head_in(found)?, stable_since_ms: Some(member.stable_since_ms()) })
@@ -140,7 +146,10 @@ impl Backend for Etcd {
             }
             head_in(answer.responses.pop().and_then(|response| response.range).context("etcd gave no head")?)
         };
-        self.members.hedge(gap, |member| append(member.clone())).await
+        let began = Instant::now();
+        let head = self.members.hedge(gap, |member| append(member.clone())).await;
+        self.members.delay().note_write(began);
+        head
     }
 
     async fn records_after(&self, stamp: Stamp) -> Vec<Packed> {
@@ -186,7 +195,11 @@ impl Backend for Etcd {
             success: vec![RequestOp::put(self.keys.note(name), note)],
             failure: Vec::new(),
         };
-        self.members.hedge(SLOW_GAP, |member| member.txn(request)).await.is_ok_and(|answer| answer.succeeded)
+        // Each attempt is a write of its own, and would keep a slow disk busy.
+        let (gap, began) = (SLOW_GAP + self.delay(), Instant::now());
+        let answer = self.members.hedge(gap, |member| member.txn(request)).await;
+        self.members.delay().note_write(began);
+        answer.is_ok_and(|answer| answer.succeeded)
     }
 }
 
