@@ -133,8 +133,15 @@ impl Destination {
         Some(response.error_for_status().ok()?.bytes().await.ok()?.into())
     }
 
-    /// Posts JSON once.
-    pub async fn post(&self, json: Vec<u8>, headers: HeaderMap, timeout: Duration, fence: &Fence) -> Outcome {
+    /// Posts JSON once. It gives up early if `cut_short` ends, which is first polled as the request leaves.
+    pub async fn post(
+        &self,
+        json: Vec<u8>,
+        headers: HeaderMap,
+        timeout: Duration,
+        fence: &Fence,
+        cut_short: impl Future<Output = ()>,
+    ) -> Outcome {
         let request = self.http.post(self.url.clone()).timeout(timeout).headers(headers);
         let request = request.header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, json.len());
         self.requests.inc();
@@ -145,9 +152,15 @@ impl Destination {
             self.slowest_ms.store(0, Relaxed);
         }
         let _ = self.unanswered_since_ms.compare_exchange(0, now_ms, Relaxed, Relaxed);
-        let (outcome, answer) = match request.body(fence.guard(json)).send().await {
-            Ok(response) => (outcome_of(response.status()), response.status().to_string()),
-            Err(error) => (
+        let response = tokio::select! {
+            biased;
+            response = request.body(fence.guard(json)).send() => Some(response),
+            () = cut_short => None,
+        };
+        let (outcome, answer) = match response {
+            None => (Outcome::TimedOut, "it had not answered when another page was due".into()),
+            Some(Ok(response)) => (outcome_of(response.status()), response.status().to_string()),
+            Some(Err(error)) => (
                 if error.is_timeout() { Outcome::TimedOut } else { Outcome::Unavailable },
                 format!("{:#}", anyhow::Error::from(error.without_url())),
             ),

@@ -15,10 +15,11 @@ use ring::{digest, hmac};
 use safezone_net::now;
 use serde_json::json;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::destination::Destination;
 use crate::paging::Outcome;
+use crate::patience::Patience;
 use crate::session::Session;
 use crate::storm::{self, Storms};
 use crate::{Page, Source};
@@ -81,6 +82,7 @@ impl Webhook {
             (Storms::default(), session.saves.subscribe(), session.paging.subscribe());
         paging.mark_changed();
         let (mut unavailable_for, mut ranking) = (None::<Page>, None);
+        let mut patience = Patience::default();
         loop {
             saves.mark_unchanged();
             self.destination.set_backlog(session.paging.borrow().backlog(&self.receiver));
@@ -104,7 +106,7 @@ impl Webhook {
             } else if let Some(ranked) = ranking.as_mut().and_then(FutureExt::now_or_never) {
                 (storms, ranking) = (ranked, None);
             }
-            let outcome = self.post(&page, &storms, session).await;
+            let outcome = self.post(&page, &storms, &mut patience, session).await;
             session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &page, outcome));
             match outcome {
                 Outcome::Taken => delivered.notify_one(),
@@ -114,7 +116,13 @@ impl Webhook {
         }
     }
 
-    async fn post(&self, page: &Page, storms: &Storms, session: &Session<'_, impl Source>) -> Outcome {
+    async fn post(
+        &self,
+        page: &Page,
+        storms: &Storms,
+        patience: &mut Patience,
+        session: &Session<'_, impl Source>,
+    ) -> Outcome {
         let links = session.links();
         let id = fingerprint(&json!(page.alert).to_string());
         let body = json!({
@@ -136,7 +144,19 @@ impl Webhook {
         if let Some(secret) = &self.secret {
             headers.insert("webhook-signature", header(&secret.sign(&id, unix_s, &body)));
         }
-        self.destination.post(body.into_bytes(), headers, TIMEOUT, &session.fence).await
+        let (mut began, mut was_cut) = (None, false);
+        let cut_short = async {
+            began = Some(Instant::now());
+            sleep(patience.with(page.number).unwrap_or(2 * TIMEOUT)).await;
+            while !session.paging.borrow().is_holding_up(&self.receiver, page) {
+                sleep(RETRY_STEP).await;
+            }
+            was_cut = true;
+        };
+        let outcome =
+            self.destination.post(body.into_bytes(), headers, TIMEOUT, &session.fence, cut_short).await;
+        patience.note(page.number, outcome, began.map_or(Duration::ZERO, |at| at.elapsed()), was_cut);
+        outcome
     }
 }
 

@@ -526,7 +526,6 @@ async fn an_alert_that_a_proxy_refuses_holds_up_no_other_of_its_rule() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "another rule's page is late")]
 async fn a_page_on_which_the_receiver_hangs_holds_up_no_other() {
     let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
     let (sender, mut arrivals) = mpsc::unbounded_channel();

@@ -201,7 +201,13 @@ async fn send(
     const SPLITS_MAX: usize = 20;
     let post = |alerts: &[Arc<Alert>], forgotten: &[Held]| {
         let body = body(alerts, forgotten, storms, &session.links(), &session.fleet);
-        to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence)
+        to.post(
+            body.to_string().into_bytes(),
+            HeaderMap::new(),
+            TIMEOUT,
+            &session.fence,
+            std::future::pending(),
+        )
     };
     match post(alerts, forgotten).await {
         Outcome::Taken => return Some(0),

@@ -93,6 +93,17 @@ impl Lane {
         self.has_oldest_just_failed
     }
 
+    pub fn is_overtaken(&self) -> bool {
+        self.retry.takes_others
+    }
+
+    /// The first page that has never been tried and need not wait for one that has.
+    pub fn fresh(&self) -> Option<&Page> {
+        let mut untried = self.pages.range(self.passed + 1..).map(|(_, page)| page);
+        (self.set_aside == 0 || !self.retry.is_down)
+            .then(|| untried.find(|page| is_first(&self.alerts, page)))?
+    }
+
     pub fn push(&mut self, page: Page) {
         self.bytes += page.alert.bytes();
         self.alerts.entry(ByLabels(page.alert.clone())).or_default().push(page.number);
@@ -126,12 +137,11 @@ impl Lane {
         let follows_oldest = std::mem::take(&mut self.has_oldest_just_failed);
         let mut which = self.retry.next(now_ms)?;
         let first_in = |after: u64, through: u64| {
-            let is_first = |page: &&Page| self.alerts[&ByLabels(page.alert.clone())][0] == page.number;
             self.pages
                 .range(after + 1..)
                 .map(|(_, page)| page)
                 .take_while(|it| it.number <= through)
-                .find(is_first)
+                .find(|page| is_first(&self.alerts, page))
         };
         let set_aside = |after| first_in(after, self.passed).filter(|page| may_leave(page));
         let oldest = self.pages.keys().next().copied()?;
@@ -284,4 +294,9 @@ impl Lane {
             .for_each(|page| self.push(page));
         self.set_aside = self.pages.range(..=self.passed).count();
     }
+}
+
+/// Whether no earlier page of its alert waits.
+fn is_first(alerts: &HashMap<ByLabels, Vec<u64>>, page: &Page) -> bool {
+    alerts[&ByLabels(page.alert.clone())][0] == page.number
 }

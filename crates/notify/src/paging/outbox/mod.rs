@@ -135,6 +135,15 @@ impl Outbox {
         Some(Page { epoch: self.epoch, ..page })
     }
 
+    /// Whether a page that has never been tried could leave but for this one. Its own rule's wait for it in any case,
+    /// until the receiver has shown that the fault is this page's.
+    pub fn is_holding_up(&self, page: &Page, saved_through: impl Fn(&str) -> u64) -> bool {
+        self.lanes.iter().any(|(rule, lane)| {
+            (rule != page.alert.rule() || lane.is_overtaken())
+                && lane.fresh().is_some_and(|fresh| fresh.number <= saved_through(rule))
+        })
+    }
+
     /// Takes in what became of the page that [`Self::next`] gave.
     pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome) {
         if outcome == Outcome::Taken {

@@ -14,7 +14,7 @@ const LONGEST_PAUSE_MS: u64 = 2000;
 /// behind one that it never takes are still in time.
 const PATIENCE_MS: u64 = 600;
 
-/// Pages leave one at a time, so one on which the receiver hangs holds up the rest whenever it is tried. Its pauses
+/// Pages leave one at a time, so one on which the receiver hangs holds up the rest for a second when it is tried. Its pauses
 /// grow from the first of these to the second, since the receiver may only have been slow twice.
 const HANGING_PAUSES_MS: [u64; 2] = [10_000, 60_000];
 
@@ -44,11 +44,11 @@ pub(super) struct Retry {
     /// Until when the oldest page is tried alone.
     patient_until_ms: Option<u64>,
     /// Whether the receiver has taken another page since the oldest first failed.
-    takes_others: bool,
+    pub takes_others: bool,
     /// How many have failed in this round.
     failures: usize,
     /// Whether the receiver seems to be down, so that fresh pages wait.
-    is_down: bool,
+    pub is_down: bool,
     may_probe: bool,
     /// Whether the last failure was a timeout.
     hangs: bool,
