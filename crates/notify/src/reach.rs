@@ -34,6 +34,10 @@ const ANSWER_ROUND_TRIPS: u64 = 8;
 /// A coordinator gives way no more often than this, in case a receiver comes and goes between two probes.
 const GIVE_WAY_EVERY: Duration = Duration::from_secs(10);
 
+/// A standby whose own pages failed says so until no leader has asked for this long. So each coordinator has one turn
+/// at a webhook that fails them all.
+const TROUBLE_ENDS_AFTER: Duration = Duration::from_secs(60);
+
 const QUESTION: &str = "reach/question";
 
 /// A term, and when its leader asked.
@@ -53,11 +57,17 @@ impl Reach {
     /// Asks while this coordinator leads, and answers while it follows. It never returns.
     pub async fn run(self, source: Arc<impl Source>) {
         let (mut answered, mut gave_way) = (Question::default(), None::<Instant>);
+        let mut last_trouble = Instant::now();
         loop {
+            if self.is_cut_off(SUSPECT_MS) {
+                last_trouble = Instant::now();
+            } else if last_trouble.elapsed() > TROUBLE_ENDS_AFTER {
+                self.webhooks.iter().for_each(Destination::forget_posts);
+            }
             if let Some(term) = source.following() {
                 let question: Question = read(&*source, QUESTION).await;
                 if question.0 == term && question != answered {
-                    answered = question;
+                    (answered, last_trouble) = (question, Instant::now());
                     write(&*source, &answer_name(self.probe().await), question).await;
                 }
                 sleep(LISTEN_EVERY).await;
@@ -84,11 +94,10 @@ impl Reach {
 
     /// This coordinator's [`Access`] to each receiver, added up. Alertmanager's replicas count as one.
     async fn probe(&self) -> usize {
-        let probe = |all: &[Destination]| {
-            let all = all.to_vec();
-            async move { join_all(all.iter().map(|to| to.probe(PROBE_TIMEOUT))).await }
-        };
-        let (alertmanagers, webhooks) = tokio::join!(probe(&self.alertmanagers), probe(&self.webhooks));
+        let (alertmanagers, webhooks) = tokio::join!(
+            join_all(self.alertmanagers.iter().map(|to| to.probe_alertmanager(PROBE_TIMEOUT))),
+            join_all(self.webhooks.iter().map(|to| to.probe_webhook(PROBE_TIMEOUT))),
+        );
         alertmanagers.into_iter().max().into_iter().chain(webhooks).map(|access| access as usize).sum()
     }
 

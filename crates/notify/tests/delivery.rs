@@ -626,3 +626,48 @@ async fn pages_leave_while_every_read_of_the_store_is_slow() {
     store.elect(&NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() });
     timeout(5 * PATIENCE, webhook.bodies.recv()).await.expect("the page leaves");
 }
+
+/// A way to a receiver that answers `HEAD` as usual, and every `POST` with this status.
+async fn failing_posts(status: StatusCode) -> Url {
+    let (listener, url) = listen().await;
+    tokio::spawn(
+        axum::serve(listener, Router::new().fallback_service(post(async move || status))).into_future(),
+    );
+    url
+}
+
+#[tokio::test]
+async fn a_leader_whose_posts_alone_fail_at_alertmanager_gives_way() {
+    for status in [StatusCode::FORBIDDEN, StatusCode::INTERNAL_SERVER_ERROR, StatusCode::BAD_GATEWAY] {
+        let store = Arc::new(Store::default());
+        store.elect(&paging_at(&failing_posts(status).await));
+        store.start(Term(0), &paging_at(&Receiver::start().await.url));
+        timeout(5 * PATIENCE, store.gave_way.notified()).await.expect("it gives way");
+    }
+}
+
+#[tokio::test]
+async fn a_leader_whose_signature_a_webhook_refuses_gives_way_to_each_standby_once() {
+    let store = Arc::new(Store::default());
+    let args =
+        NotifyArgs { webhook: vec![failing_posts(StatusCode::UNAUTHORIZED).await], ..NotifyArgs::default() };
+    store.flip();
+    store.elect(&args);
+    store.start(Term(2), &args);
+    timeout(5 * PATIENCE, store.gave_way.notified()).await.expect("it gives way");
+    store.term.store(2, SeqCst);
+    assert!(timeout(PATIENCE, store.gave_way.notified()).await.is_err(), "the leaders take turns");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it keeps its place for over 3 s")]
+async fn a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_in_time() {
+    let (store, paging_at) =
+        (Arc::new(Store::default()), |url| NotifyArgs { webhook: vec![url], ..NotifyArgs::default() });
+    store.flip();
+    store.elect(&paging_at(failing_posts(StatusCode::BAD_GATEWAY).await));
+    store.start(Term(0), &paging_at(Receiver::start().await.url));
+    timeout(Duration::from_secs(3), store.gave_way.notified())
+        .await
+        .expect("it keeps its place for over 3 s");
+}
