@@ -111,8 +111,12 @@ impl Book {
         for outbox in self.outboxes.values_mut() {
             if outbox.push(page.clone(), bounds) {
                 let rule = page.alert.rule();
-                tracing::warn!(rule, "a webhook is far behind, so pages that are out of date were dropped");
-                self.log.hold(rule, page.number);
+                if self.log.hold(rule, page.number) {
+                    tracing::warn!(
+                        rule,
+                        "a webhook is far behind, so pages that are out of date were dropped"
+                    );
+                }
             }
         }
         self.record(page.alert);

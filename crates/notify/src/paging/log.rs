@@ -99,9 +99,9 @@ impl Log {
     }
 
     /// Some of a rule's pages have been given up. Until a checkpoint says so, a new leader would send them, and they
-    /// would undo any later ones that had left.
-    pub fn hold(&mut self, rule: &str, number: u64) {
-        self.held.insert(rule.to_owned(), number);
+    /// would undo any later ones that had left. True unless the rule was held already.
+    pub fn hold(&mut self, rule: &str, number: u64) -> bool {
+        self.held.insert(rule.to_owned(), number).is_none()
     }
 
     /// The number up to which a rule's pages are in the store.

@@ -94,6 +94,12 @@ impl Etcd {
         }
     }
 
+    /// The time between attempts at a write. Each must be synced, and etcd answers no read meanwhile, so on a slow disk
+    /// they would keep it from ever answering.
+    fn write_gap(&self, least: Duration) -> Duration {
+        least + self.delay() * 3 / 2
+    }
+
     /// Lets etcd forget old versions of keys. Nothing reads them.
     async fn compact(&self) {
         let request = &RangeRequest::of(self.keys.head());
@@ -125,7 +131,7 @@ impl Backend for Etcd {
     }
 
     async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected> {
-        let gap = GAP + Duration::from_millis((record.0.len() / BYTES_PER_EXTRA_MS) as u64);
+        let gap = self.write_gap(GAP + Duration::from_millis((record.0.len() / BYTES_PER_EXTRA_MS) as u64));
         let unchanged = if expected == Stamp::default() {
             Compare::absent(self.keys.head())
         } else {
@@ -195,8 +201,7 @@ impl Backend for Etcd {
             success: vec![RequestOp::put(self.keys.note(name), note)],
             failure: Vec::new(),
         };
-        // Each attempt is a write of its own, and would keep a slow disk busy.
-        let (gap, began) = (SLOW_GAP + self.delay(), Instant::now());
+        let (gap, began) = (self.write_gap(SLOW_GAP), Instant::now());
         let answer = self.members.hedge(gap, |member| member.txn(request)).await;
         self.members.delay().note_write(began);
         answer.is_ok_and(|answer| answer.succeeded)
