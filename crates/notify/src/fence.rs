@@ -5,12 +5,15 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use reqwest::Body;
 use safezone_net::now;
 use safezone_protocol::Term;
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::{STEP, Source};
 
@@ -24,13 +27,19 @@ const FRESH_ROUND_TRIPS: u64 = 4;
 /// The same holds while the store is slow. A read may queue behind another, and a standby needs four answers.
 const FRESH_DELAYS: u64 = 2;
 
+/// A leader that has had no read lease for this long may be stuck, and must let the watchdog lapse.
+const UNLEASED_MAX: Duration = Duration::from_secs(10);
+
 /// Lets requests through during one term.
 pub(crate) struct Fence(Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>);
 
 impl Fence {
-    pub fn new(source: Arc<impl Source>, term: Term) -> Self {
+    /// `leased` is when the leader last had a read lease.
+    pub fn new(source: Arc<impl Source>, term: Term, leased: watch::Receiver<Instant>) -> Self {
         let fresh_until_ms = Arc::new(AtomicU64::new(0));
-        Self(Box::new(move || still_leads(source.clone(), term, fresh_until_ms.clone()).boxed()))
+        Self(Box::new(move || {
+            still_leads(source.clone(), term, fresh_until_ms.clone(), leased.clone()).boxed()
+        }))
     }
 
     /// Waits until a request could pass, or the term is known to be over.
@@ -48,7 +57,13 @@ impl Fence {
 }
 
 /// Waits while no leader is known. The request's timeout bounds that.
-async fn still_leads(source: Arc<impl Source>, term: Term, fresh_until_ms: Arc<AtomicU64>) -> bool {
+async fn still_leads(
+    source: Arc<impl Source>,
+    term: Term,
+    fresh_until_ms: Arc<AtomicU64>,
+    leased: watch::Receiver<Instant>,
+) -> bool {
+    let in_office = || source.in_office().filter(|_| leased.borrow().elapsed() < UNLEASED_MAX);
     loop {
         let now_ms = now().steady_ms;
         if now_ms >= fresh_until_ms.load(Ordering::Relaxed) {
@@ -57,7 +72,7 @@ async fn still_leads(source: Arc<impl Source>, term: Term, fresh_until_ms: Arc<A
                 + FRESH_ROUND_TRIPS * source.extra_round_trip_ms()
                 + FRESH_DELAYS * source.store_delay_ms();
             fresh_until_ms.fetch_max(now_ms + fresh_ms, Ordering::Relaxed);
-        } else if let Some(current) = source.leading() {
+        } else if let Some(current) = source.leading().or_else(in_office) {
             return current == term;
         } else {
             tokio::time::sleep(STEP).await;

@@ -42,6 +42,9 @@ struct Store {
     lookups: AtomicU64,
     /// How long each read of its head takes.
     delay_ms: AtomicU64,
+    has_no_lease: AtomicBool,
+    /// How often a leader has loaded the paging state.
+    loads: AtomicU64,
     is_behind: AtomicBool,
     gave_way: tokio::sync::Notify,
     changes: Mutex<Vec<Arc<Change>>>,
@@ -92,6 +95,10 @@ struct Leader {
 
 impl Source for Leader {
     fn leading(&self) -> Option<Term> {
+        self.in_office().filter(|_| !self.store.has_no_lease.load(SeqCst))
+    }
+
+    fn in_office(&self) -> Option<Term> {
         (self.store.term.load(SeqCst) == self.term.0).then_some(self.term)
     }
 
@@ -162,6 +169,7 @@ impl Source for Leader {
     }
 
     async fn load(&self, name: &str) -> Option<Vec<u8>> {
+        self.store.loads.fetch_add(u64::from(name == "pages"), SeqCst);
         self.store.saved.lock().unwrap().get(name).cloned()
     }
 
@@ -670,4 +678,17 @@ async fn a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_in_time() {
     timeout(Duration::from_secs(3), store.gave_way.notified())
         .await
         .expect("it keeps its place for over 3 s");
+}
+
+#[tokio::test]
+async fn pages_go_on_while_a_flood_keeps_the_read_lease_lapsed() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    store.flip();
+    store.elect(&NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() });
+    webhook.next().await;
+    store.has_no_lease.store(true, SeqCst);
+    tokio::time::sleep(Duration::from_millis(2_200)).await;
+    store.flip();
+    assert_eq!(webhook.next().await["state"], "resolved");
+    assert_eq!(store.loads.load(SeqCst), 1);
 }
