@@ -1,8 +1,5 @@
 #!/usr/bin/env python3
-"""Waves of 25,000 made-up hosts fire a rule, with no fault. Another rule's page must still reach the webhook within 3 s.
-
-On four cores it is expected to fail: see journal/bug-firing-flood-delays-other-pages.md. So a late page fails it only with --strict. A lost one always does.
-"""
+"""Waves of 25,000 made-up hosts fire a rule, with no fault. Another rule's page must still reach the webhook within 3 s."""
 
 import argparse
 import json
@@ -51,10 +48,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder for the cluster")
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
-    parser.add_argument("--strict", action="store_true", help="exit with 1 if a page is late")
     args = parser.parse_args()
     args.out.mkdir()
     delays = delays_ms(args.binary.resolve(), args.out.resolve())
     is_late = max(delays) > PROMISE_MS
-    print("paged after", *(f"{delay:.0f}" for delay in delays), f"ms: {'BROKEN, as expected' if is_late else 'kept'}")
-    sys.exit(args.strict and is_late)
+    print("paged after", *(f"{delay:.0f}" for delay in delays), f"ms: {'BROKEN' if is_late else 'kept'}")
+    sys.exit(is_late)

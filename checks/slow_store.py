@@ -1,8 +1,5 @@
 #!/usr/bin/env python3
-"""Each of etcd's syncs takes 190 ms longer for 25 s, under load. Some replica must still answer in any 3 s.
-
-It is expected to fail: see journal/bug-slow-etcd-disk-stops-statuses.md. So it prints the longest gap, and fails only if it could not run, or with --strict.
-"""
+"""Each of etcd's syncs takes 190 ms longer for 25 s, under load. Some replica must still answer in any 3 s."""
 
 import argparse
 import itertools
@@ -56,9 +53,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder for the cluster")
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
-    parser.add_argument("--strict", action="store_true", help="exit with 1 if the gap is over 3 s")
     args = parser.parse_args()
     args.out.mkdir()
     gap = longest_gap(args.binary.resolve(), args.out.resolve())
-    print(f"no replica answered for {gap:.1f} s: {'BROKEN, as expected' if gap > DEADLINE_S else 'kept'}")
-    sys.exit(args.strict and gap > DEADLINE_S)
+    print(f"no replica answered for {gap:.1f} s: {'BROKEN' if gap > DEADLINE_S else 'kept'}")
+    sys.exit(gap > DEADLINE_S)

@@ -1,12 +1,22 @@
-# A flood of firing keys delays other rules' pages
+# A flood of firing keys delayed other rules' pages
 
-**Open.** It is better than it was. Its reproduction is `firing_flood_delays_other_pages`, which is the outside check's finding AK.
+**Fixed.** Its reproduction is `firing_flood_delays_other_pages`, which is the outside check's finding AK.
 
-**How it shows.** Waves of 25,000 made-up hosts fire one rule, with three coordinators, etcd and the receiver on four cores. Other rules' pages were up to 37 s late, and ten terms began. Now no term does, and the other
-rules are decided within 1.6 s. But in the last run two pages of eight took 3.1 and 3.3 s. In the one run of `checks/firing_flood.py`, two took 7.6 and 12.6 s.
+**How it showed.** Waves of 25,000 made-up hosts fired one rule, with three coordinators, etcd and the receiver on four cores. Other rules were decided within 1.6 s, but their pages took up to 13 s.
 
-**Cause.** Not traced. The time passes between the decision and the webhook, and the pager's threads take a quarter of all the processor time.
+**The cause.** There were two, found by timing each part of the pager.
 
-**What was tried.** [The leader keeps its place](bug-storm-deposes-leader.md), and a page no longer waits for the note that holds another rule's flood. Both are kept.
+- All its loops share one task, and a page needs about ten turns of that to leave. In a flood, one turn took up to 1.5 s to make pages of a wave, 1.3 s to give up the outdated ones, and 0.3 s to rank the storm.
+  Another rule's change waited behind them all, and in time the pager fell so far behind that it met a gap in the history.
+- The leader has no read lease while a wave is decided and stored. No page left without one, and after 2 s the pager started afresh, which meant loading all the flood's pages from the store.
 
-**Test.** `python3 checks/firing_flood.py NEW_FOLDER`, on four cores, is expected to fail. It takes a minute and is not part of `test.sh`.
+**The fix.** No turn grows with the flood. A rule with over 2,000 changes gets a [queue](../crates/notify/src/paging/intake.rs), which is worked off in slices while other rules' changes go past it. Outdated pages are given up in slices too,
+and storms are ranked on another thread. The pager keeps its state for as long as the coordinator leads the term, and sends once the store has confirmed that. Another rule's page now leaves within about 0.2 s of being stored.
+
+**The test.** `another_rules_page_does_not_wait_for_a_flood_to_be_taken_in`, `a_floods_outdated_pages_are_given_up_a_slice_at_a_time` and `pages_go_on_while_a_flood_keeps_the_read_lease_lapsed`. The randomised test of the pager now also runs
+in small slices. `python3 checks/firing_flood.py NEW_FOLDER` is the whole case.
+
+**What it cost.** A checkpoint has a new field, for the rules that are ahead of a flood. An earlier release ignores it, and if it takes over in the middle of a flood it repeats those rules' last pages.
+A leader that is stuck without a lease sends the watchdog for 10 s more. In a flood, the words about the storm in a webhook's page can be a moment old.
+
+**What is left.** Changes are stored in order, so another rule's is stored only after the wave before it. That is most of the 2 s that the slowest pages still take.

@@ -1,11 +1,18 @@
-# A page on which a webhook hangs holds up the others for 5 s
+# A page on which a webhook hung held up the others for 5 s
 
-**Open.**
+**Fixed.**
 
-**How it shows.** A webhook never answers one page, and takes the rest. Any page that is made while that one is being tried waits for up to 5 s, and so can miss the 3 s. None is lost.
+**How it showed.** A webhook never answered one page, and took the rest. Any page that was made while that one was being tried waited for up to 5 s, and so could miss the 3 s.
 
-**The cause.** Pages are promised to come one at a time, and a receiver is promised 5 s to answer.
+**The cause.** Pages come one at a time, and every request was given 5 s.
 
-**What was tried.** Such a page is [set aside](bug-refused-page-blocks-all.md) and tried seldom while others are taken, which makes the delay rare. Sending a second page beside it would end the delay, but two requests can arrive in either order, so the receiver could see an epoch go back. Giving the first up early would starve a receiver that needs 4 s.
+**The fix.** A request that has been unanswered for 1 s is given up as soon as another rule has a page waiting. Its page is [set aside](bug-refused-page-blocks-all.md) and tried again, like any that fails. So pages still leave one at a time, and no epoch goes back.
+A receiver that is simply slow [is waited for](../crates/notify/src/patience.rs): for twice its slowest answer of the last minute, and in full after two requests in a row were given up. A page that was given up eight times gets its 5 s too.
 
-**The test.** `a_page_on_which_the_receiver_hangs_holds_up_no_other` is expected to fail.
+**What was ruled out.** Sending a second page beside the first: two requests can arrive in either order.
+
+**The test.** `a_page_on_which_the_receiver_hangs_holds_up_no_other`, `a_receiver_that_is_slow_with_every_page_is_soon_waited_for` and `one_slow_page_is_taken_although_others_never_stop_coming`.
+
+**What it cost.** A receiver that suddenly takes over 1 s can get a page twice, with the same `id`.
+
+**What is left.** The later pages of the hanging page's own rule wait for its first two tries, since each rule's pages come in order.

@@ -14,4 +14,4 @@
 
 **What was tried.** The gap alone did not mend it. A commit that large lets the read lease lapse, so the pager starts afresh within its term, and had then seen no status of the rules to go by. News with a gap now brings those along.
 
-**What is left.** An incident that both begins and ends within such a gap [is not paged](bug-incident-inside-a-gap-is-not-paged.md).
+**Later.** An incident that both begins and ends within such a gap [is now paged too](bug-incident-inside-a-gap-is-not-paged.md).

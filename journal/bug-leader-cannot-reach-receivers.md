@@ -14,6 +14,6 @@
 
 **What was ruled out.** Giving way blindly, with a back-off, costs a failover for each coordinator whenever a receiver restarts. Asking over HTTP needs a token, which coordinators do not hold.
 
-**What is left.** The standby that is next in the list takes over, which may not be the one that answered. It then gives way in its turn. A proxy that answers only the leader with an error other than 401, 403, 407, 408, 429, 502, 503 or 504 counts as reached, and raises only the ticket.
+**What is left.** The standby that is next in the list takes over, which may not be the one that answered. It then gives way in its turn.
 
-**Review.** A webhook that took 0.2 to 1.3 s over every request, `HEAD` too, caused four takeovers and 102 probes in 40 s. The leader now allows for twice what the receiver has just been taking (`a_receiver_that_is_always_slow_is_not_taken_for_out_of_reach`). The same run then had 13 probes and one takeover: a leader's first request has no such allowance. A leader that alone was answered 401, 403 or 407 kept its place, and now gives way (`a_leader_that_its_receiver_denies_gives_way_to_a_standby_that_it_admits`). One whose `POST` fails while its `HEAD` is answered like the standbys' still keeps it, since that looks like a receiver that is down.
+**Review.** A webhook that took 0.2 to 1.3 s over every request, `HEAD` too, caused four takeovers and 102 probes in 40 s. The leader now allows for twice what the receiver has just been taking (`a_receiver_that_is_always_slow_is_not_taken_for_out_of_reach`). The same run then had 13 probes and one takeover: a leader's first request has no such allowance. A leader that alone was answered 401, 403 or 407 kept its place, and now gives way (`a_leader_that_its_receiver_denies_gives_way_to_a_standby_that_it_admits`). One whose `POST` fails while its `HEAD` is answered like the standbys' [gives way too, but at a webhook late](bug-leader-whose-posts-fail-is-replaced-late.md).

@@ -1,15 +1,23 @@
-# A slow disk under etcd stops statuses
+# A slow disk under etcd stopped statuses
 
-**Open.** The weakness is old, and the fixes to paging have made it worse. They stay, since they mend pages that were lost.
+**Fixed.**
 
 **How it showed.** While a machine's syncs took 100 to 360 ms, every replica answered 503 for 4 to 12 s, and pages were up to 8 s late. With 190 ms added to each of etcd's syncs,
 the longest gap between answers was 21 to 25 s of the 25, against 6 to 9 s for the last release.
 
-**The likely cause.** A status gives its read of the store 250 ms, and etcd answers no read while it syncs. The pager now writes many more notes: in one run of 30 s there were 25 of its state,
-30 of its progress, and 41 questions and answers about who can reach a receiver. So etcd is always syncing. Each commit also outlasts the 300 ms after which a leader falls silent,
-and the standbys' claims add more writes.
+**The cause.** On such a disk a write takes 0.5 to 1 s, and a read 0.4 s. Every fixed limit took that for a lost store, and each answer to that made more writes.
 
-**What was tried.** Each of these left the gap over 21 s, so none was kept: not reading the store for `/readyz`; not saving the times of outages; both; and making no extra commits while the pager
-waits for a store that was already slow. The next thing to try is fewer notes while writes are slow, and a patience for reads that follows the store's own delay.
+- After 300 ms the leader fell silent. The standbys then claimed a term about once a second, and claims that they had withdrawn landed later and deposed it.
+- A write was sent again every 20 ms until it was answered, and etcd had to sync each attempt.
+- While a page waited for the store, the leader made commits to test it, so there was always one that stalled. This was new since the last release.
+- A status gave its read 250 ms. A page needed a read that began under 250 ms ago, so it waited out its 5 s, and the leader then asked the standbys about the receiver.
 
-**Test.** `python3 checks/slow_store.py NEW_FOLDER`, as root, is expected to fail. It takes 40 s and is not part of `test.sh`.
+**The fix.** Each replica measures [the store's delay](../crates/coordinator/src/store/etcd/delay.rs), and all of those limits follow it. It is 0 until two answers that did not overlap were slow within 5 s, so one election puts off no takeover.
+One quick write ends it, and it is at most 700 ms. While it lasts, reads of the head overlap, so that nobody waits for two. The longest gap is now under 1 s, and no term begins.
+
+**What failed.** Writing fewer notes left the gap over 21 s. Longer limits alone kept the leader, but left gaps of 3 to 8 s until the repeated writes were stopped.
+
+**The test.** `a_store_is_slow_from_its_second_slow_answer_until_a_quick_write_or_a_lull`, `a_commit_is_not_stalled_while_it_takes_no_longer_than_a_slow_store_explains`, `a_write_to_a_slow_store_is_not_repeated_while_it_is_on_its_way`,
+`a_replica_waits_for_a_store_that_is_slow_time_after_time` and `pages_leave_while_every_read_of_the_store_is_slow`. `python3 checks/slow_store.py NEW_FOLDER`, as root, is the whole case.
+
+**What it cost.** While the store is slow, a leader that loses it altogether is replaced up to 1.4 s later, and a replica that has lost it takes as much longer to answer 503.

@@ -1,6 +1,6 @@
 # A large storm had a healthy leader replaced
 
-**Fixed.** Its reproduction is `storm_deposes_leader`. It also covers the terms that began with no fault in `firing_flood_delays_other_pages`, whose [late pages are still open](bug-firing-flood-delays-other-pages.md).
+**Fixed.** Its reproduction is `storm_deposes_leader`. It also covers the terms that began with no fault in `firing_flood_delays_other_pages`, whose [late pages had other causes](bug-firing-flood-delays-other-pages.md).
 
 **How it showed.** At 800 sites, 5,000 customers failed at once. In about one run of two the standbys deposed the leader, and its successor had to take everything in again.
 

@@ -212,3 +212,27 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use safezone_protocol::store::{Rules, Stored};
+    use safezone_rules::RuleSet;
+
+    use super::*;
+    use crate::store::{Etcd, Retention};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replica_waits_for_a_store_that_is_slow_time_after_time() {
+        let set = Arc::new(RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap());
+        let store = Store::etcd(
+            Etcd::after_slow_answers(Duration::from_millis(500)).await,
+            Stored::new(Rules { version: 1, set }, Arc::default()),
+            Retention { changes: 1, bytes: 1, unpaged: None },
+        );
+        let (driver, sites) = (crate::driver::channel().0, SiteViews::new(Duration::MAX));
+        let (replica, began) =
+            (Replica::new(CoordinatorId(0), Vec::new(), store, driver, sites), Instant::now());
+        assert!(replica.confirm().await.is_err());
+        assert!(began.elapsed() > Duration::from_secs(1));
+    }
+}

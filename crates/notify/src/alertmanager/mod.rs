@@ -321,3 +321,19 @@ fn share(CategoryShare { name, share, earlier_share }: &CategoryShare) -> String
 fn timestamp(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Evidence, Kind};
+
+    /// An earlier release sends the stored labels as they are.
+    #[test]
+    #[should_panic(expected = "Alertmanager has the ticket twice")]
+    fn an_earlier_release_would_repeat_a_ticket_under_the_same_labels() {
+        let ticket =
+            Alert::new(Kind::SiteMissing, crate::labels::of_kind(Kind::SiteMissing), 0, Evidence::default());
+        let ticket = Alert { fleet: Some("ours".into()), ..ticket };
+        assert_eq!(json!(ticket)["labels"], json!(labels_of(&ticket)), "Alertmanager has the ticket twice");
+    }
+}

@@ -214,3 +214,29 @@ fn head_in(found: RangeResponse) -> Result<Stamp, Failure> {
         .first()
         .map_or(Ok(Stamp::default()), |pair| String::from_utf8_lossy(&pair.value).parse())?)
 }
+
+#[cfg(test)]
+impl Etcd {
+    /// A cluster that never answers, and that has just taken so long over each of two requests.
+    pub(crate) async fn after_slow_answers(took: Duration) -> Self {
+        let etcd = Self::new(&["http://127.0.0.1:1".into()], "test/", &Default::default()).unwrap();
+        for _ in 0..2 {
+            let began = Instant::now();
+            tokio::time::advance(took).await;
+            etcd.members.delay().note(began);
+        }
+        etcd
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_to_a_slow_store_is_not_repeated_while_it_is_on_its_way() {
+        let took = Duration::from_millis(500);
+        assert!(Etcd::after_slow_answers(took).await.write_gap(GAP) > took);
+        assert_eq!(Etcd::after_slow_answers(Duration::ZERO).await.write_gap(GAP), GAP);
+    }
+}

@@ -1,0 +1,17 @@
+# A leader whose `POST` alone fails at a webhook is replaced late
+
+**Open.** It used never to be replaced, at a webhook or at Alertmanager. It now is, but at a webhook that can take 20 s.
+
+**How it shows.** Something between the leader and a receiver fails its `POST`, and lets its `HEAD` through as usual: a proxy's policy, a wrong secret, or a path that loses large packets. The standbys could page.
+
+**The cause.** The coordinators compared their ways to a receiver by `HEAD` alone.
+
+**What is fixed.** They probe Alertmanager with a `POST` of no alerts, padded to 4 KiB, so the leader gives way at once. A webhook can be posted nothing but pages, so there a coordinator goes by what became of its own.
+If they are answered 401 or 407, or have all failed for 20 s, it gives way to a standby whose own have not. Each coordinator gets one such turn for as long as the trouble lasts.
+`a_leader_whose_posts_alone_fail_at_alertmanager_gives_way` and `a_leader_whose_signature_a_webhook_refuses_gives_way_to_each_standby_once` show that.
+
+**What it cost.** A webhook that answers `HEAD` and fails everyone's pages in those ways costs one failover for each standby.
+
+**What was ruled out.** Giving way sooner would cost those failovers whenever a receiver has a bad few seconds. A standby could post the failing page itself, but that repeat could arrive after the leader's next page of the same alert, and undo it.
+
+**The test.** `a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_in_time` is expected to fail.

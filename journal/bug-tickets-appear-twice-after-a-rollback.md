@@ -1,0 +1,12 @@
+# Tickets appear twice in Alertmanager after a rollback
+
+**Open.** No fix is possible in this release that does not cost more than the bug.
+
+**How it shows.** If an earlier release takes over while a ticket that this one opened is firing, Alertmanager has that ticket twice until the first lapses, 15 minutes later. Pages about rules and webhooks are not affected.
+
+**The cause.** An alert's labels are its identity in Alertmanager. This release [adds `safezone_fleet`](bug-shared-alertmanager-hides-dead-fleet.md) to tickets, and the earlier one cannot.
+
+**What was ruled out.** The earlier release works out a ticket's labels afresh from the site, and resolves any stored ticket that has others. So storing the label would make it resolve the ticket during its incident and open another,
+at webhooks too. Changing the labels before a rollback does the same. Leaving the label out lets fleets that share an Alertmanager close each other's tickets again.
+
+**The test.** `an_earlier_release_would_repeat_a_ticket_under_the_same_labels` is expected to fail.
