@@ -15,4 +15,4 @@ refuses a recovery there. A group that has not fired yet still needs a value tha
 
 **What else was weighed.** To call every such group UNCERTAIN would put the whole rule in doubt whenever a small customer's only request had failed.
 
-**Review.** A group that has not fired yet is still SAFE when all of its requests fail. That is [open](bug-group-that-never-had-a-value-is-safe.md).
+**Review.** A group that has not fired yet was still SAFE when all of its requests failed. That has [its own fix](bug-group-that-never-had-a-value-is-safe.md).

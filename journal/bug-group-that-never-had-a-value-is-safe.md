@@ -1,12 +1,21 @@
-# A customer whose every request fails from the start is SAFE
+# A customer whose every request failed from the start was SAFE
 
-**Open.** The story `a_key_that_has_never_had_a_success_is_not_safe` is an expected failure.
+**Fixed.**
 
-**How it showed.** It was found in the review of [the fix for groups that fire already](bug-all-failing-customer-is-safe.md). Under `ratio(errors, successes)` by customer, a customer that has its
-`min_records` and no success has no value. It never fires and is served as SAFE. The same goes for one that loses its last success while it waits out `for`.
+**How it showed.** It was found in the review of [the fix for groups that fire already](bug-all-failing-customer-is-safe.md). Under `ratio(errors, successes)` by customer, a customer that had its
+`min_records` and no success had no value. It never fired and was served as SAFE. The same went for one that lost its last success while it waited out `for`.
 
-**The cause.** A group with no value is not across, and a key that is not across has no status of its own.
+**The cause.** A group with no value is not across, and a key that was not across had no status of its own.
 
-**What was tried.** Nothing was built. Two ways were weighed by reading. To call the group across would page with no value, against the documented meaning of a rule. To call it UNCERTAIN with
-`out_of_domain` is right, but a replica keeps a key's change only while it is across. The view would have to name such keys, as it names those that are not watched. Otherwise one customer's only
-request, if it failed, would put every other customer in doubt. The checker, `audit` and `rules test` would have to learn it too.
+**The fix.** Such a group is UNCERTAIN with `out_of_domain`, and replicas keep that change in force until the leader ends it. Its rule is UNCERTAIN too, unless a group fires, and pages for that in either case.
+That reason of the rule's casts no doubt on any other key. `Condition::may_hide_a_crossing` says which sums these are, for the leader, `rules test` and the backtest's rivals.
+`audit` needed no change, since such a status names no cut.
+
+**What is still SAFE.** A group with a field that does not vary, which every customer with one request has. And a ratio of 0 to 0, or one whose numerator points away from the limit:
+sites say nothing of those, and to doubt them would take a report for every customer that has no use for the rule.
+
+**The tests.** The story `a_key_that_has_never_had_a_success_is_not_safe`, and the plan `customer-with-no-success`, which asks replicas for every customer through a takeover and an edit.
+The checker now refuses SAFE for such a group, and UNCERTAIN for any other.
+
+**What it cost.** With a low `min_records`, one small customer whose only request fails makes the rule UNCERTAIN for a window. `mean(errors)` would have fired for it.
+The sites push each such key, as they do one that fires. A standby of the release before answers UNCERTAIN for the other keys meanwhile.

@@ -228,7 +228,12 @@ impl<'a> ServedRule<'a> {
             && !self.rule.resolve_on_partial
     }
 
-    /// The groups that have a status of their own: those that are across, and every group of site labels alone.
+    /// The groups that are UNCERTAIN because they have their records and no value.
+    pub fn groups_out_of_domain(&self) -> BTreeSet<&'a Group> {
+        self.group_changes().filter(|last| last.status.is_out_of_domain()).map(|last| &last.group).collect()
+    }
+
+    /// The groups that have a status of their own: those that are across or have no value, and every group of site labels alone.
     pub fn groups_with_a_status(&self) -> BTreeSet<&'a Group> {
         self.group_changes().map(|last| &last.group).collect()
     }
@@ -274,8 +279,11 @@ impl<'a> ServedRule<'a> {
                 Status::Safe(calm(found))
             }
             // A rule fires whatever it cannot see, so only the view says that some of its keys are not watched.
-            Status::Safe(found) | Status::Firing(found) => match &self.live.reason {
-                Some(reason) if !self.is_doubt_elsewhere(group) => {
+            // A group that has no value has a change of its own, so this one is not that.
+            Status::Safe(found)
+            | Status::Firing(found)
+            | Status::Uncertain { reason: Reason::Undefined(_), partial: Some(found), .. } => match &self.live.reason {
+                Some(reason) if *reason != Reason::OUT_OF_DOMAIN && !self.is_doubt_elsewhere(group) => {
                     Status::Uncertain { reason: reason.clone(), missing: Vec::new(), partial: None }
                 }
                 _ => Status::Safe(calm(found)),

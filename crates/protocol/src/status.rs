@@ -171,6 +171,9 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// That of a group which has its records and no value, and of its rule. It casts no doubt on any other group.
+    pub const OUT_OF_DOMAIN: Self = Self::Undefined(Undefined::OutOfDomain);
+
     /// The site that it names.
     pub fn site(&self) -> Option<SiteId> {
         match self {
@@ -277,6 +280,11 @@ impl Gist {
         matches!(self, Self::Uncertain(..))
     }
 
+    /// Whether it is UNCERTAIN only because its statistic has no value.
+    pub fn has_no_value(self) -> bool {
+        Some(self) == Self::of(Some(&Reason::OUT_OF_DOMAIN), None)
+    }
+
     /// Whether it fires, or its partial finding does.
     pub fn is_across(self) -> bool {
         matches!(self, Self::Firing | Self::Uncertain(_, Some(Partial::Across(_))))
@@ -291,6 +299,11 @@ impl Status {
             (None, Some(decision)) if decision.across => Self::Firing(decision),
             (None, decision) => Self::Safe(decision?),
         })
+    }
+
+    /// Whether it is UNCERTAIN for [`Reason::OUT_OF_DOMAIN`].
+    pub fn is_out_of_domain(&self) -> bool {
+        matches!(self, Self::Uncertain { reason, .. } if *reason == Reason::OUT_OF_DOMAIN)
     }
 
     /// The decision behind the status, whole or partial.

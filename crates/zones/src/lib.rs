@@ -148,6 +148,14 @@ impl Condition {
         }
     }
 
+    /// Whether `sums` are out of the formula's domain in a way that may hide a crossing, as with errors and no successes.
+    ///
+    /// A ratio with no denominator does not, if its numerator is 0 or points away from the limit. The default zone covers it.
+    pub fn may_hide_a_crossing(&self, sums: &[i128]) -> bool {
+        self.judge(sums) == Finding::Undefined(Undefined::OutOfDomain)
+            && self.default_zone().is_none_or(|zone| zone.margin(1.0, sums) < 0.0)
+    }
+
     /// About the value at `sums`, for ranking and forecasts. No status may rest on it.
     ///
     /// Proving that logarithms cancel exactly takes [`Self::judge`] milliseconds. This never tries to, so it

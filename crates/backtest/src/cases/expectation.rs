@@ -99,18 +99,24 @@ impl Found {
         let status = match value {
             None if !rule.is_grouped() => Status::Uncertain,
             _ if state.firing => Status::Firing,
+            _ if state.is_out_of_domain => Status::Uncertain,
             _ => Status::Safe,
         };
         Self { status, pending: state.is_pending(), value, detail }
     }
 
     fn of_all_groups<'a>(states: impl Iterator<Item = (&'a GroupValues, State)>) -> Self {
-        let (mut firing, mut pending) = (Vec::new(), false);
+        let (mut firing, mut undefined, mut pending) = (Vec::new(), Vec::new(), false);
         for (group, state) in states {
             firing.extend(state.firing.then_some(group));
+            undefined.extend(state.is_out_of_domain.then_some(group));
             pending |= state.is_pending();
         }
         match firing.as_slice() {
+            [] if !undefined.is_empty() => {
+                let detail = format!("the value is undefined for {undefined:?}");
+                Self { status: Status::Uncertain, pending, value: None, detail }
+            }
             [] => Self { status: Status::Safe, pending, value: None, detail: "no group fires".to_owned() },
             _ => Self {
                 status: Status::Firing,

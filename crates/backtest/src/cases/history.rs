@@ -19,6 +19,8 @@ pub(super) struct State {
     waiting_since: Option<u64>,
     /// `None` for a key that is not known, or no longer remembered.
     pub finding: Option<Finding>,
+    /// Whether it has no value, in a way that keeps even a group from being SAFE.
+    pub is_out_of_domain: bool,
 }
 
 impl State {
@@ -69,6 +71,8 @@ impl<'a> History<'a> {
                 (state.firing, state.waiting_since) = (across, None);
             }
         }
+        state.is_out_of_domain =
+            state.finding.is_some() && rule.condition.may_hide_a_crossing(&self.sums_at(now));
         state
     }
 

@@ -7,6 +7,7 @@ fields.x = { type = "number" }
 rule = [
     { name = "damped", value = "mean(x)", above = 10, recover_at = 5, for = "20s", keep_firing_for = "30s" },
     { name = "silent", value = "count()", below = 1, by = ["customer"], forget_after = "1m" },
+    { name = "failing", value = "ratio(x > 10, x == 0)", above = 1, by = ["customer"] },
     { name = "each-site", value = "mean(x)", above = 10, by = ["site.name"] },
 ]"#;
 
@@ -65,5 +66,15 @@ fn every_site_has_a_name() {
     let expect = "{ rule = 'each-site', group = { 'site.name' = 'site-0' }, status = 'SAFE', value = 1 },
         { rule = 'each-site', group = { 'site.name' = 'site-1' }, status = 'FIRING', value = 11 },
         { rule = 'each-site', group = { 'site.name' = 'oslo' }, status = 'FIRING', value = 12 }";
+    assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_group_with_errors_and_no_successes_is_uncertain_and_casts_no_doubt_on_another() {
+    let input = "{ record = { customer = 'a', x = 11 } }, { record = { customer = 'b', x = 5 } }";
+    let expect = "{ rule = 'failing', group.customer = 'a', status = 'UNCERTAIN' },
+        { rule = 'failing', group.customer = 'b', status = 'SAFE' },
+        { rule = 'failing', status = 'UNCERTAIN' },
+        { at = '11s', rule = 'failing', status = 'SAFE' }";
     assert_eq!(failures(input, expect).unwrap(), [""; 0]);
 }

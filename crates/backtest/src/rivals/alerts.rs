@@ -76,16 +76,21 @@ impl Alerts {
     /// Takes a keyed rule's table, which has a row for each of `keys`.
     pub fn judge_groups(&mut self, cut: Cut, keys: &[GroupKey], table: &[i128]) -> Vec<Change> {
         self.groups.resize(keys.len(), Alert::default());
-        let mut changes = Vec::new();
+        let (mut changes, mut lacks_a_value) = (Vec::new(), false);
         for (index, sums) in table.chunks(self.rule.windows.len()).enumerate() {
             let (value, across) = self.find(self.groups[index], sums);
             let group = &mut self.groups[index];
-            group.observe(&self.rule, cut.0, across);
-            let gist = group.tell(Some(group.is_firing), cut.1.is_empty(), true);
-            changes.extend(gist.map(|gist| self.change(Some(&keys[index]), gist, Some(cut), value)));
+            // Such a group goes on firing, or else is UNCERTAIN.
+            let is_out_of_domain = value.is_none() && self.rule.condition.may_hide_a_crossing(sums);
+            group.observe(&self.rule, cut.0, across || (is_out_of_domain && group.is_firing));
+            let is_in_doubt = is_out_of_domain && !group.is_firing && cut.1.is_empty();
+            lacks_a_value |= is_in_doubt;
+            let gist = group.tell(Some(group.is_firing).filter(|_| !is_in_doubt), cut.1.is_empty(), !is_in_doubt);
+            let cut = Some(cut).filter(|_| !is_in_doubt);
+            changes.extend(gist.map(|gist| self.change(Some(&keys[index]), gist, cut, value)));
         }
-        let gist =
-            self.own.tell(Some(self.groups.iter().any(|group| group.is_firing)), cut.1.is_empty(), false);
+        let fires = self.groups.iter().any(|group| group.is_firing);
+        let gist = self.own.tell(Some(fires), cut.1.is_empty() && (fires || !lacks_a_value), false);
         changes.splice(..0, gist.map(|gist| self.change(None, gist, Some(cut), None)));
         changes
     }

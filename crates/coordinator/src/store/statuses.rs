@@ -76,9 +76,10 @@ impl Statuses {
     }
 }
 
-/// Keys come from outside, so a group with a key is kept only while it is across. After that its status follows from
+/// Keys come from outside, so a group with a key is kept only while it is across or has no value. After that its status follows from
 /// its rule's. Groups of site labels alone are few, and each has a status of its own.
 fn stays_in_force(change: &Change) -> bool {
     change.group.0.iter().all(|(name, _)| name.starts_with("site."))
         || change.status.decision().is_some_and(|decision| decision.across)
+        || change.status.is_out_of_domain()
 }

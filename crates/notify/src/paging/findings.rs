@@ -272,6 +272,10 @@ impl Findings {
             // A SAFE that waits out its `for` has a state too. After a restore, its incident may have paged already.
             Status::Safe(_) => !awaits_safe,
             Status::Firing(_) if rule.is_grouped() => !awaits_safe,
+            // A group that has no value has a state, and casts no doubt on the others.
+            Status::Uncertain { .. } if rule.is_grouped() && last.status.is_out_of_domain() => {
+                !awaits_safe && !id.group.is_empty()
+            }
             Status::Firing(_) | Status::Uncertain { .. } => false,
         };
         is_safe.then_some(last)

@@ -2,7 +2,7 @@
 
 use crate::monitor::{Scope, Summary};
 use crate::status::Gist;
-use crate::{Decision, SiteId, Status};
+use crate::{Decision, Reason, SiteId, Status};
 
 /// It is UNCERTAIN while any of its groups is, and otherwise FIRING while any is.
 #[derive(Clone, Debug, Default)]
@@ -26,7 +26,9 @@ impl GroupedRule {
         let fires = summaries().any(|summary| summary.firing && summary.reason.is_none());
         // What a rule cannot see keeps it from being SAFE, and not from firing.
         let mut doubted = summaries().filter(|summary| !(fires && summary.is_whole));
-        let reason = doubted.find_map(|summary| summary.reason.as_ref());
+        let lacks_a_value = !fires && summaries().any(|summary| summary.lacks_a_value);
+        let reason = (doubted.find_map(|summary| summary.reason.as_ref()))
+            .or(lacks_a_value.then_some(&Reason::OUT_OF_DOMAIN));
         let decisive = summaries().filter(|summary| summary.firing == across);
         let cut = decisive.filter_map(|summary| summary.cut.as_ref()).max_by_key(|cut| cut.tick);
         // After a change of rules or fleet, the partial finding stands until the cut that is on its way has come.

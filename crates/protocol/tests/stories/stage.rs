@@ -11,8 +11,8 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored, Track};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    AlertId, Bounds, Caveat, Change, CoordinatorId, Epoch, Group, GroupSums, KeySet, LogId, Now, SealedTick,
-    SiteId, Status, Term, Tick, Uncounted,
+    AlertId, Bounds, Caveat, Change, CoordinatorId, Epoch, Group, GroupSums, KeySet, LogId, Now, Reason,
+    SealedTick, SiteId, Status, Term, Tick, Uncounted,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
@@ -378,9 +378,10 @@ impl Stage {
         Some(match (last(Some(customer)), last(None)?) {
             (Some(Status::Firing(_)), _) => "FIRING",
             (Some(Status::Uncertain { partial: Some(found), .. }), _) if found.across => "UNCERTAIN",
-            // A replica keeps the change of a key only while that is across. Any other key goes by its rule.
-            (_, Status::Uncertain { .. }) => "UNCERTAIN",
-            _ if view.rules.first()?.reason.is_some() => "UNCERTAIN",
+            (Some(own), _) if own.is_out_of_domain() => "UNCERTAIN",
+            // A replica keeps the change of a key only while that is across or has no value. Any other key goes by its rule.
+            (_, rule @ Status::Uncertain { .. }) if !rule.is_out_of_domain() => "UNCERTAIN",
+            _ if view.rules.first()?.reason.iter().any(|it| *it != Reason::OUT_OF_DOMAIN) => "UNCERTAIN",
             _ => "SAFE",
         })
     }

@@ -157,13 +157,22 @@ fn a_total_that_falls_as_records_come_pages_nobody_over_part_of_its_window() {
     assert_eq!((stage.was_uncertain_since(5.0), stage.has_paged()), (true, false));
 }
 
-/// See journal/bug-group-that-never-had-a-value-is-safe.md.
 #[test]
-#[should_panic(expected = "every request has failed")]
 fn a_key_that_has_never_had_a_success_is_not_safe() {
-    let mut stage = settled(1, "value = '1 / mean(status < 500)'\nabove = 2\nmin_records = 10\n");
-    stage.set(1, "cove", [100, 0]);
-    stage.run(6_000);
-    let has_spoken = stage.changes.iter().any(|change| change.group.0.iter().any(|(_, name)| name == "cove"));
-    assert!(has_spoken, "every request has failed, and the customer is SAFE");
+    let no_value = "UNCERTAIN (Undefined(OutOfDomain))";
+    let of_both = |status: &str| [format!("{{customer=\"cove\"}} {status}"), status.to_owned()];
+    for wait in ["", "for = '5s'", "for = '10s'"] {
+        let rule = format!("value = '1 / mean(status < 500)'\nabove = 2\nmin_records = 10\n{wait}\n");
+        let mut stage = Stage::keyed(1, &rule);
+        stage.customers.iter_mut().for_each(|customers| customers.clear());
+        stage.run(25_000);
+        for (sums, status) in [([100, 0], no_value), ([100, 90], "SAFE"), ([10, 0], no_value), ([9, 0], "SAFE")] {
+            stage.set(1, "cove", sums);
+            let mut told = changes(&stage.run(if wait.contains("10s") { 20_000 } else { 3_000 }));
+            told.sort_by_key(|change| !change.contains("cove"));
+            assert_eq!(told, of_both(status), "with {sums:?} and `{wait}`");
+        }
+        stage.run(20_000);
+        assert_eq!((stage.stored_alerts(), stage.has_paged()), (0, false));
+    }
 }
