@@ -41,6 +41,20 @@ impl Truth {
         statistic::records(&condition.statistic, sums, condition.min_records).is_none()
             || matches!(&condition.statistic, Statistic::Totals { divisors, .. } if divisors.iter().any(|it| sums[*it] == 0))
     }
+
+    /// Whether these sums are out of their formula's domain in a way that keeps a group from being SAFE.
+    ///
+    /// That is certain of a ratio with no denominator whose numerator points beyond the limit, and unknown of other formulas.
+    pub fn is_out_of_domain(condition: &Condition, sums: &[i128]) -> Option<bool> {
+        let is_defined = || Self::at(condition, sums).value.is_some();
+        match (&condition.statistic, condition.limit) {
+            _ if Self::has_too_few_records(condition, sums) || is_defined() => Some(false),
+            (Statistic::Ratio { .. }, Limit::Above(_)) => Some(sums[1] > 0),
+            (Statistic::Ratio { .. }, Limit::Below(_)) => Some(sums[1] < 0),
+            (Statistic::Expression { .. } | Statistic::Totals { .. }, _) => None,
+            _ => Some(false),
+        }
+    }
 }
 
 /// Whether a value is strictly beyond a limit. Unknown within rounding of it.

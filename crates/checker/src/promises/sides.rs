@@ -20,15 +20,17 @@ pub struct Side {
     pub across: Option<bool>,
     /// Whether it is beyond `recover_at`, or else the limit.
     pub keeps_firing: Option<bool>,
+    /// Whether it is a group that has its records and no value, and so is not SAFE.
+    pub is_out_of_domain: Option<bool>,
 }
 
 impl Side {
     /// A tick about which nothing can be said.
-    pub const UNKNOWN: Self = Self { has_status: None, across: None, keeps_firing: None };
+    pub const UNKNOWN: Self = Self { has_status: None, across: None, keeps_firing: None, is_out_of_domain: None };
     /// A group that has had no records.
-    const UNSEEN: Self = Self { has_status: Some(true), across: Some(false), keeps_firing: Some(false) };
+    const UNSEEN: Self = Self { has_status: Some(true), across: Some(false), keeps_firing: Some(false), is_out_of_domain: Some(false) };
     /// A silent key that may or may not be remembered.
-    pub const FADED: Self = Self { has_status: Some(true), ..Self::UNKNOWN };
+    pub const FADED: Self = Self { across: None, keeps_firing: None, ..Self::UNSEEN };
 
     /// Whether a group has no records, and is across for that very reason. Such a key is remembered only for a
     /// time, and only if a site has seen it.
@@ -44,6 +46,7 @@ impl Side {
                 has_status: Some(rule.is_grouped()),
                 across: Some(false),
                 keeps_firing: Some(!is_back),
+is_out_of_domain: if rule.is_grouped() { Truth::is_out_of_domain(&rule.condition, sums) } else { Some(false) },
             };
         };
         let keeps_firing = match (rule.recover_at, rule.condition.limit) {
@@ -51,7 +54,7 @@ impl Side {
             (Some(threshold), Limit::Above(_)) => is_beyond(value, Limit::Above(threshold)),
             (Some(threshold), Limit::Below(_)) => is_beyond(value, Limit::Below(threshold)),
         };
-        Self { has_status: Some(true), across, keeps_firing }
+        Self { across, keeps_firing, ..Self::UNSEEN }
     }
 
     /// What two sides agree on.
@@ -61,6 +64,7 @@ impl Side {
             has_status: common(self.has_status, other.has_status),
             across: common(self.across, other.across),
             keeps_firing: common(self.keeps_firing, other.keeps_firing),
+is_out_of_domain: common(self.is_out_of_domain, other.is_out_of_domain),
         }
     }
 }
@@ -169,6 +173,17 @@ mod tests {
     use safezone_rules::RuleSet;
 
     use super::*;
+
+    #[test]
+    fn only_a_group_with_errors_and_no_successes_is_out_of_domain() {
+        let rules = RuleSet::parse(
+            "fields = { customer = { type = 'string' }, status = { type = 'number' } }
+             rule = [{ name = 'r', value = 'ratio(status >= 500, status < 300)', by = ['customer'], above = 1, min_records = 5 }]",
+        )
+        .unwrap();
+        let is_out = |sums: [i128; 3]| Side::of(&rules.rules()[0], &sums).is_out_of_domain == Some(true);
+        assert_eq!([[5, 5, 0], [4, 4, 0], [5, 4, 1], [5, 0, 0]].map(is_out), [true, false, false, false]);
+    }
 
     #[test]
     fn a_group_with_no_value_is_back_only_if_it_has_too_few_records() {

@@ -20,6 +20,8 @@ pub enum Due {
     Safe,
     /// UNCERTAIN, with no finding.
     NoValue,
+    /// Anything but SAFE, by the time at which it would have had to fire. This is of a group with records and no value.
+    OutOfDomain,
     /// SAFE or FIRING, or with sites missing UNCERTAIN.
     Either,
 }
@@ -31,6 +33,7 @@ impl Due {
             Self::Firing => side.across == Some(true),
             Self::Safe => side.has_status == Some(true) && side.keeps_firing == Some(false),
             Self::NoValue => side.has_status == Some(false),
+            Self::OutOfDomain => side.is_out_of_domain == Some(true),
             Self::Either => side.has_status == Some(true),
         }
     }
@@ -38,7 +41,7 @@ impl Due {
     /// How long the rule has asked it to wait.
     pub fn wait_ticks(self, case: &Case) -> u64 {
         match self {
-            Self::Firing => case.oracle.rule.for_ms / TICK_MS,
+            Self::Firing | Self::OutOfDomain => case.oracle.rule.for_ms / TICK_MS,
             Self::Safe => case.oracle.rule.keep_firing_for_ms / TICK_MS,
             Self::NoValue | Self::Either => 0,
         }
@@ -271,6 +274,7 @@ impl<'a> Held<'a> {
                     && (is_whole(held) || held.partial.is_some() || self.case.oracle.rule.is_grouped())
             }
             Due::NoValue => !is_whole(held) && held.partial.is_none(),
+            Due::OutOfDomain => held.status != State::Safe,
             Due::Either => true,
         }
     }
