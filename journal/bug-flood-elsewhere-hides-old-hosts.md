@@ -28,5 +28,5 @@ the leader has ample room. Every site gets one order when the room gets scarcer,
 **What is left.** Age is the only evidence. Keys that an attacker keeps calm at a site and fails later are as old as customers of the same age, and share the second room with them, site by site.
 
 **Review.** In stories, floods came healthy to one, two or all three sites, and failed 3 or 40 s later, with and without a takeover. The old keys fired in time after a flood of one wave, and after any flood at other sites.
-A flood of three waves at their own site [keeps them from firing](bug-flood-in-waves-takes-the-room-of-old-keys.md). With real processes, one coordinator and one site ran the release before, through floods, storms and three changes of leader.
+A flood of three waves at their own site [kept them from firing](bug-flood-in-waves-takes-the-room-of-old-keys.md). With real processes, one coordinator and one site ran the release before, through floods, storms and three changes of leader.
 Every replica said FIRING for the failing key that was asked for within 3 s, and SAFE once the flood was small.

@@ -15,15 +15,15 @@ impl KeySet {
     /// Every key. It is the default, since it is always safe to assume.
     pub const ALL: Self = Self(None);
 
-    /// The most keys that one site tells apart. They take 128 KiB, and one other key in 130,000 is then taken for one of them.
-    pub const MAX_KEYS: usize = 1 << 15;
+    /// The most keys that it tells apart. They take 1 MiB, which a standby may be sent in one heartbeat. One other key in
+    /// 16,000 is then taken for one of them.
+    pub const MAX_KEYS: usize = 1 << 18;
 
-    /// The most keys of all sites together that the leader tells apart. A standby may be sent them all in one heartbeat, and
-    /// they take 1 MiB.
-    pub const MAX_JOINED_KEYS: usize = 8 * Self::MAX_KEYS;
+    /// The most that version 5 of the wire format lists, and that the leader holds of each site however many are flooded.
+    pub const MAX_KEYS_EACH: usize = 1 << 15;
 
     /// A union gives up on sets that have more keys than this between them, since it is made at every round.
-    const MAX_MERGED: usize = 32 * Self::MAX_KEYS;
+    pub(crate) const MAX_MERGED: usize = 4 * Self::MAX_KEYS;
 
     /// What stands for a key with these bytes. It is the same in every process and release.
     #[expect(clippy::cast_possible_truncation, reason = "only the low bits are wanted")]
@@ -31,17 +31,12 @@ impl KeySet {
         xxhash_rust::xxh3::xxh3_64(key) as u32
     }
 
-    /// The keys of one site with these hashes.
+    /// The keys with these hashes.
     pub fn of(hashes: impl IntoIterator<Item = u32>) -> Self {
-        Self::joined(hashes).at_most(Self::MAX_KEYS)
-    }
-
-    /// The keys of any number of sites with these hashes.
-    pub fn joined(hashes: impl IntoIterator<Item = u32>) -> Self {
         let mut hashes = Vec::from_iter(hashes);
         hashes.sort();
         hashes.dedup();
-        Self((hashes.len() <= Self::MAX_JOINED_KEYS).then(|| hashes.into()))
+        Self((hashes.len() <= Self::MAX_KEYS).then(|| hashes.into()))
     }
 
     /// The same keys, or every key if there are more than this many.
@@ -78,7 +73,7 @@ impl KeySet {
         let lists: Option<Vec<&[u32]>> = sets.into_iter().map(Self::hashes).collect();
         let is_small =
             |lists: &Vec<&[u32]>| lists.iter().map(|it| it.len()).sum::<usize>() <= Self::MAX_MERGED;
-        lists.filter(is_small).map_or(Self::ALL, |lists| Self::joined(lists.concat()))
+        lists.filter(is_small).map_or(Self::ALL, |lists| Self::of(lists.concat()))
     }
 
     /// The keys that are in just one of the two, so that `a.toggled(&a.toggled(b))` is `b`. It stands for every key if
@@ -91,7 +86,7 @@ impl KeySet {
                 let mut both = [ours, theirs].concat();
                 both.sort();
                 let in_one = both.chunk_by(u32::eq).filter(|same| same.len() == 1).map(|same| same[0]);
-                Self::joined(in_one).at_most(max_keys)
+                Self::of(in_one).at_most(max_keys)
             }
             _ => Self::ALL,
         }
@@ -110,7 +105,7 @@ mod tests {
     fn a_set_never_lacks_a_key_that_was_put_in() {
         let both = KeySet::union([&set(0..20_000), &set(10_000..30_000)]);
         assert!(both.contains(b"0") && both.contains(b"29999") && !both.contains(b"30000"));
-        assert_eq!(set(0..40_000), KeySet::ALL);
+        assert_eq!(set(0..KeySet::MAX_KEYS + 100), KeySet::ALL);
         assert_eq!(KeySet::union([&both, &KeySet::ALL]), KeySet::ALL);
     }
 
@@ -126,6 +121,11 @@ mod tests {
     fn floods_at_several_sites_cast_no_doubt_on_an_old_key() {
         let turned_away = KeySet::union([&set(0..12_000), &set(12_000..24_000), &set(24_000..36_000)]);
         assert!(!turned_away.contains(b"acme"), "an old key is in doubt");
+    }
+
+    #[test]
+    fn a_large_flood_at_one_site_casts_no_doubt_on_an_old_key() {
+        assert!(!set(0..250_000).contains(b"acme"), "an old key is in doubt");
     }
 
     /// See journal/bug-flood-at-several-sites-doubts-all.md.

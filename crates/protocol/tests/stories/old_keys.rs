@@ -1,6 +1,6 @@
 //! A flood that the leader has no room for costs the keys that came before it nothing, and nobody anything once it is over.
 
-use safezone_protocol::Bounds;
+use safezone_protocol::{Bounds, KeySet};
 
 use crate::floods::{ERRORS, are_vouched_for, junk, settled};
 use crate::stage::Stage;
@@ -75,9 +75,7 @@ fn an_old_key_is_not_in_doubt_although_all_sites_together_leave_more_keys_unwatc
     assert_eq!(are_vouched_for(&mut stage, ["acme", &junk(9_999, 0)]), [true, false]);
 }
 
-/// See journal/bug-flood-in-waves-takes-the-room-of-old-keys.md.
 #[test]
-#[should_panic(expected = "the old keys did not fire")]
 fn old_keys_fire_in_time_although_a_flood_came_calm_and_its_newest_keys_fail_first() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}max_groups = 10"));
     (0..OLD_KEYS).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [1, 0]));
@@ -88,4 +86,20 @@ fn old_keys_fire_in_time_although_a_flood_came_calm_and_its_newest_keys_fail_fir
     }
     fail_old_keys(&mut stage);
     assert_eq!(firing(&stage.run(3_000)), OLD_KEYS, "the old keys did not fire");
+    let mut flood = (0..300).map(|nth| junk(1_000 * (nth / 100) + nth % 100, 0));
+    assert_eq!(flood.find(|key| stage.answer_for(key) == Some("SAFE")), None);
+    stage.customers[2].clear();
+    stage.run(15_000);
+    assert_eq!((stage.stored_alerts(), stage.answer_for("acme")), (0, Some("SAFE")));
+}
+
+#[test]
+fn an_old_key_is_not_in_doubt_although_one_site_turns_away_60_000_keys() {
+    let mut stage = settled("", Bounds::default());
+    for count in [20_000, 60_000] {
+        let hashes = (0..count).map(|nth| KeySet::hash(junk(nth, 0).as_bytes()));
+        (stage.crowded, stage.turned_away) = (Some(2), KeySet::of(hashes));
+        stage.run(12_000);
+        assert_eq!(are_vouched_for(&mut stage, ["acme", &junk(count - 1, 0)]), [true, false]);
+    }
 }

@@ -12,7 +12,7 @@ pub(super) struct Refused {
     all: Numbers,
     /// Those of which the site states something that the default floor does not cover.
     missed: Numbers,
-    /// The hashes of as many as a [`KeySet`] holds. While any other is missed, every key is in doubt.
+    /// The hashes of the first [`KeySet::MAX_KEYS_EACH`]. While any other is missed, every key is in doubt.
     hashes: BTreeMap<KeyNumber, u32>,
     /// Whether one had a higher number than a correct site gives out. That lasts until the site starts a new stream.
     is_beyond_count: bool,
@@ -27,7 +27,7 @@ impl Refused {
         }
         self.remove(number);
         self.all.set(number, true);
-        if self.hashes.len() < KeySet::MAX_KEYS {
+        if self.hashes.len() < KeySet::MAX_KEYS_EACH {
             self.hashes.insert(number, KeySet::hash(key.as_bytes()));
         }
     }

@@ -24,6 +24,8 @@ pub(super) struct Room {
     pub for_few_names: usize,
     /// The most keys whose sums the stream may state.
     pub for_sums: usize,
+    /// The most unwatched keys that it may list. Past that, any key may be among them until it sends the whole list again.
+    pub for_hashes: usize,
 }
 
 /// What a key number stands for.
@@ -77,6 +79,11 @@ impl Statements {
 
     pub fn numbers(&self) -> usize {
         self.by_number.len()
+    }
+
+    /// How many unwatched keys the site has listed.
+    pub fn hashes(&self) -> usize {
+        self.said_unwatched.hashes().map_or(0, <[u32]>::len)
     }
 
     /// How many numbers it would need if it started anew. Keys with no records are then numbered last.
@@ -145,6 +152,7 @@ impl Statements {
         if update.amends_unwatched {
             self.window.unwatched = self.said_unwatched.toggled(&update.window.unwatched, KeySet::MAX_KEYS);
         }
+        self.window.unwatched = self.window.unwatched.at_most(room.for_hashes);
         self.said_unwatched = self.window.unwatched.clone();
         self.refused.unwatched().iter().for_each(|keys| self.window.leave_unwatched(keys));
         if let Some(span) = &mut self.window.span {
@@ -153,6 +161,22 @@ impl Statements {
             self.last_span = *span;
         }
         Ok(())
+    }
+
+    /// Refuses, after all, the keys whose room has gone to older ones.
+    pub fn refuse_displaced(&mut self, table: &mut Table) {
+        for number in (0..).take(self.numbers()) {
+            let Some(slot) = self.slot(number).filter(|slot| table.totals(*slot).is_displaced) else { continue };
+            let rank = self.pushed.binary_search(&number).ok();
+            let is_missed = rank.is_some() || self.by_number[number as usize].floor.value() < 0.0;
+            if let Some(rank) = rank {
+                self.withdraw_sums(number, &self.sums[rank * table.dims()..][..table.dims()], table);
+            }
+            self.drop_number(number, table);
+            self.refused.add(number, table.key(slot), usize::MAX);
+            self.refused.set_missed(number, is_missed);
+        }
+        self.refused.unwatched().iter().for_each(|keys| self.window.leave_unwatched(keys));
     }
 
     /// Takes all of them out of the totals.
@@ -250,16 +274,17 @@ impl Statements {
             if numbers.binary_search(&number).is_err() {
                 self.pushed.push(number);
                 self.sums.extend_from_slice(row);
-            } else if let Some(slot) = self.slot(number) {
-                self.count_pusher(number, false, table);
-                table
-                    .change(slot)
-                    .1
-                    .iter_mut()
-                    .zip(row)
-                    .for_each(|(total, sum)| *total = total.wrapping_sub(*sum));
+            } else {
+                self.withdraw_sums(number, row, table);
             }
         }
+    }
+
+    fn withdraw_sums(&self, number: KeyNumber, row: &[i128], table: &mut Table) {
+        let Some(slot) = self.slot(number) else { return };
+        self.count_pusher(number, false, table);
+        let (_, totals) = table.change(slot);
+        totals.iter_mut().zip(row).for_each(|(total, sum)| *total = total.wrapping_sub(*sum));
     }
 
     fn start_pushing(

@@ -176,8 +176,6 @@ impl Draft<'_> {
 
     /// Has an update give only how the keys that are not watched have changed, and returns all of those.
     fn abridge_unwatched(&self, update: &mut Update) -> Option<KeySet> {
-        // The leader reads no more than this of one site.
-        update.window.unwatched = update.window.unwatched.at_most(KeySet::MAX_KEYS);
         let mut all = Some(update.window.unwatched.clone()).filter(|_| update.window.crowded)?;
         let change = self
             .unwatched_before
