@@ -282,12 +282,14 @@ impl<'a> ServedRule<'a> {
             // A group that has no value has a change of its own, so this one is not that.
             Status::Safe(found)
             | Status::Firing(found)
-            | Status::Uncertain { reason: Reason::Undefined(_), partial: Some(found), .. } => match &self.live.reason {
-                Some(reason) if *reason != Reason::OUT_OF_DOMAIN && !self.is_doubt_elsewhere(group) => {
-                    Status::Uncertain { reason: reason.clone(), missing: Vec::new(), partial: None }
+            | Status::Uncertain { reason: Reason::Undefined(_), partial: Some(found), .. } => {
+                match &self.live.reason {
+                    Some(reason) if *reason != Reason::OUT_OF_DOMAIN && !self.is_doubt_elsewhere(group) => {
+                        Status::Uncertain { reason: reason.clone(), missing: Vec::new(), partial: None }
+                    }
+                    _ => Status::Safe(calm(found)),
                 }
-                _ => Status::Safe(calm(found)),
-            },
+            }
             Status::Uncertain { partial: Some(found), .. } if self.is_doubt_elsewhere(group) => {
                 Status::Safe(calm(found))
             }

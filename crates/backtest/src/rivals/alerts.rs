@@ -85,7 +85,8 @@ impl Alerts {
             group.observe(&self.rule, cut.0, across || (is_out_of_domain && group.is_firing));
             let is_in_doubt = is_out_of_domain && !group.is_firing && cut.1.is_empty();
             lacks_a_value |= is_in_doubt;
-            let gist = group.tell(Some(group.is_firing).filter(|_| !is_in_doubt), cut.1.is_empty(), !is_in_doubt);
+            let gist =
+                group.tell(Some(group.is_firing).filter(|_| !is_in_doubt), cut.1.is_empty(), !is_in_doubt);
             let cut = Some(cut).filter(|_| !is_in_doubt);
             changes.extend(gist.map(|gist| self.change(Some(&keys[index]), gist, cut, value)));
         }

@@ -26,9 +26,15 @@ pub struct Side {
 
 impl Side {
     /// A tick about which nothing can be said.
-    pub const UNKNOWN: Self = Self { has_status: None, across: None, keeps_firing: None, is_out_of_domain: None };
+    pub const UNKNOWN: Self =
+        Self { has_status: None, across: None, keeps_firing: None, is_out_of_domain: None };
     /// A group that has had no records.
-    const UNSEEN: Self = Self { has_status: Some(true), across: Some(false), keeps_firing: Some(false), is_out_of_domain: Some(false) };
+    const UNSEEN: Self = Self {
+        has_status: Some(true),
+        across: Some(false),
+        keeps_firing: Some(false),
+        is_out_of_domain: Some(false),
+    };
     /// A silent key that may or may not be remembered.
     pub const FADED: Self = Self { across: None, keeps_firing: None, ..Self::UNSEEN };
 
@@ -46,7 +52,11 @@ impl Side {
                 has_status: Some(rule.is_grouped()),
                 across: Some(false),
                 keeps_firing: Some(!is_back),
-is_out_of_domain: if rule.is_grouped() { Truth::is_out_of_domain(&rule.condition, sums) } else { Some(false) },
+                is_out_of_domain: if rule.is_grouped() {
+                    Truth::is_out_of_domain(&rule.condition, sums)
+                } else {
+                    Some(false)
+                },
             };
         };
         let keeps_firing = match (rule.recover_at, rule.condition.limit) {
@@ -64,7 +74,7 @@ is_out_of_domain: if rule.is_grouped() { Truth::is_out_of_domain(&rule.condition
             has_status: common(self.has_status, other.has_status),
             across: common(self.across, other.across),
             keeps_firing: common(self.keeps_firing, other.keeps_firing),
-is_out_of_domain: common(self.is_out_of_domain, other.is_out_of_domain),
+            is_out_of_domain: common(self.is_out_of_domain, other.is_out_of_domain),
         }
     }
 }

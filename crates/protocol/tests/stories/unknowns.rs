@@ -166,7 +166,9 @@ fn a_key_that_has_never_had_a_success_is_not_safe() {
         let mut stage = Stage::keyed(1, &rule);
         stage.customers.iter_mut().for_each(|customers| customers.clear());
         stage.run(25_000);
-        for (sums, status) in [([100, 0], no_value), ([100, 90], "SAFE"), ([10, 0], no_value), ([9, 0], "SAFE")] {
+        for (sums, status) in
+            [([100, 0], no_value), ([100, 90], "SAFE"), ([10, 0], no_value), ([9, 0], "SAFE")]
+        {
             stage.set(1, "cove", sums);
             let mut told = changes(&stage.run(if wait.contains("10s") { 20_000 } else { 3_000 }));
             told.sort_by_key(|change| !change.contains("cove"));

@@ -166,7 +166,9 @@ impl Statements {
     /// Refuses, after all, the keys whose room has gone to older ones.
     pub fn refuse_displaced(&mut self, table: &mut Table) {
         for number in (0..).take(self.numbers()) {
-            let Some(slot) = self.slot(number).filter(|slot| table.totals(*slot).is_displaced) else { continue };
+            let Some(slot) = self.slot(number).filter(|slot| table.totals(*slot).is_displaced) else {
+                continue;
+            };
             let rank = self.pushed.binary_search(&number).ok();
             let is_missed = rank.is_some() || self.by_number[number as usize].floor.value() < 0.0;
             if let Some(rank) = rank {

@@ -49,8 +49,7 @@ impl KeyedProver {
 
     /// The keys in these sets, together with those that the kernel does not watch.
     fn and_unwatched(&self, sets: &[&KeySet], keys: &Keys) -> KeySet {
-        let own =
-            KeySet::of(keys.unwatched().map(|(slot, _)| KeySet::hash(self.table.key(slot).as_bytes())));
+        let own = KeySet::of(keys.unwatched().map(|(slot, _)| KeySet::hash(self.table.key(slot).as_bytes())));
         KeySet::union(sets.iter().copied().chain([&own]))
     }
 }
