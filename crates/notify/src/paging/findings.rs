@@ -267,7 +267,8 @@ impl Findings {
         // The leader keeps a key's state until it has said that it is SAFE, even once it has stopped firing.
         // See `a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires`.
         let id = AlertId { rule: rule.name.clone(), group };
-        let awaits_safe = stored.alerts.contains_key(&id) || self.uncertain_groups.contains(&id);
+        let awaits_safe = stored.alerts.get(&id).is_some_and(|state| !state.has_ended())
+            || self.uncertain_groups.contains(&id);
         let is_safe = match last.status {
             // A SAFE that waits out its `for` has a state too. After a restore, its incident may have paged already.
             Status::Safe(_) => !awaits_safe,

@@ -4,7 +4,7 @@ use safezone_rules::RuleSet;
 
 use super::*;
 use crate::message::{Predecessor, Process, Standing, Start};
-use crate::store::{Fleet, Rules, Stored};
+use crate::store::{Fleet, HighWaterMark, Member, Rules, Stored};
 use crate::timing::PATIENCE_MS;
 use crate::{Caveat, CoordinatorId, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
@@ -398,4 +398,25 @@ fn a_new_leader_gives_a_restarted_site_the_time_to_be_believed() {
     coordinator.probe(30_100);
     assert_eq!(coordinator.doubt(30_100 + PATIENCE_MS), None);
     assert!(coordinator.hears(30_110 + PATIENCE_MS, new, 5));
+}
+
+#[test]
+fn a_retired_sites_mark_outlasts_takeovers_until_it_is_added_again() {
+    // The leader that adds it again may be lost before it has stored any marks.
+    for is_added_under_this_leader in [true, false] {
+        let mut coordinator = Coordinator::new();
+        assert!(coordinator.hears(1000, process(1, 0, 0), 5));
+        let mark = coordinator.tracker.marks(at(1000))[&SITE];
+        Arc::make_mut(&mut coordinator.stored.fleet).sites[SITE.index()].retired = true;
+        coordinator.tracker.set_fleet(at(2000), &coordinator.stored.fleet);
+        coordinator.take_over(3000);
+        Arc::make_mut(&mut coordinator.stored.fleet).sites.push(Member::new("site-0".into()));
+        if is_added_under_this_leader {
+            coordinator.tracker.set_fleet(at(4000), &coordinator.stored.fleet);
+        } else {
+            coordinator.take_over(4000);
+        }
+        let marks = coordinator.tracker.marks(at(4000));
+        assert_eq!(Vec::from_iter(marks), [(SiteId(3), HighWaterMark { is_silent: true, ..mark })]);
+    }
 }
