@@ -146,20 +146,29 @@ impl<'a> Case<'a> {
     /// which it would then have fallen silent. A site that is away at an edit counts from the window in which it returns.
     pub fn unseen_silences(&self) -> HashMap<usize, Ranges> {
         let (mut unseen, span_ticks) = (HashMap::<usize, Ranges>::new(), self.oracle.rule.span_ticks());
-        let edited_ms = self.definition.counts_since_ms();
-        let is_new = edited_ms > 0 && self.oracle.rule.key_limits.forget_after_ticks > 0;
-        for site in (0..self.record.sites).filter(|site| is_new && !self.scope.others.contains(site)) {
-            let silences =
-                self.faults.iter().filter(|it| it.kind.is_silence() && it.kind.site() == Some(site));
-            let told_ms = silences.fold(edited_ms, |told_ms, fault| {
-                let is_away = fault.touches(edited_ms.saturating_sub(DEADLINE_MS), told_ms);
-                if is_away { told_ms.max(fault.until_ms.saturating_add(DEADLINE_MS)) } else { told_ms }
-            });
-            self.oracle.arrivals(Some(site), |tick, key| {
-                if told_ms > edited_ms && tick + span_ticks <= Tick::at(told_ms).0 {
-                    unseen.entry(key).or_default().push(tick..tick + span_ticks + 1);
+        let rule = self.oracle.rule;
+        // Until a site learns of a longer window, it forgets keys as the earlier rule did.
+        let lengthened = self.definition.earlier_reaches().filter(|(_, ticks)| *ticks < rule.reach_ticks());
+        let edits = lengthened.chain([(self.definition.counts_since_ms(), 0)]);
+        for (edited_ms, reach_ticks) in
+            edits.filter(|(ms, _)| *ms > 0 && rule.key_limits.forget_after_ticks > 0)
+        {
+            for site in (0..self.record.sites).filter(|site| !self.scope.others.contains(site)) {
+                let silences =
+                    self.faults.iter().filter(|it| it.kind.is_silence() && it.kind.site() == Some(site));
+                let told_ms = silences.fold(edited_ms, |told_ms, fault| {
+                    let is_away = fault.touches(edited_ms.saturating_sub(DEADLINE_MS), told_ms);
+                    if is_away { told_ms.max(fault.until_ms.saturating_add(DEADLINE_MS)) } else { told_ms }
+                });
+                if told_ms == edited_ms {
+                    continue;
                 }
-            });
+                self.oracle.arrivals(Some(site), |tick, key| {
+                    if tick + span_ticks.max(reach_ticks) <= Tick::at(told_ms).0 {
+                        unseen.entry(key).or_default().push(tick..tick + span_ticks + 1);
+                    }
+                });
+            }
         }
         unseen
     }

@@ -141,3 +141,15 @@ fn the_partial_finding_of_a_key_that_may_have_had_no_room_is_on_its_true_side() 
     record.sightings.retain(|seen| seen.status.group.is_empty() || seen.status.partial.is_some());
     assert_says(&promises::check(&record), "it is on the other side of the limit in force");
 }
+
+#[test]
+fn a_forgotten_key_is_owed_under_a_longer_window_only_if_its_site_returns_while_it_has_records() {
+    let path = saved::folder().join("checker-absent-site-recalls-a-forgotten-key.toml");
+    let mut record = wrong_or_late::sound(&Saved::load(&path).unwrap().plan);
+    // The key's last record leaves the new window 5 s after the edit.
+    let edited_ms = record.configs[1].settled_ms;
+    let absences = record.faults.iter_mut().filter(|fault| fault.kind.site() == Some(2));
+    absences.for_each(|fault| fault.until_ms = fault.until_ms.min(edited_ms + 100));
+    let broken = promises::check(&record).broken;
+    assert!(broken.iter().any(|it| it.to_string().contains(r#"["quiet-7"] has owed Firing"#)), "{broken:#?}");
+}
