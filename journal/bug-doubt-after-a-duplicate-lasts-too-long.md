@@ -1,12 +1,12 @@
-# After a second process has used a site's name, the site is doubted for longer than is promised
+# After a clone was believed, its site can be doubted for longer than is promised
 
-**Open.** The plans `believed-clone-is-doubted-too-long` and `forgotten-duplicate-is-doubted-again` are known failures.
+**Open.** The plan `believed-clone-is-doubted-too-long` is a known failure.
 
-**How it showed.** In the first plan a rule stays UNCERTAIN with `lost_input` for a window from when the site is believed again, which is 3 s after its clone stopped. In the second the store and the only
-coordinator forget that a duplicate has gone, and the site is doubted for another window.
+**How it showed.** A clone is believed while its site is cut off, and then stops. The leader is lost a second later. A keyed rule stays UNCERTAIN with `lost_input` for 0.1 s beyond a window and 3 s from when the clone stopped.
 
-**Cause**, from reading. A leader cannot tell a process that has stopped from one that is cut off and still takes input. So `Identity::admit` dates the loss from when the process failed to answer
-a probe, and not from when it was last heard.
+**Cause.** The clone may have taken input until it stopped, and a calm process is silent. So all that a leader knows is that it stopped between its last report and the first probe that it left unanswered.
+`Identity::admit` dates the loss from that probe. Here that is the new leader's, 1.4 s after the stop, and a keyed rule is whole only at the next beat.
 
-**What was tried.** No fix. Dating the loss from the last report would allow SAFE over input that the other process took afterward. The plans had been blamed on the checker, but
-[the guarantees](../docs/guarantees.md#when-an-answer-may-be-late) count the window from when the second process stops.
+**What was tried.** Dating the loss from the last report would allow SAFE over input that the clone acknowledged afterward, so it was not done. The two cases look the same to a leader that was not there.
+A date that an earlier leader has settled is [now kept](bug-forgotten-duplicate-is-doubted-again.md), but here the first leader is lost before it believes the site again.
+What is left to try is to store the time of the first unanswered probe with the site's mark. [The guarantees](../docs/guarantees.md#when-an-answer-may-be-late) count the window from when the second process stops.

@@ -4,4 +4,3 @@
 
 - `lone-coordinator-whose-clock-steps-back-is-late`, from seed 880010161. A lone coordinator restarts while it is cut off from its only site, its clock steps back by 24 s, and a rule is added.
   The UNCERTAIN that is due when the site's lease ends comes 3.1 s late, when the cut heals. The checker of `010f926` excused a lone coordinator that had heard no site.
-- `key-is-doubted-for-lost-input-too-long` is seed 880004693, not shrunk. One answer about a key is UNCERTAIN with `lost_input` when the checker sees no more cause for it.

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use safezone_notify::Counts;
 use safezone_protocol::store::{AlertState, Commit, Stored};
-use safezone_protocol::{
-    AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, Unwatched, View,
-};
+use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, View};
 use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
@@ -313,11 +311,11 @@ impl<'a> ServedRule<'a> {
 
     /// Whether the only doubt in this group's region is about keys that are not watched, and its key is none of them.
     fn is_spared_by_flood(&self, group: &Group) -> bool {
-        let is_own = |&site| self.names_region_of(site, group) == Some(true);
+        let is_own = |site: &&SiteId| self.names_region_of(**site, group) == Some(true);
         let Some(key) = group.split(self.rule).0 else { return false };
-        self.live.unwatched.as_ref().is_some_and(|Unwatched { rule, regions, keys }| {
-            *rule == self.rule.fingerprint && regions.iter().any(is_own) && !keys.contains(key.as_bytes())
-        })
+        let region = self.live.unwatched.iter().flat_map(|it| &it.regions).find(is_own);
+        let unwatched = region.and_then(|site| self.live.unwatched_in(self.rule.fingerprint, *site));
+        unwatched.is_some_and(|keys| !keys.contains(key.as_bytes()))
     }
 
     /// Whether the rule is UNCERTAIN only for other regions than this group's.

@@ -72,6 +72,8 @@ pub struct RuleView {
     pub doubted: Vec<SiteId>,
     /// The regions among those in which only some keys are uncertain.
     pub unwatched: Option<Unwatched>,
+    /// Those of these regions that watch some of the keys which others do not, each with its own list.
+    pub unwatched_by_region: Vec<Unwatched>,
     /// The value at the latest cut.
     pub exact: Option<Point>,
     /// The value over each site's newest known sums, which may be a lease old.
@@ -83,12 +85,27 @@ pub struct RuleView {
 /// The keys of a rule that a flood has left unwatched.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Unwatched {
-    /// The rule's fingerprint.
+    /// The rule's fingerprint. A list of one region's has [`Self::id_in_region`] instead.
     pub rule: u64,
     /// One site of each region in which all other keys are watched, unless they are too long, and nothing else is in doubt.
     pub regions: Vec<SiteId>,
     /// The keys, of all regions together. A new leader goes on from them.
     pub keys: KeySet,
+}
+
+impl Unwatched {
+    /// What tells one region's list from the rule's others, so that a link can send only its changes.
+    pub fn id_in_region(rule: u64, site: SiteId) -> u64 {
+        rule.wrapping_add(u64::from(site.0) + 1)
+    }
+}
+
+impl RuleView {
+    /// The keys that are not watched in the region that `site` names, if the view is of the rule with this fingerprint.
+    pub fn unwatched_in(&self, rule: u64, site: SiteId) -> Option<&KeySet> {
+        let own = self.unwatched_by_region.iter().find(|it| it.regions == [site]);
+        self.unwatched.as_ref().filter(|it| it.rule == rule).map(|all| &own.unwrap_or(all).keys)
+    }
 }
 
 /// The latest sums of one group, which the leader holds without having to ask.

@@ -86,7 +86,6 @@ pub enum Output {
 #[derive(Clone, Debug)]
 pub struct Site {
     process: Process,
-    is_heard: bool,
     term: Term,
     edition: Option<Edition>,
     /// The rules that ticks are sealed with. They differ from the plan's only while the leader's store lacks `edition`. The
@@ -137,8 +136,8 @@ impl Site {
                 lost_through: boot.lost_through.unwrap_or_default(),
                 unheard_start: boot.unheard_start,
                 last_heard: boot.last_heard,
+                is_heard: false,
             },
-            is_heard: false,
             term: boot.term,
             edition: boot.edition,
             running: boot.rules.clone(),
@@ -219,7 +218,7 @@ impl Site {
                 self.links.acked(number);
                 (self.process.unheard_start, self.process.last_heard) = (None, None);
                 let heard = Output::Heard(Predecessor { incarnation, boot_tick: self.process.boot_tick });
-                self.outputs.extend((!std::mem::replace(&mut self.is_heard, true)).then_some(heard));
+                self.outputs.extend((!std::mem::replace(&mut self.process.is_heard, true)).then_some(heard));
             }
             ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
@@ -322,6 +321,8 @@ impl Site {
             self.install(order);
         }
         if let Some(repair) = order.repair.filter(|repair| repair.incarnation == self.process.incarnation) {
+            self.process.lost_through =
+                self.process.lost_through.max(repair.lost_through.unwrap_or_default());
             self.outputs.extend(repair.lost_through.map(Output::NoteLoss));
             self.outputs.extend(repair.renew.map(Output::RenewLog));
         }

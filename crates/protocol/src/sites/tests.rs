@@ -31,6 +31,7 @@ fn process(incarnation: u64, ms: u64, position: u64) -> Process {
         lost_through: Tick(0),
         unheard_start: None,
         last_heard: None,
+        is_heard: false,
     }
 }
 

@@ -13,7 +13,7 @@ const MAX_REMEMBERED: usize = 1 << 16;
 const MAX_RULES: usize = 1 << 12;
 
 /// The most sets of unwatched keys that one link remembers, which take up to 1 MiB each.
-const MAX_KEY_SETS: usize = 64;
+pub(crate) const MAX_KEY_SETS: usize = 64;
 
 /// Names a series of numbers that one another predict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

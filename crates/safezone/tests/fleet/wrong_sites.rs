@@ -217,6 +217,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                     lost_through: Tick(0),
                     unheard_start: None,
                     last_heard: None,
+                    is_heard: false,
                 },
                 term: Term(0),
                 rules_digest: 0,

@@ -155,6 +155,7 @@ impl Story {
             missing: Vec::new(),
             excluded: Vec::new(),
             unwatched: None,
+            unwatched_by_region: Vec::new(),
             doubted: Vec::new(),
             exact: None,
             estimate: None,
