@@ -20,4 +20,4 @@ line is full no site is late, and the 10 s that a large update may take do not r
 **Cost.** While one site holds more than half of the window, the bytes on their way can be one and a half windows.
 
 **Review.** The site was left to run on, and also made to restart, to dial again, and to hold back only its answers. It was missing after 10 s each time, but [came back for another 10 s](bug-liar-returns-to-hold-the-rule-again.md), which is fixed too.
-The script and its control pass. By reading, a site that does deliver each update just within its 10 s is still waited for each time, as a slow line would be.
+The script and its control pass. A site that delivered each update just within its 10 s was [waited for each time](bug-slow-site-holds-a-rule-each-time.md), which is fixed as well.

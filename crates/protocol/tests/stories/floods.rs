@@ -303,3 +303,18 @@ fn a_site_that_never_sends_its_large_updates_holds_up_the_rule_only_once() {
     assert_eq!(stage.answer_for("acme"), Some("FIRING"));
     assert!(!changes(&stage.run(10_000)).iter().any(|change| change.contains("MissingSites")));
 }
+
+#[test]
+fn a_site_that_sends_each_large_update_only_just_in_time_cannot_hold_up_the_rule_for_good() {
+    let mut stage = settled("", Bounds::default());
+    stage.bulk_delay_ms = 500;
+    let (mut held_up_ms, mut is_named) = (0, false);
+    for wave in 0..8 {
+        (0..400).for_each(|nth| stage.set(2, &junk(400 * wave + nth, 240), [100, 100]));
+        for _ in 0..90 {
+            is_named |= changes(&stage.run(100)).iter().any(|change| change.contains("MissingSites"));
+            held_up_ms += 100 * u64::from(stage.answer_for("acme").is_none());
+        }
+    }
+    assert!(is_named && held_up_ms < 20_000, "held up for {held_up_ms} ms of 72 s; named: {is_named}");
+}
