@@ -217,3 +217,32 @@ async fn a_link_closes_when_a_certificate_ends_that_has_replaced_a_longer_one() 
     pki.0.renew(&["east".into()], 0).unwrap();
     assert!(matches!(timeout(PATIENCE, at_east.recv()).await, Ok(Err(LinkError::Revoked(_)))));
 }
+
+#[tokio::test]
+async fn a_link_that_is_revoked_while_it_waits_is_not_admitted() {
+    let mut pki = Pki::new();
+    let (hub, traffic) = (pki.of("hub"), Traffic::default());
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &hub, &traffic).unwrap();
+    let dialer = Dialer::new(&pki.of("east"), listener.local_addr().to_string(), site("east"), &traffic);
+    let mut accept = async || listener.accept().await;
+    let dial = || dialer.try_connect::<FromSite, ToSite>();
+    let (first, _link) = tokio::join!(async { accept().await.admit::<ToSite, FromSite>().await }, dial());
+    let waiting = tokio::select! {
+        incoming = accept() => incoming,
+        _ = dial() => panic!("nobody has answered"),
+    };
+    pki.0.revoke(&["east".into()]).unwrap();
+    assert!(matches!(first.unwrap().split().1.recv().await, Err(LinkError::Revoked(_))));
+    assert!(matches!(waiting.admit::<ToSite, FromSite>().await, Err(LinkError::Revoked(_))));
+}
+
+#[tokio::test]
+async fn a_mistake_in_another_file_does_not_keep_a_revoked_site_in() {
+    let mut pki = Pki::new();
+    let mut hub = Hub::start(&pki.of("hub"));
+    let _dialed = hub.dial(&pki.of("east"), site("east")).await.unwrap();
+    let (_, mut from_east) = hub.links.recv().await.unwrap().split();
+    std::fs::write(pki.0.node_dir("hub").join("token-hashes.txt"), "# a comment\n").unwrap();
+    pki.0.revoke(&["east".into()]).unwrap();
+    assert!(matches!(timeout(PATIENCE, from_east.recv()).await, Ok(Err(LinkError::Revoked(_)))));
+}

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::FutureExt;
 use safezone_protocol::wire::{Message, Version};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
@@ -142,8 +143,11 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    /// Opens the link.
+    /// Opens the link, unless its certificate has been revoked while it waited.
     pub async fn admit<Out: Message, In: Message>(mut self) -> Result<Link<Out, In>, LinkError> {
+        if let Some(why) = self.certified.as_mut().and_then(|certified| certified.revoked().now_or_never()) {
+            return Err(LinkError::Revoked(why));
+        }
         self.frames.writer.write(&admission(self.version)).await?;
         Ok(Link::new(self.frames, self.version, &self.traffic, self.certified, Some(self.permit)))
     }

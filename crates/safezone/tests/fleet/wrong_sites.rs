@@ -295,3 +295,17 @@ async fn a_site_with_a_huge_caveat_only_makes_itself_missing() {
 async fn a_site_that_floods_huge_reports_only_makes_itself_missing() {
     only_makes_itself_missing(|report| report.caveats = vec![(5, Caveat::ShortLog); 8_000_000]).await;
 }
+
+#[tokio::test]
+async fn links_that_a_thief_left_waiting_do_not_lock_out_the_site() {
+    let mut cluster = start(three_sites()).await;
+    cluster[Node::Site(0)].kill();
+    let hello = Hello::site("site-0", "");
+    let dialer =
+        Dialer::new(&Security::default(), cluster.links()[0].to_string(), hello, &Default::default());
+    // At four a second, these would take over two minutes.
+    futures::future::join_all((0..500).map(|_| dialer.try_connect::<FromSite, ToSite>())).await;
+    cluster.restart(Node::Site(0)).await.unwrap();
+    send(&cluster, 0, 1000).await;
+    until(&cluster, "the rule fires", |status| status.status == State::Firing).await;
+}
