@@ -165,6 +165,26 @@ async fn a_store_that_was_cut_short_is_refused_with_what_to_do() {
 }
 
 #[tokio::test]
+async fn a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do() {
+    let mut cluster = Cluster::start(Spec::new(BINARY, FIRST, 1)).await.unwrap();
+    let store = cluster[COORDINATOR].entry.data.join("store.redb");
+    let has_note = |bytes: &[u8]| bytes.windows(13).any(|text| text == b"chart/minute/");
+    let saved = async || fs::read(&store).ok().filter(|bytes| has_note(bytes));
+    wait_until("a chart is saved", Duration::from_secs(60), saved).await.unwrap();
+    // After a kill, the next start would check the whole file.
+    cluster[COORDINATOR].terminate();
+    let stat = format!("/proc/{}/stat", cluster[COORDINATOR].entry.pid);
+    let ended = async || fs::read_to_string(&stat).ok().is_none_or(|it| it.contains(") Z ")).then_some(());
+    wait_until("it has stopped", Duration::from_secs(60), ended).await.unwrap();
+    cluster[COORDINATOR].kill();
+    let mut bytes = fs::read(&store).unwrap();
+    bytes.chunks_mut(4096).filter(|page| has_note(page)).for_each(|page| page.fill(0));
+    fs::write(&store, bytes).unwrap();
+    let said = fails_to_start(&cluster, "true");
+    assert!(said.contains("move it aside") && !said.contains("panicked"), "{said}");
+}
+
+#[tokio::test]
 async fn a_lone_coordinator_that_restarts_and_hears_no_site_says_uncertain() {
     let mut cluster = Cluster::start(Spec::new(BINARY, FIRST, 2)).await.unwrap();
     until(&cluster, "busy", "status", "SAFE").await;

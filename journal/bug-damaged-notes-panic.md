@@ -1,0 +1,13 @@
+# A store that was damaged among its notes aborted the coordinator with a panic
+
+**Fixed.**
+
+**How it showed.** Each page of a lone coordinator's `store.redb` was damaged in four ways in turn. In 4 of 75 cases the coordinator started, and then aborted with a panic from inside redb that named no file.
+
+**Cause.** Only a panic while the store was being opened became an error. Opening reads the records, but not the notes or all the lists of free pages.
+
+**Fix.** Every use of the file, and closing it, ends in the same error, which says to restore the store or move it aside.
+
+**Test.** `lost_store::a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do`.
+
+**Cost.** None.
