@@ -14,4 +14,4 @@
 
 **Review.** With only that fix the coordinator still grew by about 20 MiB a wave. The leader kept a chart for an hour of every key that had fired, with a bound on their points and none on their number. Each rule now keeps those of its open groups, and of the last 5,000 to 10,000 others (`the_charts_of_keys_that_come_and_go_do_not_pile_up`). So after a flood, a group that has recovered may have lost its chart.
 
-A release build then ended the 45 waves at 1,244 MiB, under the 2 GiB allowed. It had 924 MiB after 12 waves, and grew by 2 MiB a wave over the last eight. What that slow growth consists of has not been traced.
+A release build then ended the 45 waves at 1,244 MiB, under the 2 GiB allowed. It had 924 MiB after 12 waves, and grew by 2 MiB a wave over the last eight. That was [memory which the allocator kept](bug-freed-memory-is-kept.md).

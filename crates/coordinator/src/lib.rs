@@ -16,6 +16,7 @@ mod housekeeping;
 pub mod json;
 mod links;
 mod membership;
+mod memory;
 mod metrics;
 mod options;
 mod outages;

@@ -1,0 +1,14 @@
+# Under waves of made-up keys, the coordinator's memory never stopped rising
+
+**Fixed.**
+
+**How it showed.** After [resolved alerts were bounded](bug-resolved-alerts-pile-up.md), waves of 20,000 made-up hosts still took a coordinator to 1,831 MiB in 105 waves, and it was still rising.
+
+**Cause.** Nothing leaked: by the allocator's own count, no more than about 600 MiB were in use from the third wave to the last. The rest had been freed. glibc keeps a heap for each thread and gives back only its top,
+and the work of a wave moves from thread to thread.
+
+**Fix.** While it has over 1 GiB, a coordinator has glibc give back all free pages every 10 s. @5
+
+**Test.** `memory_that_was_freed_between_what_is_still_used_goes_back_to_the_system`, in `coordinator/src/memory.rs`.
+
+**Cost.** Giving back took up to 0.15 s of one thread, during which it locks the heaps one after another. It is the project's only `unsafe` declaration. Limiting glibc to two heaps also helped, but would have every thread contend for them all the time.
