@@ -1,11 +1,11 @@
 //! A rule and its groups as this replica may serve them: the stored changes and waits, with the leader's view on top.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use safezone_notify::Counts;
 use safezone_protocol::store::{AlertState, Commit, Stored};
-use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, View};
+use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, Tick, View};
 use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
@@ -29,6 +29,19 @@ struct Contents<'a> {
     stored: &'a Stored,
     statuses: &'a Statuses,
     history: &'a History,
+    first_waits: Option<&'a FirstWaits>,
+}
+
+/// When the longest wait of each grouped rule began, for those that have been asked about since the store last changed.
+///
+/// Finding it means a look at every group that is pending, and a rule's status must be cheap however many ask for it.
+#[derive(Debug, Default)]
+pub struct FirstWaits(Mutex<HashMap<String, Option<Tick>>>);
+
+impl FirstWaits {
+    fn get_or_find(&self, rule: &Rule, find: impl FnOnce() -> Option<Tick>) -> Option<Tick> {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner).entry(rule.name.clone()).or_insert_with(find)
+    }
 }
 
 impl<'a> Contents<'a> {
@@ -79,8 +92,8 @@ impl<'a> Leased<'a> {
     }
 
     fn contents(&self) -> Contents<'a> {
-        let LocalCopy { stored, statuses, history, .. } = self.copy;
-        Contents { stored, statuses, history }
+        let LocalCopy { stored, statuses, history, first_waits, .. } = self.copy;
+        Contents { stored, statuses, history, first_waits: Some(first_waits) }
     }
 }
 
@@ -111,7 +124,7 @@ impl HeldChanges {
 
     /// All the rules that have a status under a read lease, in the file's order.
     pub fn rules<'a>(&'a self, stored: &'a Stored, view: &'a View) -> impl Iterator<Item = ServedRule<'a>> {
-        Contents { stored, statuses: &self.statuses, history: &self.history }.rules(view)
+        Contents { stored, statuses: &self.statuses, history: &self.history, first_waits: None }.rules(view)
     }
 }
 
@@ -139,7 +152,9 @@ impl<'a> ServedRule<'a> {
             self.render(self.last)
         };
         if self.rule.is_grouped() && status.status != State::Firing {
-            let earliest = self.states().filter_map(|(_, state)| state.pending_since()).min();
+            let find = || self.states().filter_map(|(_, state)| state.pending_since()).min();
+            let earliest =
+                self.copy.first_waits.map_or_else(find, |known| known.get_or_find(self.rule, find));
             status.pending_since_tick = earliest.map(|tick| tick.0);
         }
         status

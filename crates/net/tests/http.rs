@@ -3,12 +3,19 @@
 #![allow(clippy::unwrap_used, reason = "a test makes its own data")]
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes};
+use axum::http::Request;
 use axum::routing::{get, post};
-use safezone_net::http::Server;
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::registry::Registry;
+use safezone_net::http::{Server, operations};
 use safezone_net::{ClientArgs, Security};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -98,4 +105,25 @@ async fn readers_that_take_nothing_hold_a_bounded_memory_and_keep_nobody_else_fr
     assert_eq!(kept.strong_count() - 1, 4);
     let client = ClientArgs::plain(url).client().unwrap();
     assert!(client.send(client.get("/")).await.unwrap().bytes().await.unwrap() == **bytes);
+}
+
+#[tokio::test]
+async fn a_crowd_of_scrapes_holds_up_no_other_request() {
+    #[derive(Debug)]
+    struct Scrapes(Arc<AtomicUsize>);
+    impl Collector for Scrapes {
+        fn encode(&self, _: DescriptorEncoder) -> std::fmt::Result {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            Ok(())
+        }
+    }
+    let (scrapes, mut registry) = (Arc::new(AtomicUsize::new(0)), Registry::default());
+    registry.register_collector(Box::new(Scrapes(scrapes.clone())));
+    let routes = TowerToHyperService::new(operations(&Security::default(), Arc::new(registry), || Ok(())));
+    let scrape = |_| tokio::spawn(routes.call(Request::get("/metrics").body(Body::empty()).unwrap()));
+    let crowd: Vec<_> = (0..1000).map(scrape).collect();
+    let seen = scrapes.clone();
+    assert!(tokio::spawn(async move { seen.load(Ordering::Relaxed) }).await.unwrap() < 100);
+    futures::future::join_all(crowd).await;
+    assert_eq!(scrapes.load(Ordering::Relaxed), 1000);
 }

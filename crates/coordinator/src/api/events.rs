@@ -106,7 +106,13 @@ async fn resume(api: &Api, cursor: Epoch) -> Result<Epoch, ApiError> {
     if !*api.replica.in_touch.borrow() {
         api.replica.read_linearizable(|_| Some(())).await?;
     }
-    match api.replica.store.copy().history.after(cursor, usize::MAX) {
+    let count = |limit| api.replica.store.copy().history.after(cursor, limit).map(|changes| changes.len());
+    // A client that is far behind has the whole history searched for a gap, which is work like any other reader's.
+    let found = match count(CHANGES_PER_WRITE) {
+        Ok(CHANGES_PER_WRITE) => api.turns.run(async { count(usize::MAX) }).await,
+        found => found,
+    };
+    match found {
         Ok(_) => Ok(cursor),
         Err(Gone) => Err(ApiError::new(
             StatusCode::GONE,
@@ -120,6 +126,8 @@ struct Stream {
     /// What comes before the changes after `cursor`: first the backlog, and then the rest of the beginning.
     backlog: Backlog,
     beginning: Option<Kept<Backlog>>,
+    /// Whether the backlog began as large as it may be.
+    is_behind: bool,
     cursor: Epoch,
     wants_groups: bool,
     copy: watch::Receiver<LocalCopy>,
@@ -132,12 +140,17 @@ impl Stream {
         let copy = api.replica.store.watch_copy();
         let mut heartbeats = tokio::time::interval(HEARTBEAT);
         heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        Self { api, backlog: Backlog::default(), beginning, cursor, wants_groups, copy, heartbeats }
+        let (backlog, is_behind) = Default::default();
+        Self { api, backlog, beginning, is_behind, cursor, wants_groups, copy, heartbeats }
     }
 
     /// The next bytes to send. None if the replica lost touch, or the client fell out of the history.
     async fn next(&mut self) -> Option<Bytes> {
         loop {
+            // Streams that have much to catch up on take turns, so that a crowd of them holds up nothing else.
+            if self.is_behind && self.backlog.len() > 0 {
+                self.api.catching_up.run(async {}).await;
+            }
             let mut events = Vec::new();
             while events.len() < BYTES_PER_WRITE
                 && let Some(next) = self.backlog.next()
@@ -152,13 +165,13 @@ impl Stream {
             if let Some(beginning) = &mut self.beginning {
                 let batch: Vec<_> = beginning.take(|rest| rest.take(CHANGES_PER_WRITE).collect())?;
                 self.beginning.take_if(|_| batch.is_empty());
-                self.backlog = batch.into_iter();
+                (self.is_behind, self.backlog) = (batch.len() == CHANGES_PER_WRITE, batch.into_iter());
                 continue;
             }
             let changes = self.copy.borrow_and_update().history.after(self.cursor, CHANGES_PER_WRITE).ok()?;
             if let Some(last) = changes.last() {
                 self.cursor = last.change.epoch;
-                self.backlog = changes.into_iter();
+                (self.is_behind, self.backlog) = (changes.len() == CHANGES_PER_WRITE, changes.into_iter());
                 continue;
             }
             let replica = &self.api.replica;

@@ -14,6 +14,7 @@ use super::history::{History, Published, Retention};
 use super::record::{CheckpointPart, Packed, Record, Stamp};
 use super::statuses::Statuses;
 use crate::json::{Config, Edit, Subject};
+use crate::served_rule::FirstWaits;
 
 /// How many edits of the rules are kept, and how many of the fleet.
 const EDITS_MAX: usize = 1000;
@@ -43,6 +44,7 @@ impl SharedCopy {
             mended_in: Term::default(),
             statuses: Statuses::default(),
             history: History::default(),
+            first_waits: FirstWaits::default(),
             configs: BTreeMap::new(),
             edits: BTreeMap::new(),
             checkpoints: Checkpoints::default(),
@@ -118,6 +120,7 @@ pub struct LocalCopy {
     pub(super) mended_in: Term,
     pub statuses: Statuses,
     pub history: History,
+    pub first_waits: FirstWaits,
     /// By version: the running configuration and those that retained changes name, each with its record.
     configs: BTreeMap<u64, (Stamp, Config)>,
     /// Oldest first, each with its record.
@@ -199,6 +202,7 @@ impl LocalCopy {
 
     fn apply(&mut self, mut record: Record) {
         let stamp = record.stamp;
+        self.first_waits = FirstWaits::default();
         if let Some(in_force) = self.checkpoints.apply(&mut record, &mut self.stored) {
             self.statuses.keep_only(&in_force);
         }

@@ -9,9 +9,9 @@ mod unread;
 
 pub use error::ApiError;
 pub(crate) use error::ErrorBody;
-pub use operations::operations;
+pub use operations::{fixed_json, operations};
 pub(crate) use server::IDLE_TIMEOUT;
 pub use server::Server;
-pub use unread::{Kept, Unread};
+pub use unread::{Holds, Kept, Unread};
 
 pub use crate::Scope;

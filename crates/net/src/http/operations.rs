@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::Bytes;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{MethodRouter, get};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
+use serde::Serialize;
+use tokio::sync::Mutex;
 
 use super::ApiError;
 use crate::{Scope, Security};
@@ -20,12 +23,24 @@ pub fn operations(
     registry: Arc<Registry>,
     ready: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
 ) -> Router {
-    let own = security.clone();
-    let metrics = Router::new().route("/metrics", get(move || async move { metrics(&registry, &own) }));
+    let (own, turns) = (security.clone(), Arc::new(Mutex::new(())));
+    // A scrape can take milliseconds. One at a time, a crowd of them leaves a thread for everything else.
+    let scrape = move || async move {
+        let _turn = turns.lock().await;
+        tokio::task::yield_now().await;
+        metrics(&registry, &own)
+    };
+    let metrics = Router::new().route("/metrics", get(scrape));
     security.require(Scope::Read, metrics).route("/healthz", get(|| async { "ok\n" })).route(
         "/readyz",
         get(move || async move { ready().map(|()| "ready\n").map_err(ApiError::unavailable) }),
     )
+}
+
+/// Serves a JSON document that never changes. It is written out once, since anyone may ask for it.
+pub fn fixed_json<S: Clone + Send + Sync + 'static>(document: &impl Serialize) -> MethodRouter<S> {
+    let text = Bytes::from(serde_json::to_vec(document).expect("a document is plain data"));
+    get(async move || ([(CONTENT_TYPE, "application/json")], text))
 }
 
 fn metrics(registry: &Registry, security: &Security) -> impl IntoResponse + use<> {

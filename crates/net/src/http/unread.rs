@@ -1,9 +1,10 @@
 //! A bound on the memory of answers that their readers have not taken yet.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::response::Response;
@@ -90,20 +91,37 @@ impl<T> Drop for Kept<T> {
     }
 }
 
-/// Has a large answer wait for its reader in `unread`, and not in its connection. A stream holds only its next piece.
-pub(super) async fn bound(unread: Unread<Bytes>, response: Response) -> Response {
-    if response.body().size_hint().exact().is_none_or(|bytes| bytes <= PIECE_BYTES as u64) {
+/// Among the extensions of an answer that is made as it is read: the bytes of memory that it holds until its end.
+#[derive(Clone, Copy, Debug)]
+pub struct Holds(pub usize);
+
+/// Has a large answer, or one that [`Holds`] memory, wait for its reader in `unread`, and not in its connection. Any other
+/// stream holds only its next piece.
+pub(super) async fn bound(unread: Unread<Body>, response: Response) -> Response {
+    let left = response.body().size_hint().exact();
+    let holds = response.extensions().get::<Holds>().copied();
+    if left.map_or(holds.is_none(), |bytes| bytes <= PIECE_BYTES as u64) {
         return response;
     }
     let (head, body) = response.into_parts();
-    let whole = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-    let left = whole.len();
-    Response::from_parts(head, Body::new(Pieces { rest: unread.keep(whole, left), left }))
+    let rest = match (left, holds) {
+        (None, Some(Holds(bytes))) => unread.keep(body, bytes),
+        _ => {
+            let whole = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+            let bytes = whole.len();
+            // A slice would keep the whole answer alive for as long as the connection holds it.
+            let piece =
+                move |start: usize| Bytes::copy_from_slice(&whole[start..bytes.min(start + PIECE_BYTES)]);
+            let pieces = (0..bytes).step_by(PIECE_BYTES).map(piece).map(Ok::<_, Infallible>);
+            unread.keep(Body::from_stream(futures::stream::iter(pieces)), bytes)
+        }
+    };
+    Response::from_parts(head, Body::new(Pieces { rest, left }))
 }
 
 struct Pieces {
-    rest: Kept<Bytes>,
-    left: usize,
+    rest: Kept<Body>,
+    left: Option<u64>,
 }
 
 impl HttpBody for Pieces {
@@ -112,21 +130,21 @@ impl HttpBody for Pieces {
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
+        cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let length = self.left.min(PIECE_BYTES);
-        if length == 0 {
+        if self.left == Some(0) {
             return Poll::Ready(None);
         }
-        self.left -= length;
-        // A slice would keep the whole answer alive for as long as the connection holds it.
-        let piece = self.rest.take(|rest| Bytes::copy_from_slice(&rest.split_to(length)));
         let dropped = || axum::Error::new("the answer was read too slowly, and its memory was needed");
-        Poll::Ready(Some(piece.map(Frame::data).ok_or_else(dropped)))
+        let polled = self.rest.take(|rest| Pin::new(rest).poll_frame(cx));
+        let frame = ready!(polled.unwrap_or_else(|| Poll::Ready(Some(Err(dropped())))));
+        let bytes = frame.iter().flatten().filter_map(Frame::data_ref).map(Bytes::len).sum::<usize>();
+        self.left = self.left.map(|left| left.saturating_sub(bytes as u64));
+        Poll::Ready(frame)
     }
 
     fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.left as u64)
+        self.left.map(SizeHint::with_exact).unwrap_or_default()
     }
 }
 

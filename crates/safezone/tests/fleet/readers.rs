@@ -2,17 +2,21 @@
 
 use std::fs::{self, File};
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use axum::Router;
+use axum::http::Uri;
 use safezone_coordinator::client::Event;
 use safezone_coordinator::json::{RuleStatus, State};
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{BINARY, client};
+use crate::harness::{BINARY, client, on_etcd};
 use crate::small_fleet::SmallFleet;
 
 const COORDINATOR: Node = Node::Coordinator(0);
@@ -193,5 +197,87 @@ async fn a_restart_does_not_pass_for_new_input() -> Result<()> {
     fleet.cluster.restart(Node::Site(0)).await?;
     let restarted = fleet.until("/v1/sites/site-0", |it| it["input"]["rejected"] == 0).await?;
     assert_eq!(restarted["input"]["state"], "stopped");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_standby_holds_no_body_for_a_reader() -> Result<()> {
+    let cluster = Cluster::start(on_etcd(Spec::new(BINARY, format!("{FIELDS}{}", rule("r", "")), 1))).await?;
+    let standby = Node::Coordinator((cluster.leader().await? + 1) % 3);
+    let answered = async || {
+        let mut reader = TcpStream::connect(cluster.url(standby).trim_start_matches("http://")).await.ok()?;
+        reader
+            .write_all(b"GET /v1/sites HTTP/1.1\r\nHost: x\r\nContent-Length: 2000000\r\n\r\n")
+            .await
+            .ok()?;
+        let mut status = [0; 12];
+        reader.read_exact(&mut status).await.ok()?;
+        status.ends_with(b"200").then_some(())
+    };
+    wait_until("it answers without waiting for the body", PATIENCE, answered).await
+}
+
+#[tokio::test]
+async fn a_crowd_that_asks_about_silences_puts_one_question_at_a_time_to_alertmanager() -> Result<()> {
+    let (listener, most) = (TcpListener::bind("127.0.0.1:0").await?, Arc::new(AtomicUsize::new(0)));
+    let (url, open, seen) =
+        (format!("http://{}", listener.local_addr()?), Arc::new(AtomicUsize::new(0)), most.clone());
+    let list = async move |uri: Uri| {
+        if uri.query().is_some_and(|query| query.contains("active=false") && query.contains("acme")) {
+            seen.fetch_max(open.fetch_add(1, Ordering::SeqCst) + 1, Ordering::SeqCst);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            open.fetch_sub(1, Ordering::SeqCst);
+        }
+        "[]"
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(list)).into_future());
+    let config = format!("{FIELDS}{}", rule("hosts", "by = ['host']"));
+    let mut cluster = Cluster::lay_out(Spec::new(BINARY, config, 1))?;
+    cluster[COORDINATOR].entry.flag("--alertmanager", url);
+    cluster.launch().await?;
+    let ask = |_| cluster.get(COORDINATOR, "/v1/rules/hosts/group/silence?host=acme");
+    let answers = futures::future::join_all((0..100).map(ask)).await;
+    assert!(answers.iter().flatten().any(|answer| answer["silenced"] == false));
+    assert!(most.load(Ordering::SeqCst) <= 2, "{most:?} at once");
+    Ok(())
+}
+
+#[tokio::test]
+async fn crowds_that_wait_for_no_turn_delay_no_alert_while_many_groups_fire_or_wait() -> Result<()> {
+    let keyed = |name, more| rule(name, &format!("by = ['host']\nmax_groups = 20000\n{more}"));
+    let rules = [rule("r", "where = \"origin == 'east'\""), keyed("hosts", ""), keyed("slow", "for = '10m'")];
+    let config = format!("{FIELDS}{}", rules.concat()).replace("lease = '2s'", "");
+    let cluster = Cluster::start(Spec::new(BINARY, config, 1)).await?;
+    let send = async |lines: String| {
+        cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0)))).body(lines).send().await
+    };
+    let until = async |path: &str, wanted: &dyn Fn(&Value) -> bool| {
+        wait_until(path, 2 * PATIENCE, async || cluster.get(COORDINATOR, path).await.filter(wanted)).await
+    };
+    send(r#"{"origin": "east", "x": 1}"#.into()).await?;
+    let first = until("/v1/rules/r", &|it| it["status"] == "SAFE").await?;
+    send((0..20_000).map(|nth| format!("{}\n", json!({"host": nth.to_string(), "x": 99}))).collect()).await?;
+    let has_all = |it: &Value| {
+        it["rules"][1]["groups"]["firing"] == 20_000 && it["rules"][2]["groups"]["pending"] == 20_000
+    };
+    until("/v1/rules", &has_all).await?;
+    let last = until("/v1/rules/r", &|_| true).await?;
+    assert_eq!(last["status"], "SAFE");
+
+    let address = cluster.url(COORDINATOR).trim_start_matches("http://");
+    let replay = format!("/v1/events?groups=false HTTP/1.1\r\nLast-Event-ID: {}", first["epoch"]);
+    let mut crowd = Vec::new();
+    for request in ["/v1/rules/slow HTTP/1.1", "/openapi.json HTTP/1.1", "/metrics HTTP/1.1", &replay] {
+        for _ in 0..200 {
+            crowd.push((TcpStream::connect(address).await?, format!("GET {request}\r\nHost: x\r\n\r\n")));
+        }
+    }
+    for (reader, request) in &mut crowd {
+        reader.write_all(request.repeat(100).as_bytes()).await?;
+    }
+    send(r#"{"origin": "east", "x": 99}"#.into()).await?;
+    let crossed = Instant::now();
+    until("/v1/rules/r", &|it| it["status"] == "FIRING").await?;
+    assert!(crossed.elapsed() < Duration::from_secs(3), "it took {:?}", crossed.elapsed());
     Ok(())
 }

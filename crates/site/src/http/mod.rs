@@ -10,8 +10,8 @@ mod sums;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use axum::Router;
 use axum::routing::{get, post};
-use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use safezone_ingest::Limits;
 use safezone_net::{Scope, Security};
@@ -70,7 +70,7 @@ pub fn router(
         .require(Scope::Ingest, ingest)
         .merge(security.require(Scope::Read, read))
         .with_state(api)
-        .route("/openapi.json", get(async || Json(Document::openapi())))
+        .route("/openapi.json", safezone_net::http::fixed_json(&Document::openapi()))
         .merge(safezone_net::http::operations(security, Arc::new(registry), ready))
 }
 

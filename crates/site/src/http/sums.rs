@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::fmt::{self, Write};
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use safezone_net::http::ApiError;
+use safezone_net::http::{ApiError, Holds};
 use safezone_protocol::{Caveat, SealedTick};
 
 use super::Api;
@@ -17,6 +18,10 @@ use crate::lock;
 
 const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const GROUPS_PER_PART: usize = 200;
+
+/// About what compressing one answer takes, and what a table takes for a group besides its key and its sums.
+const GZIP_BYTES: usize = 400 << 10;
+const SLOT_BYTES: usize = 48;
 
 /// Each distinct sum over its window at the last sealed tick, in Prometheus's text format.
 ///
@@ -34,7 +39,7 @@ pub(super) async fn sums(State(api): State<Arc<Api>>) -> Result<impl IntoRespons
     let sealed = sealed.ok_or_else(|| ApiError::unavailable("no tick has been sealed yet; try again"))?;
     let mut text = String::new();
     write_sums(&mut text, &sealed).expect("a string takes any write");
-    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text))
+    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], Extension(Holds(text.len() + GZIP_BYTES)), text))
 }
 
 fn write_sums(text: &mut String, sealed: &SealedTick) -> fmt::Result {
@@ -94,6 +99,10 @@ pub(super) async fn group_sums(
     if let Some(reason) = sealed.caveat.as_ref().map(Caveat::code) {
         head += &format!("safezone_group_incomplete{{rule=\"{name}\",reason=\"{reason}\"}} 1\n");
     }
+    // A slow reader keeps this tick's table alive, long after the site has gone on to others.
+    let key_bytes: usize = sealed.table.iter().map(|(_, key, _)| key.as_bytes().len()).sum();
+    let row_bytes = SLOT_BYTES + sum_names.len() * size_of::<i128>();
+    let holds = Holds(key_bytes + sealed.table.slots() * row_bytes + GZIP_BYTES);
     // The text is many times the size of the table, so it is made a little at a time, as the reader takes it.
     let parts = (0..sealed.table.slots()).step_by(GROUPS_PER_PART).map(move |first| {
         let mut text = String::new();
@@ -113,6 +122,7 @@ pub(super) async fn group_sums(
     });
     Ok((
         [(CONTENT_TYPE, TEXT_FORMAT)],
+        Extension(holds),
         Body::from_stream(futures::stream::iter([Ok(head)].into_iter().chain(parts))),
     ))
 }

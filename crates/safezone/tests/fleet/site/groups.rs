@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use safezone_lab::group_scrape::GroupScrape;
 use safezone_rules::GroupKey;
 use safezone_site::audit::{self, Claim, Question, Verdict, Witness};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 use super::*;
 
@@ -85,4 +87,33 @@ async fn an_audit_of_a_group_sums_that_groups_records_alone() {
         };
         assert_eq!(audit::audit(&claim, &client, || ()).await.unwrap().verdict, verdict, "{customer}");
     }
+}
+
+#[tokio::test]
+async fn readers_that_stop_in_the_middle_of_the_groups_cannot_fill_the_sites_memory() {
+    let config = BY_CUSTOMER.replace("max_groups = 2", "max_groups = 20000");
+    let mut cluster = Cluster::lay_out(Spec::new(BINARY, config, 1)).unwrap();
+    cluster.restart(SITE).await.unwrap();
+    let name = |nth: u64| format!("{:x}", nth.wrapping_mul(0x9e37_79b9_7f4a_7c15)).repeat(12);
+    send(&cluster, (0..20_000).map(|nth| (name(nth), 0))).await;
+    groups(&cluster).await;
+    // Each is charged for a table of 5 MB, so the first has lost its answer by the time of the last.
+    let address = cluster.url(SITE).trim_start_matches("http://").parse().unwrap();
+    let mut readers = Vec::new();
+    for _ in 0..40 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let mut reader = socket.connect(address).await.unwrap();
+        reader
+            .write_all(b"GET /v1/sums/each HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
+            .await
+            .unwrap();
+        reader.read_u8().await.unwrap();
+        readers.push(reader);
+    }
+    let is_whole = async |reader: &mut TcpStream| {
+        let mut answer = Vec::new();
+        reader.read_to_end(&mut answer).await.is_ok() && answer.ends_with(b"\r\n0\r\n\r\n")
+    };
+    assert_eq!([is_whole(&mut readers[0]).await, is_whole(&mut readers[39]).await], [false, true]);
 }

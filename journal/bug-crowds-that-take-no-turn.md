@@ -1,0 +1,24 @@
+# Crowds on the calls that take no turns delayed statuses and pages
+
+**Fixed.**
+
+**How it showed.** While 40,000 groups fired and 40,000 more were pending, 2,000 connections repeated one call, and another rule crossed. The coordinator, the crowd and Alertmanager shared three cores.
+
+| The call | Why it was costly | The status came after | Now |
+|---|---|---|---|
+| `/metrics` | It counts every group | 12.1 s | @1 |
+| The status of the rule that waits | It looked for the longest wait among all groups | 7.9 s | @2 |
+| `/v1/events`, resumed far back | It searched the whole history for a gap, and replayed it without a pause | 7.2 s | @3 |
+| `/openapi.json`, which needs no token | The document was built for each call | 6.8 s | @4 |
+
+Each call for a group's silence also had Alertmanager search all its alerts, and it took 6.9 s to show the other rule's.
+
+**Cause.** The [first fix](bug-readers-stop-the-leader.md) made most calls take turns, and took the rest for cheap.
+
+**Fix.** Scrapes take turns among themselves. The longest wait is found once for each change of the store. A stream that resumes over 256 changes back takes a turn, and those that are catching up take turns among themselves.
+The document is written once. Alertmanager is asked one question at a time.
+
+**Tests.** `a_crowd_of_scrapes_holds_up_no_other_request` in `net/tests/http.rs`, and in `readers`, `crowds_that_wait_for_no_turn_delay_no_alert_while_many_groups_fire_or_wait` and
+`a_crowd_that_asks_about_silences_puts_one_question_at_a_time_to_alertmanager`.
+
+**Cost.** A scrape waits for the scrapes ahead of it. A question about a silence that has no turn within a second is answered with null.
