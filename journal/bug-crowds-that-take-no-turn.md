@@ -6,10 +6,10 @@
 
 | The call | Why it was costly | The status came after | Now |
 |---|---|---|---|
-| `/metrics` | It counts every group | 12.1 s | @1 |
-| The status of the rule that waits | It looked for the longest wait among all groups | 7.9 s | @2 |
-| `/v1/events`, resumed far back | It searched the whole history for a gap, and replayed it without a pause | 7.2 s | @3 |
-| `/openapi.json`, which needs no token | The document was built for each call | 6.8 s | @4 |
+| `/metrics` | It counts every group | 12.1 s | 1.2 to 2.0 s |
+| The status of the rule that waits | It looked for the longest wait among all groups | 7.9 s | 1.5 to 2.5 s |
+| `/v1/events`, resumed far back | It searched the whole history for a gap, and replayed it without a pause | 7.2 s | 0.3 to 1.2 s |
+| `/openapi.json`, which needs no token | The document was built for each call | 6.8 s | 2.1 s |
 
 Each call for a group's silence also had Alertmanager search all its alerts, and it took 6.9 s to show the other rule's.
 
@@ -22,3 +22,6 @@ The document is written once. Alertmanager is asked one question at a time.
 `a_crowd_that_asks_about_silences_puts_one_question_at_a_time_to_alertmanager`.
 
 **Cost.** A scrape waits for the scrapes ahead of it. A question about a silence that has no turn within a second is answered with null.
+
+**Not settled.** The machine was overloaded by other work throughout, so these times are rough. With `groups=false`, a crowd of resumed streams still gave 3.1 and 3.3 s. A crowd that opens fresh streams and drops them gave under 3 s in
+seven of nine trials, and 5.2 and 6.1 s in the others. Three times in 27, Alertmanager's list showed the change only after over 16 s, which was not traced. Repeat this on an idle machine.

@@ -7,8 +7,8 @@
 **Cause.** Nothing leaked: by the allocator's own count, no more than about 600 MiB were in use from the third wave to the last. The rest had been freed. glibc keeps a heap for each thread and gives back only its top,
 and the work of a wave moves from thread to thread.
 
-**Fix.** While it has over 1 GiB, a coordinator has glibc give back all free pages every 10 s. @5
+**Fix.** While it has over 1 GiB, a coordinator has glibc give back all free pages every 10 s. With the same call made every 5 s from outside the program, 220 waves ended at 945 MiB, and none ended above 1,168 MiB.
 
 **Test.** `memory_that_was_freed_between_what_is_still_used_goes_back_to_the_system`, in `coordinator/src/memory.rs`.
 
-**Cost.** Giving back took up to 0.15 s of one thread, during which it locks the heaps one after another. It is the project's only `unsafe` declaration. Limiting glibc to two heaps also helped, but would have every thread contend for them all the time.
+**Cost.** Giving back took up to 0.23 s of one thread, during which it locks the heaps one after another. It is the project's only `unsafe` declaration. Limiting glibc to two heaps also helped, but would have every thread contend for them all the time.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-/// Giving back holds up other threads' allocations, for about 0.1 s in all. So it is left alone until the process has half
+/// Giving back holds up other threads' allocations, for up to 0.2 s in all. So it is left alone until the process has half
 /// of what its machine should have, which no calm fleet reaches.
 const AMPLE_MIB: u64 = 1024;
 

@@ -166,7 +166,10 @@ async fn a_store_that_was_cut_short_is_refused_with_what_to_do() {
 
 #[tokio::test]
 async fn a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do() {
-    let mut cluster = Cluster::start(Spec::new(BINARY, FIRST, 1)).await.unwrap();
+    // With so many rules the notes have pages of their own, which opening the store does not read.
+    let rules = (1..=600).map(|nth| format!("[[rule]]\nname = 'r{nth}'\nvalue = 'count()'\nabove = {nth}\n"));
+    let config = format!("[fields]\nx = {{ type = 'number' }}\n{}", String::from_iter(rules));
+    let mut cluster = Cluster::start(Spec::new(BINARY, config, 1)).await.unwrap();
     let store = cluster[COORDINATOR].entry.data.join("store.redb");
     let has_note = |bytes: &[u8]| bytes.windows(13).any(|text| text == b"chart/minute/");
     let saved = async || fs::read(&store).ok().filter(|bytes| has_note(bytes));
@@ -178,7 +181,8 @@ async fn a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do() {
     wait_until("it has stopped", Duration::from_secs(60), ended).await.unwrap();
     cluster[COORDINATOR].kill();
     let mut bytes = fs::read(&store).unwrap();
-    bytes.chunks_mut(4096).filter(|page| has_note(page)).for_each(|page| page.fill(0));
+    let is_leaf = |page: &[u8]| page[0] == 1;
+    bytes.chunks_mut(4096).filter(|page| is_leaf(page) && has_note(page)).for_each(|page| page.fill(0));
     fs::write(&store, bytes).unwrap();
     let said = fails_to_start(&cluster, "true");
     assert!(said.contains("move it aside") && !said.contains("panicked"), "{said}");
