@@ -13,7 +13,7 @@ bytes on the wire, and the rule is blind only if no site still has the field. Th
 Records now count only if they have no declared field that was never seen beside the missing one. Taking two fields that were each in most records for
 companions was not enough, as seeds 840040676 and 810003613 showed (`a_pause_in_one_of_two_kinds_of_log_is_no_field_that_has_gone`).
 
-**What is left.** [Some renames still go unnoticed](bug-some-renames-go-unnoticed.md).
+**What is left.** [Some renames still went unnoticed](bug-some-renames-go-unnoticed.md), until sites followed undeclared names too.
 
 **Tests.** In `writer/tests/uncounted.rs`: `a_field_that_records_had_is_missed_once_it_has_gone_and_through_a_restart_long_after`, `a_field_that_seldom_comes_or_comes_in_bursts_is_never_missed` and `a_site_with_no_records_does_not_vouch_for_a_field`.
 

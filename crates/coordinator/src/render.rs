@@ -202,7 +202,7 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
         }
         Reason::NoKeys(site) => {
             format!(
-                "records reach {}, but none at any site has all the fields that the rule reads",
+                "records reach {}, but lack a field that the rule reads, or have it under another name",
                 name(site)
             )
         }

@@ -3,6 +3,8 @@
 use safezone_rules::Batch;
 use serde::{Deserialize, Serialize};
 
+use crate::Names;
+
 /// A body's records.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Decoded {
@@ -10,6 +12,8 @@ pub struct Decoded {
     pub batch: Batch,
     /// What was wrong with the others, or with fields of these.
     pub flaws: Flaws,
+    /// The undeclared names that they had.
+    pub names: Names,
     /// Each record's time, or [`Batch::ABSENT`]. Empty unless the decoder reads times.
     pub(crate) times_unix_ms: Vec<i64>,
 }
@@ -28,6 +32,7 @@ impl Decoded {
             let mut times = times.iter();
             column.retain(|_| !times.next().is_some_and(is_late));
         }
+        self.names.scale(self.batch.records - late, self.batch.records);
         self.batch.records -= late;
         self.flaws.late += late;
     }

@@ -2,6 +2,7 @@
 
 use safezone_rules::Batch;
 
+use crate::names::{self, Name, Tally};
 use crate::paths::Place;
 use crate::slot::{ABSENT, Cell, Converter};
 use crate::texts::Dictionaries;
@@ -13,15 +14,23 @@ pub(crate) struct Row<'a> {
     pub decoder: &'a Decoder,
     texts: &'a Dictionaries,
     cells: Vec<Cell>,
+    undeclared: Vec<Name>,
 }
 
 impl<'a> Row<'a> {
     pub fn new(decoder: &'a Decoder, texts: &'a Dictionaries) -> Self {
-        Self { decoder, texts, cells: vec![ABSENT; decoder.slots.len()] }
+        Self { decoder, texts, cells: vec![ABSENT; decoder.slots.len()], undeclared: Vec::new() }
     }
 
     pub fn clear(&mut self) {
         self.cells.fill(ABSENT);
+        self.undeclared.clear();
+    }
+
+    /// Notes that the record has a value, neither null nor empty, under a name that leads to no field.
+    #[inline]
+    pub fn note_undeclared(&mut self, name: Name) {
+        names::note(&mut self.undeclared, name);
     }
 
     /// Sets the time of a record whose format has a place of its own for it.
@@ -43,12 +52,13 @@ impl<'a> Row<'a> {
 pub(crate) struct Records<'a> {
     decoder: &'a Decoder,
     decoded: Decoded,
+    names: Tally,
 }
 
 impl<'a> Records<'a> {
     pub fn new(decoder: &'a Decoder) -> Self {
         let batch = Batch { records: 0, columns: vec![Vec::new(); decoder.slots.len()], ..Batch::default() };
-        Self { decoder, decoded: Decoded { batch, ..Decoded::default() } }
+        Self { decoder, decoded: Decoded { batch, ..Decoded::default() }, names: Tally::new() }
     }
 
     /// The number of the record that comes next, counting from 1.
@@ -64,6 +74,7 @@ impl<'a> Records<'a> {
             column.push(self.decoder.settle(slot, cell, line, flaws));
         }
         batch.records += 1;
+        self.names.push(&row.undeclared);
         Ok(())
     }
 
@@ -74,6 +85,6 @@ impl<'a> Records<'a> {
     }
 
     pub fn finish(self) -> Decoded {
-        self.decoded
+        Decoded { names: self.names.finish(), ..self.decoded }
     }
 }

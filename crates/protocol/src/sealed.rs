@@ -80,6 +80,8 @@ pub struct NoKeys {
     pub since: Tick,
     /// Since when it would have held records, had those had those fields. It is `None` if it is just empty.
     pub keyless_since: Option<Tick>,
+    /// Whether those records have a new name in place of a field. Then the rule is blind although other sites have it.
+    pub is_renamed: bool,
 }
 
 impl Uncounted {
@@ -93,10 +95,17 @@ impl Uncounted {
         self.no_keys.iter().filter_map(|(rule, it)| Some((*rule, it.keyless_since?)))
     }
 
+    /// The rules that read a field which this site's records have under another name.
+    pub(crate) fn renamed(&self) -> impl Iterator<Item = usize> {
+        self.no_keys.iter().filter(|(_, it)| it.is_renamed).map(|(rule, _)| *rule)
+    }
+
     /// Whether the change from `reported` is worth a report of its own. A quiet site's window empties and fills all
     /// the time, so that waits for a heartbeat.
     pub(crate) fn is_news(&self, reported: &Self) -> bool {
-        self.is_mostly_late != reported.is_mostly_late || self.keyless().ne(reported.keyless())
+        self.is_mostly_late != reported.is_mostly_late
+            || self.keyless().ne(reported.keyless())
+            || self.renamed().ne(reported.renamed())
     }
 }
 

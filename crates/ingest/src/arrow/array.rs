@@ -9,6 +9,8 @@ use crate::slot::{ABSENT, Cell, Converter};
 
 pub(super) struct Array<'a> {
     pub length: usize,
+    /// How many of its values are null, by its own word.
+    pub nulls: usize,
     /// Bitmaps with a 0 for each null: its own and its parents'. Usually there are none.
     validity: Vec<&'a [u8]>,
     /// The buffers after the validity bitmap.
@@ -40,7 +42,8 @@ pub(super) fn arrays<'a>(
         let mut buffers: Vec<&[u8]> = (0..count).map(take).collect::<Option<_>>()?;
         let bitmap = (!buffers.is_empty()).then(|| buffers.remove(0));
         let validity = bitmap.filter(|_| node.null_count() != 0).into_iter().collect();
-        Some(Array { length: usize::try_from(node.length()).ok()?, validity, buffers })
+        let nulls = usize::try_from(node.null_count()).unwrap_or_default();
+        Some(Array { length: usize::try_from(node.length()).ok()?, nulls, validity, buffers })
     };
     columns.iter().map(array).collect::<Option<_>>().ok_or_else(damaged)
 }
@@ -74,7 +77,7 @@ impl<'a> Array<'a> {
             return Err(damaged());
         }
         let validity = parents.chain([self]).flat_map(|array| array.validity.iter().copied()).collect();
-        Ok(Self { length: records, validity, buffers: self.buffers.clone() })
+        Ok(Self { length: records, nulls: self.nulls, validity, buffers: self.buffers.clone() })
     }
 
     /// Gives `push` the cell for each value.

@@ -3,6 +3,7 @@
 use arrow_ipc::{Endianness, Field, Int, Precision, Schema, Type, UnionMode};
 
 use super::{malformed, unsupported};
+use crate::names::{self, Name};
 use crate::paths::Place;
 use crate::{DecodeError, Decoder};
 
@@ -11,6 +12,8 @@ pub(super) struct Column {
     pub buffers: Buffers,
     /// `None` if it holds no declared field.
     pub source: Option<Source>,
+    /// Its name, if it lies where a declared field could and leads to none.
+    pub undeclared: Option<Name>,
 }
 
 /// How many buffers a column has in a batch.
@@ -116,12 +119,13 @@ impl Flattener<'_> {
             .filter(|place| !place.slots.is_empty())
             .map(|place| self.source(field, place))
             .transpose()?;
+        let undeclared = (object.is_some() && place.is_none()).then(|| names::digest(name.as_bytes()));
         if field.dictionary().is_some() {
-            self.columns.push(Column { buffers: Buffers::Fixed(2), source });
+            self.columns.push(Column { buffers: Buffers::Fixed(2), source, undeclared });
             return Ok(());
         }
         self.parents.push(self.columns.len());
-        self.columns.push(Column { buffers: buffers(field)?, source });
+        self.columns.push(Column { buffers: buffers(field)?, source, undeclared });
         for child in field.children().into_iter().flatten() {
             self.add(child, place.filter(|_| field.type_type() == Type::Struct_))?;
         }

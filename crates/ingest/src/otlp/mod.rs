@@ -14,7 +14,7 @@ use crate::paths::Place;
 use crate::records::{Records, Row};
 use crate::slot::Flaw;
 use crate::texts::Dictionaries;
-use crate::{DecodeError, Decoded, Decoder, Flaws, Format, Problem};
+use crate::{DecodeError, Decoded, Decoder, Flaws, Format, Problem, names};
 
 /// A member of a message: its number in protobuf, and its name in JSON.
 type Member = (u64, &'static str);
@@ -137,13 +137,20 @@ fn entries<S: Syntax>(message: &[u8], member: Member, object: &Place, row: &mut 
         let (mut place, mut found) = (None, Cow::default());
         S::visit(entry, &[KEY, VALUE], |member, item| {
             match (member, item) {
-                (KEY, Item::Bytes(key)) => place = row.decoder.paths.follow(object, &key),
+                (KEY, Item::Bytes(key)) => {
+                    place = Some(row.decoder.paths.follow(object, &key).ok_or_else(|| names::digest(&key)));
+                }
                 (_, Item::Bytes(value)) => found = value,
                 _ => return Err(malformed("an attribute has the wrong type")),
             }
             Ok(())
         })?;
-        place.filter(|_| !found.is_empty()).map_or(Ok(()), |place| any_value::<S>(&found, place, row))
+        match place.filter(|_| !found.is_empty()) {
+            Some(Ok(place)) => any_value::<S>(&found, place, row)?,
+            Some(Err(name)) => row.note_undeclared(name),
+            None => {}
+        }
+        Ok(())
     })
 }
 

@@ -5,17 +5,23 @@ use safezone_protocol::{NoKeys, Status, Tick};
 use crate::stage::{CALM, SKEWED, Stage, config};
 
 const OPTIONS: [&str; 3] = ["", "for = '10s'", "keep_firing_for = '1s'"];
+const EVENTS: [fn(&mut Stage); 4] = [
+    |stage| stage.dead = Some(0),
+    |stage| stage.apply_rules(&config("10s", "keep_firing_for = '2s'")),
+    |stage| stage.restart(0),
+    |stage| stage.restart(1),
+];
 
 /// The rule fires. At `seconds` its field goes from the one site that has it, and the value is back at once.
 fn with_field_gone_at(seconds: f64, options: &str) -> Stage {
     let mut stage = Stage::with_config(3, &config("10s", options));
-    let empty = NoKeys { since: Tick(0), keyless_since: None };
+    let empty = NoKeys { since: Tick(0), keyless_since: None, is_renamed: false };
     stage.uncounted.iter_mut().skip(1).for_each(|idle| idle.no_keys.push((0, empty)));
     stage.windows[0] = SKEWED;
     stage.run_to(seconds);
     assert!(matches!(stage.last_change.as_ref().unwrap().status, Status::Firing(_)));
     let since = Stage::tick_ending(seconds);
-    stage.uncounted[0].no_keys.push((0, NoKeys { since, keyless_since: Some(since) }));
+    stage.uncounted[0].no_keys.push((0, NoKeys { since, keyless_since: Some(since), is_renamed: false }));
     stage.windows[0] = CALM;
     stage.changes.clear();
     stage
@@ -40,14 +46,8 @@ fn a_page_does_not_resolve_while_idle_sites_have_yet_to_speak() {
 
 #[test]
 fn a_plain_rule_stays_blind_through_a_takeover_an_edit_and_a_restart() {
-    let events: [fn(&mut Stage); 4] = [
-        |stage| stage.dead = Some(0),
-        |stage| stage.apply_rules(&config("10s", "keep_firing_for = '2s'")),
-        |stage| stage.restart(0),
-        |stage| stage.restart(1),
-    ];
     for options in OPTIONS {
-        for (nth, event) in events.iter().enumerate() {
+        for (nth, event) in EVENTS.iter().enumerate() {
             for after_ms in [100, 1_000, 2_000, 5_000, 25_000] {
                 let mut stage = with_field_gone_at(30.0, options);
                 stage.run(after_ms);
@@ -60,10 +60,38 @@ fn a_plain_rule_stays_blind_through_a_takeover_an_edit_and_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "another site still has the field")]
 fn a_page_does_not_resolve_because_one_site_of_several_renames_a_field() {
     let mut stage = with_field_gone_at(30.0, "");
+    stage.uncounted[0].no_keys[0].1.is_renamed = true;
     stage.uncounted[1].no_keys.clear();
     stage.run(30_000);
     assert_never_safe(&stage, "another site still has the field");
+}
+
+#[test]
+fn one_sites_rename_keeps_a_rule_blind_through_a_takeover_an_edit_and_a_restart_until_it_is_mended() {
+    for options in OPTIONS {
+        for (nth, event) in EVENTS.iter().enumerate() {
+            for after_ms in [100, 1_000, 5_000] {
+                let mut stage = with_field_gone_at(30.0, options);
+                stage.uncounted[0].no_keys[0].1.is_renamed = true;
+                stage.uncounted[1].no_keys.clear();
+                stage.run(after_ms);
+                event(&mut stage);
+                stage.run(30_000);
+                assert_never_safe(&stage, &format!("{options}, event {nth} after {after_ms} ms"));
+                stage.uncounted[0].no_keys.clear();
+                stage.run(15_000);
+                assert!(matches!(stage.last_change.as_ref().unwrap().status, Status::Safe(..)));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_drained_site_that_logs_only_its_health_checks_makes_no_rule_blind() {
+    let mut stage = with_field_gone_at(30.0, "");
+    stage.uncounted[1].no_keys.clear();
+    stage.run(30_000);
+    assert!(matches!(stage.last_change.as_ref().unwrap().status, Status::Safe(..)));
 }

@@ -245,8 +245,8 @@ pub fn heartbeat_with(reason: Reason) -> PeerMessage {
 
 pub fn blind_report() -> Report {
     let no_keys = vec![
-        (1, NoKeys { since: START - 50, keyless_since: None }),
-        (2, NoKeys { since: Tick(0), keyless_since: Some(START - 7) }),
+        (1, NoKeys { since: START - 50, keyless_since: None, is_renamed: false }),
+        (2, NoKeys { since: Tick(0), keyless_since: Some(START - 7), is_renamed: false }),
     ];
     Report { uncounted: Uncounted { is_mostly_late: true, no_keys }, ..pushed(0, Vec::new()) }
 }

@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use format::{BatchGroup, Header, Logged};
+use safezone_ingest::Names;
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 pub use segment::{Place, Segment};
@@ -92,6 +93,7 @@ impl Log {
         &mut self,
         stamp: &Unsynced,
         rules: &Arc<RuleSet>,
+        names: Names,
         batches: Vec<Logged<'_>>,
     ) -> io::Result<()> {
         assert!(self.spoiled.is_none(), "the log must be repaired first");
@@ -101,7 +103,7 @@ impl Log {
             Some(open) => open,
             None => self.create(Place { tick, position: span.first }, rules)?,
         };
-        BatchGroup { tick, first: span.first, batches }.put(&mut self.buffer);
+        BatchGroup { tick, first: span.first, names, batches }.put(&mut self.buffer);
 
         let is_new = open.segment.bytes == 0;
         let written = open.file.write_all(&self.buffer).and_then(|()| open.file.sync_data());

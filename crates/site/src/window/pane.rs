@@ -1,5 +1,6 @@
 //! What some records add to every rule's sums.
 
+use safezone_ingest::Names;
 use safezone_rules::{Batch, GroupKey, Rule, RuleSet};
 
 use super::lateness::Offered;
@@ -16,6 +17,9 @@ pub struct Pane {
     pub(super) offered: Offered,
     /// For each field, how many of the records have it; or nothing, if only the sums are known.
     pub(super) with_field: Vec<u64>,
+    /// For each field, at most how many of those some rule that reads it has counted.
+    pub(super) counted: Vec<u64>,
+    names: Names,
 }
 
 /// One keyed rule's sums by key. They are packed, so that a flood of keys takes about the room that it came in.
@@ -47,12 +51,26 @@ impl Pane {
         self
     }
 
+    /// Notes the undeclared names that its records had.
+    #[must_use]
+    pub fn with_names(self, names: Names) -> Self {
+        Self { names, ..self }
+    }
+
+    /// The undeclared names that its records had.
+    pub fn names(&self) -> &Names {
+        &self.names
+    }
+
     /// Adds another pane that was made for the same rules.
     pub fn add(&mut self, other: &Self) {
         add(&mut self.sums, &other.sums);
         self.offered += other.offered;
-        self.with_field.resize(self.with_field.len().max(other.with_field.len()), 0);
-        self.with_field.iter_mut().zip(&other.with_field).for_each(|(records, more)| *records += more);
+        for (own, more) in [(&mut self.with_field, &other.with_field), (&mut self.counted, &other.counted)] {
+            own.resize(own.len().max(more.len()), 0);
+            own.iter_mut().zip(more).for_each(|(records, more)| *records += more);
+        }
+        self.names.add(&other.names);
         self.keyed.resize_with(self.keyed.len().max(other.keyed.len()), Rows::default);
         for (rows, more) in self.keyed.iter_mut().zip(&other.keyed) {
             rows.bytes.extend_from_slice(&more.bytes);
@@ -86,12 +104,26 @@ impl Pane {
             |column: &Vec<i64>| column.iter().filter(|value| **value != Batch::ABSENT).count() as u64;
         pane.with_field = batch.columns.iter().map(present).collect();
         rules.accumulate(batch, &mut pane.sums);
-        for rule in rules.rules().iter().filter(|rule| rule.is_keyed()) {
-            let rows = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
-            pane.keyed.push(rows);
+        pane.counted = vec![0; pane.with_field.len()];
+        for rule in rules.rules() {
+            let counted = if rule.is_keyed() {
+                let (rows, counted) = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
+                pane.keyed.push(rows);
+                counted
+            } else {
+                records_behind(rule.pane_indexes.iter().map(|&index| pane.sums[index]))
+            };
+            for &field in &rule.fields {
+                pane.counted[field] = pane.counted[field].saturating_add(counted).min(pane.with_field[field]);
+            }
         }
         pane
     }
+}
+
+/// At most how many records have added to every one of these sums, if none took away: for a ratio of errors, the errors.
+fn records_behind(sums: impl Iterator<Item = i128>) -> u64 {
+    sums.map(|sum| sum.unsigned_abs().try_into().unwrap_or(u64::MAX)).min().unwrap_or_default()
 }
 
 /// A pane that adds nothing to any keyed rule.
@@ -102,9 +134,11 @@ impl From<Vec<i128>> for Pane {
 }
 
 impl Rows {
-    fn of(rule: &Rule, batch: &Batch, max_bytes: usize) -> Self {
-        let (mut rows, mut packed) = (Self::default(), Vec::new());
+    /// Also gives the [`records_behind`] them.
+    fn of(rule: &Rule, batch: &Batch, max_bytes: usize) -> (Self, u64) {
+        let (mut rows, mut packed, mut counted) = (Self::default(), Vec::new(), 0u64);
         rows.has_keyless = rule.accumulate_groups(batch, |key, sums| {
+            counted = counted.saturating_add(records_behind(sums.iter().copied()));
             if key.as_bytes().len() > rule.key_limits.max_key_bytes {
                 rows.has_long_key = true;
             } else if rows.bytes.len() <= max_bytes {
@@ -114,7 +148,7 @@ impl Rows {
                 varint::put_bytes(&mut rows.bytes, &packed);
             }
         });
-        rows
+        (rows, counted)
     }
 
     /// Whether any record had a key, watched or not.

@@ -2,7 +2,8 @@
 //!
 //! A record that lacks a field counts for no rule that reads it, so such a rule would be SAFE on an empty window. But a
 //! field that seldom comes, such as an error's code, is missing from a healthy fleet's windows too. So a field has gone
-//! only if most records had it, it is not known to come and go, and the records that lack it are not of another kind.
+//! if a new name has taken its place (see `renames`). Without one, it has gone only if it is known to belong to ordinary
+//! records, most records had it, it is not known to come and go, and the records that lack it are not of another kind.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,20 +13,34 @@ use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Pane;
+use super::renames::{Arrival, Kept, Seen, Successors};
+
 /// A field is usual once most records have had it, and at least this many, over at least this many ticks unless all had it.
-const USUAL_RECORDS: u64 = 20;
+pub(super) const USUAL_RECORDS: u64 = 20;
 const USUAL_TICKS: u64 = 3;
 /// A field is absent once this many records in a row have lacked it, or fewer if hardly any did before…
-const ABSENT_RECORDS: u64 = 30;
-const ABSENT_RECORDS_IF_NEVER_BEFORE: u64 = 5;
+pub(super) const ABSENT_RECORDS: u64 = 30;
+pub(super) const ABSENT_RECORDS_IF_NEVER_BEFORE: u64 = 5;
 /// …and it has not come for this long.
-const ABSENT_TICKS: u64 = 1000 / TICK_MS;
+pub(super) const ABSENT_TICKS: u64 = 1000 / TICK_MS;
 /// A field that is back for a day has earned a fresh start.
 const STEADY_TICKS: u64 = 86_400_000 / TICK_MS;
+/// A field that most records have had for this long is taken to be no incident's.
+pub(super) const HOUR_TICKS: u64 = 3_600_000 / TICK_MS;
+/// The log goes back further than this, whatever the rules are.
+const LOGGED_TICKS: u64 = 60_000 / TICK_MS;
 
-/// Each declared field's history, by name.
+/// What is known of each declared field, by name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Presence(BTreeMap<String, History>);
+pub(super) struct Presence {
+    histories: BTreeMap<String, History>,
+    successors: BTreeMap<String, Successors>,
+    seen: Seen,
+    /// Whether the next records follow others that no log or checkpoint has. A field that might have been an
+    /// incident's would have left a checkpoint: see [`Self::has_a_burst`].
+    has_unknown_past: bool,
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct History {
@@ -33,6 +48,10 @@ struct History {
     with: u64,
     without: u64,
     ticks: u64,
+    /// At most how many of those that had it a rule has counted.
+    counted: u64,
+    /// Whether it is known to be in ordinary records, and not only in an incident's.
+    is_ordinary: bool,
     /// The last tick at which it came, and how many records have lacked it since.
     last: Option<Tick>,
     lacking: u64,
@@ -44,7 +63,7 @@ struct History {
     gone_since: Option<Tick>,
     /// The [`bit`] of each field that has been in one record with it.
     companions: u128,
-    /// When it last came back from an absence.
+    /// When it first came, or last came back from an absence.
     back_since: Tick,
     absences: Absences,
 }
@@ -67,13 +86,21 @@ struct Count {
 }
 
 impl History {
-    /// Of the records `without` it, so many are `alike`: not of another kind of log.
-    fn push(&mut self, tick: Tick, with: u64, without: u64, alike: u64) {
+    /// Of the records `with` it, so many are `counted`. Of those `without`, so many are `alike`: not of another kind of log.
+    fn push(
+        &mut self,
+        tick: Tick,
+        [with, counted]: [u64; 2],
+        [without, alike]: [u64; 2],
+        has_successor: bool,
+    ) {
         if with > 0 {
             if self.is_absent {
                 let is_first = self.gone_since.is_some() && self.absences == Absences::None;
                 let absences = if is_first { Absences::One } else { Absences::ComesAndGoes };
-                *self = Self { absences, back_since: tick, ..Self::default() };
+                *self = Self { absences, back_since: tick, is_ordinary: self.is_ordinary, ..Self::default() };
+            } else if self.last.is_none() {
+                self.back_since = tick;
             } else if tick.since(self.back_since) >= STEADY_TICKS {
                 self.absences = Absences::None;
             }
@@ -81,6 +108,9 @@ impl History {
             self.without = self.without.saturating_add(without).saturating_add(self.lacking);
             self.ticks = self.ticks.saturating_add(u64::from(self.last != Some(tick)));
             (self.last, self.lacking, self.lacking_alike) = (Some(tick), 0, 0);
+            self.counted = self.counted.saturating_add(counted);
+            self.is_ordinary |= self.is_usual()
+                && (self.counted < self.with / 2 || tick.since(self.back_since) >= HOUR_TICKS);
         } else if without > 0 {
             self.lacking = self.lacking.saturating_add(without);
             self.lacking_alike = self.lacking_alike.saturating_add(alike);
@@ -88,7 +118,7 @@ impl History {
                 self.last_lacked = tick;
             }
             self.is_absent |= self.is_too_long_without(self.lacking_alike, tick);
-            if self.is_absent && self.is_relied_on() {
+            if self.is_absent && self.is_relied_on() && (self.is_ordinary || has_successor) {
                 self.gone_since.get_or_insert(tick);
             }
         }
@@ -140,19 +170,47 @@ fn of_other_kinds(counts: &[Count], companions: u128) -> u64 {
     records
 }
 
+/// Of the names that are in so many records each, how many are in at least `records`.
+fn kept(counts: impl Iterator<Item = u64>, records: u64) -> Kept {
+    let (there, all) =
+        counts.fold((0, 0), |(there, all), count| (there + u64::from(count >= records), all + 1));
+    match there {
+        _ if there == all => Kept::All,
+        _ if 2 * there >= all => Kept::Half,
+        _ => Kept::Few,
+    }
+}
+
+/// As [`BTreeMap::entry`], but copies the name only once.
+fn entry<'a, T: Default>(map: &'a mut BTreeMap<String, T>, name: &str) -> &'a mut T {
+    if !map.contains_key(name) {
+        map.insert(name.into(), T::default());
+    }
+    map.get_mut(name).expect("it has just been put in")
+}
+
 /// Stands for a field in a set. Two fields seldom share one.
 fn bit(field: &str) -> u128 {
     1 << (xxh3_64(field.as_bytes()) % 128)
 }
 
 impl Presence {
-    /// Takes in the records of `tick`, and how many of them have each field of `rules`.
-    pub fn push(&mut self, tick: Tick, rules: &RuleSet, records: u64, with_field: &[u64]) {
-        let fields = || rules.fields().iter().map(|field| &field.name).zip(with_field.iter().copied());
+    /// Takes in some records of `tick`.
+    pub fn push(&mut self, tick: Tick, rules: &RuleSet, pane: &Pane) {
+        let (records, no_names) = (pane.offered.accepted, BTreeMap::new());
+        if records == 0 {
+            return;
+        }
+        let fields = || rules.fields().iter().map(|field| &field.name).zip(pane.with_field.iter().copied());
+        let new_names = &self.seen.push(tick, records, pane.names().counts());
+        let names = pane.names().counts().unwrap_or(&no_names);
+        let has_unknown_past = std::mem::take(&mut self.has_unknown_past);
         let now = self.counts(fields());
         let earlier = self.counts(fields().map(|(name, _)| (name, self.history_of(name).with)));
-        for (name, with) in fields() {
+        let usual: Vec<_> = fields().filter(|(name, _)| self.history_of(name).is_usual()).collect();
+        for (index, (name, with)) in fields().enumerate() {
             let mut history = self.history_of(name);
+            history.is_ordinary |= has_unknown_past && with > records / 2;
             // Two fields that together outnumber the records were both in some of them.
             let together = now.iter().filter(|other| with + other.with > records);
             let companions = together.fold(0, |all, other| all | other.bit);
@@ -162,12 +220,32 @@ impl Presence {
                 history.is_absent |= history.is_too_long_without(alike, tick);
             }
             let alike = records.saturating_sub(of_other_kinds(&now, history.companions));
-            history.push(tick, with, records.saturating_sub(with), alike);
-            history.companions |= companions;
-            match self.0.get_mut(name) {
-                Some(known) => *known = history,
-                None => _ = self.0.insert(name.clone(), history),
+            let is_relied_on = history.is_relied_on();
+            let is_constant = is_relied_on && history.hardly_ever_lacked();
+            let arrival = Arrival { tick, records, with, alike, names, new_names, is_relied_on, is_constant };
+            let successors = entry(&mut self.successors, name);
+            successors.push(&arrival, |records| {
+                let declared = usual.iter().filter(|(other, _)| *other != name).map(|(_, with)| *with);
+                let older = self.seen.usual().filter(|it| !new_names.contains(it));
+                kept(declared.chain(older.map(|it| names.get(&it).copied().unwrap_or_default())), records)
+            });
+            let (counted, without) = (pane.counted.get(index).copied(), records.saturating_sub(with));
+            let was_there = !history.is_absent && history.is_relied_on();
+            history.push(
+                tick,
+                [with, counted.unwrap_or_default()],
+                [without, alike],
+                successors.takeover().is_some(),
+            );
+            if was_there && history.is_absent && history.gone_since.is_none() {
+                tracing::warn!(
+                    field = name,
+                    "records no longer have a field that only records which its rules count have had; \
+                     this is taken for the end of an incident, so if a shipper has dropped it, mend the shipper"
+                );
             }
+            history.companions |= companions;
+            *entry(&mut self.histories, name) = history;
         }
     }
 
@@ -184,29 +262,45 @@ impl Presence {
     }
 
     fn history_of(&self, field: &str) -> History {
-        self.0.get(field).copied().unwrap_or_default()
+        self.histories.get(field).copied().unwrap_or_default()
     }
 
     /// Whether a window can have had it at `tick`.
     pub fn fits(&self, tick: Tick) -> bool {
-        self.0
-            .values()
-            .all(|history| history.last.max(history.gone_since).max(Some(history.last_lacked)) <= Some(tick))
+        self.successors.values().all(|it| it.last_tick() <= tick)
+            && self.histories.values().all(|history| {
+                history.last.max(history.gone_since).max(Some(history.last_lacked)) <= Some(tick)
+            })
     }
 
     /// Forgets the fields that `rules` do not declare.
     pub fn keep_fields_of(&mut self, rules: &RuleSet) {
-        self.0.retain(|name, _| rules.fields().iter().any(|field| field.name == *name));
+        let is_declared = |name: &String| rules.fields().iter().any(|field| field.name == *name);
+        if !self.histories.keys().all(is_declared) {
+            self.seen.begin_again();
+        }
+        self.histories.retain(|name, _| is_declared(name));
+        self.successors.retain(|name, _| is_declared(name));
     }
 
-    /// How many fields have gone.
+    /// Records, before the first push, that the log's first batches were removed for their age.
+    pub fn note_removed(&mut self) {
+        self.has_unknown_past = true;
+    }
+
+    /// How many fields have gone. One that a name has replaced may count twice.
     pub fn gone_fields(&self) -> usize {
-        self.0.values().filter(|history| history.gone_since.is_some()).count()
+        let gone = self.histories.values().filter(|history| history.gone_since.is_some());
+        gone.count() + self.successors.values().filter_map(Successors::takeover).count()
     }
 
-    /// Whether a field would pass for a usual one, were it not known to come and go.
-    pub fn has_a_burst(&self) -> bool {
-        self.0.values().any(|history| history.absences == Absences::ComesAndGoes && history.is_usual())
+    /// Whether a field would pass for a usual one, were it not known to come and go, or to be younger than an hour.
+    pub fn has_a_burst(&self, tick: Tick) -> bool {
+        self.histories.values().filter(|history| history.is_usual()).any(|history| {
+            let is_young =
+                !history.is_ordinary && !history.is_absent && tick.since(history.back_since) >= LOGGED_TICKS;
+            history.absences == Absences::ComesAndGoes || is_young
+        })
     }
 
     /// Adds to what a keyed rule's table knows: `None` if this site sees records with all the fields of `rule`.
@@ -224,10 +318,16 @@ impl Presence {
         let histories = read.map(|&field| self.history_of(&rules.fields()[field].name));
         // A window that holds no record at all is just empty, whatever the last ones lacked.
         let missed = histories.clone().filter(|history| tick < history.last_lacked + rule.span_ticks());
-        let gone_since = missed.filter_map(|history| history.gone_since).min();
+        let successors =
+            rule.fields.iter().filter_map(|&field| self.successors.get(&rules.fields()[field].name));
+        let mut takeovers =
+            successors.filter_map(Successors::takeover).filter(|it| tick < it.last + rule.span_ticks());
+        let gone_since = missed.filter_map(|history| history.gone_since);
+        let gone_since = gone_since.chain(takeovers.clone().map(|it| it.since)).min();
         let lapsed =
             histories.filter_map(|history| history.vouches_until(rule)).min().filter(|it| *it <= tick);
         let since = [of_table.map(|it| it.since), gone_since, lapsed].into_iter().flatten().min()?;
-        Some(NoKeys { since, keyless_since: gone_since.or(of_table.and_then(|it| it.keyless_since)) })
+        let keyless_since = gone_since.or(of_table.and_then(|it| it.keyless_since));
+        Some(NoKeys { since, keyless_since, is_renamed: takeovers.any(|it| it.is_rename) })
     }
 }

@@ -16,7 +16,7 @@ mod uncounted;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use safezone_ingest::{Decoder, Encoding, Format, Limits};
+use safezone_ingest::{Decoded, Decoder, Encoding, Format, Limits};
 use safezone_protocol::clock::SiteClock;
 use safezone_protocol::message::Predecessor;
 use safezone_protocol::{Caveat, Now, SealedTick, Tick};
@@ -78,8 +78,9 @@ impl Site {
     fn submission(&self, key: Option<&str>, ndjson: &str) -> (Submission, oneshot::Receiver<Outcome>) {
         let (rules, (reply, outcome)) = (self.writer.shared.rules(), oneshot::channel());
         let decoder = Decoder::new(&rules, Limits::default());
-        let batch = decoder.decode(Format::Ndjson, Encoding::Identity, ndjson.as_bytes()).unwrap().batch;
-        let pane = Pane::of(&rules, &batch);
+        let Decoded { batch, names, .. } =
+            decoder.decode(Format::Ndjson, Encoding::Identity, ndjson.as_bytes()).unwrap();
+        let pane = Pane::of(&rules, &batch).with_names(names);
         let _room = Box::new(());
         let (key, columns) = (key.map(|key| Key::of(key.as_bytes())), columns::pack(&batch));
         let accepted = batch.records as u32;

@@ -203,7 +203,6 @@ fn old_records_do_not_vouch_for_a_field_that_the_latest_lack() {
 }
 
 #[test]
-#[should_panic(expected = "the rename went unnoticed")]
 fn a_field_that_a_minority_of_records_had_is_missed_once_it_is_renamed() {
     let (mut site, neither) = (Site::new(ERRORS), "{\"host\": \"a\"}\n".repeat(2));
     assert!(!site.misses_field_after(60, &format!("{WITH_X}{neither}")));
@@ -211,7 +210,6 @@ fn a_field_that_a_minority_of_records_had_is_missed_once_it_is_renamed() {
 }
 
 #[test]
-#[should_panic(expected = "a healthy site misses the field")]
 fn a_field_that_only_errors_have_is_not_missed_although_the_site_began_in_an_incident() {
     let mut site = Site::new(ERRORS);
     assert!(!site.misses_field_after(10, WITH_X));
@@ -219,7 +217,6 @@ fn a_field_that_only_errors_have_is_not_missed_although_the_site_began_in_an_inc
 }
 
 #[test]
-#[should_panic(expected = "the count is back first")]
 fn a_count_that_was_only_just_across_is_not_back_before_its_field_is_missed() {
     let mut site = Site::new(&ERRORS.replace("1m", "3s").replace("above = 10", "above = 25"));
     for tick in 0..80 {
@@ -228,4 +225,118 @@ fn a_count_that_was_only_just_across_is_not_back_before_its_field_is_missed() {
         let is_missed = sealed.uncounted.no_keys.iter().any(|(_, it)| it.keyless_since.is_some());
         assert!(tick < 50 || sealed.sums[0] > 25 || is_missed, "the count is back first");
     }
+}
+
+const NEITHER: &str = "{\"host\": \"a\"}\n";
+
+impl Site {
+    /// Takes a record ten times a second, and says whether at any tick the rule had a field missing, and one renamed.
+    fn ever_misses(&mut self, seconds: usize, record: &str) -> (bool, bool) {
+        (0..10 * seconds).fold((false, false), |(missed, renamed), _| {
+            self.take(record);
+            let now = self.uncounted().no_keys.first().map(|(_, it)| *it);
+            (
+                missed || now.is_some_and(|it| it.keyless_since.is_some()),
+                renamed || now.is_some_and(|it| it.is_renamed),
+            )
+        })
+    }
+}
+
+#[test]
+fn a_rename_is_known_for_one_through_restarts_until_it_is_mended() {
+    let by_x = ERRORS.replace("where = 'x >= 500'", "by = ['x']");
+    for (config, others) in [(ERRORS, 0), (ERRORS, 2), (ERRORS, 50), (&by_x, 0)] {
+        let (mut site, others) = (Site::new(config), NEITHER.repeat(others));
+        site.ever_misses(5, &format!("{WITH_X}{others}"));
+        site.restart_with(config);
+        assert_eq!(site.ever_misses(4, &format!("{RENAMED}{others}")), (true, true));
+        for idle_minutes in [0, 30] {
+            site.idle(idle_minutes);
+            site.restart_with(config);
+            site.take(RENAMED);
+            assert!(site.uncounted().no_keys[0].1.is_renamed);
+        }
+        site.take(WITH_X);
+        assert_eq!(site.ever_misses(1, &format!("{WITH_X}{others}")), (false, false));
+    }
+}
+
+#[test]
+fn a_rename_that_reaches_one_server_after_another_is_noticed() {
+    let mut site = Site::new(ERRORS);
+    let mix = |renamed: usize| WITH_X.repeat(4 - renamed) + &RENAMED.repeat(renamed) + &NEITHER.repeat(8);
+    (0..4).for_each(|renamed| _ = site.ever_misses(5, &mix(renamed)));
+    assert_eq!(site.ever_misses(2, &mix(4)), (true, true));
+}
+
+#[test]
+fn errors_that_end_are_no_rename_although_new_names_come() {
+    let traced = "{\"host\": \"a\", \"trace\": 1}\n";
+    let errors = format!("{WITH_X}{}", NEITHER.repeat(4));
+    // A fix adds a field to every record; a new field was in as many records beside the errors; one comes much later.
+    for (first, then) in [
+        (errors.clone(), traced.repeat(5)),
+        (format!("{WITH_X}{traced}{}", NEITHER.repeat(3)), format!("{traced}{}", NEITHER.repeat(4))),
+        (NEITHER.repeat(5), format!("{traced}{}", NEITHER.repeat(4))),
+    ] {
+        let mut site = Site::new(ERRORS);
+        for (seconds, records) in [(5, &errors), (10, &first), (20, &then)] {
+            assert_eq!(site.ever_misses(seconds, records), (false, false), "{first} and then {then}");
+        }
+    }
+}
+
+#[test]
+fn a_name_that_is_null_in_healthy_records_is_counted_only_where_it_has_a_value() {
+    let mut site = Site::new(ERRORS);
+    site.ever_misses(5, &(WITH_X.to_owned() + &"{\"host\": \"a\", \"x\": null}\n".repeat(4)));
+    let renamed =
+        RENAMED.to_owned() + &"{\"host\": \"a\", \"y\": null}\n{\"host\": \"a\", \"y\": \"\"}\n".repeat(2);
+    assert_eq!(site.ever_misses(4, &renamed), (true, true));
+}
+
+#[test]
+fn health_checks_of_a_new_shape_are_no_rename_between_two_batches_nor_at_a_drained_site() {
+    let mut site = Site::new(ERRORS);
+    let (requests, check) =
+        ("{\"host\": \"a\", \"x\": 200, \"path\": \"/\", \"ms\": 1}\n".repeat(99), "{\"probe\": 1}\n");
+    site.ever_misses(2, &requests);
+    site.take(&check.repeat(10));
+    assert_eq!(site.has_keyless(), None);
+    site.ever_misses(2, &requests);
+    assert_eq!(site.ever_misses(5, check), (true, false));
+}
+
+#[test]
+fn a_field_that_is_dropped_is_missed_if_healthy_records_had_it_or_most_had_for_an_hour() {
+    for config in [
+        ERRORS.to_owned(),
+        format!("{ERRORS}by = ['host']"),
+        ERRORS.replace("'count()'\nwhere = 'x >= 500'", "'sum(x >= 500)'"),
+    ] {
+        let mut site = Site::new(&config);
+        site.misses_field_after(1, "{\"host\": \"a\", \"x\": 200}\n");
+        site.misses_field_after(5, WITH_X);
+        assert!(site.misses_field_after(2, NEITHER));
+    }
+    for (minutes, is_missed) in [(30, false), (80, true)] {
+        let mut site = Site::new(ERRORS);
+        for _ in 0..minutes {
+            site.misses_field_after(1, WITH_X);
+            site.idle(1);
+        }
+        site.restart_with(ERRORS);
+        site.misses_field_after(1, WITH_X);
+        assert_eq!(site.misses_field_after(2, NEITHER), is_missed, "after {minutes} minutes");
+    }
+}
+
+/// A known issue: these are also the records of a site whose errors have ended.
+#[test]
+#[should_panic(expected = "the dropped field went unnoticed")]
+fn a_field_that_a_minority_of_records_had_is_missed_once_it_is_dropped() {
+    let mut site = Site::new(ERRORS);
+    site.misses_field_after(10, &format!("{WITH_X}{NEITHER}{NEITHER}"));
+    assert!(site.misses_field_after(90, NEITHER), "the dropped field went unnoticed");
 }
