@@ -7,6 +7,7 @@ mod cursor;
 mod deliver;
 mod follower;
 mod gzip;
+mod ledger;
 mod rotations;
 mod source;
 #[cfg(test)]

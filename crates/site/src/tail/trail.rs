@@ -79,13 +79,37 @@ impl Trail {
         Ok(found)
     }
 
+    pub fn known(&self) -> Known {
+        self.0.iter().copied().collect()
+    }
+}
+
+/// The hashes of some lines, sorted.
+pub struct Known(Vec<u32>);
+
+impl FromIterator<u32> for Known {
+    fn from_iter<I: IntoIterator<Item = u32>>(hashes: I) -> Self {
+        let mut hashes = Vec::from_iter(hashes);
+        hashes.sort_unstable();
+        Self(hashes)
+    }
+}
+
+impl Known {
+    fn contains(&self, hash: u32) -> bool {
+        self.0.binary_search(&hash).is_ok()
+    }
+
+    pub fn has_all_of(&self, trail: &Trail) -> bool {
+        trail.0.iter().all(|&hash| self.contains(hash))
+    }
+
     /// Where the last run of these lines, in any order, ends within `bytes`. One at the very start may be short.
     /// Also gives how far the file has been read, if it ends before `bytes` does.
     pub fn last_run(&self, source: &mut Source, bytes: Range<u64>) -> io::Result<(Option<u64>, Option<u64>)> {
-        let known: HashSet<u32> = self.0.iter().copied().collect();
         let (mut run, mut found, mut read) = (TELLING_LINES, None, bytes.start);
         each_line(source, bytes.start, |hash, end| {
-            (run, read) = (if known.contains(&hash) { run + 1 } else { 0 }, end);
+            (run, read) = (if self.contains(hash) { run + 1 } else { 0 }, end);
             if run >= TELLING_LINES && end <= bytes.end {
                 found = Some(end);
             }
@@ -107,6 +131,6 @@ fn each_line(source: &mut Source, start: u64, mut visit: impl FnMut(u32, u64) ->
     outcome.map(drop)
 }
 
-fn hash(line: &[u8]) -> u32 {
+pub fn hash(line: &[u8]) -> u32 {
     (xxh3_64(line) >> 32) as u32
 }

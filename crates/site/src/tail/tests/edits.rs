@@ -97,14 +97,50 @@ fn a_log_that_was_trimmed_and_then_rotated_while_it_was_down_is_not_sent_again()
     bench.assert_counts(&mut bench.start(), 0..2020);
 }
 
-/// A known issue: nothing tells the new lines from those that were sent before the ones that it remembers.
 #[test]
-#[should_panic(expected = "3000 lines of 3100")]
 fn new_lines_count_after_a_log_has_lost_more_than_its_remembered_lines() {
     let (mut bench, _) = Bench::having_sent(numbered(0..3000));
     bench.cut(numbered(0..1000).len());
     bench.write("log", numbered(3000..3100));
     bench.assert_counts(&mut bench.start(), 0..3100);
+}
+
+#[test]
+fn no_line_is_lost_or_doubled_however_much_a_log_loses_and_whatever_was_in_flight() {
+    for (kept, new) in [(1, 5), (1000, 7000), (3500, 100), (5900, 100)] {
+        for (is_running, is_in_flight) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (mut bench, mut running) = Bench::having_sent(numbered(0..3000));
+            bench.write("log", numbered(3000..6000));
+            bench.send_one(&mut running);
+            if !is_in_flight {
+                running.advance();
+                running.save().unwrap();
+            }
+            bench.cut(numbered(0..kept).len());
+            bench.write("log", numbered(6000..6000 + new));
+            bench.set_modified(SystemTime::now() - Duration::from_secs(2));
+            bench.assert_counts(&mut if is_running { running } else { bench.start() }, 0..6000 + new);
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_pauses_long_before_the_last_lines_is_not_sent_again() {
+    for is_running in [false, true] {
+        let text = numbered(0..5000);
+        let (mut bench, mut follower) = Bench::having_sent(&text);
+        bench.cut(0);
+        for part in text.as_bytes().chunks(5000) {
+            bench.write("log", part);
+            bench.set_modified(SystemTime::now() - Duration::from_secs(60));
+            if !is_running {
+                follower = bench.start();
+            }
+            bench.drain(&mut follower);
+        }
+        bench.write("log", numbered(5000..5010));
+        bench.assert_counts(&mut follower, 0..5010);
+    }
 }
 
 /// A known issue: such a file has nothing in common with the log.

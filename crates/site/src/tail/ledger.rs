@@ -1,0 +1,56 @@
+//! A hash of each of the last few million lines that were sent, in files beside the state.
+//!
+//! A cursor's trail is enough to find the place after an ordinary edit. If a log has lost all of those lines, nothing less
+//! than a hash of each earlier one can tell what is left of it from what has been written since.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use super::trail::{self, Known, Trail};
+
+const HASH_BYTES: u64 = size_of::<u32>() as u64;
+/// The newer file replaces the older once it has this many lines.
+const FILE_LINES: u64 = 2 << 20;
+
+pub struct Ledger {
+    newer: PathBuf,
+    older: PathBuf,
+    has_warned: bool,
+}
+
+impl Ledger {
+    pub fn beside(state_file: &Path) -> Self {
+        let [newer, older] = ["lines", "old-lines"].map(|name| state_file.with_added_extension(name));
+        Self { newer, older, has_warned: false }
+    }
+
+    /// Notes lines that are about to be sent. They go even if that fails.
+    pub fn note(&mut self, lines: &[u8]) {
+        let failure = self.append(lines).err();
+        if let Some(error) = failure.as_ref().filter(|_| !self.has_warned) {
+            tracing::warn!(%error, file = %self.newer.display(), "cannot note which lines were sent");
+        }
+        self.has_warned = failure.is_some();
+    }
+
+    fn append(&self, lines: &[u8]) -> io::Result<()> {
+        let hashes = lines.split_inclusive(|&byte| byte == b'\n').map(trail::hash);
+        let mut file = File::options().create(true).append(true).open(&self.newer)?;
+        // A write may have been cut short.
+        let length = file.metadata()?.len();
+        if length % HASH_BYTES != 0 {
+            file.set_len(length - length % HASH_BYTES)?;
+        }
+        file.write_all(&hashes.flat_map(u32::to_le_bytes).collect::<Vec<_>>())?;
+        file.sync_data()?;
+        if length >= FILE_LINES * HASH_BYTES { fs::rename(&self.newer, &self.older) } else { Ok(()) }
+    }
+
+    /// Its lines, if they go on into `trail`. They do not if an older release sent those.
+    pub fn reaching(&self, trail: &Trail) -> Option<Known> {
+        let files = [&self.older, &self.newer].map(|path| fs::read(path).unwrap_or_default());
+        let hashes = files.iter().flat_map(|bytes| bytes.as_chunks().0).copied().map(u32::from_le_bytes);
+        Some(hashes.collect::<Known>()).filter(|known| known.has_all_of(trail))
+    }
+}
