@@ -1,19 +1,22 @@
-# `tail` loses its place in a log that is damaged or edited beyond recognition
+# `tail` loses its place in a log that is damaged or edited
 
-**Open.** It is what is left of [`tail_resends_log`](bug-tail-resends-log.md).
+**Fixed.** It was left of [`tail_resends_log`](bug-tail-resends-log.md). [One kind of edit](bug-tail-resends-a-rewritten-log.md) still cannot be told from a new log.
 
-**How it shows.**
+**How it showed, and the tests.** They are in `site/src/tail/tests/`.
 
-- A log loses more than the last 1,024 lines that were sent, and the server writes new ones before `tail` looks. `tail` warns, and leaves out those that lie before its old offset.
-  A power loss does that only on a disk that ignores a sync.
-- An edit rewrites every line, as `sed -i` does when it masks addresses. The whole log is sent again, and the site counts the lines that are not older than `max_age`.
-- By reading, so are the last lines, if an edit rewrites only those. The whole log is also sent again if an edit changes the first 4 KiB of a log whose lines mostly repeat. It also happens if a trimmed copy is written over the log so slowly that `tail` sees it half done,
-  or if a whole copy pauses for over a second, or takes over ten, before it comes to the last 1,024 lines.
+| What happened | Test |
+|---|---|
+| A log lost more than the last 1,024 lines that were sent, and the server wrote new ones before `tail` looked. Those before the old offset were left out | `new_lines_count_after_a_log_has_lost_more_than_its_remembered_lines`, `no_line_is_lost_or_doubled_however_much_a_log_loses_and_whatever_was_in_flight` |
+| A copy that was written over the log paused for over a second before it came to those lines. The rest was sent again | `a_copy_that_pauses_long_before_the_last_lines_is_not_sent_again` |
+| `sed -i` masked the address in every line, and the whole log was sent again | `a_log_in_which_every_line_was_masked_is_not_sent_again` |
+| A log was trimmed to the end of the batch in flight, and that was sent again under a new number | Seed 9 of `no_mix_of_rotations_edits_and_restarts_loses_or_doubles_a_line` |
 
-**The cause.** `tail` knows a file by its first 4 KiB and its last 1,024 lines. These files have too little of either.
+**The cause.** `tail` knew a file only by its first 4 KiB and its last 1,024 lines. It also gave up on a file that had none of the acknowledged lines, without looking for those in flight.
 
-**What would mend it.** The first case needs a hash of every line that was sent, which has no bound. Hashes at wider and wider intervals would leave out fewer lines, but not none.
-That was not tried.
-A file in which every line differs cannot be told from a new log by its content. Going by its number of lines would lose a new log that happens to have as many.
+**The fix.** Any line may be the last that is left, so nothing less than a hash of each will do. `ledger.rs` appends those to a file beside the state, and reads it only when the last 1,024 lines are gone. It holds at least the last two million lines.
+Beyond those, or for lines that an older release sent, `tail` warns and goes on at its old offset, as before.
 
-**The tests**, which are expected to fail, are `new_lines_count_after_a_log_has_lost_more_than_its_remembered_lines` and `a_log_in_which_every_line_was_rewritten_is_not_sent_again`.
+A running `tail` still has the replaced file open. If the new file was moved over it, and each of the last 256 lines has no uncommon word that the old line in its place lacked, it is the old log masked (`masked.rs`).
+`a_file_of_as_many_new_lines_that_is_moved_over_the_log_is_sent` shows that the number of lines alone decides nothing.
+
+**The cost.** One more fsync for each batch, 4 bytes for each line, and up to 16 MiB of disk beside `--state`. Reading it takes up to about 50 MiB of memory for a moment. If it cannot be written, `tail` warns and goes on.

@@ -18,7 +18,7 @@ before `tail` started passed for intact, and its new lines were skipped in silen
 
 Lines without times repeat, so a new log is taken for a copy by its lines only if most of them differ from each other.
 
-What it cannot know is [still open](bug-tail-loses-its-place.md).
+[A log that has lost all of those lines](bug-tail-loses-its-place.md) needed more.
 
 **The tests** are in `crates/site/src/tail/tests/mod.rs`, from `a_log_that_lost_its_end_goes_on_with_the_new_lines_however_many_came_before_the_start` to
 `a_new_log_whose_lines_are_like_the_old_ones_is_no_copy`.

@@ -8,6 +8,7 @@ mod deliver;
 mod follower;
 mod gzip;
 mod ledger;
+mod masked;
 mod rotations;
 mod source;
 #[cfg(test)]

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,16 @@ impl Source {
 
     pub fn metadata(&self) -> io::Result<Metadata> {
         self.file.metadata()
+    }
+
+    /// Whether it was there before `old` was deleted, as a file is that was made beside the log and then moved over it.
+    pub fn was_moved_over(&self, old: &Self) -> io::Result<bool> {
+        let (old, own) = (old.metadata()?, self.metadata()?);
+        // A file's time of change is that of its deletion, unless the server has written to it since.
+        let seconds = Duration::from_secs(old.ctime().try_into().unwrap_or_default());
+        let changed =
+            SystemTime::UNIX_EPOCH + seconds + Duration::from_nanos(old.ctime_nsec().unsigned_abs());
+        Ok(old.nlink() == 0 && own.created().ok().is_none_or(|born| born <= changed))
     }
 
     pub fn is_compressed(&self) -> io::Result<bool> {

@@ -10,7 +10,7 @@ impl Bench {
         self.drain(follower).split(' ').count()
     }
 
-    fn set_modified(&self, time: SystemTime) {
+    pub(super) fn set_modified(&self, time: SystemTime) {
         File::options().write(true).open(self.path("log")).unwrap().set_modified(time).unwrap();
     }
 
@@ -143,7 +143,47 @@ fn a_copy_that_pauses_long_before_the_last_lines_is_not_sent_again() {
     }
 }
 
-/// A known issue: such a file has nothing in common with the log.
+/// Requests as nginx logs them. Those before `masked_until` have lost their addresses.
+fn requests(numbers: std::ops::Range<u32>, masked_until: u32) -> String {
+    let line = |number: u32| {
+        let address = if number < masked_until { "x".into() } else { format!("10.0.{}.7", number % 251) };
+        format!(
+            "{address},[15:{:02}:{:02}],/item/{},200\n",
+            number / 600,
+            number / 10 % 60,
+            number * 7919 % 10_007
+        )
+    };
+    numbers.map(line).collect()
+}
+
+#[test]
+fn a_log_in_which_every_line_was_masked_is_not_sent_again() {
+    for (lines, late) in [(20, 0), (3000, 0), (3000, 30)] {
+        let (mut bench, mut follower) = Bench::having_sent(requests(0..lines, 0));
+        bench.write("copy", requests(0..lines, lines));
+        bench.write("log", requests(lines..lines + late, 0));
+        bench.rename("copy", "log");
+        bench.drain(&mut follower);
+        bench.write("log", requests(lines + late..lines + 100, 0));
+        assert_eq!(bench.count(&mut follower), lines as usize + 100);
+        assert_eq!(bench.count(&mut bench.start()), lines as usize + 100);
+    }
+}
+
+#[test]
+fn a_file_of_as_many_new_lines_that_is_moved_over_the_log_is_sent() {
+    for (first, second) in
+        [(requests(0..100, 0), requests(100..200, 200)), (numbered(0..100), numbered(100..200))]
+    {
+        let (mut bench, mut follower) = Bench::having_sent(first);
+        bench.write("copy", second);
+        bench.rename("copy", "log");
+        assert_eq!(bench.count(&mut follower), 200);
+    }
+}
+
+/// A known issue: no word of a line is left, so this is also what the test above does.
 #[test]
 #[should_panic(expected = "200 lines of 100")]
 fn a_log_in_which_every_line_was_rewritten_is_not_sent_again() {

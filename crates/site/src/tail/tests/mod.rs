@@ -1,6 +1,7 @@
 //! Following a log through every way of rotating it.
 
 mod edits;
+mod random;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
