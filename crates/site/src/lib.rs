@@ -40,6 +40,7 @@ use std::sync::{Mutex, MutexGuard};
 pub use checkpoint::Checkpoint;
 pub use daemon::{SiteArgs, run};
 pub use http::ingest::Answer;
+pub use log::RECORD_TICKS;
 #[cfg(fuzzing)]
 pub use log::{columns, format, frame};
 

@@ -61,6 +61,9 @@ pub struct Plan {
     /// Has the sites' machines answer clients before the fsync, which the checker must catch.
     #[serde(default, skip_serializing_if = "is_default")]
     pub acks_before_fsync: bool,
+    /// Has sites restart from checkpoints, and fill new rules from only the last ten minutes of their logs where that is enough.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_checkpoints: bool,
 }
 
 impl Plan {
@@ -84,6 +87,7 @@ impl Plan {
             policy: Policy::Shipped,
             episodes: Vec::new(),
             acks_before_fsync: false,
+            has_checkpoints: false,
         }
     }
 

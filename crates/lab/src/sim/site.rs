@@ -8,11 +8,12 @@ use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 use safezone_protocol::message::{FromSite, Predecessor, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
-use safezone_protocol::{CoordinatorId, Edition, LogId, Now, Span, Term, Tick};
+use safezone_protocol::{Caveat, CoordinatorId, Edition, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
 use safezone_simnet::{Link, Network, Node, Segment, Socket};
+use safezone_site::RECORD_TICKS;
 use safezone_site::sequencer::{Horizon, Sequencer, Unsynced};
-use safezone_site::window::{Pane, Window};
+use safezone_site::window::{Fill, Pane, Window};
 
 use super::Lie;
 use super::agenda::{Clock, Detail};
@@ -26,6 +27,12 @@ const AGREEMENT_MS: u64 = 1000;
 
 /// A site is blind while most of its records over this many ticks were late.
 pub const LATE_SPAN_TICKS: u64 = 100;
+
+/// Where the plan has checkpoints, a site takes one this often, and saves the one before. By then that is older than the
+/// ticks which a restart seals again.
+const CHECKPOINT_TICKS: u64 = 40;
+/// No drawn run is longer.
+const RUN_TICKS: u64 = 3000;
 
 /// What a site's process waits for.
 #[derive(Debug)]
@@ -74,6 +81,8 @@ struct Log {
     term: Term,
     edition: Option<Edition>,
     rules: Arc<RuleSet>,
+    /// It is turned into bytes only if a restart reads it.
+    checkpoint: Option<Window>,
 }
 
 #[derive(Clone)]
@@ -83,6 +92,8 @@ struct Entry {
     batch: Arc<Batch>,
     /// How many more records came with it, and were turned away.
     late: u32,
+    /// Those that it was taken under, and their first tick if an edit brought them.
+    rules: (Arc<RuleSet>, Option<Tick>),
 }
 
 struct Process {
@@ -93,6 +104,7 @@ struct Process {
     unanswered: BTreeMap<u64, Entry>,
     timeout_ms: Option<u64>,
     is_filling: bool,
+    next_checkpoint: Option<Window>,
 }
 
 impl SiteHost {
@@ -128,8 +140,13 @@ impl SiteHost {
 
     /// Before the run: puts a batch into the log, as if the site had taken it at `tick`.
     pub fn backdate(&mut self, outside: &mut Outside, tick: Tick, batch: Batch) {
-        let entry =
-            Entry { tick, position: self.log.entries.len() as u64 + 1, batch: Arc::new(batch), late: 0 };
+        let entry = Entry {
+            tick,
+            position: self.log.entries.len() as u64 + 1,
+            batch: Arc::new(batch),
+            late: 0,
+            rules: (self.log.rules.clone(), None),
+        };
         entry.acknowledge(outside, self.site, self.log.id);
         self.log.entries.push(entry);
         self.log.sealed = tick;
@@ -181,10 +198,7 @@ impl SiteHost {
     fn recover(&mut self, outside: &mut Outside) {
         self.asking_since_ms = None;
         let (now, log) = (self.now(outside), &self.log);
-        let mut sequencer = Sequencer::new(Window::new(log.rules.clone(), log.id));
-        log.entries
-            .iter()
-            .for_each(|entry| sequencer.replay(entry.tick, entry.span(), entry.pane(&log.rules)));
+        let mut sequencer = log.replay_from_checkpoint().unwrap_or_else(|| log.replay());
         sequencer.resume(log.sealed, 0);
         log.lost_through.into_iter().for_each(|tick| sequencer.window().note_loss(tick));
         sequencer.handle_horizon(Horizon::NONE);
@@ -212,8 +226,15 @@ impl SiteHost {
             machine.handle_link(now, CoordinatorId(*coordinator as u8), true);
         }
         let (unsynced, unanswered) = Default::default();
-        self.process =
-            Some(Process { machine, sequencer, unsynced, unanswered, timeout_ms: None, is_filling: false });
+        self.process = Some(Process {
+            machine,
+            sequencer,
+            unsynced,
+            unanswered,
+            timeout_ms: None,
+            is_filling: false,
+            next_checkpoint: None,
+        });
         outside.wake(self.node, 0..=0, Input::Site(SiteTimer::Seal));
     }
 
@@ -237,6 +258,7 @@ impl SiteHost {
     /// Swaps the disk of a site that is down. Gives the first and last tick of the input that this loses.
     pub fn swap_disk(&mut self, outside: &mut Outside, disk: Disk) -> Option<(Tick, Tick)> {
         self.kept.take_if(|_| disk != Disk::Intact);
+        self.log.checkpoint.take_if(|_| disk != Disk::Intact);
         let lost = match disk {
             Disk::Intact => Vec::new(),
             Disk::Empty => std::mem::replace(&mut self.log, Log::new(outside)).entries,
@@ -267,8 +289,9 @@ impl SiteHost {
             late = std::mem::take(&mut batch.records) as u32;
             batch.columns.iter_mut().for_each(Vec::clear);
         }
-        let mut entry = Entry { tick: Tick(0), position: 0, batch: Arc::new(batch), late };
-        let pane = entry.pane(process.sequencer.rules(now));
+        let rules = (process.sequencer.rules(now).clone(), process.sequencer.rules_since());
+        let mut entry = Entry { tick: Tick(0), position: 0, batch: Arc::new(batch), late, rules };
+        let pane = entry.pane(&entry.rules.0);
         let group = process.sequencer.stamp(now, 1, pane);
         (entry.tick, entry.position) = (group.tick(), group.span().last);
         process.unanswered.insert(entry.position, entry.clone());
@@ -313,7 +336,7 @@ impl SiteHost {
                 process.timeout_ms = None;
                 process.machine.handle_timeout(now);
             }
-            SiteTimer::Fill => process.fill(&self.log),
+            SiteTimer::Fill => process.fill(&self.log, outside.plan.has_checkpoints),
             SiteTimer::AskTime | SiteTimer::Dial(_) => {}
         }
         while let Some(sealed) =
@@ -322,6 +345,10 @@ impl SiteHost {
             self.log.sealed = sealed.tick;
             if self.node == Node::Site(self.site) && self.log.is_mostly_late() {
                 note_refusing_late(outside, self.site, sealed.tick);
+            }
+            if outside.plan.has_checkpoints && sealed.tick.0.is_multiple_of(CHECKPOINT_TICKS) {
+                let older = process.next_checkpoint.replace(process.sequencer.window().clone());
+                self.log.checkpoint = older.or(self.log.checkpoint.take());
             }
             process.machine.handle_sealed(now, sealed);
         }
@@ -463,14 +490,26 @@ impl Process {
         }
     }
 
-    fn fill(&mut self, log: &Log) {
+    /// With checkpoints a real log reaches back only ten minutes, and older sums come from the window itself. Where that
+    /// cannot have them, the whole log is read, so that every rule still owes an exact answer. The site's own randomised
+    /// test checks that a window lacks sums only if it must.
+    fn fill(&mut self, log: &Log, has_checkpoints: bool) {
         self.is_filling = false;
-        let Some(mut fill) = self.sequencer.window().wanted_fill() else { return };
-        let (ticks, rules) = (fill.ticks(), fill.rules().clone());
-        for entry in log.entries.iter().filter(|entry| ticks.contains(&entry.tick)) {
-            fill.push(entry.tick, entry.span(), &entry.pane(&rules));
-        }
-        self.sequencer.window().handle_filled(fill);
+        let window = self.sequencer.window();
+        let Some(fill) = window.wanted_fill() else { return };
+        let is_enough = |short: &Fill| {
+            let mut trial = window.clone();
+            trial.handle_filled(short.clone());
+            let mut ticks = (0..RUN_TICKS).step_by(7).map(|later| window.tick() + later);
+            ticks.all(|tick| trial.seal(tick, |_, _| false).caveats.iter().all(|it| it.1 != Caveat::ShortLog))
+        };
+        let short = has_checkpoints.then(|| {
+            let mut short = fill.clone();
+            short.narrow();
+            log.fill(short, fill.ticks().end - RECORD_TICKS - CHECKPOINT_TICKS)
+        });
+        let filled = short.filter(is_enough).unwrap_or_else(|| log.fill(fill, Tick(0)));
+        window.handle_filled(filled);
     }
 }
 
@@ -487,7 +526,53 @@ impl Log {
             term: Term(0),
             edition: None,
             rules,
+            checkpoint: None,
         }
+    }
+
+    /// Builds a fill as if the batches before `first` had been removed.
+    fn fill(&self, mut fill: Fill, first: Tick) -> Fill {
+        let (ticks, rules) = (fill.ticks(), fill.rules().clone());
+        for entry in self.entries.iter().filter(|entry| ticks.contains(&entry.tick)) {
+            match entry.tick < first {
+                true => fill.gaps.note(Caveat::ShortLog, entry.tick),
+                false => fill.push(entry.tick, entry.span(), &entry.pane(&rules)),
+            }
+        }
+        fill
+    }
+
+    /// Sums the whole log for the latest rules.
+    fn replay(&self) -> Sequencer {
+        let mut sequencer = Sequencer::new(Window::new(self.rules.clone(), self.id));
+        self.entries
+            .iter()
+            .for_each(|entry| sequencer.replay(entry.tick, entry.span(), entry.pane(&self.rules)));
+        sequencer
+    }
+
+    /// As the daemon does: reads the checkpoint's bytes, and then the later batches with the edits between them.
+    fn replay_from_checkpoint(&self) -> Option<Sequencer> {
+        let saved = self.checkpoint.as_ref().filter(|window| window.log() == self.id)?;
+        let bytes = postcard::to_allocvec(&saved.save()).expect("a vector has room");
+        let window =
+            Window::restore(postcard::from_bytes(&bytes).expect("it was just written"), &self.rules, self.id);
+        let mut sequencer = Sequencer::new(window.expect("a site can read its own checkpoint"));
+        let follow = |sequencer: &mut Sequencer, rules: &Arc<RuleSet>, from: Tick| {
+            let at = |tick: Tick| Now { unix_ms: tick.end_ms() - 1, steady_ms: 0 };
+            let reached = sequencer.open_tick();
+            if sequencer.rules(at(reached)).source() != rules.source() {
+                sequencer.install(rules.clone());
+                sequencer.rules(at(from.max(reached + 1)));
+            }
+        };
+        for entry in self.entries.iter().filter(|entry| entry.position > saved.position()) {
+            let (rules, since) = &entry.rules;
+            follow(&mut sequencer, rules, since.unwrap_or(entry.tick));
+            sequencer.replay(entry.tick, entry.span(), entry.pane(rules));
+        }
+        follow(&mut sequencer, &self.rules, Tick(0));
+        Some(sequencer)
     }
 
     /// Whether most records of the 10 s up to the last sealed tick were late. The site works that out by other code.

@@ -74,6 +74,9 @@ struct Generator {
     /// Give every seed over 500 keys under a long `for`, with edits, restarts and takeovers
     #[arg(long, conflicts_with = "large")]
     crowded: bool,
+    /// Have sites restart from checkpoints, and fill new rules from only ten minutes of their logs where that is enough
+    #[arg(long)]
+    checkpoints: bool,
 }
 
 impl Generator {
@@ -82,7 +85,12 @@ impl Generator {
     }
 
     fn plans(&self) -> sim::Generator {
-        sim::Generator { is_large: self.large, is_crowded: self.crowded, without: self.without.clone() }
+        sim::Generator {
+            is_large: self.large,
+            is_crowded: self.crowded,
+            has_checkpoints: self.checkpoints,
+            without: self.without.clone(),
+        }
     }
 
     /// A name for a seed's file, which differs from that of the same seed under other arguments.
@@ -102,7 +110,8 @@ impl Generator {
         } else {
             ""
         };
-        format!("{seed}{size}{policy}{without}{features}")
+        let checkpoints = if self.checkpoints { "-checkpoints" } else { "" };
+        format!("{seed}{size}{checkpoints}{policy}{without}{features}")
     }
 }
 

@@ -51,6 +51,8 @@ pub struct Generator {
     pub is_large: bool,
     /// Whether every seed has [`Feature::Crowds`].
     pub is_crowded: bool,
+    /// See [`Plan::has_checkpoints`].
+    pub has_checkpoints: bool,
     /// What is never drawn.
     pub without: Vec<Feature>,
 }
@@ -120,7 +122,12 @@ impl Generator {
         if is_crowded {
             troubles.add_restarts();
         }
-        Plan { episodes: troubles.into_episodes(), next_configs, ..plan }
+        Plan {
+            episodes: troubles.into_episodes(),
+            next_configs,
+            has_checkpoints: self.has_checkpoints,
+            ..plan
+        }
     }
 
     /// A fleet with its network and its story, and no faults.

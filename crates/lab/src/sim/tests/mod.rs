@@ -100,6 +100,16 @@ fn crowds_of_keys_keep_their_sums_and_waits_through_edits_restarts_and_takeovers
 }
 
 #[test]
+fn crowds_of_keys_keep_them_also_where_sites_restart_from_checkpoints_and_have_lost_their_old_records() {
+    let generator = Generator { is_crowded: true, has_checkpoints: true, ..Generator::default() };
+    (24..40).into_par_iter().for_each(|seed| {
+        let name = format!("{seed}-crowded-checkpoints");
+        let arguments = format!("--seed {seed} --crowded --checkpoints");
+        assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments);
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let [first, second] = [(); 2].map(|()| serde_json::to_string(&run(&Plan::draw(7)).record).unwrap());
     assert!(first == second);
