@@ -30,5 +30,5 @@ and the edit took 10 ms (`an_old_table_is_converted_by_the_builder_of_the_fill_a
 (`window/tests/short_log.rs` keeps 200). A real site of 010f926 started on this release's checkpoint and `state`, without its old log, and had every sum. After an edit that it could not have carried over itself it said `short_log`,
 and this release had every sum again on the same disk.
 
-[A window with finer steps](bug-finer-steps-are-in-doubt.md) is still open. A newly listed value is not, since no design can do better within bounds: a site would have to count every text that a category's field has ever held,
+[A window with finer steps](bug-finer-steps-are-in-doubt.md) is still open for keyed rules. A newly listed value is not, since no design can do better within bounds: a site would have to count every text that a category's field has ever held,
 and the list of values is there to spare it that. Two fleets whose "other" records differ only in those texts have the same sums and the same log, and their true values differ.

@@ -1,15 +1,21 @@
 # A window that is shortened to finer steps is UNCERTAIN for its new length
 
-**Open.**
+**Open.** It is fixed for rules that are not grouped by record fields, and open for keyed ones.
 
 **How it showed.** It is what is left of [an edit that throws away a day's sums](bug-edit-drops-long-window.md). After an edit from `1d` to `1h`, a site with steady traffic says `short_log` for up to an hour. The rule has all its
 other sums, but is never SAFE in that time. An edit from `1d` to `12h` or `6h` keeps the step, and has no such doubt.
 
 **Cause.** A day slides in steps of a minute, and an hour in steps of 10 s. The new window's start comes to lie inside an old step, whose records the site has added up and no longer has in its log.
+A record early in that minute and one late in it leave the site in the same state, and only one of them is in the new window. So an exact answer needs the finer steps to have been kept before the edit.
 
-**What was considered.** Counting that whole step would make records leave up to a minute late, where [the reference](../docs/reference/rules.md#windows) promises 10 s. Keeping finer steps for the newer part of
-every long window would fix it, and costs memory for every key of every such rule, edited or not.
+**The fix for rules without keys.** They now keep them: the last 50 minutes by the second, 5 hours by 10 s, and 50 hours by the minute, as far as their own step is coarser. Those are the longest windows that have such steps.
+`a_window_that_is_shortened_to_finer_steps_is_never_in_doubt` shows it, and the site's randomised test no longer allows these rules that doubt. A window with a long offset and a short length can still need steps that were not kept.
 
-**What is left to try.** The old step bounds what is missing. A site could report that bound, and the rule would then be in doubt only when the missing part could decide it. That needs new bytes on the wire.
+**Its cost.** Up to 7,800 more steps for all such rules together, at a few bytes for each sum. The checkpoint has them at its end, where older releases do not look. After an upgrade they begin empty.
 
-**Test.** `a_window_that_is_shortened_to_finer_steps_is_never_in_doubt` is expected to fail.
+**Why not for keyed rules.** A day has 1,440 steps, and would have 6,240. That is up to four times the memory of a site's largest tables, for every such rule, edited or not. Counting the whole old step would instead make records leave up to a minute late, where
+[the reference](../docs/reference/rules.md#windows) promises 10 s. So such a rule says that it is in doubt, which hides nothing.
+
+**What is left to try.** The old step bounds what is missing. A site could report that bound for each key, and the rule would then be in doubt only when the missing part could decide it. That needs new bytes on the wire, and a change to the kernel.
+
+**Test.** `a_keyed_window_that_is_shortened_to_finer_steps_is_never_in_doubt` is expected to fail.

@@ -107,7 +107,11 @@ impl Load {
         let keys = self.keys_of(rules, rule);
         let (sizes, least_step) =
             if rule.is_keyed() { (KEYED_IN_WINDOW, KEYED_STEP_TICKS) } else { (PLAIN_IN_WINDOW, 1) };
-        let window_bytes = tallies(rule).map(|(tally, window)| {
+        // A rule without keys also keeps the newer part of a long window in finer steps, in case it is shortened.
+        let kept = tallies(rule).flat_map(|(tally, window)| {
+            window.finer().filter(|_| !rule.is_keyed()).chain([window]).map(move |window| (tally, window))
+        });
+        let window_bytes = kept.map(|(tally, window)| {
             let step_ticks = window.step_ticks.max(least_step);
             (window.span_ticks() / step_ticks) as f64 * self.changed_bytes(tally, keys, step_ticks, &sizes)
         });

@@ -41,6 +41,16 @@ impl Window {
         Self { ticks, offset_ticks, step_ticks }
     }
 
+    /// For each finer step that a shorter window may have, one that reaches as far back as any such window does.
+    pub fn finer(self) -> impl Iterator<Item = Self> {
+        let steps = STEPS[1..].windows(2).filter(move |pair| pair[0] < self.step_ticks);
+        steps.map(move |pair| Self {
+            ticks: (self.ticks + self.offset_ticks).min(pair[1] * MIN_STEPS_IN_REACH),
+            offset_ticks: 0,
+            step_ticks: pair[0],
+        })
+    }
+
     /// The ticks that it covers once `tick` has ended. Neither end ever moves back.
     ///
     /// Without an offset, a record enters at once, and leaves up to a step late. With one, both ends move

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lookback::in_longest_of;
 use super::saved_parts::{MAX_COUNT, RuleSets, SavedRules};
-use super::track::{SavedPane, Shortfall, Track};
+use super::track::{SavedPane, SavedSpare, Shortfall, Track};
 use super::{Gaps, Lookback};
 
 #[derive(Clone, Debug)]
@@ -18,8 +18,10 @@ pub(super) struct Generation {
     pub rules: Arc<RuleSet>,
     /// The first tick that it speaks for.
     pub from: Tick,
-    /// One for each distinct step. Rules share them.
+    /// One for each distinct step, which rules share. Then come the spare ones, which no rule reads yet: they keep the
+    /// newer part of long windows in finer steps. See `a_window_that_is_shortened_to_finer_steps_is_never_in_doubt`.
     tracks: Vec<Track>,
+    first_spare: usize,
     last_position: u64,
 }
 
@@ -57,9 +59,18 @@ impl Generation {
             by_step.entry(lookback.step_ticks).or_default().insert(lookback);
         }
         let sums = rules.pane_keys().len();
-        let tracks =
-            by_step.into_iter().map(|(step, lookbacks)| Track::new(step, lookbacks.into_iter(), sums));
-        Self { tracks: tracks.collect(), rules, from, last_position: 0 }
+        let mut spare: BTreeMap<u64, BTreeSet<Lookback>> = BTreeMap::new();
+        let plain = rules.rules().iter().filter(|rule| !rule.is_keyed());
+        for finer in plain.flat_map(|rule| &rule.windows).flat_map(|lookback| lookback.finer()) {
+            let longest = spare.entry(finer.step_ticks).or_default();
+            *longest = longest.pop_last().max(Some(finer)).into_iter().collect();
+        }
+        let first_spare = by_step.len();
+        let tracks = by_step
+            .into_iter()
+            .chain(spare)
+            .map(|(step, lookbacks)| Track::new(step, lookbacks.into_iter(), sums));
+        Self { tracks: tracks.collect(), first_spare, rules, from, last_position: 0 }
     }
 
     pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
@@ -148,18 +159,29 @@ impl Generation {
 
     /// For a checkpoint: how far each track's panes are gone.
     pub fn save_released(&self) -> Vec<Option<Tick>> {
-        self.tracks.iter().map(Track::save_released).collect()
+        self.tracks[..self.first_spare].iter().map(Track::save_released).collect()
     }
 
     /// Takes back what [`Self::save_released`] gave at `tick`, which an older checkpoint lacks.
     pub fn restore_released(&mut self, saved: &[Option<Tick>], tick: Tick) {
-        for (index, track) in self.tracks.iter_mut().enumerate() {
+        for (index, track) in self.tracks[..self.first_spare].iter_mut().enumerate() {
             track.restore_released(saved.get(index).copied(), tick);
         }
     }
 
+    pub fn save_spares(&self) -> Vec<SavedSpare> {
+        self.tracks[self.first_spare..].iter().map(Track::save_spare).collect()
+    }
+
+    /// Takes back what [`Self::save_spares`] gave at `tick`, which an older checkpoint lacks.
+    pub fn restore_spares(&mut self, saved: Vec<SavedSpare>, tick: Tick) -> Option<()> {
+        let mut saved = saved.into_iter();
+        let mut spares = self.tracks[self.first_spare..].iter_mut();
+        spares.try_for_each(|track| track.restore_spare(saved.next(), tick, self.last_position))
+    }
+
     pub fn save(&self) -> SavedGeneration {
-        let tracks = self.tracks.iter().map(Track::save).collect();
+        let tracks = self.tracks[..self.first_spare].iter().map(Track::save).collect();
         SavedGeneration {
             rules: SavedRules::of(&self.rules),
             from: self.from,
@@ -172,7 +194,7 @@ impl Generation {
     pub fn restore(saved: SavedGeneration, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
         let SavedGeneration { rules, from, tracks, last_position } = saved;
         let mut generation = Self { last_position, ..Self::new(sets.compile(&rules)?, from) };
-        (tracks.len() == generation.tracks.len() && last_position <= position && from.0 < MAX_COUNT)
+        (tracks.len() == generation.first_spare && last_position <= position && from.0 < MAX_COUNT)
             .then_some(())?;
         for (track, panes) in generation.tracks.iter_mut().zip(tracks) {
             track.restore(&panes, tick, last_position)?;

@@ -60,6 +60,13 @@ pub(super) struct SavedPane {
     sums: Bytes,
 }
 
+/// A spare track as a checkpoint holds it. Each pane is its tick and position, less those of the one before, and then its sums.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct SavedSpare {
+    panes: Bytes,
+    released: Option<Tick>,
+}
+
 impl Track {
     /// All of `lookbacks` have this step.
     pub fn new(step_ticks: u64, lookbacks: impl Iterator<Item = Lookback>, sums: usize) -> Self {
@@ -176,6 +183,35 @@ impl Track {
         panes
     }
 
+    pub fn save_spare(&self) -> SavedSpare {
+        let (mut panes, mut last) = (Vec::new(), (Tick(0), 0));
+        for SavedPane { until, first, sums } in self.save() {
+            varint::put(&mut panes, until.since(last.0));
+            varint::put(&mut panes, first - last.1);
+            panes.extend_from_slice(&sums);
+            last = (until, first);
+        }
+        SavedSpare { panes: panes.into(), released: self.released_through }
+    }
+
+    /// As [`Self::restore`]. If nothing was saved, it lacks everything up to `tick`.
+    pub fn restore_spare(&mut self, saved: Option<SavedSpare>, tick: Tick, position: u64) -> Option<()> {
+        let newest = round_up(tick, self.step_ticks);
+        let SavedSpare { panes: bytes, released } =
+            saved.unwrap_or(SavedSpare { panes: Bytes::new(), released: Some(newest) });
+        let (mut panes, mut rest, mut until, mut first) = (Vec::new(), &bytes[..], Tick(0), 0u64);
+        while !rest.is_empty() {
+            until = Tick(until.0.checked_add(varint::take(&mut rest)?)?);
+            first = first.checked_add(varint::take(&mut rest)?)?;
+            let start = bytes.len() - rest.len();
+            self.totals[0].sums.iter().try_for_each(|_| varint::take_signed(&mut rest).map(drop))?;
+            panes.push(SavedPane { until, first, sums: bytes.slice(start..bytes.len() - rest.len()) });
+        }
+        self.restore(&panes, tick, position)?;
+        self.set_released(released.min(Some(newest)));
+        Some(())
+    }
+
     pub fn save_released(&self) -> Option<Tick> {
         self.released_through
     }
@@ -184,8 +220,12 @@ impl Track {
     pub fn restore_released(&mut self, saved: Option<Option<Tick>>, tick: Tick) {
         let starts = self.totals.iter().map(|total| total.lookback.ticks_at(tick.0).start);
         let at_worst = starts.min().map(|start| Tick(start) - 1);
-        self.released_through = saved.unwrap_or(at_worst).min(at_worst);
-        self.totals.iter_mut().for_each(|total| total.left_through = self.released_through);
+        self.set_released(saved.unwrap_or(at_worst).min(at_worst));
+    }
+
+    fn set_released(&mut self, through: Option<Tick>) {
+        self.released_through = through;
+        self.totals.iter_mut().for_each(|total| total.left_through = through);
     }
 
     /// Fills an empty track with what was saved at this tick and position. `None` if that does not fit.

@@ -136,35 +136,45 @@ fn another_window_and_a_value_with_fewer_sums_keep_the_sums() {
     }
 }
 
+/// What a rule says, without repeats, while a record leaves its window, which was a day long when the record came.
+fn after_shortening(rule: &str, minutes: u64, is_restarted: bool) -> Vec<(String, Option<Caveat>)> {
+    let mut site = Site::with_old_records(&config(TWO, "1d", rule), &["east"]);
+    if is_restarted {
+        site.restart_with(&config(TWO, "1d", rule));
+    }
+    install(&mut site, &config(TWO, &format!("{minutes}m"), rule));
+    site.sums();
+    site.pass((minutes - 31) * MINUTE_MS);
+    let step = |_| {
+        site.pass(5000);
+        site.sums()
+    };
+    let mut said: Vec<_> = (0..40).map(step).collect();
+    said.dedup();
+    said
+}
+
 #[test]
-fn a_window_that_starts_inside_a_longer_pane_says_that_it_is_short() {
-    for by in ["", "by = ['who']"] {
-        let rule = format!("value = 'sum(x)'\n{by}");
-        let mut site = Site::with_old_records(&config(TWO, "1d", &rule), &["east"]);
-        install(&mut site, &config(TWO, "1h", &rule));
-        site.sums();
-        site.pass(29 * MINUTE_MS);
-        let mut caveats = Vec::new();
-        for _ in 0..40 {
-            site.pass(5000);
-            caveats.push(site.sums().1);
-        }
-        caveats.dedup();
-        assert_eq!(caveats, [None, Some(Caveat::ShortLog), None], "{by}");
+fn a_keyed_window_that_starts_inside_a_longer_pane_says_that_it_is_short() {
+    let said = after_shortening("value = 'sum(x)'\nby = ['who']", 60, false);
+    let mut caveats: Vec<_> = said.into_iter().map(|(_, caveat)| caveat).collect();
+    caveats.dedup();
+    assert_eq!(caveats, [None, Some(Caveat::ShortLog), None]);
+}
+
+#[test]
+fn a_window_that_is_shortened_to_finer_steps_is_never_in_doubt() {
+    for (minutes, is_restarted) in [(60, false), (60, true), (40, false), (40, true)] {
+        let said = after_shortening("value = 'sum(x)'", minutes, is_restarted);
+        assert_eq!(said, [whole("[1, 10]"), whole("[0, 0]")], "the shorter window is in doubt");
     }
 }
 
 #[test]
 #[should_panic(expected = "the shorter window is in doubt")]
-fn a_window_that_is_shortened_to_finer_steps_is_never_in_doubt() {
-    let mut site = Site::with_old_records(&config(TWO, "1d", "value = 'sum(x)'"), &["east"]);
-    install(&mut site, &config(TWO, "1h", "value = 'sum(x)'"));
-    site.sums();
-    site.pass(29 * MINUTE_MS);
-    for _ in 0..40 {
-        site.pass(5000);
-        assert!(site.sums().1.is_none(), "the shorter window is in doubt");
-    }
+fn a_keyed_window_that_is_shortened_to_finer_steps_is_never_in_doubt() {
+    let said = after_shortening("value = 'sum(x)'\nby = ['who']", 60, false);
+    assert!(said.iter().all(|(_, caveat)| caveat.is_none()), "the shorter window is in doubt");
 }
 
 #[test]

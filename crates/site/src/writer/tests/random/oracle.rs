@@ -100,7 +100,9 @@ impl Rule {
     pub fn follow(&mut self, old: &Self, has_new_origin: bool, records: &[Record], now: u64) {
         self.whole_from = old.whole_from.max(old.start(now));
         let splits_other = has_new_origin && matches!(self.kind, Kind::Mix | Kind::Origins);
-        if self.status_below != old.status_below || splits_other || self.window.1 < old.window.1 {
+        // A rule without keys has every step from a second up, and its records of the last ten minutes in the log.
+        let is_blurred = self.window.1 < old.window.1 && !matches!(self.kind, Kind::East | Kind::Mix);
+        if self.status_below != old.status_below || splits_other || is_blurred {
             self.whole_from = self.whole_from.max(now + 2 * old.window.1);
         }
         if self.status_below != old.status_below {
