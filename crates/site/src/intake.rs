@@ -15,6 +15,10 @@ pub struct Intake {
     idle_ticks: u64,
     /// The refusals since a batch was last taken.
     refusals: Option<Refusals>,
+    /// For how long the process before this one had been refusing batches, until the first seal takes that up.
+    earlier_refused_ms: Option<u64>,
+    /// For how long the site had been refusing them at the last sealed tick, if it still was.
+    refused_ms: Option<u64>,
     blocked: bool,
 }
 
@@ -22,15 +26,25 @@ pub struct Intake {
 struct Refusals {
     /// The count of batches taken before the first of them.
     batches: u64,
+    /// For how long they had gone on before `first_ms`, under an earlier process.
+    earlier_ms: u64,
     first_ms: u64,
     last_ms: u64,
     reason: String,
 }
 
 impl Intake {
-    /// That of a process whose predecessor had taken no batch for so long.
-    pub fn idle_for(ticks: u64) -> Self {
-        Self { earlier_idle_ticks: ticks, idle_ticks: ticks, ..Self::default() }
+    /// That of a process whose predecessor had taken no batch for so long, and perhaps been refusing them. A restart does
+    /// not show that the cause has gone: see `input_stays_blocked_through_a_restart_until_a_batch_is_taken`.
+    pub fn after(idle_ticks: u64, refused_ms: Option<u64>) -> Self {
+        let (earlier_idle_ticks, earlier_refused_ms) = (idle_ticks, refused_ms);
+        Self { earlier_idle_ticks, idle_ticks, earlier_refused_ms, refused_ms, ..Self::default() }
+    }
+
+    /// For how long the site has been refusing every batch, if it is.
+    pub fn refused_ms(&self, metrics: &Metrics) -> Option<u64> {
+        let batches = self.refusals.as_ref().map_or(0, |refusals| refusals.batches);
+        self.refused_ms.filter(|_| batches == metrics.batches.get())
     }
 
     /// How long the site has gone without a record, while it was running.
@@ -43,8 +57,11 @@ impl Intake {
     pub fn note_refusal(&mut self, now_ms: u64, metrics: &Metrics, reason: &str) {
         let batches = metrics.batches.get();
         let earlier = self.refusals.take().filter(|earlier| earlier.batches == batches);
-        let first_ms = earlier.map_or(now_ms, |earlier| earlier.first_ms);
-        self.refusals = Some(Refusals { batches, first_ms, last_ms: now_ms, reason: reason.to_owned() });
+        let inherited_ms = self.earlier_refused_ms.take().filter(|_| batches == 0).unwrap_or(0);
+        let (earlier_ms, first_ms) =
+            earlier.map_or((inherited_ms, now_ms), |it| (it.earlier_ms, it.first_ms));
+        self.refusals =
+            Some(Refusals { batches, earlier_ms, first_ms, last_ms: now_ms, reason: reason.to_owned() });
     }
 
     /// Why the site takes no input, if it has taken none for a lease in spite of being offered some.
@@ -67,12 +84,20 @@ impl Intake {
     }
 
     fn update(&mut self, now_ms: u64, metrics: &Metrics, lease_ms: u64) -> InputHealth {
+        if self.earlier_refused_ms.is_some() && metrics.batches.get() == 0 {
+            self.note_refusal(
+                now_ms,
+                metrics,
+                "it was refusing batches before it restarted, and has taken none since",
+            );
+        }
         self.refusals.take_if(|refusals| refusals.batches != metrics.batches.get());
         // It ends a lease after the last refusal too. A load balancer sends nothing to a site that is not ready,
         // so waiting for a batch to be taken could be waiting for ever.
-        let blocked = self.refusals.as_ref().filter(|refusals| {
-            refusals.last_ms >= refusals.first_ms + lease_ms && now_ms < refusals.last_ms + lease_ms
-        });
+        let current = self.refusals.as_ref().filter(|refusals| now_ms < refusals.last_ms + lease_ms);
+        self.refused_ms =
+            current.map(|it| it.earlier_ms.saturating_add(it.last_ms.saturating_sub(it.first_ms)));
+        let blocked = current.filter(|_| self.refused_ms >= Some(lease_ms));
         match (self.blocked, blocked) {
             (false, Some(Refusals { reason, .. })) => {
                 tracing::error!(

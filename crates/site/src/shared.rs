@@ -62,6 +62,8 @@ pub struct Start {
     pub position: u64,
     /// How long the earlier process had gone without a record.
     pub idle_ticks: u64,
+    /// For how long it had been refusing every batch, if it was.
+    pub refused_ms: Option<u64>,
 }
 
 impl Core {
@@ -73,7 +75,7 @@ impl Core {
 
 impl Shared {
     pub fn new(core: Core, catalog: Arc<Mutex<Catalog>>, metrics: Metrics) -> Self {
-        let intake = Mutex::new(Intake::idle_for(core.start.idle_ticks));
+        let intake = Mutex::new(Intake::after(core.start.idle_ticks, core.start.refused_ms));
         let (inbox, sealable, sealed, fault) = Default::default();
         Self {
             core: Mutex::new(core),

@@ -54,6 +54,9 @@ pub struct State {
     /// How long the site had gone without a record.
     #[serde(default)]
     pub idle_ticks: u64,
+    /// For how long it had been refusing every batch, if it was.
+    #[serde(default)]
+    pub refused_ms: Option<u64>,
 }
 
 impl State {

@@ -1,6 +1,9 @@
 //! A full disk on which even the state cannot be saved, as where files are copied on write.
 
+use safezone_protocol::Caveat;
+
 use super::{MEAN_OF_X, MINUTE_MS, Site};
+use crate::lock;
 use crate::state::FULL_WHILE;
 
 /// Seven segments a minute apart. The disk is full until the first, which has left the window, is removed.
@@ -32,4 +35,45 @@ fn a_site_starts_on_a_full_disk_and_has_lost_nothing() {
     let log = site.writer.state.get().log;
     site.restart();
     assert_eq!((site.window(), site.writer.state.get().log), ((vec![4, 4], None), log));
+}
+
+impl Site {
+    /// Runs for some seconds, with or without a refusal in each, and gives in how many its input was blocked.
+    fn blocked_seconds(&mut self, seconds: usize, is_refusing: bool) -> usize {
+        let is_blocked = |_: &usize| {
+            let mut sealed = self.try_seal().unwrap();
+            let (shared, now_ms) = (&self.writer.shared, lock(&self.now).steady_ms);
+            if is_refusing {
+                lock(&shared.intake).note_refusal(now_ms, &shared.metrics, "the disk is full");
+            }
+            lock(&shared.intake).mark(now_ms, &shared.metrics, &mut sealed);
+            self.pass(900);
+            sealed.caveats == [(0, Caveat::InputBlocked)]
+        };
+        (0..seconds).filter(is_blocked).count()
+    }
+}
+
+#[test]
+fn input_stays_blocked_through_a_restart_until_a_batch_is_taken() {
+    let mut site = Site::new(MEAN_OF_X);
+    site.take_x(1);
+    assert_eq!(site.blocked_seconds(11, true), 1);
+    for is_refusing in [true, false, false] {
+        site.restart();
+        assert_eq!(site.blocked_seconds(3, is_refusing), 3);
+    }
+    site.take_x(1);
+    site.restart();
+    assert_eq!(site.blocked_seconds(3, false), 0);
+}
+
+#[test]
+fn a_restarted_site_that_refuses_nothing_is_blocked_for_only_a_lease() {
+    let mut site = Site::new(MEAN_OF_X);
+    site.blocked_seconds(11, true);
+    site.restart();
+    assert_eq!(site.blocked_seconds(15, false), 10);
+    site.restart();
+    assert_eq!(site.blocked_seconds(3, false), 0);
 }
