@@ -19,6 +19,8 @@ pub(super) struct Past {
     pub table: Table,
     pub gaps: Gaps,
     pub first_position: u64,
+    /// Whether it names all the keys that its rules had turned away. Another rule's table may have forgotten some.
+    pub names_dropped_keys: bool,
 }
 
 /// A [`Past`] that is worked out when it is first needed. That takes seconds for a day of many keys, and a site that seals
@@ -80,7 +82,8 @@ impl<'a> Older<'a> {
     }
 
     /// The best that an old table can give a rule. The log has all that a short window held, and is read at leisure.
-    fn past(self, rule: &Rule, shape: &Shape, now: Tick) -> Option<LazyPast> {
+    fn past(self, sharers: &[&Rule], shape: &Shape, now: Tick) -> Option<LazyPast> {
+        let rule = sharers[0];
         let long = self.all().filter(|(old_rule, _)| old_rule.span_ticks() > RECORD_TICKS);
         let ranked = long.filter_map(|(old_rule, old)| {
             let mut shortfall = old.table.plan_conversion(old_rule, rule, shape, now)?.shortfall;
@@ -89,6 +92,9 @@ impl<'a> Older<'a> {
             Some(((shortfall, old.table.is_overflowing(now), old_rule.name != rule.name), old_rule, old))
         });
         let (_, old_rule, old) = ranked.min_by_key(|(rank, ..)| *rank)?;
+        let mut own = sharers.iter().filter_map(|rule| self.own(rule));
+        let names_dropped_keys =
+            old.turned_away_through.is_none() && own.all(|(_, own)| std::ptr::eq(own, old));
         let (old_table, old_gaps, first_position) =
             (old.table.clone(), old.gaps.unfilled(), old.first_position);
         let (old_rule, rule, shape) = (old_rule.clone(), rule.clone(), shape.clone());
@@ -96,7 +102,7 @@ impl<'a> Older<'a> {
             let conversion = old_table.plan_conversion(&old_rule, &rule, &shape, now);
             let (table, mut gaps) = conversion.expect("it was planned from just these").carry_out(now);
             gaps.merge(old_gaps);
-            Past { table, gaps, first_position }
+            Past { table, gaps, first_position, names_dropped_keys }
         }))
     }
 }
@@ -127,7 +133,7 @@ impl Tables {
             match older.keep(&sharers, &entry.table.shape, from) {
                 Some(kept) => *entry = Entry { source: entry.source, ..kept },
                 None => {
-                    entry.past = older.past(sharers[0], &entry.table.shape, from);
+                    entry.past = older.past(&sharers, &entry.table.shape, from);
                     (entry.fill_until, entry.first_position) = (Some(from), next_position);
                     entry.gaps.note(Caveat::Filling, from - 1);
                 }
@@ -173,7 +179,8 @@ impl Tables {
                 |entry: &&mut Entry| entry.fill_until == Some(until) && entry.table.shape == table.shape;
             let Some(entry) = self.entries.iter_mut().find(waits) else { continue };
             let first_position = first.unwrap_or(entry.first_position);
-            let logged = Past { table, first_position, gaps: gaps(self.rules[entry.source].0) };
+            let gaps = gaps(self.rules[entry.source].0);
+            let logged = Past { table, first_position, gaps, names_dropped_keys: false };
             let log_gap = logged.gaps.last_tick();
             arrivals.append(&entry.arrivals);
             entry.arrivals = arrivals;
@@ -182,12 +189,15 @@ impl Tables {
             let past = entry.past.take().map(|past| past.get().clone());
             match past.filter(|past| in_window(past.gaps.last_missing()) < in_window(log_gap)) {
                 Some(past) => {
+                    let is_named = past.names_dropped_keys;
                     entry.prepend(past, now);
                     if entry.table.keeps_silent_keys() {
                         entry.table.remember_keys_of(&logged.table, now, |key| Some(key.clone()));
                     }
                     // It may know just which keys were turned away, which the log does not.
-                    entry.turned_away_through.take_if(|last| Some(*last) <= entry.table.last_dropped(now));
+                    entry
+                        .turned_away_through
+                        .take_if(|last| is_named && Some(*last) <= entry.table.last_dropped(now));
                 }
                 None => entry.prepend(logged, now),
             }
@@ -203,7 +213,7 @@ impl Entry {
         self.fill_until.is_some_and(|until| tick < self.table.forgets_at(until - 1))
     }
 
-    fn prepend(&mut self, Past { mut table, gaps, first_position }: Past, now: Tick) {
+    fn prepend(&mut self, Past { mut table, gaps, first_position, .. }: Past, now: Tick) {
         if let Some(last) = table.last_records(now).map(|(_, last)| last).max() {
             self.arrivals.note_key(table.expiry(last));
         }

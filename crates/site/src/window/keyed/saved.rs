@@ -99,7 +99,12 @@ impl Tables {
                 let mut table = Table::new(entry.table.shape.clone());
                 table.restore(saved, tick)?;
                 table.restore_details(details)?;
-                entry.past = Some(LazyPast::new(move || Past { table, gaps, first_position }));
+                entry.past = Some(LazyPast::new(move || Past {
+                    table,
+                    gaps,
+                    first_position,
+                    names_dropped_keys: false,
+                }));
             }
             (entry.first_position, entry.fill_from, entry.sought) = (first_position, fill_from, sought);
             (entry.lacks_keys_through, entry.turned_away_through) = (lacks_keys_through, turned_away_through);

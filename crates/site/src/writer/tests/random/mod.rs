@@ -163,6 +163,11 @@ fn no_mix_of_edits_and_restarts_loses_a_sum_or_forgets_a_key() {
 }
 
 #[test]
+fn a_key_that_was_turned_away_is_still_doubted_when_the_sums_come_from_another_rules_table() {
+    run(914..915);
+}
+
+#[test]
 #[ignore = "it takes minutes"]
 fn nor_does_any_of_a_thousand_more() {
     run(16..1016);
