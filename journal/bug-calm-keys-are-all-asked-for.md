@@ -11,17 +11,18 @@
 - A site that has lost a packet is probed on every route, and is often heard through a standby first. The next order followed that way, however large. On a long and lossy link between the coordinators,
   a few such orders hold up the leader's heartbeats for longer than a standby waits.
 
-**Fix.** The kernel and the policy now share one patience, `Cadence::patience_ms`. For a keyed rule with a long `for` it is a third of the heartbeat interval, up to 2.8 s. It is used only while new lenders are awaited.
+**Fix.** The kernel and the policy now share one patience, `Cadence::patience_ms`. For a keyed rule with a long `for` it is a third of the heartbeat interval, up to 2.8 s. It is used only while new lenders are awaited and over an eighth of the keys are open.
 Large orders and fetches keep to the direct link until a site has been heard only through standbys for 700 ms.
 
 | `customers-calm`, 100 sites, seed 1 | Messages | Bytes | With loss: messages | Bytes |
 |---|--:|--:|--:|--:|
 | `010f926` | 0.125 | 33 | 0.136 | 36 |
 | `928f132` | 0.123 | 44 | 0.187 | 306 |
-| With this fix, and compressed parts | 0.140 | 33 | 0.152 | 36 |
+| With this fix, and compressed parts | 0.123 | 42 | 0.146 | 51 |
 
-**Cost.** Without loss there are more messages, and at 100 sites the row misses its target of 0.134. That was not traced. Probably the needless query had given the thin keys their floors early, and each now costs a round's query when it opens.
-It was not run at 800 sites, for which the target is meant. While lenders are awaited, a site's restart can lose the first tick of a wait for up to 2.8 s, where it was 0.35 s.
+**What failed.** Waiting for the very last lender gave 33 and 36 bytes, but 0.140 and 0.152 messages, which misses the row's target. The keys that are covered last have the thinnest margins, and each then cost a query when it opened.
+
+**Cost.** The row was not run at 800 sites. While lenders are awaited, a site's restart can lose the first tick of a wait for up to 2.8 s, where it was 0.35 s.
 If the leader really has been cut off from a site, a large order in those 700 ms is lost, and is sent again after 1.4 s.
 
 **Tests.** `calm_keys_are_not_asked_for_while_lenders_are_slow` and `a_large_order_does_not_go_through_a_standby_for_one_lost_packet`. Both fail without the fix.
