@@ -19,7 +19,10 @@ needs five for 334 kB, as TCP starts with 14 kB and doubles. So no way of fetchi
 
 **What was done.** A site whose last piece came promptly is now asked for four times as much as it has delivered. And when 100 or more groups of a rule change together, those that did not fire before come first.
 Names that are not random are also [compressed](bug-state-outgrows-the-line.md). In one run afterward, 1,000 customers were late in place of 3,000, the first after 3.03 s. Alertmanager heard of 2,000 late in place of 5,176, the first after 3.6 s.
-Both runs shared a busy machine, and each run meets the beats at another phase, so those figures are rough.
+In a second run nothing was late. All runs shared a busy machine, and each run meets the beats at another phase, so those figures are rough.
+
+`checks/fleet_failovers.py --loss 1 --apart 70 --customers 10000 --rate 1000 --for 0s`, scaled down to 24 sites on five cores, had no wrong or late answer at 20 crossings.
+With 100 sites those cores were saturated: most answers were late, and none was wrong.
 
 **Cost.** A site's other reports can wait behind four times as many bytes on its link as it has just carried in 250 ms.
 
