@@ -1,0 +1,16 @@
+# A grouped rule's own partial finding can be untrue for a moment
+
+**Open.** It is as old as 010f926, and was traced only now. No fix has been tried.
+
+**How it showed.** An outside check once saw it twice, for about 20 ms, as a site came back on an old disk. Neither checker could show it again, since neither judged the side of a grouped rule's own cut.
+
+**How it was looked for.** `checks/promises.py` now adds up the batches that such a cut names, and asks whether any group is across there. A trial was run in which every fault is a site that returns on an old disk.
+At 010f926 one of 259 cuts was untrue: the rule said that nothing was across, and in the next epoch a key was, at ten times its limit, on the same cut. At 928f132 none of 242 was, nor of 336 in `options-stragglers`.
+The simulator was then asked for the same contradiction, and 2 of 600 seeds had it at 8976d67, for 17 and 203 ms. One of them shrinks to a plan with no fault at all, in which the keys only outgrow their room.
+
+**The cause**, from reading. When a rule comes into doubt, `Monitor::summarize` says so at once, even while keys are still open. It names the latest cut, but takes the side from the keys that have been judged so far.
+Naming no cut until the keys are settled, unless one is across, should mend it.
+
+**What it does.** The rule's own status is UNCERTAIN, so nothing is SAFE, and pages go by the groups. A client that reads `partial.across` of the rule itself is misled until the next epoch.
+
+**The test.** `a_grouped_rule_is_across_on_each_cut_on_which_a_key_is` replays the plan `own-finding-comes-before-its-keys`, and is expected to fail.
