@@ -1,6 +1,6 @@
-# A grouped rule's own partial finding can be untrue for a moment
+# A grouped rule's own partial finding could be untrue for a moment
 
-**Open.** It is as old as 010f926, and was traced only now. No fix has been tried.
+**Fixed.** It was as old as 010f926.
 
 **How it showed.** An outside check once saw it twice, for about 20 ms, as a site came back on an old disk. Neither checker could show it again, since neither judged the side of a grouped rule's own cut.
 
@@ -8,9 +8,14 @@
 At 010f926 one of 259 cuts was untrue: the rule said that nothing was across, and in the next epoch a key was, at ten times its limit, on the same cut. At 928f132 none of 242 was, nor of 336 in `options-stragglers`.
 The simulator was then asked for the same contradiction, and 2 of 600 seeds had it at 8976d67, for 17 and 203 ms. One of them shrinks to a plan with no fault at all, in which the keys only outgrow their room.
 
-**The cause**, from reading. When a rule comes into doubt, `Monitor::summarize` says so at once, even while keys are still open. It names the latest cut, but takes the side from the keys that have been judged so far.
-Naming no cut until the keys are settled, unless one is across, should mend it.
+**The cause.** When a rule comes into doubt, `Monitor::summarize` says so at once, even while keys are still open. It names the latest cut, but takes the side from the keys that have been judged so far.
 
-**What it does.** The rule's own status is UNCERTAIN, so nothing is SAFE, and pages go by the groups. A client that reads `partial.across` of the rule itself is misled until the next epoch.
+**The fix.** Such a status names the latest cut only if a key is across, or every key has been settled at it. Otherwise it keeps the last cut on which none was across, if the findings are still whole, or else names none.
+That can cost one more change, since the rule's own partial finding then follows once its keys are settled.
 
-**The test.** `a_grouped_rule_is_across_on_each_cut_on_which_a_key_is` replays the plan `own-finding-comes-before-its-keys`, and is expected to fail.
+**What it did.** The rule's own status is UNCERTAIN, so nothing is SAFE, and pages go by the groups. A client that reads `partial.across` of the rule itself was misled until the next epoch.
+
+**The test.** `a_grouped_rule_is_across_on_each_cut_on_which_a_key_is` replays the plan `own-finding-comes-before-its-keys`. It fails without the fix.
+
+**What it does not cover.** A key that the leader has given up for lack of room counts as settled. The rule's own finding, which then says `too_many_groups`, is about the keys that are watched.
+A key that is given up can still turn out to be across at that cut, as one does in the plan `given-up-key-fires-on`.

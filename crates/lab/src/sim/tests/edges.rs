@@ -84,9 +84,8 @@ fn a_long_sweep_fails_if_it_never_reaches_a_state_that_it_draws() {
 
 /// The checker does not judge this. See `journal/bug-own-finding-comes-before-its-keys.md`.
 #[test]
-#[should_panic(expected = "is not across on a cut on which a key is")]
 fn a_grouped_rule_is_across_on_each_cut_on_which_a_key_is() {
-    let path = crate::sim::saved::folder().join("own-finding-comes-before-its-keys.toml");
+    let path = super::saved::folder().join("own-finding-comes-before-its-keys.toml");
     let plan = Saved::load(&path).unwrap().plan;
     for timing in 0..12 {
         let cuts = run(&plan.with_timing(timing)).record.cuts;
