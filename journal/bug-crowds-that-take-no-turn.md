@@ -23,5 +23,5 @@ The document is written once. Alertmanager is asked one question at a time.
 
 **Cost.** A scrape waits for the scrapes ahead of it. A question about a silence that has no turn within a second is answered with null.
 
-**Not settled.** The machine was overloaded by other work throughout, so these times are rough. With `groups=false`, a crowd of resumed streams still gave 3.1 and 3.3 s. A crowd that opens fresh streams and drops them gave under 3 s in
-seven of nine trials, and 5.2 and 6.1 s in the others. Three times in 27, Alertmanager's list showed the change only after over 16 s, which was not traced. Repeat this on an idle machine.
+**How far to trust the times.** The machine was overloaded by other work throughout: with no crowd at all, the status took from 0.2 to 3.1 s. With the whole fix, ten crowds on fresh and resumed streams gave 0.3 to 3.1 s.
+Before streams took turns to catch up, two crowds gave 5.2 and 6.1 s. In 3 of 32 trials, Alertmanager's list of 40,000 alerts showed the change only after over 16 s, which was not traced. Repeat this on an idle machine.

@@ -8,6 +8,7 @@
 and the work of a wave moves from thread to thread.
 
 **Fix.** While it has over 1 GiB, a coordinator has glibc give back all free pages every 10 s. With the same call made every 5 s from outside the program, 220 waves ended at 945 MiB, and none ended above 1,168 MiB.
+A debug build with the fix itself ended 60 waves at 1,052 MiB, and none above 1,498 MiB.
 
 **Test.** `memory_that_was_freed_between_what_is_still_used_goes_back_to_the_system`, in `coordinator/src/memory.rs`.
 
