@@ -60,6 +60,12 @@ impl Findings {
         set.rules().get(*indexes.get(name)?)
     }
 
+    /// Whether a rule's last status is a finding that was made since the store may have come back old.
+    pub fn has_undoubted_finding(&self, rule: &str) -> bool {
+        let last = self.last_changes.get(rule);
+        last.is_some_and(|last| last.epoch >= self.doubted_before && last.status.decision().is_some())
+    }
+
     /// The running rules.
     pub fn rules(&self) -> Option<&Arc<RuleSet>> {
         self.rules.as_ref().map(|(set, _)| set)

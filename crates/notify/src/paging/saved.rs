@@ -103,6 +103,9 @@ impl PagingState {
         // The history that is replayed on an old note has incidents that were paged long ago. Only the last page of each
         // alert is still true, and the receiver may hold any of them open.
         paging.book.is_replaying = is_old;
+        if !is_old {
+            paging.hold_inherited(paging.book.last_page);
+        }
         catch_up(&mut paging);
         paging.book.is_replaying = false;
         for outbox in paging.book.outboxes.values_mut().filter(|_| is_old) {

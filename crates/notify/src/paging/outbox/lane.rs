@@ -77,7 +77,7 @@ impl Hash for ByLabels {
 }
 
 impl Lane {
-    pub fn pages(&self) -> impl Iterator<Item = &Page> {
+    pub fn pages(&self) -> impl DoubleEndedIterator<Item = &Page> {
         self.pages.values()
     }
 
@@ -214,6 +214,18 @@ impl Lane {
             }
             page.was_closed &= !doubted.insert(ByLabels(page.alert.clone()));
         }
+    }
+
+    /// Gives up some resolutions, so the receiver may hold their alerts open. True if there were any.
+    pub fn give_up(&mut self, goes: impl Fn(&Page) -> bool) -> bool {
+        let gone: Vec<_> = self.pages().filter(|page| goes(page)).cloned().collect();
+        for page in &gone {
+            self.remove(page.number);
+            for number in self.alerts.get(&ByLabels(page.alert.clone())).into_iter().flatten() {
+                self.pages.entry(*number).and_modify(|page| page.was_closed = false);
+            }
+        }
+        !gone.is_empty()
     }
 
     pub fn keep_last_pages(&mut self) {

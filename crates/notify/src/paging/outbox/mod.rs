@@ -92,6 +92,19 @@ impl Outbox {
         pages
     }
 
+    pub fn waiting(&self) -> impl Iterator<Item = &Page> {
+        self.lanes.values().flat_map(Lane::pages)
+    }
+
+    pub fn last_of(&self, rule: &str) -> Option<&Page> {
+        self.lanes.get(rule)?.pages().next_back()
+    }
+
+    /// Gives up some of a rule's pages. True if there were any.
+    pub fn give_up(&mut self, rule: &str, goes: impl Fn(&Page) -> bool) -> bool {
+        self.lanes.get_mut(rule).is_some_and(|lane| lane.give_up(goes))
+    }
+
     /// How many pages wait, and how many of those have been set aside.
     pub fn counts(&self) -> (usize, usize) {
         self.lanes.values().fold((0, 0), |(all, aside), lane| (all + lane.len(), aside + lane.set_aside()))

@@ -134,3 +134,24 @@ fn a_floods_outdated_pages_are_given_up_a_slice_at_a_time() {
     assert!(backlogs.windows(2).all(|pair| pair[0] <= pair[1] + 64), "{backlogs:?}");
     assert!(backlogs[300] < 1300);
 }
+
+#[test]
+fn a_resolution_that_waits_in_a_backup_does_not_end_a_later_incident() {
+    for (fires_again, is_judged) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut world = World::new(Bounds::default());
+        (0..2).for_each(|_| world.turn("plain", 0..1));
+        world.land(world.checkpoint());
+        let backup = world.store.clone();
+        world.turn("plain", 0..usize::from(fires_again));
+        world.settle();
+        world.heard.clear();
+
+        world.start_cold(backup, is_judged);
+        world.run(1000, |_| Answer::Takes);
+        if !is_judged {
+            world.restate();
+        }
+        world.settle();
+        assert_eq!(world.heard_of("plain"), [true, fires_again]);
+    }
+}

@@ -173,12 +173,16 @@ impl World {
 
     pub fn fail_over(&mut self) {
         self.takeover.term.0 += 1;
-        // Each term begins by restating the rules' statuses.
+        self.restate();
+        self.start_afresh();
+    }
+
+    /// Each term begins by restating the rules' statuses.
+    pub fn restate(&mut self) {
         for rule in ["plain", "other", "keyed"] {
             let fires = self.stored.alerts.keys().any(|id| id.rule == rule);
             self.publish(AlertId { rule: rule.into(), group: Group::default() }, fires);
         }
-        self.start_afresh();
     }
 
     /// The leader loads the notes, as it also does when its read lease has lapsed for long.
@@ -200,6 +204,19 @@ impl World {
         self.store = store;
         self.takeover.mended_in = Term(self.takeover.term.0 + 1);
         self.fail_over();
+    }
+
+    /// Every coordinator starts afresh on a backup, and nothing shows that it is one. `is_judged` says whether the rules have
+    /// findings by the time that the notes are loaded. If not, the first is left to [`Self::restate`].
+    pub fn start_cold(&mut self, store: Store, is_judged: bool) {
+        self.history.clear();
+        self.last_heard.clear();
+        (self.store, self.takeover.after_outage) = (store, true);
+        self.takeover.term.0 += 1;
+        if is_judged {
+            self.restate();
+        }
+        self.start_afresh();
     }
 
     /// Sends the next page, if one may leave.
