@@ -18,4 +18,4 @@ a value that crossed meanwhile is UNCERTAIN, and not pending, until it fires. Th
 
 **Review.** After a long outage of the coordinators, a key was `unknown_past` although the sites' past ticks showed that it had only just crossed. A whole finding that is back now ends the doubt
 (`a_key_that_has_only_just_crossed_is_pending_after_a_long_outage`). Rules that were applied again to an empty store had been mended twice, and the code is now in one place. The trials `empty-store` and `lone-empty-store`
-of `checks/operations.py` hold. A very recent backup, and an alert that only `recover_at` keeps firing, are [open](bug-recent-backup-calls-a-firing-alert-safe.md).
+of `checks/operations.py` hold. A very recent backup, and an alert that only `recover_at` keeps firing, were [mended later](bug-recent-backup-calls-a-firing-alert-safe.md).

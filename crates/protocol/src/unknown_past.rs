@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::message::Report;
+use crate::message::{Reminder, Report};
 use crate::store::Stored;
 use crate::timing::MARKS_MS;
-use crate::{Edition, SiteId, Term, Tick};
+use crate::{Edition, Epoch, SiteId, Term, Tick};
 
 /// What one coordinator knows of the time before it started.
 #[derive(Clone, Debug, Default)]
@@ -22,6 +22,10 @@ pub(crate) struct UnknownPast {
     /// A lone coordinator on an empty store claims term 1 if no site has told it the time yet, and only later a proper one.
     skipped: Vec<Range<Term>>,
     has_lost_terms: bool,
+    /// The epochs between the store's last and each of those terms of its own. None of them should exist either.
+    skipped_epochs: Vec<Range<Epoch>>,
+    /// The reminders that sites have handed over, until a claim shows whether they are from such epochs.
+    reminders: BTreeMap<SiteId, Reminder>,
     /// What each site first reported, for as long as it has no edition and goes on with other rules than the store's.
     first_reports: BTreeMap<SiteId, Option<FirstReport>>,
 }
@@ -44,6 +48,27 @@ impl UnknownPast {
             self.skipped.push(Term(expected.0 + 1)..term);
             self.note_followed(self.followed);
         }
+    }
+
+    /// A claim is durable, and this is the store as of then.
+    pub fn note_claimed(&mut self, stored: &Stored) {
+        if !self.has_served {
+            self.skipped_epochs.push(Epoch(stored.epoch.0 + 1)..Epoch::start_of(stored.term));
+        }
+    }
+
+    pub fn note_reminder(&mut self, site: SiteId, report: &Report) {
+        let may_count = |it: &&Reminder| !it.firing.is_empty() && (!self.has_served || self.lacks(it.epoch));
+        self.reminders.extend(report.reminder.as_ref().filter(may_count).map(|it| (site, it.clone())));
+    }
+
+    /// The reminders that are later than the store was. Call it only while leading.
+    pub fn take_reminders(&mut self) -> Vec<(SiteId, Reminder)> {
+        std::mem::take(&mut self.reminders).into_iter().filter(|(_, it)| self.lacks(it.epoch)).collect()
+    }
+
+    fn lacks(&self, epoch: Epoch) -> bool {
+        self.skipped_epochs.iter().any(|epochs| epochs.contains(&epoch))
     }
 
     /// A site follows this term. True if that is the first sign that the store has forgotten one.

@@ -24,6 +24,7 @@ impl Leader {
             && self.monitored_at(site).filter_map(Monitored::keyed).any(|it| it.monitor.lacks_updates(site));
         self.sites.hold_back(now, site, owes_updates);
         let Some(accepted) = self.sites.handle_report(now, site, arrival, &report) else { return };
+        self.check_reminder(site, &report, outbox);
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();
         self.take_keyed(now, site, &mut report);

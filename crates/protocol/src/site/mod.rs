@@ -26,11 +26,11 @@ use self::links::Links;
 use self::plan::SitePlan;
 use crate::cadence::Cadence;
 use crate::message::{
-    Aim, Ask, Order, Predecessor, Process, Report, RuleIndex, Sample, Standing, Start, ToSite,
+    Aim, Ask, Order, Predecessor, Process, Reminder, Report, RuleIndex, Sample, Standing, Start, ToSite,
 };
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
-use crate::{Bounds, Caveat, CoordinatorId, Edition, LogId, Now, SealedTick, Term, Tick, Uncounted};
+use crate::{Bounds, Caveat, CoordinatorId, Edition, Epoch, LogId, Now, SealedTick, Term, Tick, Uncounted};
 
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
 const MAX_ASK_AHEAD_TICKS: u64 = 50;
@@ -88,6 +88,7 @@ pub struct Site {
     process: Process,
     term: Term,
     edition: Option<Edition>,
+    reminder: Option<Reminder>,
     /// The rules that ticks are sealed with. They differ from the plan's only while the leader's store lacks `edition`. The
     /// site then keeps all its sums, and answers for those of the leader's rules that it runs too.
     running: Arc<RuleSet>,
@@ -140,6 +141,7 @@ impl Site {
             },
             term: boot.term,
             edition: boot.edition,
+            reminder: None,
             running: boot.rules.clone(),
             plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
             history: History::default(),
@@ -222,10 +224,19 @@ impl Site {
             }
             ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
+            ToSite::Remind(reminder) => {
+                let least = self.reminder.as_ref().map_or(Epoch(0), |kept| kept.epoch);
+                if reminder.epoch >= least.max(Epoch::start_of(self.term)) {
+                    self.reminder = Some(reminder).filter(|it| !it.firing.is_empty());
+                }
+            }
             ToSite::Fetch(fetch) => {
                 for section in self.keyed.fetch(fetch) {
-                    let report =
-                        self.facts(Vec::new()).map(|it| Report { keyed: vec![(fetch.rule, section)], ..it });
+                    let report = self.facts(Vec::new()).map(|it| Report {
+                        keyed: vec![(fetch.rule, section)],
+                        reminder: it.reminder.map(|it| Reminder { firing: Vec::new(), ..it }),
+                        ..it
+                    });
                     self.outputs.extend(report.map(|report| Output::Send(from, report)));
                 }
             }
@@ -439,6 +450,8 @@ impl Site {
         let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
         let Some(mut report) = self.facts(samples) else { return };
         report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len());
+        let is_of_this_term = |it: &&mut Reminder| it.epoch >= Epoch::start_of(self.term);
+        report.reminder.as_mut().filter(is_of_this_term).into_iter().for_each(|it| it.firing.clear());
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
         self.reported_uncounted.clone_from(&report.uncounted);
@@ -465,6 +478,7 @@ impl Site {
             term: self.term,
             rules_digest: self.plan.rules.digest(),
             edition: self.edition,
+            reminder: self.reminder.clone(),
             through: latest.tick,
             log: latest.log,
             position: latest.position,

@@ -73,6 +73,7 @@ impl Coordinator {
             term: TERM,
             rules_digest: self.stored.rules.set.digest(),
             edition: None,
+            reminder: None,
             through: at(ms).tick() - 1,
             log: LogId(7),
             position,

@@ -102,7 +102,8 @@ pub fn assert_fires_before_it_is_safe(stage: &mut Stage, customer: &str) {
 /// A backup from the term of the incident is known only by its age, and one from an earlier term by what the sites say.
 #[test]
 fn an_alert_that_a_restored_store_has_forgotten_is_not_safe() {
-    for (wait_s, has_later_term) in [(30, false), (8, true)] {
+    let cases = [(30, false), (8, true)].into_iter().flat_map(|case| [(case, 2..3), (case, 0..3)]);
+    for ((wait_s, has_later_term), restarted) in cases {
         let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '{wait_s}s'"));
         stage.keeps_marks = true;
         stage.run(5_000);
@@ -113,7 +114,8 @@ fn an_alert_that_a_restored_store_has_forgotten_is_not_safe() {
         stage.set(1, "acme", FAILING);
         assert!(seconds_to_fire(&mut stage).is_some());
         // The sites keep their past ticks, which would tell the new leader, unless one of them has restarted.
-        stage.restart(2);
+        // The first two also have reminders.
+        restarted.for_each(|site| stage.restart(site));
         stage.changes.clear();
         stage.restore(backup);
         assert_fires_before_it_is_safe(&mut stage, "acme");
@@ -197,9 +199,7 @@ fn a_key_that_has_only_just_crossed_is_pending_after_a_long_outage() {
     assert_eq!((stage.answer_for("acme"), stage.is_pending("acme")), (Some("SAFE"), true));
 }
 
-/// See journal/bug-recent-backup-calls-a-firing-alert-safe.md.
 #[test]
-#[should_panic(expected = "Some(\"SAFE\")")]
 fn an_alert_that_a_backup_of_seconds_ago_has_forgotten_is_not_safe() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '8s'"));
     stage.keeps_marks = true;
@@ -212,9 +212,7 @@ fn an_alert_that_a_backup_of_seconds_ago_has_forgotten_is_not_safe() {
     assert_fires_before_it_is_safe(&mut stage, "acme");
 }
 
-/// The same journal entry has this one.
 #[test]
-#[should_panic(expected = "Some(\"SAFE\")")]
 fn a_forgotten_alert_that_is_short_of_recover_at_is_not_safe() {
     let mut stage = settled(1, &format!("{ERRORS}recover_at = 0.05"));
     let backup = stage.back_up();
@@ -226,4 +224,88 @@ fn a_forgotten_alert_that_is_short_of_recover_at_is_not_safe() {
     stage.changes.clear();
     stage.restore(backup);
     assert_fires_before_it_is_safe(&mut stage, "acme");
+}
+
+#[test]
+fn a_long_wait_goes_on_from_a_backup_of_seconds_ago() {
+    for backup_ms in [45_000, 50_000, 55_000] {
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));
+        stage.keeps_marks = true;
+        stage.run(5_000);
+        stage.set(1, "acme", FAILING);
+        stage.run(backup_ms);
+        let backup = stage.back_up();
+        assert!(seconds_to_fire(&mut stage).is_some());
+        stage.changes.clear();
+        stage.restore(backup);
+        assert_fires_before_it_is_safe(&mut stage, "acme");
+    }
+}
+
+/// A known issue: see journal/bug-long-outage-doubts-a-new-wait.md.
+#[test]
+#[should_panic(expected = "it is not pending")]
+fn a_value_that_crossed_during_a_long_outage_is_pending_if_the_store_is_intact() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));
+    stage.keeps_marks = true;
+    stage.run(5_000);
+    stage.dead = Some(0);
+    stage.run(30_000);
+    stage.set(1, "acme", FAILING);
+    stage.run(40_000);
+    stage.restart(2);
+    stage.dead = None;
+    stage.restore(stage.back_up());
+    stage.run(6_000);
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"), "it is not pending");
+}
+
+/// A plain rule fires, its first site's window is `then` for a while, and a store from before all that is restored.
+fn restored_after_firing(coordinators: u8, options: &str, then: [i128; 2]) -> Stage {
+    let mut stage = Stage::with_config(coordinators, &crate::stage::config("10s", options));
+    stage.keeps_marks = true;
+    stage.run(5_000);
+    let backup = stage.back_up();
+    stage.windows[0] = crate::stage::SKEWED;
+    stage.run(6_000);
+    assert!(stage.has_paged());
+    stage.windows[0] = then;
+    stage.run(4_000);
+    stage.restart(0);
+    stage.changes.clear();
+    stage.restore(backup);
+    stage
+}
+
+#[test]
+fn a_forgotten_alert_goes_on_firing_for_as_long_as_its_rule_says_and_no_longer() {
+    let short_of_recovery = [250_000, 50_000];
+    for (options, then) in
+        [("recover_at = 0.99", short_of_recovery), ("keep_firing_for = '8s'", crate::stage::CALM)]
+    {
+        for coordinators in [1, 3] {
+            let mut stage = restored_after_firing(coordinators, options, then);
+            let transcript = stage.run(4_000);
+            assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+            stage.windows[0] = crate::stage::CALM;
+            assert!(stage.run(12_000).contains("SAFE"));
+        }
+    }
+}
+
+#[test]
+fn an_alert_that_fired_and_recovered_since_the_backup_does_not_fire_again() {
+    let mut stage = restored_after_firing(1, "recover_at = 0.99", crate::stage::CALM);
+    stage.windows[0] = [250_000, 50_000];
+    let transcript = stage.run(6_000);
+    assert!(transcript.contains("SAFE") && !stage.has_paged(), "{transcript}");
+}
+
+/// A known issue: see journal/bug-forgotten-alert-that-no-site-remembers-is-safe.md.
+#[test]
+#[should_panic(expected = "it is SAFE")]
+fn a_forgotten_alert_is_not_safe_although_the_sites_that_remembered_it_have_restarted() {
+    let mut stage = restored_after_firing(1, "recover_at = 0.99", [250_000, 50_000]);
+    (0..3).for_each(|site| stage.restart(site));
+    assert!(!stage.run(6_000).contains("SAFE"), "it is SAFE");
 }

@@ -30,6 +30,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         term: TERM,
         rules_digest: DIGEST,
         edition: None,
+        reminder: None,
         through: tick,
         log: LogId(0x9f2c_55aa_1234),
         position,
@@ -290,4 +291,10 @@ pub fn report_with_an_edition() -> Report {
 
 pub fn order_with_an_edition() -> ToSite {
     ToSite::Order(Order { edition: EDITION, replaces_edition: true, ..ask(0, Distance::Local) })
+}
+
+pub fn reminder() -> safezone_protocol::message::Reminder {
+    let group = safezone_protocol::Group(vec![("customer".into(), "acme".into())]);
+    let firing = vec![safezone_protocol::AlertId { rule: "errors".into(), group }];
+    safezone_protocol::message::Reminder { epoch: Epoch::start_of(TERM), firing }
 }

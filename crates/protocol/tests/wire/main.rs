@@ -60,6 +60,11 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
         conversations.extend([
             ("an edition, from a site", send(version, [(); 2].map(|()| examples::report_with_an_edition()))),
             ("an edition, to a site", send(version, [examples::order_with_an_edition()])),
+            ("a reminder, to a site", send(version, [ToSite::Remind(examples::reminder())])),
+            (
+                "a reminder, from a site",
+                send(version, [Report { reminder: Some(examples::reminder()), ..pushed(0, Vec::new()) }]),
+            ),
             ("a store that is behind", send(version, [behind])),
         ]);
         let relayed =

@@ -222,6 +222,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                 term: Term(0),
                 rules_digest: 0,
                 edition: None,
+                reminder: None,
                 through,
                 log: LogId(99),
                 position: 0,

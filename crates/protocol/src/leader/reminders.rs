@@ -1,0 +1,169 @@
+//! What the leader leaves with a few sites, in case the store is put back to before an incident while no coordinator runs.
+//!
+//! Whether a rule with `for`, `keep_firing_for` or `recover_at` fires cannot be told from its value. So the first sites of
+//! each such rule are told which of its alerts fire, once that is stored. They tell the next leader, which goes by
+//! that only if its store lacks the epoch. It is then just a later backup than the store's. A fleet in which nothing fires sends none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_rules::Rule;
+
+use super::Leader;
+use crate::message::{Reminder, Report, ToSite};
+use crate::monitor::Changes;
+use crate::outbox::Outbox;
+use crate::store::{AlertState, Commit, Stored, Track};
+use crate::timing::MARKS_MS;
+use crate::{AlertId, Epoch, Now, SiteId, Tick};
+
+/// So many of an alert's sites are told. A site keeps a reminder only in memory, so one may restart.
+const KEEPERS: usize = 2;
+
+/// The least time between two reminders to one site, unless the first was lost.
+const GAP_MS: u64 = 1_000;
+
+#[derive(Clone, Debug)]
+pub(super) struct Reminders {
+    /// The alerts that fire according to the store, and its last epoch.
+    firing: BTreeSet<AlertId>,
+    epoch: Epoch,
+    /// What sites are to keep. None until it has been worked out in this term.
+    given: Option<BTreeMap<SiteId, Reminder>>,
+    is_outdated: bool,
+    due_ms: u64,
+    /// The sites whose reminders of an earlier term have been acted on.
+    recalled: BTreeSet<SiteId>,
+}
+
+impl Reminders {
+    pub fn new(stored: &Stored) -> Self {
+        let firing = stored.alerts.iter().filter(|(_, state)| state.whole.firing).map(|(id, _)| id.clone());
+        let (firing, epoch) = (firing.collect(), stored.epoch);
+        Self { firing, epoch, given: None, is_outdated: true, due_ms: 0, recalled: BTreeSet::new() }
+    }
+
+    pub fn note_stored(&mut self, commit: &Commit) {
+        self.epoch = commit.changes.last().map_or(self.epoch, |change| change.epoch);
+        self.is_outdated |= commit.rules.is_some() || commit.fleet.is_some();
+        for (id, state) in &commit.alerts {
+            self.is_outdated |= if state.is_some_and(|state| state.whole.firing) {
+                !self.firing.contains(id) && self.firing.insert(id.clone())
+            } else {
+                self.firing.remove(id)
+            };
+        }
+    }
+}
+
+/// A long `for` needs none. A backup from before its wait began is so old that the store shows the gap, and a later one
+/// has the wait. See `a_long_wait_goes_on_from_a_backup_of_seconds_ago`.
+fn needs_reminders(rule: &Rule, lease_ms: u64) -> bool {
+    (1..MARKS_MS + 2 * lease_ms).contains(&rule.for_ms)
+        || rule.keep_firing_for_ms > 0
+        || rule.recover_at.is_some()
+}
+
+impl Leader {
+    /// Tells the sites whose reminders have changed.
+    pub(super) fn send_reminders(&mut self, now: Now, outbox: &mut Outbox) {
+        let Reminders { epoch, is_outdated, due_ms, .. } = self.reminders;
+        if !is_outdated || now.steady_ms < due_ms || epoch < Epoch::start_of(self.term) {
+            return;
+        }
+        let (mut old, mut given) = (self.reminders.given.take().unwrap_or_default(), BTreeMap::new());
+        let mut news = Vec::new();
+        for (site, (firing, is_whole)) in self.firing_by_keeper() {
+            // A list that is cut short must still show by its epoch that more has happened.
+            let same = old.remove(&site).filter(|old| is_whole && old.firing == firing);
+            let reminder = same.unwrap_or_else(|| {
+                news.push(site);
+                Reminder { epoch, firing }
+            });
+            given.insert(site, reminder);
+        }
+        news.extend(old.into_keys());
+        (self.reminders.given, self.reminders.is_outdated) = (Some(given), false);
+        self.reminders.due_ms = now.steady_ms + if news.is_empty() { 0 } else { GAP_MS };
+        news.into_iter().for_each(|site| self.remind(site, outbox));
+    }
+
+    /// For each site, the alerts that it is to keep, and whether all of them fit. The rules take turns.
+    fn firing_by_keeper(&self) -> BTreeMap<SiteId, (Vec<AlertId>, bool)> {
+        let mut ranked = BTreeMap::<SiteId, Vec<(usize, &AlertId)>>::new();
+        let lease_ms = self.rules.set.lease_ms();
+        for running in self.running.iter().filter(|running| needs_reminders(&running.rule, lease_ms)) {
+            let rule = &running.rule;
+            let mut regions: BTreeMap<_, _> =
+                running.monitored.iter().map(|it| (it.monitor().names().labels(), (it.scope, 0))).collect();
+            let firing = self.reminders.firing.range(AlertId::of_rule(&rule.name)..);
+            for id in firing.take_while(|id| id.rule == rule.name) {
+                let Some((scope, rank)) = regions.get_mut(&id.group.split(rule).1) else { continue };
+                for site in self.scopes[*scope].members.iter().take(KEEPERS) {
+                    ranked.entry(*site).or_default().push((*rank, id));
+                }
+                *rank += 1;
+            }
+        }
+        let fit = |(site, mut ids): (SiteId, Vec<(usize, &AlertId)>)| {
+            ids.sort_by_key(|(rank, _)| *rank);
+            let mut room = Reminder::MAX_BYTES;
+            let fits =
+                |id: &&AlertId| room.checked_sub(Reminder::bytes_of(id)).map(|left| room = left).is_some();
+            let firing = Vec::from_iter(ids.iter().map(|(_, id)| *id).filter(fits).cloned());
+            let is_whole = firing.len() == ids.len();
+            (!firing.is_empty()).then_some((site, (firing, is_whole)))
+        };
+        ranked.into_iter().filter_map(fit).collect()
+    }
+
+    /// Tells a site again if its report shows another reminder than it should have. One that follows this term has handed over its last.
+    pub(super) fn check_reminder(&self, site: SiteId, report: &Report, outbox: &mut Outbox) {
+        let epoch = |reminder: Option<&Reminder>| reminder.map(|it| it.epoch);
+        let is_wrong = |given: &BTreeMap<_, _>| epoch(given.get(&site)) != epoch(report.reminder.as_ref());
+        // A site that has no edition may run a release that knows no reminders.
+        if report.term == self.term
+            && report.edition.is_some()
+            && self.reminders.given.as_ref().is_some_and(is_wrong)
+        {
+            self.remind(site, outbox);
+        }
+    }
+
+    fn remind(&self, site: SiteId, outbox: &mut Outbox) {
+        let given = self.reminders.given.as_ref().and_then(|given| given.get(&site)).cloned();
+        let reminder = given.unwrap_or(Reminder { epoch: self.reminders.epoch, firing: Vec::new() });
+        outbox.send(site, self.sites.addressee(site).via, ToSite::Remind(reminder));
+    }
+
+    /// A site has a reminder from an epoch that the store has lost. Its alerts go on firing, unless they have been judged since.
+    /// See `a_forgotten_alert_that_is_short_of_recover_at_is_not_safe`.
+    pub(crate) fn recall(&mut self, now: Now, site: SiteId, reminder: &Reminder) {
+        if !self.reminders.recalled.insert(site) {
+            return;
+        }
+        let (mut states, firing) = (Vec::new(), Track { firing: true, wait: None });
+        for running in &mut self.running {
+            let Some(monitored) = running.monitored_at(site, &self.scopes) else { continue };
+            let monitor = monitored.monitor_mut();
+            if monitor.summary().is_some_and(|summary| summary.is_whole) {
+                continue;
+            }
+            // The list may have been cut short.
+            monitor.doubt_past(Tick(0)..now.tick());
+            for id in reminder.firing.iter().filter(|id| monitor.names().include(id)) {
+                let saved = self.saved.get(id).copied().unwrap_or_default();
+                let state = AlertState {
+                    whole: firing,
+                    partial: firing,
+                    changed: saved.changed,
+                    ..AlertState::default()
+                };
+                states.extend((!saved.whole.firing).then(|| (id.clone(), Some(state.under(monitor.rule())))));
+            }
+        }
+        if !states.is_empty() {
+            self.queue(now, Changes { statuses: Vec::new(), states });
+            self.reconfigure(now, None, None);
+        }
+    }
+}

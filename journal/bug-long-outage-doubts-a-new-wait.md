@@ -1,0 +1,13 @@
+# After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending
+
+**Open.** It is the cost of [the fix for restores](bug-restore-resolves-a-firing-page.md), which is kept because the old bug resolved a page during its incident. It delays no alert.
+
+**How it shows.** Every coordinator is down for about as long as a rule's `for`, and the store is intact. A value that is across when they return is UNCERTAIN with `unknown_past` until it is back or fires.
+The guarantees allow that only for a store that has gone backward. The checker allows it after any loss of every coordinator.
+
+**The cause.** A backup from the last term looks just like a store that nobody has written to since.
+
+**What was tried.** [Reminders](bug-recent-backup-calls-a-firing-alert-safe.md) show that a store has gone backward, but their absence does not show that it has not: none is sent for a wait, or for a long `for`,
+since that broke a bound on traffic. To drop the doubt without them would bring back a SAFE that lasts for all of a long `for`.
+
+**The test.** `a_value_that_crossed_during_a_long_outage_is_pending_if_the_store_is_intact` is expected to fail.
