@@ -1,11 +1,14 @@
-# A lone coordinator whose clock is a year ahead answers 503 until it hears a site
+# A lone coordinator whose clock was a year ahead answered 503 until it heard a site
 
-**Open.** It is what is left of [the lone coordinator that heard no site](bug-lone-coordinator-hears-no-site.md).
+**Fixed.** It was what was left of [the lone coordinator that heard no site](bug-lone-coordinator-hears-no-site.md).
 
-**How it shows.** The coordinator starts with a wall clock that is over a year past the last time in its store, and no site can reach it. It answers 503 in place of UNCERTAIN, and repeats no open page.
+**How it showed.** The coordinator started with a wall clock that was over a year past the last time in its store, and no site could reach it. It answered 503 in place of UNCERTAIN, and repeated no open page.
 
-**The cause.** It declines to go by such a clock, although epochs would rise. A term is named after the time, and can never be taken back, so every later term would be years ahead too.
+**The cause.** It declined to go by such a clock, although epochs would rise. A term is named after the time, and can never be taken back, so every later term would be years ahead too.
 
-**What would do.** It could serve under a term that is only a year past the store's, while keeping the doubtful time out of all that it stores and sends. That has not been tried.
+**The fix.** It goes by any wall clock that is not behind its store. Only one that is past the year 2200 would leave too few terms, and the coordinator then takes the time to be a year past its store's.
+To do that for every clock that is over a year ahead was rejected: the clock may be right and the store an old backup, and epochs would then go backward.
 
-**The test.** `a_lone_coordinator_that_hears_nobody_serves_although_its_clock_is_years_ahead` is expected to fail. The simulator excuses these starts.
+**The tests.** `a_lone_coordinator_that_hears_nobody_serves_although_its_clock_is_years_ahead` and `a_lone_coordinator_whose_clock_is_centuries_ahead_leaves_room_for_later_terms`. The simulator no longer excuses these starts.
+
+**The cost.** As for a clock that is days ahead, all later terms are ahead of the time by as much. Until the time has caught up, only the store and the sites keep epochs rising, and a later start must hear a site before it serves.

@@ -15,4 +15,4 @@ has no mark or the clock is outside those bounds, where nothing can say which ep
 **The cost.** A wall clock that is ahead at such a start puts all later terms ahead of the time by as much. Until the time has caught up, only the store and the sites keep epochs rising.
 
 **Review.** With no mark in the store, or a clock that is behind it, nothing says which epochs would rise, and 503 is right. A clock that is a year ahead would let them rise,
-so that case is [a known issue](bug-lone-coordinator-a-year-ahead.md) and no longer an exception.
+so that case is no exception, and was [mended later](bug-lone-coordinator-a-year-ahead.md).

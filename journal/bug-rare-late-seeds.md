@@ -1,6 +1,7 @@
-# Rare runs in which statuses are late
+# Rare runs in which statuses were late
 
-**Open.** Each plan is a known failure for lateness only. No cause is traced, and no fix was tried.
+**Fixed.** A sweep found three. Each has since been traced, and has a file of its own.
 
-- `lone-coordinator-whose-clock-steps-back-is-late`, from seed 880010161. A lone coordinator restarts while it is cut off from its only site, its clock steps back by 24 s, and a rule is added.
-  The UNCERTAIN that is due when the site's lease ends comes 3.1 s late, when the cut heals. The checker of `010f926` excused a lone coordinator that had heard no site.
+- Seed 880010161: [a lone coordinator whose clock steps back](bug-lone-coordinator-whose-clock-steps-back.md).
+- Seed 880001177: [links that heal delay a partial finding](bug-healing-links-delay-a-partial-finding.md).
+- Seed 880004693: [a key is doubted for another region](bug-key-is-doubted-for-another-region.md).

@@ -25,8 +25,11 @@ const CATCH_UP_MS: i64 = 3 * TOLERANCE_MS;
 /// One site's word is taken for a time that is at most this far ahead of a wall clock that may be right.
 const BORROW_AHEAD_MS: i64 = 60_000;
 
-/// A wall clock that nobody confirms is not believed if it is further than this ahead of the store: a year.
+/// A time that is doubtful puts a term no further ahead than this: a year.
 const UNCONFIRMED_AHEAD_MS: u64 = 365 * 86_400_000;
+
+/// A wall clock that is past the year 2200 is wrong, and a term that was named after it would leave few later ones.
+const ABSURD_MS: u64 = 230 * UNCONFIRMED_AHEAD_MS;
 
 /// The fleet's time moves toward the wall clocks by this many microseconds in each millisecond. That is ten times a
 /// poor crystal's drift, and slow enough for a site that is corrected once a minute to stay within the tolerance.
@@ -70,6 +73,7 @@ pub(crate) struct CoordinatorClock {
     /// Whether it goes by the word of a minority until more are heard. It leads on that time, but tells it to nobody.
     is_borrowed: bool,
     /// Whether it goes by its own wall clock, having heard nobody. It leads on that time too, and tells it to nobody.
+    /// It goes on leading while sites correct it, which takes seconds over a slow link.
     is_presumed: bool,
     /// The time of the only site, if its own was preferred with nothing to tell which is right.
     overruled_ms: u64,
@@ -179,8 +183,17 @@ impl CoordinatorClock {
 
     /// Steps to the time that most nodes have, and is set once they agree with it.
     fn take_time(&mut self, machine: Now, KnownFleet { nodes, is_lone, last_ms, term_ms }: KnownFleet) {
+        // It has begun a term on this time. A wall clock that has stepped since is no better, and may be behind that term.
+        // See the plan `lone-coordinator-whose-clock-steps-back-is-late`.
+        if self.is_presumed && self.votes.is_empty() {
+            return;
+        }
         let (has_waited, before) = (self.is_ready(machine), self.clock.offset_ms(machine));
         let mut times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
+        // A node on a jammed link can confirm no time, and must not keep the others from a majority. See the plan `900003299`.
+        if has_waited && times.iter().filter(|time| time.is_precise()).count() > 1 {
+            times.retain(|time| time.is_precise() || !time.has_echo() || time.confirms(before));
+        }
         // A fleet of two has no majority. A site that has kept the fleet's time knows best, and else the coordinator.
         let is_pair = nodes == 2 && times.len() == 1;
         // But not with a wall clock that is behind what the store has seen. See the plan `52013162-shrunk`.
@@ -213,10 +226,20 @@ impl CoordinatorClock {
         }
         // A lone coordinator may never hear a site, and owes UNCERTAIN all the same. A term that is named after a wall
         // clock which is ahead of the store is the latest, unless both have gone backward. An empty store says nothing.
-        let is_plausible = (last_ms.max(term_ms)..last_ms + UNCONFIRMED_AHEAD_MS)
-            .contains(&self.clock.read(machine).unix_ms);
-        self.is_presumed |= has_waited && self.votes.is_empty() && is_lone && last_ms > 0 && is_plausible;
-        self.is_presumed &= self.clock.offset_ms(machine) == before;
+        let (least_ms, wall_ms) = (last_ms.max(term_ms), self.clock.read(machine).unix_ms);
+        if has_waited
+            && self.votes.is_empty()
+            && is_lone
+            && last_ms > 0
+            && wall_ms >= least_ms
+            && !self.is_set
+        {
+            if wall_ms >= ABSURD_MS {
+                let guess_ms = least_ms + UNCONFIRMED_AHEAD_MS;
+                self.clock = Clock::new(guess_ms.cast_signed() - machine.steady_ms.cast_signed());
+            }
+            self.is_presumed = true;
+        }
     }
 
     /// Only one node of a larger fleet has been heard, and it disagrees. It may be a liar, and a time that is too late can

@@ -86,8 +86,16 @@ impl Bounds {
     /// The same, or else a slow network leaves no way to do better.
     pub fn confirms(self, offset_ms: i64) -> bool {
         let is_within = |upper_ms: i64| (self.lower_ms..=upper_ms).contains(&offset_ms);
-        self.agrees_with(offset_ms)
-            || self.upper_ms.is_some_and(|ms| ms - self.lower_ms <= SLOWEST_EXCHANGE_MS && is_within(ms))
+        self.agrees_with(offset_ms) || (self.is_precise() && self.upper_ms.is_some_and(is_within))
+    }
+
+    pub fn has_echo(self) -> bool {
+        self.upper_ms.is_some()
+    }
+
+    /// Whether the exchange was quick enough to confirm a time.
+    pub fn is_precise(self) -> bool {
+        self.upper_ms.is_some_and(|ms| ms - self.lower_ms <= SLOWEST_EXCHANGE_MS)
     }
 
     /// The best estimate of a clock that is certainly ahead of `offset_ms`.

@@ -153,11 +153,20 @@ fn a_lone_coordinator_that_hears_nobody_goes_by_a_wall_clock_that_its_store_make
     }
 }
 
-/// A known issue: see journal/bug-lone-coordinator-a-year-ahead.md.
 #[test]
-#[should_panic(expected = "it serves nothing")]
 fn a_lone_coordinator_that_hears_nobody_serves_although_its_clock_is_years_ahead() {
     assert!(knows_the_time_alone(24_000 * HOUR_MS, known(4, START_MS)), "it serves nothing");
+}
+
+#[test]
+fn a_lone_coordinator_whose_clock_is_centuries_ahead_leaves_room_for_later_terms() {
+    let machine = Machine { wall_error_ms: 3_000_000 * HOUR_MS, ..Machine::default() };
+    let mut clock = CoordinatorClock::new(machine.read(0));
+    for ms in [2_000, 3_000] {
+        clock.step(machine.read(ms), || Some(known(4, START_MS)), [].into_iter());
+        let ahead_ms = clock.clock().read(machine.read(ms)).unix_ms - START_MS;
+        assert!(clock.is_known() && ahead_ms / 86_400_000 == 365, "{ahead_ms}");
+    }
 }
 
 fn knows_the_time_alone(wall_error_ms: i64, fleet: KnownFleet) -> bool {

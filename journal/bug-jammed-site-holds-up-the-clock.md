@@ -1,0 +1,12 @@
+# A jammed site holds up a lone coordinator that starts on a wrong clock
+
+**Open.** It was 1.7 s late, and is now 43 ms late under a rare timing.
+
+**How it showed.** In seed 900003299, a lone coordinator started with a clock that was 2 s ahead. It heard three sites, of which one had a jammed link. It served nothing for 4 s.
+
+**The cause.** With its own clock outvoted, a majority needed all three sites. The jammed one's readings were too slow to confirm any time, and moved the clock only as far as their loose bounds allowed.
+
+**What is mended.** After the first second, if two nodes have given precise readings, one whose exchange was too slow has no vote. The plan `900003299` shows that.
+
+**What is left.** Setting the clock took 2 s and begins a new term, whose first cut waits another second for the jammed site. The plan `lone-coordinator-waits-for-a-jammed-site` is marked as a known failure.
+The cut cannot begin sooner, since the sites would be asked for ticks that have not ended.
