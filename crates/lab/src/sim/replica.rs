@@ -21,8 +21,6 @@ use crate::promises::Oversized;
 /// How long a transaction can wait in a stalled store and still take effect.
 const APPEND_PATIENCE_MS: u64 = 500;
 
-const YEAR_MS: u64 = 365 * 86_400_000;
-
 /// What a coordinator's process waits for.
 #[derive(Debug)]
 pub enum ReplicaTimer {
@@ -103,7 +101,7 @@ impl Replica {
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
         let stored = &outside.store.head().stored;
         let last_ms = stored.marks.values().map(|mark| mark.tick.end_ms()).max();
-        let is_likely = |ms: u64| (ms.max(stored.term.0 * 1000)..ms + YEAR_MS).contains(&now.unix_ms);
+        let is_likely = |ms: u64| now.unix_ms >= ms.max(stored.term.0 * 1000);
         outside.timeless_starts_ms.extend((!last_ms.is_some_and(is_likely)).then_some(outside.agenda.now_ms));
         let mut machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
         if !has_read_store {
