@@ -10,5 +10,8 @@
 
 **The test.** The plan `site-is-wiped-while-it-is-retired`, which fails without the fix. `a_retired_sites_mark_outlasts_takeovers_until_it_is_added_again` has the same with new leaders in between.
 
+The simulator dated the doubt about a disk from when its site could next be reached, even while it was retired. It now dates it from when the site is added again, as the guarantees do
+(the plan `checker-retired-site-returns-on-an-old-disk`). In `a_retired_site_that_returns_on_an_old_disk_is_in_doubt_for_one_window_only` the doubt lasts a second window, and that still fails.
+
 **What it cost.** One mark in the store for each retired name. A new machine that takes a retired site's name is UNCERTAIN with `lost_input` for a window, as it would be without the retirement:
 a retired site goes on taking records, so nobody can tell how recent the lost ones are. A new name avoids that. A leader of an earlier release still drops these marks.

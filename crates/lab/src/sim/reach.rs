@@ -188,7 +188,13 @@ impl World<'_> {
         faults.sort_by_key(|fault| fault.from_ms);
         for (index, ended_ms) in self.doubts.clone() {
             let FaultSpan { kind, until_ms, .. } = &mut self.outside.record.faults[index];
-            let delays = |other: &&FaultSpan| kind.site().is_some_and(|site| other.kind.muffles(site));
+            // A site that is retired is not heard either, until it is added again.
+            let was_retired = |other: &FaultSpan, site| {
+                other.kind == FaultKind::NotInFleet(site) && other.from_ms > 0 && other.until_ms < u64::MAX
+            };
+            let delays = |other: &&FaultSpan| {
+                kind.site().is_some_and(|site| other.kind.muffles(site) || was_retired(other, site))
+            };
             let heard_ms = faults.iter().filter(delays).fold(ended_ms, |heard_ms, other| {
                 if other.from_ms <= heard_ms + RELINK_MS { heard_ms.max(other.until_ms) } else { heard_ms }
             });

@@ -153,3 +153,13 @@ fn a_forgotten_key_is_owed_under_a_longer_window_only_if_its_site_returns_while_
     let broken = promises::check(&record).broken;
     assert!(broken.iter().any(|it| it.to_string().contains(r#"["quiet-7"] has owed Firing"#)), "{broken:#?}");
 }
+
+#[test]
+fn a_retired_site_that_returns_on_an_old_disk_is_in_doubt_for_one_window_only() {
+    let path = saved::folder().join("checker-retired-site-returns-on-an-old-disk.toml");
+    let mut record = sound(&Saved::load(&path).unwrap().plan);
+    let last = record.sightings.last().unwrap().status.epoch;
+    let from_ms = record.sightings.iter().find(|seen| seen.status.epoch == last).unwrap().at_ms;
+    record.sightings.retain(|seen| !(from_ms..from_ms + 5000).contains(&seen.at_ms));
+    assert_says(&promises::check(&record), "has owed Safe");
+}
