@@ -36,3 +36,5 @@ The simulator now draws long names with random letters, so that they fill its li
 
 `restarted-site-waits-for-the-next-beat`, in which a keyed rule is whole only at the next beat after a site's restart, passes under its own timings. Its timing 106 is saved as `restarted-site-is-whole-only-at-the-next-beat`.
 The checker calls that one wrong, because the UNCERTAIN comes a lease after a fault, though it lasts only 0.1 s.
+The restarted site's first update is large, and it states no further beat until that has been fetched. The query that makes up for the beat travels with the names of all pushed keys, sent a second time
+on a link that has only just started, and takes 1.2 s. With names that compress, the plan now passes under 300 timings. With random names, as it has now, it still fails under about one in 40. No fix was tried.
