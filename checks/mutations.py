@@ -441,10 +441,11 @@ def a_store_that_lost_no_edit_is_called_behind(record, truth):
 
 
 def a_mended_store_is_called_behind_for_3_s(record, truth):
-    owed = {(rule, (tick + 1) * 100) for rule, tick, due, _ in judge.waits(record, truth) if due == "SAFE"}
-    rule, start = middle((rule, start) for rule, start in sorted(owed) for lack in truth.lacks if 0 < start - lack.mended <= 100)
+    owed = [((tick + 1) * 100, rule) for rule, tick, due, _ in judge.waits(record, truth) if due == "SAFE"]
+    after = [(start - lack.mended, start, rule) for start, rule in owed for lack in truth.lacks if lack.mended < start]
+    _, start, rule = sorted(each for each in after if not truth.may_lack_an_edit(each[1], each[1] + PROMISE_MS))[0]
     for event in record["event"]:
-        if event["status"]["rule"] == rule and start - PROMISE_MS < event["at"] <= start + PROMISE_MS:
+        if event["status"]["rule"] == rule and event["at"] <= start + PROMISE_MS:
             event["status"] |= {"status": "UNCERTAIN", "reason_code": "store_behind"}
 
 
