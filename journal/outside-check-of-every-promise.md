@@ -7,7 +7,62 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
 Every run had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
-## What the latest runs found
+## From 928f132 on
+
+A third person, who wrote none of the product, ran every trial at its default length, on six cores of a machine whose disk other work shared. Each trial was started and judged by itself.
+
+- **A backup with pages waiting resolves a later incident at the webhook** (D4, P2, P4). `ambushes` showed it at 8976d67 and at 4e9b89a. The old resolution came during the incident, and a new page followed at once. The older judges excuse any repeat after a lost store.
+- **A grouped rule's own partial finding is untrue for 20 to 200 ms** (C1). No checker judged the side of that cut, so `promises.py` now adds up the batches that it names. In a trial whose every fault is a site that returns on an old disk,
+  one of 259 such cuts was untrue at 010f926: the rule said that nothing was across, and the next epoch had a key at ten times its limit on the same cut. No later run of real processes met it, but the simulator, asked for the same contradiction, had it in 2 of 600 seeds at 8976d67.
+  The rule's doubt was published while its keys were still open.
+- **A site that restarted on a full disk made its rules SAFE for a lease, and resolved their pages** (L4, D4). It was found by hand at 928f132, and the same steps held at 05e9f1e.
+- **A storm across a kill of the leader is still late** (B1, D1, P1). At 928f132, 3,730 of 30,100 checks failed, the first by 0.9 s. At 4e9b89a, 1,768 did, the first by 7 ms, and the first that Alertmanager heard was 1.5 s late. Other trials shared the cores both times.
+- **`groups.py` was late twice just after an edit of another rule** (D1, R1), at 928f132. A partial finding was published 1.8 s after its cut, and 125 ms late. An alert was 1.1 s late when the leader was then paused. Neither was traced, and the next seed held at 4e9b89a.
+- **A slow disk under etcd failed nine trials** at 928f132 and 8976d67, with 503 for seconds on end, and pages seconds late. Since [its fix](bug-slow-etcd-disk-stops-statuses.md), trials have held through syncs of up to 0.8 s.
+- At 928f132 untouched rules did not fire while the store lacked an edit, and `floods` put old keys in doubt. Both have held since their fixes.
+
+| Commit | Command | Seed | Result |
+|---|---|---|---|
+| 928f132 | `operations.py --older` 010f926, all 20 trials | 5100 | **7 broke a promise**: `floods`, and on a slow disk `runs-of-edits`, `edits-and-restarts`, `rolling-restart`, `restored-store`, `restored-under-a-leader` and `receivers-refuse`. No record was lost |
+| 928f132 | `operations.py --trial leader-without-receivers` | 4110 | Held |
+| 928f132 | `promises.py`, all but `lone` and `lone-ambushes` | 5100, 4101, 4102 | **12 of 18 failed.** `lost-stores`, `lone-short`, `disasters` and `ambushes` did not fire while an edit was lost. Eight failed only beside the check's own two faults, which are below |
+| 928f132 | `groups.py`; `storm.py` | 5101 | **Both were late** |
+| 010f926, 928f132 | The trial of old disks | 5100 | **C1 broke at 010f926.** Both also failed beside the check's own stalls |
+| 8976d67 | `promises.py`: `lone-short`, `lost-stores`, `lone` | 4101, 4102, 4103 | Held, through seven lost edits |
+| 8976d67 | `promises.py`, eight trials and that of old disks | 5101 | **4 broke a promise**: `ambushes`, and on a slow disk `duplicates`, `options-partitions` and the old disks. `disasters`, `lone-ambushes`, `lone-groups`, `clocks` and `options-failovers` held |
+| 8976d67 | `operations.py`, the four trials of an empty or restored store with a cold start | 5101 | Held |
+| 4e9b89a | `operations.py --older` 010f926, 16 trials | 5102 | Held, and every falsehood was caught |
+| 4e9b89a | `groups.py`; `storm.py` | 5103 | The first held. **The second was late** |
+| 4e9b89a | `promises.py`: `ambushes`, `failovers`, `lost-stores`, `maintenance`, `slow-rules` | 5102 | @A@ |
+| 05e9f1e | `operations.py`: `edits-and-restarts`, `floods`, `upgrade`, `rollback`, `lone-power-losses` | 5103 | @B@ |
+| 05e9f1e | `promises.py`: `duplicates`, `options-partitions`, `long-window`, and `--short` | 5103 | @C@ |
+
+### What was changed in the check
+
+- **A lost edit.** The judges demanded SAFE while the store lacked an edit, which the product must not say. Now, while the edits, backups and losses in a record prove such a lack, `store_behind` is required in place of SAFE, and is refused at any other time.
+  FIRING and its pages are owed as before, no page may resolve, and a ticket must be open. A rule that is added meanwhile need not be decided, but may not be SAFE. An administrator follows the runbook after 15 s, and draws nothing from the seed.
+  These judges fail 928f132, and catch nine falsehoods of their own.
+- **A key that returns during a flood** may be UNCERTAIN in `operations.py`, as W4 has always allowed. One that never left may not, and a falsehood shows that.
+- **The recorder stalled itself.** At the default length, Python's search for garbage stopped every client for up to 7 s, and answers were recorded late. It is turned off, and the worst such stall since was 0.4 s.
+- **A trial's clock began before its clients.** On busy cores the batches took 4 s to make, and the empty window was held against the product. A trial now begins with its first batch.
+
+The older mutations of `promises.py` were not run on these records. [The second review](review-of-the-stricter-checker.md#a-second-review) covers the earlier changes to the judges.
+
+### Tried by hand
+
+`checks/` judges none of B6, D8, S2, E4, L4, C5, W6, W7, R3, R5, P5, I5, K2, X1 to X3, X5, O3 to O5, or N3 to N13. These were tried on real processes, by scripts that were not kept.
+
+| Promises | What was done | Result |
+|---|---|---|
+| R3, R2 | Firing rules were removed and regrouped eight times, just before a kill of the leader or of all coordinators, with the webhook refusing, or with a site away | Held at 928f132 |
+| R5 | Five clients made 764 edits with keys and `If-Match`, through 12 kills and pauses of the leader | Held at 928f132: each took effect and was logged once |
+| S2, L4, N4 | A site's disk filled under an open page, and the leader and then the site restarted. Two sites got only late records | **L4 broke**, as above. All held at 05e9f1e |
+| I5 | 71,000 lines, through some 50 kills of `tail`, 39 rotations of both kinds, gzip, and 22 restarts of the site | Held at 8976d67 and 05e9f1e |
+| C5, E4, N6, N10, N11 | A group's count, the gaps between comments, `status --check`, an undeclared field on disk, and the replicas' metrics, once or twice each | Held at 05e9f1e |
+
+Four first attempts complained by the scripts' own mistakes: equal edits that are rightly accepted twice, a stale exact value, good records that ended an incident, and a batch that had become late while the disk was full.
+
+## What the runs from 74d5caf to 0e0628f found
 
 - **A store that loses one edit leaves every rule UNCERTAIN until an operator acts** (B1, D1, D3, D4, D5, R1). The trials of `promises.py` sometimes add a rule and then restore or wipe the store, and no operator comes.
   `lost-stores`, `lone`, `lone-short` and `lone-ambushes` failed at 74d5caf. In the first, nothing fired again, and 1,659 of 2,099 checks of the 3 s failed. 010f926 holds `lost-stores` and `lone-short` on the same seeds,
@@ -121,5 +176,5 @@ just before a coordinator's loss, which P4 allows. The others were not traced.
 
 ## What has not been run
 
-`storm.py` has not run since 3369c8e, nor `long-window-edits` since 627c24a. No older check ran at its default length but `storm.py`. Each row names its commit, and later fixes have not been through the whole check.
+Each row names its commit. The whole check has run at its default length only across 928f132 and 8976d67, and later fixes have been through parts of it. `long-window-edits` last ran at 928f132.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
