@@ -11,14 +11,15 @@ Every run had four or six cores of a busy machine. All are listed here, and none
 
 A third person, who wrote none of the product, ran every trial at its default length, on six cores of a machine whose disk other work shared. Each trial was started and judged by itself.
 
-- **A backup with pages waiting resolves a later incident at the webhook** (D4, P2, P4). `ambushes` showed it at 8976d67 and at 4e9b89a. The old resolution came during the incident, and a new page followed at once. The older judges excuse any repeat after a lost store.
-- **A grouped rule's own partial finding is untrue for 20 to 200 ms** (C1). No checker judged the side of that cut, so `promises.py` now adds up the batches that it names. In a trial whose every fault is a site that returns on an old disk,
+- **A backup with pages waiting resolves a later incident at the webhook** (D4, P2, P4). `ambushes` showed it at 8976d67, where the alert was firing, which is [fixed](bug-backup-repeats-a-resolution.md). At 4e9b89a the rule was UNCERTAIN, which is [open](bug-backup-resolves-while-uncertain.md). The older judges excuse any repeat after a lost store.
+- **A grouped rule's own partial finding was untrue for 20 to 200 ms** (C1). No checker judged the side of that cut, so `promises.py` now adds up the batches that it names. In a trial whose every fault is a site that returns on an old disk,
   one of 259 such cuts was untrue at 010f926: the rule said that nothing was across, and the next epoch had a key at ten times its limit on the same cut. No later run of real processes met it, but the simulator, asked for the same contradiction, had it in 2 of 600 seeds at 8976d67.
-  The rule's doubt was published while its keys were still open.
+  The rule's doubt was published while its keys were still open. It has since been [fixed](bug-own-finding-comes-before-its-keys.md).
 - **A site that restarted on a full disk made its rules SAFE for a lease, and resolved their pages** (L4, D4). It was found by hand at 928f132, and the same steps held at 05e9f1e.
 - **A storm across a kill of the leader is still late** (B1, D1, P1). At 928f132, 3,730 of 30,100 checks failed, the first by 0.9 s. At 4e9b89a, 1,768 did, the first by 7 ms, and the first that Alertmanager heard was 1.5 s late. Other trials shared the cores both times.
 - **`groups.py` was late twice just after an edit of another rule** (D1, R1), at 928f132. A partial finding was published 1.8 s after its cut, and 125 ms late. An alert was 1.1 s late when the leader was then paused. Neither was traced, and the next seed held at 4e9b89a.
-- **A slow disk under etcd failed nine trials** at 928f132 and 8976d67, with 503 for seconds on end, and pages seconds late. Since [its fix](bug-slow-etcd-disk-stops-statuses.md), trials have held through syncs of up to 0.8 s.
+- **A key fired 180 ms late while the leader was cut off from sites** (B1, D1), once, in `options-partitions` at 05e9f1e. Nothing stalled near it. It was not traced.
+- **A slow disk under etcd failed nine trials** at 928f132 and 8976d67, with 503 for seconds on end, and pages seconds late. Since [its fix](bug-slow-etcd-disk-stops-statuses.md), one has failed, by 0.4 s, and the others held through syncs of up to 0.8 s.
 - At 928f132 untouched rules did not fire while the store lacked an edit, and `floods` put old keys in doubt. Both have held since their fixes.
 
 | Commit | Command | Seed | Result |
@@ -33,9 +34,9 @@ A third person, who wrote none of the product, ran every trial at its default le
 | 8976d67 | `operations.py`, the four trials of an empty or restored store with a cold start | 5101 | Held |
 | 4e9b89a | `operations.py --older` 010f926, 16 trials | 5102 | Held, and every falsehood was caught |
 | 4e9b89a | `groups.py`; `storm.py` | 5103 | The first held. **The second was late** |
-| 4e9b89a | `promises.py`: `ambushes`, `failovers`, `lost-stores`, `maintenance`, `slow-rules` | 5102 | @A@ |
-| 05e9f1e | `operations.py`: `edits-and-restarts`, `floods`, `upgrade`, `rollback`, `lone-power-losses` | 5103 | @B@ |
-| 05e9f1e | `promises.py`: `duplicates`, `options-partitions`, `long-window`, and `--short` | 5103 | @C@ |
+| 4e9b89a | `promises.py`: `ambushes`, `failovers`, `lost-stores`, `maintenance`, `slow-rules` | 5102 | **`ambushes` broke a promise.** So did `maintenance`, on a slow disk: a recovery was 0.4 s late, and once no replica answered for 3 s. The other three held |
+| 05e9f1e | `operations.py`: `edits-and-restarts`, `floods`, `upgrade`, `rollback`, `lone-power-losses` | 5103 | Held |
+| 05e9f1e | `promises.py`: `duplicates`, `options-partitions`, `long-window`, and `--short` | 5103 | **`options-partitions` was late once.** The others held (`--short` with its own seed) |
 
 ### What was changed in the check
 
