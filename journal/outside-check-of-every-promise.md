@@ -18,7 +18,7 @@ A third person, who wrote none of the product, ran every trial at its default le
 - **A site that restarted on a full disk made its rules SAFE for a lease, and resolved their pages** (L4, D4). It was found by hand at 928f132, and the same steps held at 05e9f1e.
 - **A storm across a kill of the leader is still late** (B1, D1, P1). At 928f132, 3,730 of 30,100 checks failed, the first by 0.9 s. At 4e9b89a, 1,768 did, the first by 7 ms, and the first that Alertmanager heard was 1.5 s late. Other trials shared the cores both times.
 - **`groups.py` was late twice just after an edit of another rule** (D1, R1), at 928f132. A partial finding was published 1.8 s after its cut, and 125 ms late. An alert was 1.1 s late when the leader was then paused. Neither was traced, and the next seed held at 4e9b89a.
-- **A key fired 180 ms late while the leader was cut off from sites** (B1, D1), once, in `options-partitions` at 05e9f1e. Nothing stalled near it. It was not traced.
+- **A key fired 180 ms late while the leader was cut off from sites** (B1, D1), once, in `options-partitions` at 05e9f1e. It too came just after an edit of another rule, and all three are [open](bug-key-is-late-after-an-edit.md).
 - **A slow disk under etcd failed nine trials** at 928f132 and 8976d67, with 503 for seconds on end, and pages seconds late. Since [its fix](bug-slow-etcd-disk-stops-statuses.md), one has failed, by 0.4 s, and the others held through syncs of up to 0.8 s.
 - At 928f132 untouched rules did not fire while the store lacked an edit, and `floods` put old keys in doubt. Both have held since their fixes.
 
