@@ -37,6 +37,7 @@ A third person, who wrote none of the product, ran every trial at its default le
 | 4e9b89a | `promises.py`: `ambushes`, `failovers`, `lost-stores`, `maintenance`, `slow-rules` | 5102 | **`ambushes` broke a promise.** So did `maintenance`, on a slow disk: a recovery was 0.4 s late, and once no replica answered for 3 s. The other three held |
 | 05e9f1e | `operations.py`: `edits-and-restarts`, `floods`, `upgrade`, `rollback`, `lone-power-losses` | 5103 | Held |
 | 05e9f1e | `promises.py`: `duplicates`, `options-partitions`, `long-window`, and `--short` | 5103 | **`options-partitions` was late once.** The others held (`--short` with its own seed) |
+| 8ac7868 | `promises.py`: `ambushes`, after the fix for the backup's resolution | 5101, 5102 | The first held. **The second failed again** in the same judge |
 
 ### What was changed in the check
 
