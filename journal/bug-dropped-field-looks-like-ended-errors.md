@@ -7,8 +7,7 @@
 | The records | One story | The other | The answer |
 |---|---|---|---|
 | A minority have `x`, and then none | Errors ended | A shipper dropped `x` | SAFE |
-| From the site's start all have `x` and all count, and within an hour none has it | The site began in an incident | A shipper dropped `x` in an incident | SAFE, and the site logs a warning |
-| The same, after over an hour | A very long first incident | A shipper dropped `x` | UNCERTAIN |
+| From the site's start most have `x`, and then none | The site began in an incident | A shipper dropped `x` | UNCERTAIN |
 | `x` comes now and then; much later `y` does | Another kind of event | `x` was renamed while none came | SAFE |
 | None has ever had `x` | There has been no error | The rule file misspells it | SAFE |
 | `x` ends just as `y` begins, in as many records | A release ends the errors and adds a field | `x` was renamed | UNCERTAIN |
@@ -17,6 +16,11 @@
 **The choice.** Where the healthy story is an everyday one, the answer is SAFE, since a fleet with a rare field must not be UNCERTAIN after each incident. Where it takes a coincidence, the answer is UNCERTAIN, which hides nothing.
 [The runbook](../docs/guides/runbook.md#a-rule-does-not-fire) says how to look for a field that is not there.
 
+**What was tried for the second row.** For a while a field counted as dropped only if the rules had counted under half of the records that had it, or it had been there for an hour. That ended the needless doubt, and made a rule SAFE
+whose field was really dropped in that hour: any `sum` with no `where` counts every record. A false SAFE is worse, so it was taken out again (`a_field_that_most_records_had_is_missed_once_it_is_dropped_however_young_the_site_is`).
+Nothing else tells the two apart. The alert is firing in both, and the other fields can be the same in both. Another site that has the field already keeps the rule from being blind.
+
 **What would mend it.** Only knowledge from outside the records, such as a way to declare that a field is required. That would be a new feature of the rule file.
 
 **Test.** `a_field_that_a_minority_of_records_had_is_missed_once_it_is_dropped` is expected to fail. `errors_that_end_are_no_rename_although_new_names_come` requires the opposite of the same records.
+For the second row, `a_field_that_only_errors_have_is_not_missed_although_the_site_began_in_an_incident` is expected to fail.

@@ -1,6 +1,6 @@
-# Some renamed fields go unnoticed, and one healthy field passes for renamed
+# Some renamed fields go unnoticed
 
-**Fixed.**
+**Fixed.** The healthy field in the table's second row is [still open](bug-dropped-field-looks-like-ended-errors.md).
 
 **How it showed.** These were left of [a renamed field that is SAFE](bug-renamed-field-is-safe.md). The first three tests are in `site/src/writer/tests/uncounted.rs`, and the last is a story.
 
@@ -18,8 +18,6 @@ still logs its health checks.
 `window/renames.rs` looks for a name that begins as a field ends and takes over its share of the records. [The reference](../docs/reference/rules.md#a-field-that-has-gone) has the numbers.
 The site's report says that the field is renamed, and that makes the rule blind although other sites have the field.
 
-A field that stops with nothing in its place has gone only if it is known to belong to ordinary records: the rules counted under half of those that had it, or it has been there for an hour.
-
 **A wrong guess.** The first version took a new name that had come *beside* an error's code for its successor, once the errors had been over for long enough. The two together must keep the field's old share while both come
 (`errors_that_end_are_no_rename_although_new_names_come`).
 
@@ -27,6 +25,5 @@ A field that stops with nothing in its place has gone only if it is known to bel
 `one_sites_rename_keeps_a_rule_blind_through_a_takeover_an_edit_and_a_restart_until_it_is_mended`. The story in the table now has its site say that the field is renamed. Without that it is the drained site's, which must be SAFE.
 
 **Cost.** Each write to the log has 4 more bytes, and 5 to 7 for each undeclared name, in a place that older releases skip. A report has one more bit for each rule that lacks records, in version 6 of the wire.
-A site saves checkpoints during the first hour of a field whose records the rules all count. Such a field, if dropped in that hour, now gets only a warning in the site's log.
 
 **What is left** is [what no site can tell apart](bug-dropped-field-looks-like-ended-errors.md).

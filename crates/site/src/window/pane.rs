@@ -17,8 +17,6 @@ pub struct Pane {
     pub(super) offered: Offered,
     /// For each field, how many of the records have it; or nothing, if only the sums are known.
     pub(super) with_field: Vec<u64>,
-    /// For each field, at most how many of those some rule that reads it has counted.
-    pub(super) counted: Vec<u64>,
     names: Names,
 }
 
@@ -66,10 +64,8 @@ impl Pane {
     pub fn add(&mut self, other: &Self) {
         add(&mut self.sums, &other.sums);
         self.offered += other.offered;
-        for (own, more) in [(&mut self.with_field, &other.with_field), (&mut self.counted, &other.counted)] {
-            own.resize(own.len().max(more.len()), 0);
-            own.iter_mut().zip(more).for_each(|(records, more)| *records += more);
-        }
+        self.with_field.resize(self.with_field.len().max(other.with_field.len()), 0);
+        self.with_field.iter_mut().zip(&other.with_field).for_each(|(records, more)| *records += more);
         self.names.add(&other.names);
         self.keyed.resize_with(self.keyed.len().max(other.keyed.len()), Rows::default);
         for (rows, more) in self.keyed.iter_mut().zip(&other.keyed) {
@@ -104,26 +100,12 @@ impl Pane {
             |column: &Vec<i64>| column.iter().filter(|value| **value != Batch::ABSENT).count() as u64;
         pane.with_field = batch.columns.iter().map(present).collect();
         rules.accumulate(batch, &mut pane.sums);
-        pane.counted = vec![0; pane.with_field.len()];
-        for rule in rules.rules() {
-            let counted = if rule.is_keyed() {
-                let (rows, counted) = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
-                pane.keyed.push(rows);
-                counted
-            } else {
-                records_behind(rule.pane_indexes.iter().map(|&index| pane.sums[index]))
-            };
-            for &field in &rule.fields {
-                pane.counted[field] = pane.counted[field].saturating_add(counted).min(pane.with_field[field]);
-            }
+        for rule in rules.rules().iter().filter(|rule| rule.is_keyed()) {
+            let rows = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
+            pane.keyed.push(rows);
         }
         pane
     }
-}
-
-/// At most how many records have added to every one of these sums, if none took away: for a ratio of errors, the errors.
-fn records_behind(sums: impl Iterator<Item = i128>) -> u64 {
-    sums.map(|sum| sum.unsigned_abs().try_into().unwrap_or(u64::MAX)).min().unwrap_or_default()
 }
 
 /// A pane that adds nothing to any keyed rule.
@@ -134,11 +116,9 @@ impl From<Vec<i128>> for Pane {
 }
 
 impl Rows {
-    /// Also gives the [`records_behind`] them.
-    fn of(rule: &Rule, batch: &Batch, max_bytes: usize) -> (Self, u64) {
-        let (mut rows, mut packed, mut counted) = (Self::default(), Vec::new(), 0u64);
+    fn of(rule: &Rule, batch: &Batch, max_bytes: usize) -> Self {
+        let (mut rows, mut packed) = (Self::default(), Vec::new());
         rows.has_keyless = rule.accumulate_groups(batch, |key, sums| {
-            counted = counted.saturating_add(records_behind(sums.iter().copied()));
             if key.as_bytes().len() > rule.key_limits.max_key_bytes {
                 rows.has_long_key = true;
             } else if rows.bytes.len() <= max_bytes {
@@ -148,7 +128,7 @@ impl Rows {
                 varint::put_bytes(&mut rows.bytes, &packed);
             }
         });
-        (rows, counted)
+        rows
     }
 
     /// Whether any record had a key, watched or not.

@@ -2,8 +2,8 @@
 //!
 //! A record that lacks a field counts for no rule that reads it, so such a rule would be SAFE on an empty window. But a
 //! field that seldom comes, such as an error's code, is missing from a healthy fleet's windows too. So a field has gone
-//! if a new name has taken its place (see `renames`). Without one, it has gone only if it is known to belong to ordinary
-//! records, most records had it, it is not known to come and go, and the records that lack it are not of another kind.
+//! if a new name has taken its place (see `renames`). Without one, it has gone only if most records had it, it is not known
+//! to come and go, and the records that lack it are not of another kind.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -26,10 +26,6 @@ pub(super) const ABSENT_RECORDS_IF_NEVER_BEFORE: u64 = 5;
 pub(super) const ABSENT_TICKS: u64 = 1000 / TICK_MS;
 /// A field that is back for a day has earned a fresh start.
 const STEADY_TICKS: u64 = 86_400_000 / TICK_MS;
-/// A field that most records have had for this long is taken to be no incident's.
-pub(super) const HOUR_TICKS: u64 = 3_600_000 / TICK_MS;
-/// The log goes back further than this, whatever the rules are.
-const LOGGED_TICKS: u64 = 60_000 / TICK_MS;
 
 /// What is known of each declared field, by name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,9 +33,6 @@ pub(super) struct Presence {
     histories: BTreeMap<String, History>,
     successors: BTreeMap<String, Successors>,
     seen: Seen,
-    /// Whether the next records follow others that no log or checkpoint has. A field that might have been an
-    /// incident's would have left a checkpoint: see [`Self::has_a_burst`].
-    has_unknown_past: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -48,10 +41,6 @@ struct History {
     with: u64,
     without: u64,
     ticks: u64,
-    /// At most how many of those that had it a rule has counted.
-    counted: u64,
-    /// Whether it is known to be in ordinary records, and not only in an incident's.
-    is_ordinary: bool,
     /// The last tick at which it came, and how many records have lacked it since.
     last: Option<Tick>,
     lacking: u64,
@@ -63,7 +52,7 @@ struct History {
     gone_since: Option<Tick>,
     /// The [`bit`] of each field that has been in one record with it.
     companions: u128,
-    /// When it first came, or last came back from an absence.
+    /// When it last came back from an absence.
     back_since: Tick,
     absences: Absences,
 }
@@ -86,21 +75,13 @@ struct Count {
 }
 
 impl History {
-    /// Of the records `with` it, so many are `counted`. Of those `without`, so many are `alike`: not of another kind of log.
-    fn push(
-        &mut self,
-        tick: Tick,
-        [with, counted]: [u64; 2],
-        [without, alike]: [u64; 2],
-        has_successor: bool,
-    ) {
+    /// Of the records `without` it, so many are `alike`: not of another kind of log.
+    fn push(&mut self, tick: Tick, with: u64, without: u64, alike: u64) {
         if with > 0 {
             if self.is_absent {
                 let is_first = self.gone_since.is_some() && self.absences == Absences::None;
                 let absences = if is_first { Absences::One } else { Absences::ComesAndGoes };
-                *self = Self { absences, back_since: tick, is_ordinary: self.is_ordinary, ..Self::default() };
-            } else if self.last.is_none() {
-                self.back_since = tick;
+                *self = Self { absences, back_since: tick, ..Self::default() };
             } else if tick.since(self.back_since) >= STEADY_TICKS {
                 self.absences = Absences::None;
             }
@@ -108,9 +89,6 @@ impl History {
             self.without = self.without.saturating_add(without).saturating_add(self.lacking);
             self.ticks = self.ticks.saturating_add(u64::from(self.last != Some(tick)));
             (self.last, self.lacking, self.lacking_alike) = (Some(tick), 0, 0);
-            self.counted = self.counted.saturating_add(counted);
-            self.is_ordinary |= self.is_usual()
-                && (self.counted < self.with / 2 || tick.since(self.back_since) >= HOUR_TICKS);
         } else if without > 0 {
             self.lacking = self.lacking.saturating_add(without);
             self.lacking_alike = self.lacking_alike.saturating_add(alike);
@@ -118,7 +96,7 @@ impl History {
                 self.last_lacked = tick;
             }
             self.is_absent |= self.is_too_long_without(self.lacking_alike, tick);
-            if self.is_absent && self.is_relied_on() && (self.is_ordinary || has_successor) {
+            if self.is_absent && self.is_relied_on() {
                 self.gone_since.get_or_insert(tick);
             }
         }
@@ -204,13 +182,11 @@ impl Presence {
         let fields = || rules.fields().iter().map(|field| &field.name).zip(pane.with_field.iter().copied());
         let new_names = &self.seen.push(tick, records, pane.names().counts());
         let names = pane.names().counts().unwrap_or(&no_names);
-        let has_unknown_past = std::mem::take(&mut self.has_unknown_past);
         let now = self.counts(fields());
         let earlier = self.counts(fields().map(|(name, _)| (name, self.history_of(name).with)));
         let usual: Vec<_> = fields().filter(|(name, _)| self.history_of(name).is_usual()).collect();
-        for (index, (name, with)) in fields().enumerate() {
+        for (name, with) in fields() {
             let mut history = self.history_of(name);
-            history.is_ordinary |= has_unknown_past && with > records / 2;
             // Two fields that together outnumber the records were both in some of them.
             let together = now.iter().filter(|other| with + other.with > records);
             let companions = together.fold(0, |all, other| all | other.bit);
@@ -229,21 +205,7 @@ impl Presence {
                 let older = self.seen.usual().filter(|it| !new_names.contains(it));
                 kept(declared.chain(older.map(|it| names.get(&it).copied().unwrap_or_default())), records)
             });
-            let (counted, without) = (pane.counted.get(index).copied(), records.saturating_sub(with));
-            let was_there = !history.is_absent && history.is_relied_on();
-            history.push(
-                tick,
-                [with, counted.unwrap_or_default()],
-                [without, alike],
-                successors.takeover().is_some(),
-            );
-            if was_there && history.is_absent && history.gone_since.is_none() {
-                tracing::warn!(
-                    field = name,
-                    "records no longer have a field that only records which its rules count have had; \
-                     this is taken for the end of an incident, so if a shipper has dropped it, mend the shipper"
-                );
-            }
+            history.push(tick, with, records.saturating_sub(with), alike);
             history.companions |= companions;
             *entry(&mut self.histories, name) = history;
         }
@@ -283,24 +245,17 @@ impl Presence {
         self.successors.retain(|name, _| is_declared(name));
     }
 
-    /// Records, before the first push, that the log's first batches were removed for their age.
-    pub fn note_removed(&mut self) {
-        self.has_unknown_past = true;
-    }
-
     /// How many fields have gone. One that a name has replaced may count twice.
     pub fn gone_fields(&self) -> usize {
         let gone = self.histories.values().filter(|history| history.gone_since.is_some());
         gone.count() + self.successors.values().filter_map(Successors::takeover).count()
     }
 
-    /// Whether a field would pass for a usual one, were it not known to come and go, or to be younger than an hour.
-    pub fn has_a_burst(&self, tick: Tick) -> bool {
-        self.histories.values().filter(|history| history.is_usual()).any(|history| {
-            let is_young =
-                !history.is_ordinary && !history.is_absent && tick.since(history.back_since) >= LOGGED_TICKS;
-            history.absences == Absences::ComesAndGoes || is_young
-        })
+    /// Whether a field would pass for a usual one, were it not known to come and go.
+    pub fn has_a_burst(&self) -> bool {
+        self.histories
+            .values()
+            .any(|history| history.absences == Absences::ComesAndGoes && history.is_usual())
     }
 
     /// Adds to what a keyed rule's table knows: `None` if this site sees records with all the fields of `rule`.

@@ -9,16 +9,15 @@ use safezone_ingest::Name;
 use safezone_protocol::{TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::presence::{
-    ABSENT_RECORDS, ABSENT_RECORDS_IF_NEVER_BEFORE, ABSENT_TICKS, HOUR_TICKS, USUAL_RECORDS,
-};
+use super::presence::{ABSENT_RECORDS, ABSENT_RECORDS_IF_NEVER_BEFORE, ABSENT_TICKS, USUAL_RECORDS};
 
 /// Bounds what made-up names can cost.
 const MAX_SEEN: usize = 4096;
 const MAX_CANDIDATES: usize = 16;
 /// A field's share of the records is that of about its last so many.
 const RECENT_RECORDS: u64 = 1000;
-const FORGET_TICKS: u64 = 86_400_000 / TICK_MS;
+const HOUR_TICKS: u64 = 3_600_000 / TICK_MS;
+const FORGET_TICKS: u64 = 24 * HOUR_TICKS;
 
 /// The undeclared names that a site has met.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
