@@ -27,3 +27,6 @@ The site's report says that the field is renamed, and that makes the rule blind 
 **Cost.** Each write to the log has 4 more bytes, and 5 to 7 for each undeclared name, in a place that older releases skip. A report has one more bit for each rule that lacks records, in version 6 of the wire.
 
 **What is left** is [what no site can tell apart](bug-dropped-field-looks-like-ended-errors.md).
+
+**Attacked.** With healthy records that gain a field, and with made-up names. That found [two mistakes](bug-commoner-name-passes-for-a-rename.md). The bounds held: a write logs at most 512 names, in about the bytes that they came in,
+and a site keeps under 4,608 names, and 16 candidates for each field. Values and keys of groups play no part.

@@ -38,25 +38,30 @@ impl Seen {
             return Vec::new();
         };
         if tick >= self.next_sweep {
-            let keep_ticks = if self.names.len() < MAX_SEEN { FORGET_TICKS } else { HOUR_TICKS };
-            self.names.retain(|_, (_, last)| tick.since(*last) < keep_ticks);
+            self.names.retain(|_, (_, last)| tick.since(*last) < FORGET_TICKS);
             self.next_sweep = tick + HOUR_TICKS;
+        }
+        if self.names.len() >= MAX_SEEN {
+            self.forget_rarer_half();
         }
         let mut new = Vec::new();
         for (&name, &count) in counts {
-            let has_room = self.names.len() < MAX_SEEN;
-            match self.names.get_mut(&name) {
-                Some(seen) => *seen = (seen.0.saturating_add(count), tick),
-                None if has_room => {
-                    self.names.insert(name, (count, tick));
-                    new.extend((self.known_records >= USUAL_RECORDS).then_some(name));
-                }
-                None => {}
-            }
+            let (records, last) = self.names.entry(name).or_insert_with(|| {
+                new.extend((self.known_records >= USUAL_RECORDS).then_some(name));
+                (0, tick)
+            });
+            (*records, *last) = (records.saturating_add(count), tick);
         }
         self.records = self.records.saturating_add(records);
         self.known_records = self.known_records.saturating_add(records);
         new
+    }
+
+    /// A scanner's made-up names must not leave a rename without room.
+    fn forget_rarer_half(&mut self) {
+        let mut names = Vec::from_iter(std::mem::take(&mut self.names));
+        names.sort_unstable_by_key(|&(name, seen)| (seen, name));
+        self.names.extend(names.into_iter().rev().take(MAX_SEEN / 2));
     }
 
     /// The next names may have been there all along: an older release did not log them, or they were declared.
@@ -122,8 +127,9 @@ struct Candidate {
     /// The field's share before the name came, and that of the two together from then until the field last came.
     expected: Share,
     together: Share,
-    /// How many records have had it since the last that had the field.
-    alone: u64,
+    /// Its share since it began, or since the field last came. Were the records before it counted too, any commoner name would
+    /// rise through the field's share. See `a_name_that_every_record_gains_soon_after_errors_have_ended_is_no_rename`.
+    alone: Share,
     taken_over: Option<Takeover>,
 }
 
@@ -171,9 +177,10 @@ impl Successors {
         }
         for candidate in &mut self.candidates {
             let count = names.get(&candidate.name).map_or(0, |&count| count.min(alike));
-            candidate.alone = candidate.alone.saturating_add(count);
+            candidate.alone.add(count, records);
             if with > 0 {
-                candidate.together.add(with.saturating_add(std::mem::take(&mut candidate.alone)), since_last);
+                let alone = std::mem::take(&mut candidate.alone);
+                candidate.together.add(with.saturating_add(alone.with), since_last);
             }
             if count == 0 {
                 continue;
@@ -184,13 +191,13 @@ impl Successors {
                 takeover.is_rename = takeover.is_rename || kept(count) >= Kept::Half;
                 continue;
             }
-            let is_in_place = Share { with: candidate.alone, of: self.lacking }.is_near(candidate.expected)
-                || arrival.is_relied_on && candidate.alone > self.lacking_alike / 2;
+            let is_in_place = candidate.alone.is_near(candidate.expected)
+                || arrival.is_relied_on && candidate.alone.with > self.lacking_alike / 2;
             // A name that came on top of the field, and not in place of it, is another field.
             let is_extra =
                 candidate.together.with >= ABSENT_RECORDS && !candidate.together.is_near(candidate.expected);
             let few = if arrival.is_constant { ABSENT_RECORDS_IF_NEVER_BEFORE } else { ABSENT_RECORDS };
-            if !is_in_place || is_extra || candidate.alone < few {
+            if !is_in_place || is_extra || candidate.alone.with < few {
                 continue;
             }
             // A count that was only just across is back within a second. So there is no wait if the records have changed
@@ -229,7 +236,7 @@ impl Successors {
                 last: first,
                 expected,
                 together,
-                alone: 0,
+                alone: Share::default(),
                 taken_over: None,
             });
         }

@@ -290,6 +290,39 @@ fn errors_that_end_are_no_rename_although_new_names_come() {
 }
 
 #[test]
+fn a_name_that_every_record_gains_soon_after_errors_have_ended_is_no_rename() {
+    let traced = "{\"host\": \"a\", \"trace\": 1}\n";
+    for calm_seconds in 0..5 {
+        let mut site = Site::new(ERRORS);
+        site.ever_misses(5, &format!("{WITH_X}{}", NEITHER.repeat(9)));
+        site.ever_misses(calm_seconds, &NEITHER.repeat(10));
+        assert_eq!(site.ever_misses(5, &traced.repeat(10)), (false, false), "after {calm_seconds} s");
+    }
+}
+
+#[test]
+fn a_rename_is_noticed_after_a_scanner_has_made_up_thousands_of_names() {
+    let (mut site, others) = (Site::new(ERRORS), NEITHER.repeat(4));
+    for batch in 0..50 {
+        let made_up: String = (0..100).map(|nth| format!("\"q{batch}-{nth}\": 1, ")).collect();
+        site.take(&format!("{WITH_X}{others}{{{made_up}\"host\": \"a\"}}"));
+        site.uncounted();
+    }
+    assert_eq!(site.ever_misses(2, &format!("{WITH_X}{others}")), (false, false));
+    assert_eq!(site.ever_misses(4, &format!("{RENAMED}{others}")), (true, true));
+}
+
+/// A known issue: these are also the records of a rename.
+#[test]
+#[should_panic(expected = "it passes for a rename")]
+fn a_name_that_a_visitor_sends_as_often_as_errors_came_is_no_rename() {
+    let (mut site, others) = (Site::new(ERRORS), NEITHER.repeat(4));
+    site.ever_misses(5, &format!("{WITH_X}{others}"));
+    let (_, is_renamed) = site.ever_misses(4, &format!("{{\"host\": \"a\", \"made-up\": 1}}\n{others}"));
+    assert!(!is_renamed, "it passes for a rename");
+}
+
+#[test]
 fn a_name_that_is_null_in_healthy_records_is_counted_only_where_it_has_a_value() {
     let mut site = Site::new(ERRORS);
     site.ever_misses(5, &(WITH_X.to_owned() + &"{\"host\": \"a\", \"x\": null}\n".repeat(4)));
