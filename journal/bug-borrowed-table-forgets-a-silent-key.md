@@ -12,3 +12,5 @@ One of those keys was then neither watched nor in doubt, so it would have been S
 **Test.** `a_key_that_was_turned_away_is_still_doubted_when_the_sums_come_from_another_rules_table`.
 
 **Cost.** After such edits, the doubt of a table that is over its bound can cover keys that it has never seen.
+
+**Attacked.** By reading. The fix can only keep a doubt that would have been dropped, and that doubt still ends when the keys would have been forgotten. A restart during the fill takes the doubting side.

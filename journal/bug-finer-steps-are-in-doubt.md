@@ -19,3 +19,6 @@ A record early in that minute and one late in it leave the site in the same stat
 **What is left to try.** The old step bounds what is missing. A site could report that bound for each key, and the rule would then be in doubt only when the missing part could decide it. That needs new bytes on the wire, and a change to the kernel.
 
 **Test.** `a_keyed_window_that_is_shortened_to_finer_steps_is_never_in_doubt` is expected to fail.
+
+**The fix, attacked.** After a checkpoint of the release before, which has no finer steps, a shortened rule without keys still says `short_log`, and is exact otherwise
+(`a_window_that_the_release_before_saved_has_no_finer_steps_and_says_so_when_it_is_shortened`). By reading, a running rule never reads the finer steps, and they leave memory as they leave their window.

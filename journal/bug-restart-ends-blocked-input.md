@@ -12,3 +12,6 @@ If its disk is still full, it counts as refusing without waiting for a shipper t
 **Tests.** `input_stays_blocked_through_a_restart_until_a_batch_is_taken` and `a_restarted_site_that_refuses_nothing_is_blocked_for_only_a_lease`.
 
 **Cost.** A blocked site that is mended and restarted stays UNCERTAIN and not ready until its first batch, or for a lease. The state has one more field, which older releases ignore. A disk that hangs can save nothing, and there a restart still forgets.
+
+**Attacked.** By reading, for ways to stay blocked wrongly. A saved refusal that is out of date lasts a lease at most, and a batch in the log after the save cancels it. The fault for a full disk is set only while under 1 MiB is free,
+and ends with the first batch or as soon as there is room. Only a site that restarts more often than once a lease, and takes no batch, stays blocked for longer.

@@ -64,3 +64,25 @@ fn an_old_table_is_converted_by_the_builder_of_the_fill_and_not_by_the_edit() {
     site.build_fill();
     assert!(!site.window.tables.owes_a_conversion());
 }
+
+#[test]
+fn a_window_that_the_release_before_saved_has_no_finer_steps_and_says_so_when_it_is_shortened() {
+    let over = |ticks| rules(&[("sum(x)", ticks, "")]);
+    let mut site = Site::new(over(864_000));
+    site.take("a", 1);
+    site.tick = site.tick + 18_000;
+    site.seal();
+    let saved = postcard::from_bytes(&site.window.save().as_the_release_before()).unwrap();
+    site.window = Window::restore(saved, site.window.rules(), LogId(1)).unwrap();
+    site.window.install(over(36_000), site.tick);
+    site.seal();
+    let fill = site.build_fill_from(site.tick - RECORD_TICKS);
+    fill.into_iter().for_each(|fill| site.window.handle_filled(fill));
+    let step = |_| {
+        site.tick = site.tick + 50;
+        site.seal().caveats
+    };
+    let mut caveats: Vec<_> = (0..400).map(step).collect();
+    caveats.dedup();
+    assert_eq!(caveats, [vec![], vec![(0, Caveat::ShortLog)], vec![]]);
+}
