@@ -19,4 +19,7 @@ Beyond those, or for lines that an older release sent, `tail` warns and goes on 
 A running `tail` still has the replaced file open. If the new file was moved over it, and each of the last 256 lines has no uncommon word that the old line in its place lacked, it is the old log masked (`masked.rs`).
 `a_file_of_as_many_new_lines_that_is_moved_over_the_log_is_sent` shows that the number of lines alone decides nothing.
 
-**The cost.** One more fsync for each batch, 4 bytes for each line, and up to 16 MiB of disk beside `--state`. Reading it takes up to about 50 MiB of memory for a moment. If it cannot be written, `tail` warns and goes on.
+**The cost.** One more fsync for each batch, 4 bytes for each line, and up to 16 MiB of disk beside `--state`. Reading it takes up to about 64 MiB of memory for a moment. If it cannot be written, `tail` warns and goes on.
+
+**Attacked.** By reading, and with logs whose lines are not all unique. That showed [two ways in which the fix lost new lines](bug-tail-takes-new-lines-for-old.md), and the randomised test showed [one that doubled old ones](bug-tail-resends-a-stump.md).
+A state from 010f926 has no hashes, so its lines are treated as before. The files of hashes are never taken for rotations of the log, and a torn write to one costs only its last hash.

@@ -8,10 +8,8 @@
 `tail` sends them, because a line that is left out is lost for good, while one that is sent twice is bounded by `max_age` and comes with a warning.
 `a_file_of_as_many_new_lines_that_is_moved_over_the_log_is_sent` requires that.
 
-The same holds for a new file that has under 4 KiB of the log's beginning and none of its last lines. A new log can begin with the same banner, so those few lines are sent again. That was the only failure in
-1,000 runs of `no_mix_of_rotations_edits_and_restarts_loses_or_doubles_a_line`, which now cuts a log so short only in place.
-
 **What could still be mended.** An edit that only masks is recognised by comparing the two files. If `tail` was stopped, or the edit was written into the same file, the old one is gone, and the log is sent again. Keeping the words of the last lines in the state would help, and was not tried.
+A mask that takes away only what most lines share, such as a proxy's address, looks like a new round of probes, and so that log is sent again too.
 By reading, lines are also sent again if an edit changes the first 4 KiB of a log whose lines mostly repeat, or if a trimmed copy is written over the log so slowly that `tail` sees it half done.
 
 **Test.** `a_log_in_which_every_line_was_rewritten_is_not_sent_again` is expected to fail.

@@ -47,10 +47,11 @@ impl Ledger {
         if length >= FILE_LINES * HASH_BYTES { fs::rename(&self.newer, &self.older) } else { Ok(()) }
     }
 
-    /// Its lines, if they go on into `trail`. They do not if an older release sent those.
+    /// Its lines, if they go on into `trail`, and new ones would not pass for them. They do not go on if an older release
+    /// sent the trail.
     pub fn reaching(&self, trail: &Trail) -> Option<Known> {
         let files = [&self.older, &self.newer].map(|path| fs::read(path).unwrap_or_default());
         let hashes = files.iter().flat_map(|bytes| bytes.as_chunks().0).copied().map(u32::from_le_bytes);
-        Some(hashes.collect::<Known>()).filter(|known| known.has_all_of(trail))
+        Known::telling(&Vec::from_iter(hashes)).filter(|known| known.has_all_of(trail))
     }
 }

@@ -1,7 +1,7 @@
 //! Whether a file is a log with its lines masked, as `sed -i` leaves one from which it has taken the addresses.
 //!
-//! No line of such a file need be as it was. But each is in its old place, and has no word of its own that it lacked
-//! before, where a new log's lines have new times, sizes and paths.
+//! No line of such a file need be as it was. But each is in its old place, and has lost words of its own and gained
+//! none, where a new log's lines have new times, sizes and paths.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
@@ -21,18 +21,19 @@ pub fn end_of_old_lines(old: &mut Source, new: &mut Source) -> io::Result<Option
         return Ok(None);
     }
     let before = if after.count == all.count { all } else { Lines::first(old, after.count)? };
-    let mut lines_with = HashMap::<&[u8], usize>::new();
-    after.last.iter().flat_map(|line| words(line)).for_each(|word| *lines_with.entry(word).or_default() += 1);
-    let mut telling = 0;
+    let (common_before, common_after) = (before.common_words(), after.common_words());
+    let (mut telling, mut masked) = (0, 0);
     for (old_line, new_line) in before.last.iter().zip(&after.last) {
-        let mut own = words(new_line);
-        own.retain(|word| lines_with[word] <= after.last.len() / 4);
-        if !own.is_subset(&words(old_line)) {
+        let (old_words, new_words) = (words(old_line), words(new_line));
+        let own = &new_words - &common_after;
+        if !own.is_subset(&old_words) {
             return Ok(None);
         }
         telling += usize::from(!own.is_empty());
+        // A new round of probes has the same hosts in the same order. But it has lost only what they all shared, such as a time.
+        masked += usize::from(!(&old_words - &common_before).is_subset(&new_words));
     }
-    Ok((4 * telling >= 3 * after.last.len()).then_some(after.end))
+    Ok((4 * telling >= 3 * after.last.len() && 4 * masked >= after.last.len()).then_some(after.end))
 }
 
 /// The first lines of a file: how many they are, where they end, and the last few.
@@ -57,6 +58,20 @@ impl Lines {
             if read.count < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(read)
+    }
+
+    /// The words that over a quarter of the last lines have.
+    fn common_words(&self) -> HashSet<&[u8]> {
+        let mut lines_with = HashMap::<&[u8], usize>::new();
+        self.last
+            .iter()
+            .flat_map(|line| words(line))
+            .for_each(|word| *lines_with.entry(word).or_default() += 1);
+        lines_with
+            .into_iter()
+            .filter(|(_, lines)| *lines > self.last.len() / 4)
+            .map(|(word, _)| word)
+            .collect()
     }
 }
 

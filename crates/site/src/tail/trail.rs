@@ -80,43 +80,68 @@ impl Trail {
     }
 
     pub fn known(&self) -> Known {
-        self.0.iter().copied().collect()
+        Known::new(&Vec::from(self.0.clone()), 1)
     }
 }
 
-/// The hashes of some lines, sorted.
-pub struct Known(Vec<u32>);
-
-impl FromIterator<u32> for Known {
-    fn from_iter<I: IntoIterator<Item = u32>>(hashes: I) -> Self {
-        let mut hashes = Vec::from_iter(hashes);
-        hashes.sort_unstable();
-        Self(hashes)
-    }
+/// Some lines that were sent.
+pub struct Known {
+    /// A [`digest`] of each stretch of `span` lines, sorted.
+    digests: Vec<u64>,
+    span: usize,
 }
 
 impl Known {
-    fn contains(&self, hash: u32) -> bool {
-        self.0.binary_search(&hash).is_ok()
+    fn new(hashes: &[u32], span: usize) -> Self {
+        let mut digests: Vec<_> = hashes.windows(span).map(digest).collect();
+        digests.sort_unstable();
+        Self { digests, span }
+    }
+
+    /// Those with these hashes, oldest first, unless new lines would pass for them. In a log without times nearly every new
+    /// line is among the last few million, so there they are known only in their order.
+    pub fn telling(hashes: &[u32]) -> Option<Self> {
+        let span = [1, TELLING_LINES].into_iter().find(|&span| !recur(hashes, span))?;
+        Some(Self::new(hashes, span))
+    }
+
+    fn contains(&self, stretch: &[u32]) -> bool {
+        self.digests.binary_search(&digest(stretch)).is_ok()
     }
 
     pub fn has_all_of(&self, trail: &Trail) -> bool {
-        trail.0.iter().all(|&hash| self.contains(hash))
+        Vec::from(trail.0.clone()).windows(self.span).all(|stretch| self.contains(stretch))
     }
 
-    /// Where the last run of these lines, in any order, ends within `bytes`. One at the very start may be short.
+    /// Where the last run of these lines ends within `bytes`. One at the very start may be short.
     /// Also gives how far the file has been read, if it ends before `bytes` does.
     pub fn last_run(&self, source: &mut Source, bytes: Range<u64>) -> io::Result<(Option<u64>, Option<u64>)> {
         let (mut run, mut found, mut read) = (TELLING_LINES, None, bytes.start);
+        let mut stretch = Vec::new();
         each_line(source, bytes.start, |hash, end| {
-            (run, read) = (if self.contains(hash) { run + 1 } else { 0 }, end);
-            if run >= TELLING_LINES && end <= bytes.end {
-                found = Some(end);
+            read = end;
+            stretch.push(hash);
+            if stretch.len() == self.span {
+                run = if self.contains(&stretch) { run + 1 } else { 0 };
+                found = if run >= TELLING_LINES && end <= bytes.end { Some(end) } else { found };
+                stretch.remove(0);
             }
             end < bytes.end
         })?;
         Ok((found, (read < bytes.end).then_some(read)))
     }
+}
+
+/// Whether more than a few of the newest stretches of `span` lines are in the older half too.
+fn recur(hashes: &[u32], span: usize) -> bool {
+    let newest = hashes[hashes.len() - MAX_LINES.min(hashes.len() / 4)..].windows(span).map(digest);
+    let mut fresh: HashSet<u64> = newest.clone().collect();
+    hashes[..hashes.len() / 2].windows(span).for_each(|stretch| _ = fresh.remove(&digest(stretch)));
+    16 * newest.clone().filter(|it| !fresh.contains(it)).count() > newest.len()
+}
+
+fn digest(hashes: &[u32]) -> u64 {
+    hashes.iter().fold(0, |all, &hash| all.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(hash.into()))
 }
 
 /// Shows `visit` the hash and the end of each line from `start` on, for as long as it answers true.

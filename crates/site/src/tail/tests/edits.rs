@@ -3,6 +3,8 @@
 use std::fs::File;
 use std::time::{Duration, SystemTime};
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::{Bench, numbered};
 
 impl Bench {
@@ -141,6 +143,78 @@ fn a_copy_that_pauses_long_before_the_last_lines_is_not_sent_again() {
         bench.write("log", numbered(5000..5010));
         bench.assert_counts(&mut follower, 0..5010);
     }
+}
+
+/// Lines without times, each one of so many kinds.
+fn items(numbers: std::ops::Range<u32>, kinds: u64) -> String {
+    numbers.map(|nth| format!("/item/{}\n", xxh3_64(&nth.to_le_bytes()) % kinds)).collect()
+}
+
+/// How many of 100 new lines count once such a log has lost most of its lines.
+fn counted_after_a_long_cut(kinds: u64) -> usize {
+    let (mut bench, _) = Bench::having_sent(items(0..20_000, kinds));
+    bench.cut(items(0..5000, kinds).len());
+    bench.write("log", items(20_000..20_100, kinds));
+    bench.count(&mut bench.start()) - 20_000
+}
+
+#[test]
+fn new_lines_count_after_a_log_without_times_has_lost_more_than_its_remembered_lines() {
+    assert_eq!(counted_after_a_long_cut(5000), 100);
+}
+
+/// A known issue: any few lines in a row may be old ones.
+#[test]
+#[should_panic(expected = "new lines were left out")]
+fn new_lines_count_after_a_log_with_two_kinds_of_line_has_lost_its_end() {
+    assert_eq!(counted_after_a_long_cut(2), 100, "new lines were left out");
+}
+
+#[test]
+fn new_lines_that_were_seen_long_ago_count_after_a_log_without_times_is_cut_to_its_banner() {
+    let lines = |numbers| items(numbers, 10_000);
+    let (mut bench, mut follower) = Bench::having_sent(format!("path\n{}", lines(0..50_000)));
+    bench.cut("path\n".len());
+    bench.drain(&mut follower);
+    bench.write("log", format!("/new\n{}", lines(50_000..50_500)));
+    bench.set_modified(SystemTime::now() - Duration::from_secs(2));
+    assert_eq!(bench.count(&mut follower), 50_502);
+}
+
+#[test]
+fn a_copy_that_has_only_the_first_few_lines_of_the_log_is_not_sent_again() {
+    for (kept, is_running) in [(1, false), (1, true), (100, false), (100, true)] {
+        let (mut bench, running) = Bench::having_sent(numbered(0..3000));
+        bench.write("copy", numbered(0..kept));
+        bench.rename("copy", "log");
+        bench.write("log", numbered(3000..3100));
+        bench.assert_counts(&mut if is_running { running } else { bench.start() }, 0..3100);
+    }
+}
+
+#[test]
+fn a_new_log_with_the_same_banner_loses_no_line_whether_or_not_the_old_one_was_sent_from_its_start() {
+    for (was_sent, is_running) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut bench = Bench::new();
+        bench.write("log", if was_sent { "" } else { "banner\n" });
+        let mut running = bench.start();
+        bench.write("log", if was_sent { "banner\n" } else { "" }.to_owned() + &numbered(0..3000));
+        bench.drain(&mut running);
+        bench.write("copy", format!("banner\n{}", numbered(3000..3100)));
+        bench.rename("copy", "log");
+        assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 3101);
+    }
+}
+
+#[test]
+fn a_new_round_of_probes_that_is_moved_over_the_last_is_no_masked_log() {
+    let round = |time: u32, status: u32| {
+        (0..100).map(|host| format!("{time},host{host},{status}\n")).collect::<String>()
+    };
+    let (mut bench, mut follower) = Bench::having_sent(round(1500, 200));
+    bench.write("copy", round(1501, 502));
+    bench.rename("copy", "log");
+    assert_eq!(bench.count(&mut follower), 200);
 }
 
 /// Requests as nginx logs them. Those before `masked_until` have lost their addresses.

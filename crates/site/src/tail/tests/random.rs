@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use rand::prelude::*;
 
-use super::{Bench, Follower, HEAD_BYTES, numbered};
+use super::{Bench, Follower, numbered};
 
 struct Run {
     rng: StdRng,
@@ -40,11 +40,9 @@ impl Run {
             5 => _ = lines.drain(..at.min(sent.saturating_sub(10))),
             _ => _ = lines.drain(at.max(1)..sent),
         }
-        // A new file that has only the log's first few lines may be a new log with the same banner, and is sent.
-        let may_be_copied = kind < 6 || lines[..at].concat().len() as u64 >= HEAD_BYTES;
         if kind == 1 || kind == 3 {
             self.bench.compress(&rotated, &format!("{rotated}.gz"));
-        } else if kind >= 4 && self.rng.random() && may_be_copied {
+        } else if kind >= 4 && self.rng.random() {
             println!("by a copy");
             self.bench.write("copy", lines.concat());
             self.bench.rename("copy", "log");
