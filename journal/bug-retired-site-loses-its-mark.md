@@ -15,3 +15,6 @@ The simulator dated the doubt about a disk from when its site could next be reac
 
 **What it cost.** One mark in the store for each retired name. A new machine that takes a retired site's name is UNCERTAIN with `lost_input` for a window, as it would be without the retirement:
 a retired site goes on taking records, so nobody can tell how recent the lost ones are. A new name avoids that. A leader of an earlier release still drops these marks.
+
+**How it was attacked.** A reviewer followed the mark through takeovers, a restored store, a name that is used twice and a leader of the earlier release. Seed 910002898, a fresh case of this bug, passes too.
+The marks [had no room set aside in a claim](bug-retired-marks-outgrow-a-claim.md), which is mended. The change to the simulator's record only moves the start of the window to the site's return, as for a site that was cut off.

@@ -2,8 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use safezone_protocol::store::{AlertState, Commit, Stored};
-use safezone_protocol::{AlertId, Term};
+use safezone_protocol::store::{AlertState, Commit, Member, Stored};
+use safezone_protocol::{AlertId, SiteId, Term};
 use safezone_rules::RuleSet;
 
 use super::record::{CheckpointPart, Draft, Packed, Stamp};
@@ -16,6 +16,9 @@ const FULL_BYTES: usize = 768 << 10;
 /// the epochs in force, and for each member its mark and its place in one cut.
 const SPARE_BYTES: usize = 512 << 10;
 const SPARE_BYTES_PER_MEMBER: usize = 48;
+
+/// A retired site keeps its mark, and is in no cut.
+const SPARE_BYTES_PER_RETIRED: usize = 40;
 
 type StateUpdate = (AlertId, Option<AlertState>);
 
@@ -133,14 +136,23 @@ pub fn check_room(before: &Stored, after: &Stored, bytes_max: usize) -> anyhow::
         let mut draft = Draft::new(Stamp::default(), stored.epoch);
         draft.set_rules(&stored.rules, Vec::new());
         draft.set_fleet(&stored.fleet);
-        anyhow::Ok(draft.pack()?.0.len() + SPARE_BYTES_PER_MEMBER * stored.fleet.members().count())
+        let spare = |(site, member): (SiteId, &Member)| {
+            let was_member = before.fleet.sites.get(site.index()).is_some_and(|it| !it.retired);
+            match member.retired {
+                false => SPARE_BYTES_PER_MEMBER,
+                true if was_member || before.marks.contains_key(&site) => SPARE_BYTES_PER_RETIRED,
+                true => 0,
+            }
+        };
+        let spare_bytes: usize = (0..).map(SiteId).zip(&stored.fleet.sites).map(spare).sum();
+        anyhow::Ok(draft.pack()?.0.len() + spare_bytes)
     };
     let (bytes, room) = (claim_bytes(after)?, bytes_max - SPARE_BYTES);
     // An earlier release may have stored more, and it must be possible to make that less.
     anyhow::ensure!(
         bytes <= room || bytes <= claim_bytes(before)?,
         "the rules and the fleet would take {} KiB together, and the store has room for {} KiB; shorten the rule file \
-         or the sites' labels, or change fewer sites at once",
+         or the sites' labels, change fewer sites at once, or give new sites the names of retired ones",
         bytes.div_ceil(1024),
         room / 1024
     );

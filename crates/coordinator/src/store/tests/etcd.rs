@@ -245,3 +245,27 @@ fn edits_are_refused_before_a_claim_outgrows_etcd() {
         Base { head: Stamp::default(), stored, checkpoint: None }.claim(Stamp::default(), Term(0)).unwrap();
     assert!((REQUEST_BYTES_MAX / 2..REQUEST_BYTES_MAX * 3 / 4).contains(&claim.0.len()));
 }
+
+#[test]
+fn sites_are_refused_before_the_marks_of_retired_ones_outgrow_etcd() {
+    use crate::store::compose::check_room;
+    use crate::store::etcd::REQUEST_BYTES_MAX;
+
+    let mut stored = seed(0);
+    for sites in (8_000..=96_000).step_by(8_000) {
+        let mut after = seed(sites);
+        Arc::make_mut(&mut after.fleet).sites.iter_mut().rev().skip(8_000).for_each(|it| it.retired = true);
+        after.marks = stored.marks.clone();
+        if check_room(&stored, &after, REQUEST_BYTES_MAX).is_err() {
+            break;
+        }
+        stored = Stored { marks: marks(sites), ..after };
+    }
+    assert!(stored.marks.len() >= 16_000);
+    let mut fewer = stored.clone();
+    Arc::make_mut(&mut fewer.fleet).sites.iter_mut().rev().skip(1).for_each(|it| it.retired = true);
+    assert!(check_room(&stored, &fewer, 520 << 10).is_ok(), "sites can always be retired");
+    let claim =
+        Base { head: Stamp::default(), stored, checkpoint: None }.claim(Stamp::default(), Term(0)).unwrap();
+    assert!(claim.0.len() < REQUEST_BYTES_MAX * 3 / 4, "a claim takes {} bytes", claim.0.len());
+}
