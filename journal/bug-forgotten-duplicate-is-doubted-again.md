@@ -12,3 +12,5 @@ The site was UNCERTAIN with `lost_input` for another window (seed 51080021).
 **The test.** The plan `forgotten-duplicate-is-doubted-again`, which fails without the fix.
 
 **What it cost.** Nothing.
+
+**How it was attacked.** A site that names a false date can only hide a loss of its own, as false sums could. But if the clone was believed after all, [the real site's input was left out with no doubt](bug-unbelieved-input-after-a-dated-loss.md). That is mended.

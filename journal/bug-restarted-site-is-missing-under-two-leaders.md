@@ -14,3 +14,6 @@ A process also says whether any leader has acknowledged it. If so, and the store
 **Test.** `a_new_leader_gives_a_restarted_site_the_time_to_be_believed`, in `sites/tests.rs`, and the plan `restarted-site-is-missing-under-two-leaders`. Each fails without its part of the fix.
 
 **Cost.** One bit in each report, in wire version 6. If a new process is never believed, the leader's first UNCERTAIN for the site comes up to 700 ms later.
+
+**How it was attacked.** A reviewer read for a clone, or a hostile process, that says that it was acknowledged. It gains only the 350 ms: it must still be the only one with a link and be on time, its log is held against the mark,
+and the site is in doubt as soon as the other process is heard.

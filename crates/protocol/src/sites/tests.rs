@@ -422,3 +422,18 @@ fn a_retired_sites_mark_outlasts_takeovers_until_it_is_added_again() {
         assert_eq!(Vec::from_iter(marks), [(SiteId(3), HighWaterMark { is_silent: true, ..mark })]);
     }
 }
+
+#[test]
+fn the_input_of_a_process_that_is_not_believed_again_is_lost_although_it_knows_of_an_earlier_loss() {
+    let (mut coordinator, clone) = (Coordinator::new(), process(2, 2000, 5));
+    assert!(coordinator.hears(5000, clone, 5));
+    coordinator.take_over(20_000);
+    // The store has forgotten that a leader went back to the real site. That speaks once more, and stops.
+    let real = Process { lost_through: at(10_000).tick(), is_heard: true, ..process(1, 0, 0) };
+    coordinator.links = 2;
+    assert!(!coordinator.hears(20_100, real, 9));
+    for ms in [20_200, 29_000, 38_000] {
+        assert!(coordinator.hears(ms, clone, 5));
+    }
+    assert_eq!(coordinator.doubt(38_000), Some(Reason::Incomplete(SITE, Caveat::LostInput)));
+}
