@@ -12,3 +12,5 @@ The key was then served as UNCERTAIN in both, with the other region's reason, fo
 **The test.** The plans `key-is-doubted-for-another-region`, `flooded-region-is-doubted-for-anothers-lost-input` and `900006034`. All fail without the fix.
 
 **What it cost.** A new field in wire version 6, which is empty unless a rule is in doubt in several regions. A view has at most 64 lists, since a link remembers no more. Further regions go by their rule's list, as before.
+
+**How it was attacked.** A reviewer followed the lists through takeovers, changes of labels and links of wire version 5, where a region falls back on its rule's list. Their [share of a view](bug-regions-lists-crowd-out-a-flood.md) was wrong, and is mended.
