@@ -17,5 +17,5 @@ That can cost one more change, since the rule's own partial finding then follows
 
 **The test.** `a_grouped_rule_is_across_on_each_cut_on_which_a_key_is` replays the plan `own-finding-comes-before-its-keys`. It fails without the fix.
 
-**What it does not cover.** A key that the leader has given up for lack of room counts as settled. The rule's own finding, which then says `too_many_groups`, is about the keys that are watched.
-A key that is given up can still turn out to be across at that cut, as one does in the plan `given-up-key-fires-on`.
+**How it was attacked.** A reviewer followed a status that names no cut through the answers for single keys and through the pager. It makes no key SAFE and resolves no page.
+What the fix does not cover is [a key that is not watched](bug-own-finding-leaves-out-unwatched-keys.md).

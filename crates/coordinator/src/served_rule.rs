@@ -287,7 +287,7 @@ impl<'a> ServedRule<'a> {
         let calm = |found: Decision| Decision { cut: found.cut, ..Decision::default() };
         change.status = match change.status {
             Status::Safe(found) | Status::Firing(found) | Status::Uncertain { partial: Some(found), .. }
-                if self.is_spared_by_flood(group) =>
+                if self.is_spared_by_flood(group) == Some(true) =>
             {
                 Status::Safe(calm(found))
             }
@@ -307,6 +307,9 @@ impl<'a> ServedRule<'a> {
                 Status::Safe(calm(found))
             }
             Status::Uncertain { reason, missing, partial } => {
+                // The rule's finding says nothing of a key that is not watched.
+                // See `a_key_that_had_no_room_is_not_answered_as_not_across`.
+                let partial = partial.filter(|_| self.is_spared_by_flood(group) != Some(false));
                 Status::Uncertain { reason, missing, partial: partial.map(calm) }
             }
         };
@@ -324,13 +327,13 @@ impl<'a> ServedRule<'a> {
         Some(is_own).filter(|_| was_own.is_none_or(|was_own| was_own == is_own))
     }
 
-    /// Whether the only doubt in this group's region is about keys that are not watched, and its key is none of them.
-    fn is_spared_by_flood(&self, group: &Group) -> bool {
+    /// If the only doubt in this group's region is about keys that are not watched, whether its key is none of them.
+    fn is_spared_by_flood(&self, group: &Group) -> Option<bool> {
         let is_own = |site: &&SiteId| self.names_region_of(**site, group) == Some(true);
-        let Some(key) = group.split(self.rule).0 else { return false };
+        let key = group.split(self.rule).0?;
         let region = self.live.unwatched.iter().flat_map(|it| &it.regions).find(is_own);
         let unwatched = region.and_then(|site| self.live.unwatched_in(self.rule.fingerprint, *site));
-        unwatched.is_some_and(|keys| !keys.contains(key.as_bytes()))
+        unwatched.map(|keys| !keys.contains(key.as_bytes()))
     }
 
     /// Whether the rule is UNCERTAIN only for other regions than this group's.

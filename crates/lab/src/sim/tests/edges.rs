@@ -83,15 +83,45 @@ fn a_long_sweep_fails_if_it_never_reaches_a_state_that_it_draws() {
 }
 
 /// The checker does not judge this. See `journal/bug-own-finding-comes-before-its-keys.md`.
-#[test]
-fn a_grouped_rule_is_across_on_each_cut_on_which_a_key_is() {
-    let path = super::saved::folder().join("own-finding-comes-before-its-keys.toml");
-    let plan = Saved::load(&path).unwrap().plan;
-    for timing in 0..12 {
+fn assert_rule_is_across_with_its_keys(name: &str, timings: u64) {
+    let plan = Saved::load(&super::saved::folder().join(name)).unwrap().plan;
+    for timing in 0..timings {
         let cuts = run(&plan.with_timing(timing)).record.cuts;
         for own in cuts.iter().filter(|cut| cut.group.is_empty() && !cut.across) {
             let mut same = cuts.iter().filter(|cut| (cut.tick, &cut.sites) == (own.tick, &own.sites));
             assert!(same.all(|cut| !cut.across), "{} is not across on a cut on which a key is", own.epoch);
         }
     }
+}
+
+#[test]
+fn a_grouped_rule_is_across_on_each_cut_on_which_a_key_is() {
+    assert_rule_is_across_with_its_keys("own-finding-comes-before-its-keys.toml", 12);
+}
+
+/// See `journal/bug-own-finding-leaves-out-unwatched-keys.md`.
+#[test]
+#[should_panic(expected = "is not across on a cut on which a key is")]
+fn a_grouped_rule_is_across_on_each_cut_on_which_a_key_that_was_given_up_is() {
+    assert_rule_is_across_with_its_keys("given-up-key-fires-on.toml", 3);
+}
+
+#[test]
+fn a_key_that_had_no_room_is_not_answered_as_not_across() {
+    let mut plan = errors_at(50_000);
+    plan.rules = RuleSet::parse(&CUSTOMERS.replace("2.5", "2.5, max_groups = 2")).unwrap().into();
+    let old =
+        Flow { prefix: "old-".into(), customers: 0..2, when_ms: 10_000..11_000, ..plan.flows[0].clone() };
+    plan.flows.push(Flow { records: 1, ..old });
+    let mut world = World::new(&plan, None);
+    world.run();
+    let visits = &world.clients.visits;
+    let ask = |customer: &str| {
+        let group = [("customer".to_owned(), customer.to_owned())];
+        let at_ms = world.outside.agenda.start_ms + 70_000;
+        visits::look_up(visits, promises::Question { rule: "errors", group: &group, at_ms }).unwrap()
+    };
+    assert_eq!(ask("old-0").status, State::Safe);
+    let failing = ask("acme-0");
+    assert_eq!((failing.status, failing.partial, failing.cut_tick), (State::Uncertain, None, None));
 }
