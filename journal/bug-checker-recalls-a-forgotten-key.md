@@ -10,3 +10,5 @@ but none any more when the site returned. The checker wanted a partial finding f
 **The fix.** A silent key is not owed if its site was away at an edit that lengthened the rule's reach, and by its return the old rule had forgotten the key and its last record had left the new window.
 
 **The test.** The plan `checker-absent-site-recalls-a-forgotten-key`. In `a_forgotten_key_is_owed_under_a_longer_window_only_if_its_site_returns_while_it_has_records` the same record says that the site returned sooner, and fails.
+
+**The review.** The excuse needs all three of an absence at the edit, a longer reach, and a last record that is outside both the old reach and the new window at the site's return. It covers only that one record's silence.

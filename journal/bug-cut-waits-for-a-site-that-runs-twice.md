@@ -11,3 +11,5 @@
 **The test.** The plan `cut-waits-for-a-site-that-runs-twice`, which fails without the fix.
 
 **What it cost.** Nothing.
+
+**How it was attacked.** A reviewer read for a healthy site that is lost this way. It takes two processes within the last lease, and probes that a leader sent without its majority do not count.

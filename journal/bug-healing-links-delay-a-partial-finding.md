@@ -13,3 +13,5 @@ as after a doubt, although the sites could answer for the last one.
 **The test.** The plans `healing-links-put-off-a-wait`, `put-off-finding-waits-for-a-later-tick` and `partial-finding-is-late-beside-a-hostile-site`. All fail without the fix.
 
 **What it cost.** Nothing.
+
+**How it was attacked.** A reviewer read for a page that comes early. A finding that is put off names no cut, so it cannot end a wait, and it starts none at a tick from before the last site went missing.

@@ -13,3 +13,5 @@ It is in the store, so it also holds across a takeover, and for an edit of `by` 
 **The test.** The plans `returned-site-pages-on-an-older-cut` and `relabelled-site-pages-on-an-older-cut`. Both fail without the fix.
 
 **What it cost.** One more write for each such key. If it comes back within that beat, it fires on a fresh cut, under a second later.
+
+**How it was attacked.** A reviewer read for what could keep these states for good. Each is removed within two leases, also under edits without a pause and by a new leader. The earlier release takes one for a lost alert, and removes it.
