@@ -243,6 +243,21 @@ def open_partial_alerts(alert, cuts):
         yield status["epoch"], is_open if is_known else None
 
 
+def owed_pages(alert, event, partial_is_open, lost_at):
+    """Lists of the names of alerts, and whether one in each is to be open. A store that was lost at `lost_at` may have forgotten either.
+
+    The rule's own alert is known again from the next SAFE or FIRING, and the partial finding's from the next SAFE.
+    """
+    status = event["status"]
+    since = {each["status"] for each in alert.statuses_before(status["epoch"] + 1) if each["changed_at_unix_ms"] > lost_at} if lost_at else set(SIDES.values())
+    if since - {"UNCERTAIN"}:
+        yield [alert.name], alert.was_firing_before(status["epoch"] + 1)
+    if "SAFE" in since and partial_is_open is not None:
+        yield ["SafezonePartialFinding"], partial_is_open
+    elif lost_at and since and partial_is_across(status) and not alert.rule.keep_s:
+        yield [alert.name, "SafezonePartialFinding"], True
+
+
 def each_group_and_partial_finding_is_paged(record, truth):
     """Whatever clients held for 3 s. Only SAFE resolves an alert, and a partial finding is an alert of its own."""
     words = told(record)
@@ -252,17 +267,16 @@ def each_group_and_partial_finding_is_paged(record, truth):
         # A receiver may hear of the next change before a stream does.
         for event, until in zip(alert.events, [*(event["status"]["changed_at_unix_ms"] for event in alert.events[1:]), truth.ended]):
             status, start, deadline = event["status"], event["at"], event["at"] + PROMISE_MS
-            if deadline > min(until, truth.ended) or not truth.coordinators_can_work(start, deadline) or truth.lost_store(0, deadline):
+            if deadline > min(until, truth.ended) or not truth.coordinators_can_work(start, deadline):
                 continue
-            fires = alert.was_firing_before(status["epoch"] + 1)
-            for name, due in (alert.name, fires), ("SafezonePartialFinding", partial_is_open[status["epoch"]]):
-                if due is None:
-                    continue
+            lost_at = max((loss["back"] for loss in truth.store_losses(0, deadline)), default=0)
+            for names, due in owed_pages(alert, event, partial_is_open[status["epoch"]], lost_at):
                 for receiver in ["Alertmanager"] + ([] if truth.webhook_is_held_up(start, deadline) else ["the webhook"]):
-                    said = words[receiver, name, alert.name, alert.group]
-                    last = bisect.bisect(said, (deadline,))
-                    holds = (last > 0 and said[last - 1][1]) == due
-                    yield verdict(start, holds, f"{receiver} was not told that {name} {'fires' if due else 'is over'} for {alert}: {status}")
+                    said = [words[receiver, name, alert.name, alert.group] for name in names]
+                    opened = [at for each in said for at, fires in each[: bisect.bisect(each, (deadline,))][-1:] if fires]
+                    # Alertmanager can be asked what it holds. A webhook cannot, so it may keep a page that the store has forgotten.
+                    holds = bool(opened) if due else all(receiver == "the webhook" and at < lost_at for at in opened)
+                    yield verdict(start, holds, f"{receiver} was not told that {' or '.join(names)} {'fires' if due else 'is over'} for {alert}: {status}")
 
 
 def no_page_of_a_group_is_lost_or_made_up(record, truth):

@@ -339,6 +339,12 @@ def a_partial_finding_is_not_paged(record, _):
     record["alertmanager_turn"][:] = [turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] != "SafezonePartialFinding"]
 
 
+def nothing_is_paged_after_a_lost_store(record, truth):
+    """To Alertmanager, which is never excused for being busy."""
+    lost_at = middle(truth.store_losses(0, truth.ended)[:1])["back"]
+    record["alertmanager_turn"][:] = [turn for turn in record["alertmanager_turn"] if turn["at"] < lost_at]
+
+
 def a_partial_finding_joins_an_open_alert(record, truth):
     events = ((alert, event) for alert in truth.plain_alerts + truth.option_alerts for event in alert.events)
     joined = [(alert, event) for alert, event in events if partial_is_across(event["status"]) and alert.was_firing_before(event["status"]["epoch"])]
@@ -504,6 +510,7 @@ MUTATIONS = {
     maintenance_outlasts_its_time: judge.a_site_past_its_lease_means_uncertain,
     a_duplicate_site_goes_unnoticed: judge_options.a_duplicate_site_means_uncertain,
     a_partial_finding_is_not_paged: judge_options.each_group_and_partial_finding_is_paged,
+    nothing_is_paged_after_a_lost_store: judge_options.each_group_and_partial_finding_is_paged,
     a_partial_finding_joins_an_open_alert: judge_options.each_group_and_partial_finding_is_paged,
     a_page_comes_again_after_its_resolution: judge.no_page_is_lost_or_made_up,
     a_new_leader_repeats_a_page_from_long_before: judge.no_page_is_lost_or_made_up,

@@ -131,9 +131,12 @@ class Truth:
     def lost_input(self, start, end):
         return {loss["node"] for loss in self.losses(start, end)}
 
-    def lost_store(self, start, end):
+    def store_losses(self, start, end):
         outages = self.outages("etcd", start, end) + self.outages("coordinator", start, end)
-        return any(outage["disk"] != "kept" for outage in outages)
+        return [outage for outage in outages if outage["disk"] != "kept"]
+
+    def lost_store(self, start, end):
+        return bool(self.store_losses(start, end))
 
     @cached_property
     def lacks(self):
