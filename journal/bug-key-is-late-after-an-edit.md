@@ -1,17 +1,27 @@
 # A key can be late just after another rule is edited
 
-**Open.** It is not traced, and no fix has been tried.
+**Open.** One of its three cases is traced and has a test. The other two are not explained.
 
-**How it showed.** The outside check saw it three times. Each time an edit of another rule met a fault, and a key's change was published about 2 s or more after the tick of its cut.
+**How it showed.** The outside check saw it three times. Each time an edit of another rule met a fault, and a key's change was published 1.6 s or more after the tick of its cut. An edit of other rules excuses nothing.
 
 | Run | What else happened | Late by |
 |---|---|---|
+| `promises.py --trial options-partitions --seed 5103` at 05e9f1e | The leader was cut off from the sites, which it could still reach through the others | 180 ms. Other regions fired on a cut of the same tick 1.8 s sooner |
 | `groups.py --seed 5101` at 928f132 | A site was missing | 125 ms, for a partial finding |
 | The same | A site had just restarted, and the leader was paused 0.6 s after the edit | 1.1 s |
-| `promises.py --trial options-partitions --seed 5103` at 05e9f1e | The leader was cut off from the sites, which it could still reach through the others | 180 ms. A plain rule fired on a cut of the same tick 2 s sooner |
 
-An edit of other rules excuses nothing. Nothing stalled near any of them, but the cores were busy.
+**Cause of the first.** An order of more than a packet, and a request for a large part, are sent once, and not again for 1.4 s, since a copy would slow a busy link further. Probes leave them out.
+If they left on a direct link that had just died, the rule waits that long, although the site is heard through a standby within 0.4 s. It can wait twice: for the names, and then for the query.
+The edit is not needed. It makes the case more likely, because sites and leader then name all their keys again. The logs do not list messages, so the match with that run rests on its timing.
 
-**Where to look.** How soon the first keyed round after an edit names the keys that have newly crossed.
+A story tried this with 31 failing keys of 120 bytes, at 17 moments for the cut and 9 for the edit. At 8e84f51 they fired after up to 5.35 s if the leader lost all its direct links, and 3.95 s if it lost one. A single key took 2.45 s at most.
 
-**The test.** There is none yet. Those runs depend on the scheduling.
+**What was tried.** Sending both again as soon as a site is heard through a standby, for rules with the 3 s deadline, brought every one of those under 3 s. But a link that is only busy with a long part looks the same,
+and a new leader then got 2.1 copies of large streams, which `a_new_leader_gets_large_streams_once_and_misses_no_site_however_slowly_they_come` refuses. Repeating only a part's first request still gave 1.26.
+Repeating only parts of up to 12.6 kB passes both. With that, 300 keys of 130 bytes still took up to 4.05 s.
+
+**The other two.** The same story, with 300 keys and a missing site, a lost leader, or a site's restart 2 s before that loss, fired after 2.15, 3.0 and 3.0 s at worst. An edit adds up to 0.4 s there, and no wait of 1.4 s appeared.
+A story's nodes take no time to compute, while that run had four rules of 2,000 keys on busy cores, so it may have been that. A site that has yet to link to the new leader did give 4.35 s, but nothing shows that this happened.
+Seeds 5103 and 5201 of `groups.py` had no late status.
+
+**The test.** `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` is expected to fail.

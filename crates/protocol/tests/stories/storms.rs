@@ -36,6 +36,23 @@ fn a_storm_at_most_sites_fires_after_one_round_trip() {
     assert!(delay_ms(2) < 350, "{} ms", delay_ms(2));
 }
 
+/// The leader loses its direct links just as it has asked for the names, which take 30 kB.
+/// See journal/bug-key-is-late-after-an-edit.md.
+#[test]
+#[should_panic(expected = "it is late")]
+fn many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    stage.run_to(16.6);
+    (0..400).for_each(|nth| stage.set(0, &junk(nth, 130), [1_000, 900]));
+    stage.run_to(18.2);
+    stage.cut_off.extend((0..3).map(|site| (site, 0)));
+    stage.run_to(19.7);
+    let is_in_time = stage.has_paged();
+    stage.run(6_000);
+    assert_eq!(stage.answer_for(&junk(0, 130)), Some("FIRING"));
+    assert!(is_in_time, "it is late");
+}
+
 /// A fleet in which every customer has the same requests and errors at a site.
 fn set_customers(stage: &mut Stage, customers: std::ops::Range<usize>, sums: [[i128; 2]; 3]) {
     for (site, nth) in (0..3).flat_map(|site| customers.clone().map(move |nth| (site, nth))) {
