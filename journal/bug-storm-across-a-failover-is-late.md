@@ -24,7 +24,11 @@ In a second run nothing was late. All runs shared a busy machine, and each run m
 `checks/fleet_failovers.py --loss 1 --apart 70 --customers 10000 --rate 1000 --for 0s`, scaled down to 24 sites on five cores, had no wrong or late answer at 20 crossings.
 With 100 sites those cores were saturated: most answers were late, and none was wrong.
 
-**Cost.** A site's other reports can wait behind four times as many bytes on its link as it has just carried in 250 ms.
+**Cost.** A site's other reports can wait behind four times as many bytes on its link as it has delivered of a part, if the last of those came within 250 ms.
+
+**Review.** The test of the round trips fails without the faster growth. The leader's window still bounds what all sites send. The sort is stable and stays within one rule's groups, so no alert's statuses change places.
+Three sites and three coordinators were upgraded from `010f926` in both orders, and the coordinators rolled back, with 3,000 alerts firing under long names and the leader killed at each step. Nothing resolved or paged twice,
+and a new key paged within 1.4 s at every step.
 
 **Tests.** `a_far_site_on_a_fast_line_sends_a_storm_of_long_names_in_two_round_trips` and `a_new_leader_announces_new_alerts_before_it_restates_old_ones` show those two changes.
 `python3 checks/storm.py NEW_FOLDER --expect-known-issue` prints the late customers, and fails only for something else. It takes three minutes and is not part of `test.sh`.

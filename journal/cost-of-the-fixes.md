@@ -29,7 +29,7 @@ at `010f926` and at `74d5caf`. Each figure is the worst of the row's runs, on on
 A single figure did not change. Without loss, rules that have no keys cost what they did. Keyed rules with a long `for` take up to half as many messages again, since
 [every open key is now cut at once](bug-restart-puts-off-a-slow-alert.md).
 
-The rise of `customers-calm` under loss [was a bug](bug-calm-keys-are-all-asked-for.md), and it is now 51 bytes. That of `many-rules` seems to be chance. The policy for plain rules has not changed.
+The rise of `customers-calm` under loss [was a bug](bug-calm-keys-are-all-asked-for.md), and it is now 50 bytes. That of `many-rules` seems to be chance. The policy for plain rules has not changed.
 Under loss its budget runs out now and then, and all 64 rules push for about 50 s, which happened three times in this run. Three minutes of the scenario under seeds 1 to 3 cost 484, 1,302 and 1,153 bytes at `010f926`,
 and 636, 1,040 and 776 at `928f132`.
 

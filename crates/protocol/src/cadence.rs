@@ -52,9 +52,9 @@ impl Cadence {
         if self.is_slow { self.past * self.interval } else { 0 }
     }
 
-    /// For how long open keys may wait for new lenders, whose floors may make most of a query needless. Those may have to
+    /// For how long a new rule's open keys may wait for lenders, whose floors may make most of a query needless. Those may have to
     /// be fetched in pieces, and only a slow keyed rule has the time for that. See `calm_keys_are_not_asked_for_while_lenders_are_slow`.
-    pub fn patience_ms(self) -> u64 {
+    pub fn first_patience_ms(self) -> u64 {
         let spare_ms = self.backlog_ticks().min(self.interval) * TICK_MS / 3;
         spare_ms.clamp(PATIENCE_MS, 2 * CUT_DEADLINE_MS)
     }

@@ -23,7 +23,11 @@ impl Leader {
         let owes_updates = self.sites.is_on_probation(now, site)
             && self.monitored_at(site).filter_map(Monitored::keyed).any(|it| it.monitor.lacks_updates(site));
         self.sites.hold_back(now, site, owes_updates);
+        let old_via = self.sites.addressee(site).via;
         let Some(accepted) = self.sites.handle_report(now, site, arrival, &report) else { return };
+        if self.sites.addressee(site).via.is_some_and(|via| Some(via) != old_via) {
+            self.transfers.handle_detour(now, site);
+        }
         self.check_reminder(site, &report, outbox);
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();

@@ -106,3 +106,51 @@ fn a_new_leader_announces_new_alerts_before_it_restates_old_ones() {
     let are_old = Vec::from_iter(groups.map(|change| old.contains(&change.group)));
     assert_eq!(are_old, [[false; CUSTOMERS / 2], [true; CUSTOMERS / 2]].concat());
 }
+
+/// The site's news comes through a standby, and so must the leader's request for its bulk, and the query that follows.
+#[test]
+fn a_storm_fires_in_time_although_the_leader_has_just_been_cut_off_from_a_site() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    set_customers(&mut stage, 0..CUSTOMERS, [[200, 0]; 3]);
+    stage.run_to(16.6);
+    set_customers(&mut stage, 0..CUSTOMERS, [[200, 0], [200, 0], [400, 300]]);
+    stage.cut_off.insert((2, 0));
+    let story = stage.run_to(19.6);
+    assert!((0..CUSTOMERS).all(|nth| stage.answer_for(&junk(nth, 8)) == Some("FIRING")), "{story}");
+}
+
+/// Sites keep a tick's groups only in memory, so a query that waited for the lender would come too late for the other site.
+#[test]
+fn a_storm_keeps_its_first_tick_although_a_new_lender_is_slow_and_another_site_restarts() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}\nfor = '1m'"));
+    set_customers(&mut stage, 0..300, [[1_000, 0], [100, 0], [100, 0]]);
+    stage.run_to(22.0);
+    set_customers(&mut stage, 0..300, [[1_000, 0], [1_000, 900], [100, 0]]);
+    let mut story = stage.run_to(30.2);
+    stage.held_up = Some(0);
+    story += &stage.run_to(31.0);
+    stage.restart(2);
+    stage.held_up = None;
+    story += &stage.run_to(33.0);
+    assert!(stage.is_pending(&junk(0, 8)), "{story}");
+}
+
+/// 200 customers fail at 16.6 s, and the leader loses its direct links at `cut_at`. Their names take more than a packet.
+fn fire_in_time_across_a_cut(cut_at: f64) -> bool {
+    let mut stage = Stage::keyed(3, ERRORS);
+    set_customers(&mut stage, 0..200, [[1_000, 0], [100, 0], [100, 0]]);
+    stage.run_to(16.6);
+    set_customers(&mut stage, 0..200, [[1_000, 900], [100, 0], [100, 0]]);
+    stage.run_to(cut_at);
+    stage.cut_off.extend((0..3).map(|site| (site, 0)));
+    stage.run_to(19.7);
+    (0..200).all(|nth| stage.answer_for(&junk(nth, 8)) == Some("FIRING"))
+}
+
+/// The cut comes before the beat, or while the names are being fetched, or as the query leaves.
+#[test]
+fn keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites() {
+    for cut_at in [17.0, 18.2, 18.3] {
+        assert!(fire_in_time_across_a_cut(cut_at), "they are late after a cut at {cut_at} s");
+    }
+}

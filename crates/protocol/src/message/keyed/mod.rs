@@ -80,9 +80,14 @@ impl KeyedOrder {
 
     /// Whether it takes more than about a packet.
     pub(crate) fn is_large(&self) -> bool {
+        self.least_bytes() > PACKET_BYTES
+    }
+
+    /// About how many bytes it takes. Of very many names, only the first are counted.
+    pub(crate) fn least_bytes(&self) -> usize {
         let keys = self.directives.serials.len() + self.query.as_ref().map_or(0, |query| query.serials.len());
         let names = self.directives.names.iter().take(PACKET_BYTES).map(|name| name.as_bytes().len());
-        2 * keys + names.sum::<usize>() > PACKET_BYTES
+        2 * keys + names.sum::<usize>()
     }
 }
 
