@@ -146,6 +146,7 @@ fn a_resolution_that_waits_in_a_backup_does_not_end_a_later_incident() {
         world.settle();
         world.heard.clear();
 
+        world.now_ms += 11_000;
         world.start_cold(backup, is_judged);
         world.run(1000, |_| Answer::Takes);
         if !is_judged {
