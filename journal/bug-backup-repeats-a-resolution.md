@@ -7,11 +7,12 @@ The webhook got the old resolution during the new incident, and was paged again 
 
 **The cause.** After a cold start nothing shows that the store is a backup, so the pages that waited in it were sent as they were.
 
-**The fix.** After a cold start or a spell without a leader, a rule that has resolutions waiting from before [sends nothing](../crates/notify/src/paging/inherited.rs) until its first finding, or for 5 s.
-The resolutions of the alerts that fire then are dropped.
+**The fix.** After a cold start, a resolution that has been waiting from before is [withheld](../crates/notify/src/paging/inherited.rs), and is dropped if its alert fires.
 
 **The test.** `a_resolution_that_waits_in_a_backup_does_not_end_a_later_incident`.
 
 **What it cost.** If the store was no backup, a receiver that had not yet been told of an incident's end hears two firings with no resolution between them. It holds the alert open, which is right.
 
-**What is left.** The firing page from the backup is still repeated, with its old `id`, and so is a resolution if its alert does not fire. They cannot be told from pages that were never delivered, and dropping them would lose those.
+**What is left.** The firing page from the backup is still repeated, with its old `id`, and so is a resolution once its alert is SAFE. They cannot be told from pages that were never delivered, and dropping them would lose those.
+
+**Review.** As first written, it [let the resolution go while the rule was UNCERTAIN](bug-backup-resolves-while-uncertain.md), and [dropped resolutions after a mere restart](bug-restart-drops-a-waiting-resolution.md). Both are fixed.

@@ -16,3 +16,6 @@ A receiver that is simply slow [is waited for](../crates/notify/src/patience.rs)
 **What it cost.** A receiver that suddenly takes over 1 s can get a page twice, with the same `id`.
 
 **What is left.** The later pages of the hanging page's own rule wait for its first two tries, since each rule's pages come in order.
+
+**Review.** A receiver took 0, 1.5 or 4.5 s at random over the pages of six rules. It got every rule's page, in order and with no epoch going back, and two of them twice.
+It may still be working on a request that was given up when the next comes, so it must drop a page with a lower `epoch`, as the reference says.

@@ -13,3 +13,5 @@ note `paged` releases them, so the incident also outlasts a failover and a resta
 
 **What it cost.** Memory and room in the store while the pager is behind, and one small note each time that the history has turned over. The bound is 500,000 changes or 256 MiB.
 Beyond it, the rule that takes up the most loses its oldest, as it would lose its oldest finished incidents in a webhook's backlog. No other rule loses any.
+
+**Review.** After six waves of 25,000 keys, with and without failovers, etcd held under 8 MB. A pager that can save nothing at all was not tried. The bound counts changes, and each keeps its whole record in the store.

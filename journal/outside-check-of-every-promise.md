@@ -11,7 +11,7 @@ Every run had four or six cores of a busy machine. All are listed here, and none
 
 A third person, who wrote none of the product, ran every trial at its default length, on six cores of a machine whose disk other work shared. Each trial was started and judged by itself.
 
-- **A backup with pages waiting resolves a later incident at the webhook** (D4, P2, P4). `ambushes` showed it at 8976d67, where the alert was firing, which is [fixed](bug-backup-repeats-a-resolution.md). At 4e9b89a the rule was UNCERTAIN, which is [open](bug-backup-resolves-while-uncertain.md). The older judges excuse any repeat after a lost store.
+- **A backup with pages waiting resolves a later incident at the webhook** (D4, P2, P4). `ambushes` showed it at 8976d67, where the alert was firing, which is [fixed](bug-backup-repeats-a-resolution.md). At 4e9b89a the rule was UNCERTAIN, which is [fixed too](bug-backup-resolves-while-uncertain.md). The older judges excuse any repeat after a lost store.
 - **A grouped rule's own partial finding was untrue for 20 to 200 ms** (C1). No checker judged the side of that cut, so `promises.py` now adds up the batches that it names. In a trial whose every fault is a site that returns on an old disk,
   one of 259 such cuts was untrue at 010f926: the rule said that nothing was across, and the next epoch had a key at ten times its limit on the same cut. No later run of real processes met it, but the simulator, asked for the same contradiction, had it in 2 of 600 seeds at 8976d67.
   The rule's doubt was published while its keys were still open. It has since been [fixed](bug-own-finding-comes-before-its-keys.md).

@@ -3,8 +3,7 @@
 //! One that wakes from a pause, or is cut off, believes for a while that it still leads. Only the store can tell it.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -30,16 +29,56 @@ const FRESH_DELAYS: u64 = 2;
 /// A leader that has had no read lease for this long may be stuck, and must let the watchdog lapse.
 const UNLEASED_MAX: Duration = Duration::from_secs(10);
 
+/// What a leader has lately seen of itself. It looks every few milliseconds.
+#[derive(Clone, Copy)]
+pub(crate) struct Pulse {
+    /// When it last had a read lease.
+    pub leased: Instant,
+    /// On the steady clock: when it last looked, and since when it has done so without a pause.
+    looked_ms: u64,
+    awake_since_ms: u64,
+}
+
+impl Pulse {
+    pub fn new() -> Self {
+        let now_ms = now().steady_ms;
+        Self { leased: Instant::now(), looked_ms: now_ms, awake_since_ms: now_ms }
+    }
+
+    pub fn note(&mut self, has_lease: bool) {
+        let now_ms = now().steady_ms;
+        if now_ms >= self.looked_ms + FRESH_MS {
+            self.awake_since_ms = now_ms;
+        }
+        self.looked_ms = now_ms;
+        if has_lease {
+            self.leased = Instant::now();
+        }
+    }
+
+    fn has_paused(&self, since_ms: u64, now_ms: u64) -> bool {
+        self.awake_since_ms > since_ms || now_ms >= self.looked_ms + FRESH_MS
+    }
+}
+
+/// The latest read of the store that has been answered, on the steady clock.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Read {
+    began_ms: u64,
+    fresh_until_ms: u64,
+    /// How much longer it is fresh because the store is slow. It may be slow for this coordinator alone, so that a standby
+    /// needs no longer than ever. That does not count after a pause, then, in which nobody could say so.
+    /// See `a_leader_whose_own_reads_are_slow_sends_nothing_after_a_pause_in_which_it_was_replaced`.
+    slow_ms: u64,
+}
+
 /// Lets requests through during one term.
 pub(crate) struct Fence(Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>);
 
 impl Fence {
-    /// `leased` is when the leader last had a read lease.
-    pub fn new(source: Arc<impl Source>, term: Term, leased: watch::Receiver<Instant>) -> Self {
-        let fresh_until_ms = Arc::new(AtomicU64::new(0));
-        Self(Box::new(move || {
-            still_leads(source.clone(), term, fresh_until_ms.clone(), leased.clone()).boxed()
-        }))
+    pub fn new(source: Arc<impl Source>, term: Term, pulse: watch::Receiver<Pulse>) -> Self {
+        let last_read = Arc::<Mutex<Read>>::default();
+        Self(Box::new(move || still_leads(source.clone(), term, last_read.clone(), pulse.clone()).boxed()))
     }
 
     /// Waits until a request could pass, or the term is known to be over.
@@ -60,18 +99,20 @@ impl Fence {
 async fn still_leads(
     source: Arc<impl Source>,
     term: Term,
-    fresh_until_ms: Arc<AtomicU64>,
-    leased: watch::Receiver<Instant>,
+    last_read: Arc<Mutex<Read>>,
+    pulse: watch::Receiver<Pulse>,
 ) -> bool {
-    let in_office = || source.in_office().filter(|_| leased.borrow().elapsed() < UNLEASED_MAX);
+    let in_office = || source.in_office().filter(|_| pulse.borrow().leased.elapsed() < UNLEASED_MAX);
+    let last_read = || last_read.lock().unwrap_or_else(PoisonError::into_inner);
     loop {
-        let now_ms = now().steady_ms;
-        if now_ms >= fresh_until_ms.load(Ordering::Relaxed) {
+        let (now_ms, read) = (now().steady_ms, *last_read());
+        let slow_ms = if pulse.borrow().has_paused(read.began_ms, now_ms) { 0 } else { read.slow_ms };
+        if now_ms >= read.fresh_until_ms + slow_ms {
             source.confirm().await;
-            let fresh_ms = FRESH_MS
-                + FRESH_ROUND_TRIPS * source.extra_round_trip_ms()
-                + FRESH_DELAYS * source.store_delay_ms();
-            fresh_until_ms.fetch_max(now_ms + fresh_ms, Ordering::Relaxed);
+            let fresh_until_ms = now_ms + FRESH_MS + FRESH_ROUND_TRIPS * source.extra_round_trip_ms();
+            let slow_ms = FRESH_DELAYS * source.store_delay_ms();
+            let mut last = last_read();
+            *last = Read { began_ms: now_ms, fresh_until_ms, slow_ms }.max(*last);
         } else if let Some(current) = source.leading().or_else(in_office) {
             return current == term;
         } else {

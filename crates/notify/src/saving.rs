@@ -101,7 +101,8 @@ impl<S: Source> Session<'_, S> {
 
     /// Records how far a receiver has got. Saving a checkpoint after each of a thousand pages would be quadratic.
     pub async fn save_progress(&self, receiver: &str) {
-        let (progress, [name, number_name]) = (self.paging.borrow().progress(receiver), names_of(receiver));
+        let (progress, [name, number_name]) =
+            (self.paging.borrow().progress(receiver, now().unix_ms), names_of(receiver));
         let (deliveries, through) = (progress.deliveries, progress.through);
         tokio::join!(self.save(&name, progress), join_all(through.map(|it| self.save(&number_name, it))));
         self.quietly(|paging| paging.progress_saved(receiver, deliveries));

@@ -32,6 +32,9 @@ const RETRY_STEP: Duration = Duration::from_millis(20);
 /// How long a group's page waits for fresh words about its storm.
 const RANKING_PATIENCE: Duration = Duration::from_millis(100);
 
+/// How often a receiver's progress is saved while it fails. That tells a leader after a restart that the store is no backup.
+const RECORD_FAILURES_EVERY: Duration = Duration::from_secs(1);
+
 const MIN_SECRET_BYTES: usize = 16;
 
 /// The key that pages are signed with.
@@ -67,22 +70,22 @@ pub(crate) struct Webhook {
 impl Webhook {
     /// Delivers pages, each until it is taken. It never returns.
     pub async fn keep_delivering(&self, session: &Session<'_, impl Source>) {
-        let delivered = Notify::new();
+        let progressed = Notify::new();
         let record = async {
             loop {
-                delivered.notified().await;
+                progressed.notified().await;
                 session.save_progress(&self.receiver).await;
             }
         };
-        tokio::join!(record, self.keep_posting(session, &delivered));
+        tokio::join!(record, self.keep_posting(session, &progressed));
     }
 
-    async fn keep_posting(&self, session: &Session<'_, impl Source>, delivered: &Notify) {
+    async fn keep_posting(&self, session: &Session<'_, impl Source>, progressed: &Notify) {
         let (mut storms, mut saves, mut paging) =
             (Storms::default(), session.saves.subscribe(), session.paging.subscribe());
         paging.mark_changed();
         let (mut unavailable_for, mut ranking) = (None::<Page>, None);
-        let mut patience = Patience::default();
+        let (mut patience, mut recorded) = (Patience::default(), Instant::now());
         loop {
             saves.mark_unchanged();
             self.destination.set_backlog(session.paging.borrow().backlog(&self.receiver));
@@ -108,11 +111,11 @@ impl Webhook {
             }
             let outcome = self.post(&page, &storms, &mut patience, session).await;
             session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &page, outcome));
-            match outcome {
-                Outcome::Taken => delivered.notify_one(),
-                Outcome::Unavailable => unavailable_for = Some(page),
-                Outcome::Refused(_) | Outcome::TimedOut => {}
+            if outcome == Outcome::Taken || recorded.elapsed() >= RECORD_FAILURES_EVERY {
+                recorded = Instant::now();
+                progressed.notify_one();
             }
+            unavailable_for = (outcome == Outcome::Unavailable).then_some(page);
         }
     }
 

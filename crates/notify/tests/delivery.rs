@@ -43,6 +43,8 @@ struct Store {
     /// How long each read of its head takes.
     delay_ms: AtomicU64,
     has_no_lease: AtomicBool,
+    /// Whether there is a new term, of which the leader learns only by its next read.
+    has_unseen_term: AtomicBool,
     /// How often a leader has loaded the paging state.
     loads: AtomicU64,
     is_behind: AtomicBool,
@@ -119,6 +121,7 @@ impl Source for Leader {
     }
 
     async fn confirm(&self) {
+        self.store.term.fetch_add(self.store.has_unseen_term.swap(false, SeqCst).into(), SeqCst);
         if self.store_delay_ms() > 0 {
             tokio::time::sleep(Duration::from_millis(self.store_delay_ms())).await;
         }
@@ -691,4 +694,37 @@ async fn pages_go_on_while_a_flood_keeps_the_read_lease_lapsed() {
     store.flip();
     assert_eq!(webhook.next().await["state"], "resolved");
     assert_eq!(store.loads.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn a_leader_whose_own_reads_are_slow_sends_nothing_after_a_pause_in_which_it_was_replaced() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    store.delay_ms.store(700, SeqCst);
+    store.flip();
+    store.elect(&NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() });
+    timeout(5 * PATIENCE, webhook.bodies.recv()).await.expect("the page leaves");
+
+    std::thread::sleep(Duration::from_millis(500));
+    store.has_no_lease.store(true, SeqCst);
+    store.has_unseen_term.store(true, SeqCst);
+    store.flip();
+    assert!(timeout(Duration::from_millis(500), webhook.bodies.recv()).await.is_err(), "a stale page left");
+}
+
+#[tokio::test]
+async fn the_store_says_until_when_a_page_has_been_failing() {
+    let (store, webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };
+    webhook.broken.store(true, SeqCst);
+    store.flip();
+    store.elect(&args);
+    let says_when = |(name, note): (&String, &Vec<u8>)| {
+        name.ends_with("/rules") && serde_json::from_slice::<Value>(note).unwrap()["at_unix_ms"] != 0
+    };
+    let saying = async {
+        while !store.saved.lock().unwrap().iter().any(says_when) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(10 * PATIENCE, saying).await.expect("its progress is saved");
 }

@@ -175,6 +175,12 @@ impl Book {
 
     fn page(&mut self, alert: &Arc<Alert>) -> Page {
         self.last_page += 1;
-        Page { number: self.last_page, epoch: self.epoch, alert: alert.clone(), was_closed: false }
+        Page {
+            number: self.last_page,
+            epoch: self.epoch,
+            alert: alert.clone(),
+            was_closed: false,
+            is_withheld: false,
+        }
     }
 }

@@ -60,10 +60,8 @@ impl Findings {
         set.rules().get(*indexes.get(name)?)
     }
 
-    /// Whether a rule's last status is a finding that was made since the store may have come back old.
-    pub fn has_undoubted_finding(&self, rule: &str) -> bool {
-        let last = self.last_changes.get(rule);
-        last.is_some_and(|last| last.epoch >= self.doubted_before && last.status.decision().is_some())
+    pub fn has_status_since(&self, rule: &str, epoch: Epoch) -> bool {
+        self.last_changes.get(rule).is_some_and(|last| last.epoch >= epoch)
     }
 
     /// The running rules.
@@ -267,7 +265,7 @@ impl Findings {
     }
 
     /// The rule's last change, if that and the stored states together show that the rule or group is SAFE.
-    fn found_safe_by(&self, rule: &Rule, group: Group, stored: &Stored) -> Option<&Change> {
+    pub fn found_safe_by(&self, rule: &Rule, group: Group, stored: &Stored) -> Option<&Change> {
         // The stored states are ahead of a rule that has queued changes.
         let last = self.last_changes.get(&rule.name).filter(|_| self.intake.behind(&rule.name).is_none())?;
         // The leader keeps a key's state until it has said that it is SAFE, even once it has stopped firing.

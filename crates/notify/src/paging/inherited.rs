@@ -1,67 +1,80 @@
-//! The resolutions that were waiting in a store which may have come back old.
+//! The resolutions that were waiting in a store which may be a backup.
 //!
-//! After a cold start, nobody knows whether the store is a backup. If it is, those pages have long been delivered, and
-//! the receiver may by now hold a later incident of the same alert open. A repeat would resolve that. So they wait for
-//! their rule's first finding, and those of the alerts that fire then are dropped.
+//! After a cold start, nobody knows whether it is one. If it is, those pages have long been delivered, and the receiver
+//! may by now hold a later incident of the same alert open. A repeat would resolve that. So they are **withheld** until
+//! their alert is SAFE, and dropped if it fires first. Other alerts' pages go on.
 
-use std::collections::BTreeSet;
+use safezone_protocol::Epoch;
+use safezone_protocol::store::Stored;
 
+use super::findings::group_of;
 use super::{Page, PagingState};
+use crate::Alert;
 
-/// They wait no longer than this for a rule that has no finding. Sites report within a cut's deadline of a start.
-const WAIT_MS: u64 = 5000;
+/// A store that says that a page was still waiting this recently is taken for no backup: the coordinators have only
+/// restarted. See `a_restart_loses_no_resolution_that_was_waiting`.
+const RESTART_MS: u64 = 10_000;
+
+/// An alert can become SAFE with no change of status, when a wait for its `for` ends. So it is looked at this often.
+const LOOK_EVERY_MS: u64 = 1000;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Inherited {
-    /// The rules whose pages wait.
-    pub rules: BTreeSet<String>,
-    /// The number of the last page that was in the store.
-    last_page: u64,
-    since_ms: Option<u64>,
+    /// Only a status from this epoch on says how things are now.
+    since: Epoch,
+    looked_ms: u64,
+}
+
+impl Inherited {
+    pub fn since(since: Epoch) -> Self {
+        Self { since, looked_ms: 0 }
+    }
+}
+
+/// Whether this is a resolution that the receiver may have had long ago. It was last known to wait at `waited_ms`.
+pub(super) fn may_be_outdated(Page { alert, .. }: &Page, waited_ms: u64, now_ms: u64) -> bool {
+    let is_old = |ended_ms: u64| now_ms.abs_diff(ended_ms.max(waited_ms)) > RESTART_MS;
+    alert.kind.is_finding() && alert.ends_at_unix_ms.is_some_and(is_old)
 }
 
 impl PagingState {
-    fn is_doubted_resolution(&self, Page { alert, .. }: &Page) -> bool {
-        alert.kind.is_finding() && !alert.is_firing() && alert.evidence.epoch < self.findings.doubted_before
-    }
-
-    /// Holds the pages of the rules that have such resolutions, among those up to `last_page`.
-    pub(super) fn hold_inherited(&mut self, last_page: u64) {
-        let pages = self.book.outboxes.values().flat_map(|outbox| outbox.waiting());
-        let doubted = pages.filter(|page| self.is_doubted_resolution(page));
-        let rules = doubted.map(|page| page.alert.rule().to_owned()).collect();
-        self.inherited = Inherited { rules, last_page, since_ms: None };
-    }
-
-    /// Lets go of those that have waited long enough. True if any page was dropped.
-    pub(super) fn release_inherited(&mut self, now_ms: u64) -> bool {
-        let is_over = now_ms.abs_diff(*self.inherited.since_ms.get_or_insert(now_ms)) >= WAIT_MS;
-        let mut has_dropped = false;
-        for rule in self.inherited.rules.clone() {
-            let has_finding = self.findings.has_undoubted_finding(&rule)
-                || self.book.outboxes.values().any(|outbox| {
-                    outbox.last_of(&rule).is_some_and(|page| {
-                        page.number > self.inherited.last_page
-                            && page.alert.evidence.epoch >= self.findings.doubted_before
-                    })
-                });
-            if self.findings.intake.behind(&rule).is_some() || !(has_finding || is_over) {
-                continue;
-            }
-            self.inherited.rules.remove(&rule);
-            let mut outboxes = std::mem::take(&mut self.book.outboxes);
-            for outbox in outboxes.values_mut() {
-                let undoes = |page: &Page| {
-                    self.is_doubted_resolution(page) && self.book.firing_with(&page.alert.labels).is_some()
-                };
-                if outbox.give_up(&rule, undoes) {
-                    has_dropped = true;
-                    self.book.last_page += 1;
-                    self.book.log.hold(&rule, self.book.last_page);
-                }
-            }
-            self.book.outboxes = outboxes;
+    /// Lets go of the withheld pages whose alerts have been judged. True if there were any.
+    pub(super) fn release_inherited(&mut self, now_ms: u64, stored: &Stored, has_news: bool) -> bool {
+        if !has_news && now_ms.abs_diff(self.inherited.looked_ms) < LOOK_EVERY_MS {
+            return false;
         }
-        has_dropped
+        self.inherited.looked_ms = now_ms;
+        self.release_withheld(|paging, alert| paging.is_judged(alert, stored))
+    }
+
+    /// The same, for the alerts of which this is true and those that have a later page.
+    pub(super) fn release_withheld(&mut self, is_judged: impl Fn(&Self, &Alert) -> bool) -> bool {
+        let mut outboxes = std::mem::take(&mut self.book.outboxes);
+        let (is_judged, fires) = (|alert: &Alert| is_judged(self, alert), |alert: &Alert| self.fires(alert));
+        let released: Vec<_> = outboxes.values_mut().flat_map(|it| it.release(is_judged, fires)).collect();
+        self.book.outboxes = outboxes;
+        // A new leader would withhold them again, or send those that were dropped.
+        for rule in &released {
+            self.book.last_page += 1;
+            self.book.log.hold(rule, self.book.last_page);
+        }
+        !released.is_empty()
+    }
+
+    fn fires(&self, alert: &Alert) -> bool {
+        self.book.firing_with(&alert.labels).is_some()
+    }
+
+    /// Whether this leader has found that the alert is SAFE or is gone with its rule, or that it still fires.
+    fn is_judged(&self, alert: &Alert, stored: &Stored) -> bool {
+        let (findings, since) = (&self.findings, self.inherited.since);
+        let rule = findings.rule(alert.rule());
+        match rule.and_then(|rule| Some((rule, group_of(rule, &alert.group)?))) {
+            None => stored.lineage.lost.is_none(),
+            Some((rule, _)) if self.fires(alert) => findings.has_status_since(&rule.name, since),
+            Some((rule, group)) => {
+                findings.found_safe_by(rule, group, stored).is_some_and(|it| it.epoch >= since)
+            }
+        }
     }
 }

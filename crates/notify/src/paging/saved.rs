@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::book::Book;
 use super::findings::Partial;
+use super::inherited::{Inherited, may_be_outdated};
 use super::log::{Checkpoint, Entry, Log, Recent};
-use super::outbox::{Outbox, Progress, SavedOutbox};
+use super::outbox::{Outbox, Page, Progress, SavedOutbox};
 use super::{Bounds, PagingState};
 use crate::alert::Subject;
 use crate::labels::Labels;
@@ -69,6 +70,9 @@ pub(crate) struct Takeover {
     pub term: Term,
     /// Whether there was a spell without a leader, in which the store may have been put back.
     pub after_outage: bool,
+    /// The first term that this process has led or followed. It would have noticed a later one's notes going backward.
+    pub first_term: Term,
+    pub now_ms: u64,
     /// The last term at whose claim the store was found to have gone backward.
     pub mended_in: Term,
     /// A lineage that no leader has used.
@@ -86,7 +90,8 @@ impl PagingState {
         let Notes { checkpoint, recent, receivers } = notes;
         // A write that was given up may land late and put an earlier note back. The other notes are then ahead of it.
         let (lineage, mut last_page) = (checkpoint.lineage, checkpoint.last_page);
-        let mut is_old = checkpoint.term.max(checkpoint.epoch.term()) < takeover.mended_in;
+        let written_in = checkpoint.term.max(checkpoint.epoch.term());
+        let (mut is_old, is_cold) = (written_in < takeover.mended_in, written_in < takeover.first_term);
         if recent.lineage == lineage {
             is_old |= recent.after > last_page;
             last_page = last_page.max(recent.last_page);
@@ -103,15 +108,27 @@ impl PagingState {
         // The history that is replayed on an old note has incidents that were paged long ago. Only the last page of each
         // alert is still true, and the receiver may hold any of them open.
         paging.book.is_replaying = is_old;
-        if !is_old {
-            paging.hold_inherited(paging.book.last_page);
-        }
         catch_up(&mut paging);
         paging.book.is_replaying = false;
         for outbox in paging.book.outboxes.values_mut().filter(|_| is_old) {
             outbox.keep_last_pages();
             outbox.raise_to(paging.book.epoch);
         }
+        let since = Epoch::start_of(takeover.term);
+        paging.inherited = Inherited::since(since);
+        let is_inherited = |page: &Page| is_cold && page.alert.evidence.epoch < since;
+        for (receiver, outbox) in &mut paging.book.outboxes {
+            let waited_ms = receivers.get(receiver).map_or(0, |(progress, _)| progress.at_unix_ms);
+            outbox.withhold(
+                |page| {
+                    page.is_withheld
+                        || (is_inherited(page) && may_be_outdated(page, waited_ms, takeover.now_ms))
+                },
+                |page| page.is_withheld || is_inherited(page),
+            );
+        }
+        // Some alerts have a later page already, which must not leave before the withheld ones.
+        paging.release_withheld(|_, _| false);
         paging.set_receivers(receivers.keys().map(String::as_str));
         paging
     }

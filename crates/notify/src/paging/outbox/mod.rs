@@ -33,6 +33,9 @@ pub struct Page {
     /// Whether the receiver is sure not to hold this alert open, once it has the pages before this one.
     #[serde(default)]
     pub(super) was_closed: bool,
+    /// Whether it waits for its alert to be judged, because it may be from a backup.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_withheld: bool,
 }
 
 /// What became of a request.
@@ -59,6 +62,9 @@ pub(crate) struct Progress {
     pub lineage: u64,
     epoch: Epoch,
     rules: BTreeMap<String, LaneProgress>,
+    /// When it had got no further than this.
+    #[serde(default)]
+    pub at_unix_ms: u64,
     /// How many pages this leader had delivered.
     #[serde(skip)]
     pub deliveries: u64,
@@ -87,22 +93,25 @@ pub(super) struct Outbox {
 impl Outbox {
     pub fn pages(&self) -> Vec<Page> {
         let raised = |page: &Page| Page { epoch: page.epoch.max(self.epoch), ..page.clone() };
-        let mut pages: Vec<_> = self.lanes.values().flat_map(Lane::pages).map(raised).collect();
+        let mut pages: Vec<_> = self.lanes.values().flat_map(Lane::undelivered).map(raised).collect();
         pages.sort_by_key(|page| page.number);
         pages
     }
 
-    pub fn waiting(&self) -> impl Iterator<Item = &Page> {
-        self.lanes.values().flat_map(Lane::pages)
+    /// See [`Lane::withhold`].
+    pub fn withhold(&mut self, is_first: impl Fn(&Page) -> bool, follows: impl Fn(&Page) -> bool) {
+        self.lanes.values_mut().for_each(|lane| lane.withhold(&is_first, &follows));
     }
 
-    pub fn last_of(&self, rule: &str) -> Option<&Page> {
-        self.lanes.get(rule)?.pages().next_back()
-    }
-
-    /// Gives up some of a rule's pages. True if there were any.
-    pub fn give_up(&mut self, rule: &str, goes: impl Fn(&Page) -> bool) -> bool {
-        self.lanes.get_mut(rule).is_some_and(|lane| lane.give_up(goes))
+    /// See [`Lane::release`]. Gives the rules that had any pages to let go of.
+    pub fn release(
+        &mut self,
+        is_judged: impl Fn(&Alert) -> bool,
+        fires: impl Fn(&Alert) -> bool,
+    ) -> Vec<String> {
+        let release =
+            |(rule, lane): (&String, &mut Lane)| lane.release(&is_judged, &fires).then(|| rule.clone());
+        self.lanes.iter_mut().filter_map(release).collect()
     }
 
     /// How many pages wait, and how many of those have been set aside.
@@ -176,14 +185,16 @@ impl Outbox {
         self.lanes.values_mut().for_each(|lane| lane.remove(number));
     }
 
-    pub fn progress(&self, lineage: u64) -> Progress {
-        let mut firsts = self.lanes.values().filter_map(|lane| lane.pages().next());
+    pub fn progress(&self, lineage: u64, at_unix_ms: u64) -> Progress {
+        let mut firsts = self.lanes.values().flat_map(|lane| lane.pages().take(1).chain(lane.withheld()));
         Progress {
             lineage,
+            at_unix_ms,
             epoch: self.epoch,
             rules: self.lanes.iter().map(|(rule, lane)| (rule.clone(), lane.progress())).collect(),
             deliveries: self.deliveries,
-            through: firsts.all(|page| page.number > self.last_delivered).then_some(self.last_delivered),
+            through: Some(self.last_delivered)
+                .filter(|last| *last > 0 && firsts.all(|page| page.number > *last)),
         }
     }
 

@@ -1,3 +1,4 @@
+mod backups;
 mod failovers;
 mod floods;
 mod incidents;

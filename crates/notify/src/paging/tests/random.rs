@@ -27,7 +27,8 @@ fn is_poison(group: &Group) -> bool {
     group.0.iter().any(|(_, key)| key.ends_with('3'))
 }
 
-fn run(seed: u64, slice: usize) {
+/// If it `stops`, half of the failovers are long stops of every coordinator.
+fn run(seed: u64, slice: usize, stops: bool) {
     let mut dice = Dice(seed, 0);
     // A store that has gone backward and a history with a gap, together, leave no trace of what was paged.
     let (is_tight, loss) = (dice.below(2) == 0, dice.below(3));
@@ -71,7 +72,7 @@ fn run(seed: u64, slice: usize) {
                     .filter_map(Option::take)
                     .filter(|_| dice.below(2) == 0)
                     .for_each(|it| world.land(it));
-                world.fail_over();
+                if stops && dice.below(2) == 0 { world.stop_for_long() } else { world.fail_over() }
             }
             97 => backup = world.store.clone(),
             _ if goes_backward => {
@@ -83,6 +84,9 @@ fn run(seed: u64, slice: usize) {
         }
     }
     writes.into_iter().flatten().for_each(|write| world.land(write));
+    if stops {
+        world.restate();
+    }
     world.run(1_000_000, |alert| refusing(alert, Answer::Takes));
     let held_up: Vec<_> = world.wrong().into_iter().filter(|id| !is_poison(&id.group)).collect();
     assert_eq!(held_up, [], "behind the pages that are refused with {refusal:?}");
@@ -104,9 +108,18 @@ fn whatever_fails_every_incident_is_paged_and_none_resolves_early_or_stays_open(
     for seed in 0..seeds {
         for slice in [usize::MAX, 1 << (seed % 6)] {
             assert!(
-                std::panic::catch_unwind(|| run(seed, slice)).is_ok(),
+                std::panic::catch_unwind(|| run(seed, slice, false)).is_ok(),
                 "seed {seed} fails in slices of {slice}"
             );
         }
+    }
+}
+
+#[test]
+fn the_same_holds_through_long_stops_after_which_resolutions_are_withheld() {
+    let seeds = std::env::var("PAGER_SEEDS").map_or(30, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let slice = if seed % 2 == 0 { usize::MAX } else { 4 };
+        assert!(std::panic::catch_unwind(|| run(seed, slice, true)).is_ok(), "seed {seed} fails");
     }
 }

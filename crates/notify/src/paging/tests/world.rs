@@ -96,6 +96,10 @@ impl World {
     }
 
     fn publish(&mut self, id: AlertId, fires: bool) {
+        self.publish_as(id, if fires { "firing" } else { "safe" });
+    }
+
+    fn publish_as(&mut self, id: AlertId, status_name: &str) {
         self.now_ms += 1;
         self.stored.epoch = Epoch(self.stored.epoch.max(Epoch::start_of(self.takeover.term)).0 + 1);
         let change = Arc::new(Change {
@@ -104,10 +108,10 @@ impl World {
             group: id.group.clone(),
             rules_version: 1,
             at_unix_ms: self.now_ms,
-            status: status(if fires { "firing" } else { "safe" }),
+            status: status(status_name),
         });
         self.history.push(change.clone());
-        if fires || id.group.is_empty() {
+        if status_name != "safe" || id.group.is_empty() {
             self.in_force.insert(id, change)
         } else {
             self.in_force.remove(&id)
@@ -157,7 +161,7 @@ impl World {
     }
 
     pub fn progress(&self) -> Write {
-        let progress = self.paging.progress(RECEIVER);
+        let progress = self.paging.progress(RECEIVER, self.now_ms);
         let deliveries = progress.deliveries;
         Write::of("progress", &progress, move |paging| paging.progress_saved(RECEIVER, deliveries))
     }
@@ -190,7 +194,7 @@ impl World {
         fn read<T: DeserializeOwned + Default>(store: &Store, name: &str) -> T {
             store.get(name).map_or_else(T::default, |note| serde_json::from_slice(note).unwrap())
         }
-        self.takeover.lineage += 1;
+        (self.takeover.lineage, self.takeover.now_ms) = (self.takeover.lineage + 1, self.now_ms);
         let store = &self.store;
         let receivers = [(RECEIVER.into(), (read(store, "progress"), read(store, "number")))].into();
         let notes = Notes { checkpoint: read(store, "pages"), recent: read(store, "recent"), receivers };
@@ -213,8 +217,39 @@ impl World {
         self.last_heard.clear();
         (self.store, self.takeover.after_outage) = (store, true);
         self.takeover.term.0 += 1;
+        self.takeover.first_term = self.takeover.term;
         if is_judged {
             self.restate();
+        }
+        self.start_afresh();
+    }
+
+    /// The same coordinators go on after a spell without a leader.
+    pub fn resume_after_outage(&mut self) {
+        self.takeover.after_outage = true;
+        self.fail_over();
+    }
+
+    /// Stores that a rule is UNCERTAIN, and has the leader take that in.
+    pub fn doubt(&mut self, rule: &str) {
+        self.publish_as(AlertId::of_rule(rule), "uncertain");
+        self.catch_up();
+    }
+
+    /// A new leader takes over while a rule is UNCERTAIN.
+    pub fn fail_over_in_doubt(&mut self, rule: &str) {
+        self.takeover.term.0 += 1;
+        self.publish_as(AlertId::of_rule(rule), "uncertain");
+        self.start_afresh();
+    }
+
+    /// Every coordinator stops for a minute, and starts on the same store while all rules are UNCERTAIN.
+    pub fn stop_for_long(&mut self) {
+        self.now_ms += 60_000;
+        self.takeover.term.0 += 1;
+        self.takeover.first_term = self.takeover.term;
+        for rule in ["plain", "other", "keyed"] {
+            self.publish_as(AlertId::of_rule(rule), "uncertain");
         }
         self.start_afresh();
     }

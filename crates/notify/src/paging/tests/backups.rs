@@ -1,0 +1,125 @@
+//! Resolutions that wait in a store which may be a backup, or may not.
+
+use super::world::{Answer, Store, World};
+use super::*;
+
+const DOWN: Answer = Answer::Fails(Outcome::Unavailable);
+
+/// The webhook has been paged for a rule's first key, and has been down since before that resolved.
+fn with_a_resolution_waiting(rule: &str) -> World {
+    let mut world = World::new(Bounds::default());
+    world.turn(rule, 0..1);
+    world.settle();
+    world.turn(rule, 0..1);
+    world.run(60_000, |_| DOWN);
+    world.heard.clear();
+    world
+}
+
+/// A backup from then, once the webhook has come back and a minute has passed.
+fn with_an_old_backup(rule: &str) -> (World, Store) {
+    let mut world = with_a_resolution_waiting(rule);
+    let backup = world.store.clone();
+    world.settle();
+    world.heard.clear();
+    world.now_ms += 60_000;
+    (world, backup)
+}
+
+fn stay_uncertain(world: &mut World, rule: &str) {
+    for _ in 0..3 {
+        world.now_ms += 60_000;
+        world.settle();
+        world.fail_over_in_doubt(rule);
+    }
+    world.settle();
+}
+
+#[test]
+fn a_resolution_from_a_backup_waits_for_as_long_as_its_rule_is_uncertain() {
+    for (rule, fires) in [("plain", false), ("plain", true), ("keyed", false), ("keyed", true)] {
+        let (mut world, backup) = with_an_old_backup(rule);
+        world.start_cold(backup, false);
+        world.doubt(rule);
+        stay_uncertain(&mut world, rule);
+        assert_eq!(world.heard_of(rule), [false; 0], "it resolved while its rule was UNCERTAIN");
+
+        if fires {
+            world.turn(rule, 0..1)
+        } else {
+            world.restate()
+        }
+        world.settle();
+        world.fail_over();
+        world.settle();
+        assert_eq!(world.heard_of(rule).first(), Some(&fires));
+        assert!(!world.heard_of(rule)[1..].contains(&false));
+    }
+}
+
+#[test]
+fn a_withheld_resolution_holds_up_no_other_key_and_is_not_lost_behind_it() {
+    let mut world = World::new(Bounds::default());
+    (0..2).for_each(|_| world.turn("keyed", 0..1));
+    world.land(world.checkpoint());
+    world.now_ms += 60_000;
+    world.start_cold(world.store.clone(), false);
+    world.commit("keyed", 1);
+    world.doubt("keyed");
+    world.settle();
+    assert_eq!(world.heard.iter().map(describe).collect::<Vec<_>>(), ["+keyed 0", "+keyed 1"]);
+    stay_uncertain(&mut world, "keyed");
+    assert_eq!(world.wrong().len(), 1);
+
+    world.restate();
+    world.settle();
+    world.assert_right();
+}
+
+#[test]
+fn a_restart_loses_no_resolution_that_was_waiting() {
+    let mut world = with_a_resolution_waiting("plain");
+    world.turn("plain", 0..1);
+    world.run(60_000, |_| DOWN);
+    world.now_ms += 5_000;
+    world.start_cold(world.store.clone(), true);
+    world.settle();
+    assert_eq!(world.heard_of("plain")[..2], [false, true]);
+}
+
+#[test]
+fn an_outage_of_the_store_loses_no_resolution_that_was_waiting() {
+    let mut world = with_a_resolution_waiting("plain");
+    world.turn("plain", 0..1);
+    world.run(60_000, |_| DOWN);
+    world.now_ms += 600_000;
+    world.resume_after_outage();
+    world.settle();
+    assert_eq!(world.heard_of("plain")[..2], [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "the end of the first incident was never paged")]
+fn a_long_stop_of_every_coordinator_loses_no_resolution_that_was_waiting() {
+    let mut world = with_a_resolution_waiting("plain");
+    world.now_ms += 60_000;
+    world.start_cold(world.store.clone(), false);
+    world.turn("plain", 0..1);
+    world.settle();
+    assert_eq!(world.heard_of("plain"), [false, true], "the end of the first incident was never paged");
+}
+
+#[test]
+#[should_panic(expected = "it resolved while its rule was UNCERTAIN")]
+fn a_resolution_from_a_backup_of_seconds_ago_waits_while_its_rule_is_uncertain() {
+    let mut world = with_a_resolution_waiting("plain");
+    let backup = world.store.clone();
+    world.settle();
+    world.turn("plain", 0..1);
+    world.settle();
+    world.heard.clear();
+    world.start_cold(backup, false);
+    world.doubt("plain");
+    world.settle();
+    assert_eq!(world.heard_of("plain"), [false; 0], "it resolved while its rule was UNCERTAIN");
+}
