@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""The waves of firing_flood.py, while the leader is killed in every other one. Another rule's page must still reach both receivers within 3 s.
+
+On four cores it is expected to fail: see journal/bug-pages-are-late-in-a-flood.md. So a late page fails it only with --strict. A lost one always does.
+"""
+
+import argparse
+import signal
+import sys
+import time
+from pathlib import Path
+
+from cluster import Cluster
+from firing_flood import CONFIG, KEYS, send
+from receiver import Receiver
+from record import PROMISE_MS, Record
+
+WAVES = 6
+
+
+def delays_ms(binary, out, is_leader_lost):
+    record, crossed = Record(), {}
+    with Cluster(binary, out, CONFIG, 2, 3, *Receiver(record).flags) as cluster:
+        for wave in range(WAVES):
+            began, leader = time.time(), cluster.leader()
+            send(cluster.sites[0], ({"host": f"junk-{wave}-{nth}", "status": 500} for nth in range(KEYS)))
+            time.sleep(1.5)
+            crossed[f"p{wave}"] = send(cluster.sites[1], [{"alarm": wave}])
+            if is_leader_lost and wave % 2:
+                leader.signal(signal.SIGKILL)
+                leader.await_death()
+                time.sleep(1)
+                leader.start()
+            time.sleep(max(0, began + 5 - time.time()))
+        time.sleep(15)
+    pages = {entry["page"]["alert"]["labels"]["alertname"]: entry for entry in reversed(record["page"])}
+    turns = {entry["labels"]["alertname"]: entry["at"] for entry in reversed(record["alertmanager_turn"])}
+    return {
+        "decided": [pages[rule]["page"]["alert"]["starts_at_unix_ms"] - at for rule, at in crossed.items()],
+        "at the webhook": [pages[rule]["at"] - at for rule, at in crossed.items()],
+        "at Alertmanager": [turns[rule] - at for rule, at in crossed.items()],
+    }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path, help="a new folder for the cluster")
+    parser.add_argument("--binary", type=Path, default="target/release/safezone")
+    parser.add_argument("--keep-leader", action="store_true", help="the waves alone")
+    parser.add_argument("--strict", action="store_true", help="exit with 1 if a page is late")
+    args = parser.parse_args()
+    args.out.mkdir()
+    found = delays_ms(args.binary.resolve(), args.out.resolve(), not args.keep_leader)
+    for where, delays in found.items():
+        print(where, "after", *(f"{delay:.0f}" for delay in delays), "ms")
+    is_late = max(map(max, found.values())) > PROMISE_MS
+    print("BROKEN, as expected" if is_late else "kept")
+    sys.exit(args.strict and is_late)
