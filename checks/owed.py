@@ -5,7 +5,7 @@ import functools
 import itertools
 from collections import defaultdict
 
-from customers import COHORTS, LEASE_S, RULES, WINDOW_S
+from customers import COHORTS, LEASE_S, MAX_GROUPS, RULES, WINDOW_S
 from judge_groups import BEAT, DEADLINE, tick_at, ticks_in
 from record import PROMISE_MS
 
@@ -78,11 +78,11 @@ class Alert:
         self.stalls = ticks_in(span(deed, after=0) for deed in history.site_outages + self.edits)
 
     def without_room(self):
-        """The ticks at which a key may be unwatched, because it came back to a site's window while a flood filled that site's table."""
+        """The ticks at which a key may be unwatched, because it came back to some site's window during a flood of more keys than a table holds, or just before."""
         arrivals = (self.history.ticks[self.cohort, site] for site in self.history.batches)
         returns = [tick for ticks in arrivals for before, tick in itertools.pairwise(ticks) if tick - before >= self.window]
-        floods = [span(flood, LEASE + DEADLINE, self.window) for flood in self.history.deeds["flood"]]
-        return ticks_in((tick, last + self.window + LEASE + DEADLINE) for first, last in floods for tick in returns if first <= tick <= last)
+        floods, news = [span(flood, after=self.window) for flood in self.history.deeds["flood"] if flood["size"] >= MAX_GROUPS], LEASE + DEADLINE
+        return ticks_in((max(tick, first), last + self.window + news) for first, last in floods for tick in returns if first - news <= tick <= last)
 
     def settings(self, key, tick):
         """Each value of a setting that the tick may have been judged by."""
