@@ -11,11 +11,13 @@
 That reason of the rule's casts no doubt on any other key. `Condition::may_hide_a_crossing` says which sums these are, for the leader, `rules test` and the backtest's rivals.
 `audit` needed no change, since such a status names no cut.
 
-**What is still SAFE.** A group with a field that does not vary, which every customer with one request has. And a ratio of 0 to 0, or one whose numerator points away from the limit:
-sites say nothing of those, and to doubt them would take a report for every customer that has no use for the rule.
+**What is still SAFE.** A group whose value tends nowhere, as 0/0 does, or away from the limit. [At first](bug-healthy-group-with-no-value-pages.md) that held only for plain ratios.
 
 **The tests.** The story `a_key_that_has_never_had_a_success_is_not_safe`, and the plan `customer-with-no-success`, which asks replicas for every customer through a takeover and an edit.
 The checker now refuses SAFE for such a group, and UNCERTAIN for any other.
 
 **What it cost.** With a low `min_records`, one small customer whose only request fails makes the rule UNCERTAIN for a window. `mean(errors)` would have fired for it.
 The sites push each such key, as they do one that fires. A standby of the release before answers UNCERTAIN for the other keys meanwhile.
+
+**Review.** Grouped formulas were run on real processes with healthy customers, which showed [a new bug](bug-healthy-group-with-no-value-pages.md). `safezone status` and the dashboard's overview
+did not name the groups that have no value, and now do unless the rule has another reason. The metrics have no count of them. Takeovers, missing sites and the pager's search for forgotten groups were read, and held.

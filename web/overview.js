@@ -96,7 +96,8 @@ const SitesAway = ({ missing, excluded }) => html`
 
 function Row({ rule, covered, points, nowMs }) {
   const { current } = rule;
-  const isPartial = current?.status === "UNCERTAIN" && current.partial;
+  const lacksAValue = current?.reason_code === "out_of_domain";
+  const isPartial = current?.status === "UNCERTAIN" && current.partial && !lacksAValue;
   return html`
     <a class="rule ${rule.look}" href=${ruleLink(rule.name)}>
       <span class="state">
@@ -108,7 +109,7 @@ function Row({ rule, covered, points, nowMs }) {
       <span class="name">
         <strong>${rule.name}</strong>
         <${Detail} rule=${rule} nowMs=${nowMs} />
-        ${rule.groups && Object.values(rule.groups).some(Boolean) && html`<${FirstGroups} rule=${rule} />`}
+        ${rule.groups && (lacksAValue || Object.values(rule.groups).some(Boolean)) && html`<${FirstGroups} rule=${rule} />`}
       </span>
       <${Sparkline} points=${points} limit=${rule.limit} />
       <span class="value">

@@ -200,7 +200,12 @@ fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trou
         ..Evidence::default()
     };
     let is_passing = matches!(reason, Reason::Incomplete(_, Caveat::Filling));
-    let grace_ms = if is_passing { FILL_GRACE_MS } else { 0 };
+    let grace_ms = match reason {
+        _ if is_passing => FILL_GRACE_MS,
+        // A small customer's only request may fail. That is to wake nobody sooner than it would if it had a value.
+        _ if *reason == Reason::OUT_OF_DOMAIN && rule.is_grouped() => rule.for_ms,
+        _ => 0,
+    };
     Trouble {
         alert: Alert::of_rule(Kind::Uncertain, rule, &Group::default(), now_ms, evidence),
         // A store that is behind does not mend by itself.

@@ -150,9 +150,11 @@ impl Condition {
 
     /// Whether `sums` are out of the formula's domain in a way that may hide a crossing, as with errors and no successes.
     ///
-    /// A ratio with no denominator does not, if its numerator is 0 or points away from the limit. The default zone covers it.
+    /// They do not if the value tends away from the limit, or nowhere. A customer that has had no errors has 0/0 for its
+    /// errors over their baseline. See `a_healthy_key_is_safe_although_its_formula_has_no_value`.
     pub fn may_hide_a_crossing(&self, sums: &[i128]) -> bool {
         self.judge(sums) == Finding::Undefined(Undefined::OutOfDomain)
+            && self.limit.is_across(judge::tendency(&self.statistic, sums))
             && self.default_zone().is_none_or(|zone| zone.margin(1.0, sums) < 0.0)
     }
 

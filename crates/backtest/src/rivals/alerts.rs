@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{GroupKey, Rule};
-use safezone_zones::{Condition, Finding};
+use safezone_zones::{Condition, Finding, Side};
 
 use crate::{Change, State};
 
@@ -80,9 +80,10 @@ impl Alerts {
         for (index, sums) in table.chunks(self.rule.windows.len()).enumerate() {
             let (value, across) = self.find(self.groups[index], sums);
             let group = &mut self.groups[index];
-            // Such a group goes on firing, or else is UNCERTAIN.
+            // A group that has its records and no value goes on firing.
+            let has_records = || self.rule.condition.judge(sums).side() != Some(Side::TooFewRecords);
+            group.observe(&self.rule, cut.0, across || (group.is_firing && value.is_none() && has_records()));
             let is_out_of_domain = value.is_none() && self.rule.condition.may_hide_a_crossing(sums);
-            group.observe(&self.rule, cut.0, across || (is_out_of_domain && group.is_firing));
             let is_in_doubt = is_out_of_domain && !group.is_firing && cut.1.is_empty();
             lacks_a_value |= is_in_doubt;
             let gist =

@@ -178,3 +178,16 @@ fn a_key_that_has_never_had_a_success_is_not_safe() {
         assert_eq!((stage.stored_alerts(), stage.has_paged()), (0, false));
     }
 }
+
+/// No customer has an error, so the first value is the logarithm of 0 and the second is 0/0.
+#[test]
+fn a_healthy_key_is_safe_although_its_formula_has_no_value() {
+    for rule in [
+        "value = 'log(mean(status >= 500))'\nabove = -2",
+        "value = 'sqrt(mean(status >= 500)) / mean(status >= 500)'\nabove = 2",
+    ] {
+        let mut stage = Stage::keyed(1, rule);
+        assert_eq!(changes(&stage.run(15_000)), ["SAFE"], "with {rule}");
+        assert_eq!((stage.answer_for("acme"), stage.stored_alerts()), (Some("SAFE"), 0));
+    }
+}

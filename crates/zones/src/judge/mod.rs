@@ -51,6 +51,26 @@ fn exact_value(statistic: &Statistic, sums: &[i128]) -> Result<f64, Undefined> {
         .ok_or(Undefined::OutOfDomain)
 }
 
+/// Where a value that is out of its domain tends: 1/0 is infinite, and the logarithm of 0 is infinitely low. It is NaN if
+/// it tends nowhere, as 0/0 does.
+pub(crate) fn tendency(statistic: &Statistic, sums: &[i128]) -> f64 {
+    match (statistic, sums) {
+        (Statistic::Ratio { .. }, [_, x, 0]) => *x as f64 / 0.0,
+        (
+            Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. },
+            [n, ..],
+        ) => {
+            let window = Window { sums, n: Real::from(*n), bits: BITS[0], in_doubt: Cell::new(false) };
+            rough(&window.evaluate_or_tend(formula, decimals))
+        }
+        _ => f64::NAN,
+    }
+}
+
+fn rough(part: &Result<Real, f64>) -> f64 {
+    part.as_ref().map_or_else(|tendency| *tendency, |value| value.ends()[0])
+}
+
 struct Window<'a> {
     sums: &'a [i128],
     n: Real,
@@ -153,6 +173,37 @@ impl Window<'_> {
             Expr::Binary(function, a, b) => {
                 binary(*function, self.evaluate(a, decimals)?, self.evaluate(b, decimals)?)
             }
+        }
+    }
+
+    /// A formula's value, or else its [`tendency`]. The parts that have a value are exact, so that a variance of 0 is 0.
+    fn evaluate_or_tend(&self, formula: &Expr, decimals: &[u32]) -> Result<Real, f64> {
+        match formula {
+            Expr::Unary(function, a) => {
+                let a = self.evaluate_or_tend(a, decimals);
+                let x = rough(&a);
+                a.ok().and_then(|a| unary(*function, a, self.bits)).ok_or_else(|| match function {
+                    Unary::Neg => -x,
+                    Unary::Abs => x.abs(),
+                    Unary::Sqrt => x.sqrt(),
+                    Unary::Log => libm::log(x),
+                    Unary::Exp => libm::exp(x),
+                    Unary::Pow(exponent) => libm::pow(x, *exponent),
+                })
+            }
+            Expr::Binary(function, a, b) => {
+                let [a, b] = [a, b].map(|operand| self.evaluate_or_tend(operand, decimals));
+                let (x, y) = (rough(&a), rough(&b));
+                a.ok().zip(b.ok()).and_then(|(a, b)| binary(*function, a, b)).ok_or_else(|| match function {
+                    Binary::Add => x + y,
+                    Binary::Sub => x - y,
+                    Binary::Mul => x * y,
+                    Binary::Div => x / y,
+                    Binary::Min => x.min(y),
+                    Binary::Max => x.max(y),
+                })
+            }
+            leaf => self.evaluate_part(leaf, decimals).ok_or(f64::NAN),
         }
     }
 }

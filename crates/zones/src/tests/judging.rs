@@ -147,3 +147,34 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn only_a_value_that_tends_beyond_the_limit_may_hide_a_crossing() {
+    let [x, y] = [0, 1].map(Expr::Mean);
+    let of_two_means = |formula| Statistic::Expression { decimals: vec![0, 1], formula };
+    let ratio = x.clone().binary(Binary::Div, y.clone());
+    // In floating point, this mean of the squares is not the square of the mean.
+    let variance = y.clone().binary(Binary::Sub, x.clone().unary(Unary::Pow(2.0)));
+    let per_variance = Statistic::Expression {
+        decimals: vec![1, 2],
+        formula: x.clone().binary(Binary::Div, variance.unary(Unary::Sqrt)),
+    };
+    for (statistic, sums, above_and_below) in [
+        (Statistic::Ratio { decimals: [0, 0] }, &[9, 9, 0][..], [true, false]),
+        (Statistic::Ratio { decimals: [0, 0] }, &[9, 0, 0], [false, false]),
+        (Statistic::Cosine, &[9, 0, 9, 0], [false, false]),
+        (of_two_means(ratio.clone().unary(Unary::Sqrt)), &[9, 9, 0], [true, false]),
+        (of_two_means(ratio.clone().unary(Unary::Sqrt)), &[9, 0, 0], [false, false]),
+        (of_two_means(ratio.binary(Binary::Max, Expr::Constant(2.0))), &[9, 0, 0], [false, false]),
+        (of_two_means(x.unary(Unary::Log)), &[9, 0, 9], [false, true]),
+        (of_two_means(y.unary(Unary::Pow(-1.0))), &[9, 9, 0], [true, false]),
+        (per_variance, &[3, 3, 3], [true, false]),
+    ] {
+        let hides = |limit| condition(&statistic, limit).may_hide_a_crossing(sums);
+        assert_eq!(
+            [Limit::Above(3.0), Limit::Below(1.0)].map(hides),
+            above_and_below,
+            "{statistic:?} at {sums:?}"
+        );
+    }
+}

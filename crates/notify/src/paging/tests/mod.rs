@@ -335,6 +335,14 @@ fn a_fault_of_a_site_is_its_alert_and_a_fault_of_a_rule_is_the_rules() {
 }
 
 #[test]
+fn a_group_with_no_value_pages_no_sooner_than_one_that_is_across() {
+    let mut story = Story::new("by = ['key']\nfor = '1m'");
+    story.reason = Some(Reason::OUT_OF_DOMAIN);
+    [0, 59].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.expect(60, "", &["+SafezoneUncertain"]);
+}
+
+#[test]
 fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket() {
     let mut story = Story::new("");
     story.reason = Some(Reason::Incomplete(SiteId(0), Caveat::TooManyGroups));

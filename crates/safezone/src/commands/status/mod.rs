@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::{Context, ensure};
 use safezone_coordinator::client::Client;
 use safezone_coordinator::json::{
-    Coverage, GroupCounts, Groups, Rule, RuleCoverage, RuleStatus, Rules, State,
+    Coverage, GroupCounts, Groups, ReasonCode, Rule, RuleCoverage, RuleStatus, Rules, State,
 };
 use safezone_net::ClientArgs;
 use safezone_protocol::{Group, Tick};
@@ -70,7 +70,9 @@ async fn show(args: Args) -> anyhow::Result<()> {
         let mut rows = Vec::new();
         for rule in &running.rules {
             rows.push(row(rule, cover(rule), running.now_unix_ms));
-            if rule.groups.is_some_and(|counts| counts != GroupCounts::default()) {
+            let lacks_a_value =
+                rule.current.as_ref().is_some_and(|it| it.reason_code == Some(ReasonCode::OutOfDomain));
+            if rule.groups.is_some_and(|counts| counts != GroupCounts::default() || lacks_a_value) {
                 let path = format!("/v1/rules/{}/groups?show=active&limit={limit}", rule.name);
                 rows.extend(group_rows(rule, &client.get(&path).await?, running.now_unix_ms));
             }
