@@ -18,6 +18,29 @@ pub fn value(formula: &Expr, mean: &impl Fn(usize) -> Relaxed) -> Option<f64> {
     evaluate(formula, mean).map(|value| value.to_f64().value())
 }
 
+/// The same, but a part that has no value is infinite or NaN, as it would be in floating point.
+pub fn tendency(formula: &Expr, mean: &impl Fn(usize) -> Relaxed) -> f64 {
+    value(formula, mean).unwrap_or_else(|| match formula {
+        Expr::Unary(function, x) => match (function, tendency(x, mean)) {
+            (Unary::Neg, x) => -x,
+            (Unary::Abs, x) => x.abs(),
+            (Unary::Sqrt, x) => x.sqrt(),
+            (Unary::Log, x) => x.ln(),
+            (Unary::Exp, x) => x.exp(),
+            (Unary::Pow(exponent), x) => x.powf(*exponent),
+        },
+        Expr::Binary(function, x, y) => match (function, tendency(x, mean), tendency(y, mean)) {
+            (Binary::Add, x, y) => x + y,
+            (Binary::Sub, x, y) => x - y,
+            (Binary::Mul, x, y) => x * y,
+            (Binary::Div, x, y) => x / y,
+            (Binary::Min, x, y) => x.min(y),
+            (Binary::Max, x, y) => x.max(y),
+        },
+        _ => f64::NAN,
+    })
+}
+
 fn evaluate(formula: &Expr, mean: &impl Fn(usize) -> Relaxed) -> Option<Relaxed> {
     match formula {
         Expr::Constant(constant) => Relaxed::try_from(*constant).ok(),

@@ -44,14 +44,25 @@ impl Truth {
 
     /// Whether these sums are out of their formula's domain in a way that keeps a group from being SAFE.
     ///
-    /// That is certain of a ratio with no denominator whose numerator points beyond the limit, and unknown of other formulas.
+    /// That is certain of a ratio with no denominator whose numerator points beyond the limit, and unknown of other formulas that tend there.
     pub fn is_out_of_domain(condition: &Condition, sums: &[i128]) -> Option<bool> {
         let is_defined = || Self::at(condition, sums).value.is_some();
         match (&condition.statistic, condition.limit) {
             _ if Self::has_too_few_records(condition, sums) || is_defined() => Some(false),
             (Statistic::Ratio { .. }, Limit::Above(_)) => Some(sums[1] > 0),
             (Statistic::Ratio { .. }, Limit::Below(_)) => Some(sums[1] < 0),
-            (Statistic::Expression { .. } | Statistic::Totals { .. }, _) => None,
+            (
+                Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. },
+                limit,
+            ) => {
+                let tendency =
+                    formula::tendency(formula, &statistic::operands(&condition.statistic, decimals, sums));
+                let may_be_beyond = match limit {
+                    Limit::Above(threshold) => tendency >= threshold,
+                    Limit::Below(threshold) => tendency <= threshold,
+                };
+                (!may_be_beyond).then_some(false)
+            }
             _ => Some(false),
         }
     }

@@ -23,9 +23,6 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
     let n = records(statistic, sums, min_records)?;
     let mean = |index: usize, decimals: u32| sums[index] as f64 / n as f64 / unit(decimals);
     let covariance = |x: usize, y: usize, xy: usize| covariance(n, sums[x], sums[y], sums[xy]);
-    let exact = |index: usize, decimals: u32| {
-        Relaxed::from_parts(sums[index].into(), UBig::from(10_u8).pow(decimals as usize))
-    };
     let parts = || sums.iter().map(|count| *count as f64 / n as f64);
     let value = match statistic {
         Statistic::Mean { decimals } => mean(1, *decimals),
@@ -45,14 +42,21 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
             parts().zip(mix).filter(|(p, _)| *p > 0.0).map(|(p, q)| p * (p * total / q).log2()).sum()
         }
         Statistic::Quantile { fraction, bounds } => quantile(fraction * n as f64, bounds, sums),
-        Statistic::Expression { decimals, formula } => {
-            super::formula::value(formula, &|term| exact(term + 1, decimals[term]) / Relaxed::from(n))?
-        }
-        Statistic::Totals { decimals, formula, .. } => {
-            super::formula::value(formula, &|index| exact(index, decimals[index]))?
+        Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. } => {
+            super::formula::value(formula, &operands(statistic, decimals, sums))?
         }
     };
     value.is_finite().then_some(value)
+}
+
+/// A formula's means, or its totals, by their index.
+pub fn operands(statistic: &Statistic, decimals: &[u32], sums: &[i128]) -> impl Fn(usize) -> Relaxed {
+    let exact =
+        |sum: i128, decimals: u32| Relaxed::from_parts(sum.into(), UBig::from(10_u8).pow(decimals as usize));
+    move |index| match statistic {
+        Statistic::Totals { .. } => exact(sums[index], decimals[index]),
+        _ => exact(sums[index + 1], decimals[index]) / Relaxed::from(sums[0]),
+    }
 }
 
 fn unit(decimals: u32) -> f64 {

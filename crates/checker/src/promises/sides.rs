@@ -196,6 +196,17 @@ mod tests {
     }
 
     #[test]
+    fn a_formula_with_no_value_excuses_a_doubt_only_if_it_tends_beyond_the_limit() {
+        let rules = RuleSet::parse(
+            "fields = { customer = { type = 'string' }, status = { type = 'number' } }
+             rule = [{ name = 'r', value = 'log(mean(status >= 500)) - log(mean(status < 300))', by = ['customer'], above = 1 }]",
+        )
+        .unwrap();
+        let is_out = |sums: [i128; 3]| Side::of(&rules.rules()[0], &sums).is_out_of_domain;
+        assert_eq!([[5, 5, 0], [5, 0, 5], [5, 0, 0]].map(is_out), [None, Some(false), Some(false)]);
+    }
+
+    #[test]
     fn a_group_with_no_value_is_back_only_if_it_has_too_few_records() {
         let rules = RuleSet::parse(
             "window = '10s'
