@@ -18,3 +18,6 @@ All fail with the old bounds. A test in `tests/wire` takes a link of version 5 p
 **What is left.** Every calm key is still in doubt past 262,144 keys, when the sites' lists add up to over a million with their repeats, or when the leader has refused over 32,768 of one site's.
 `the_largest_floods_cast_no_doubt_on_an_old_key` shows it, and is expected to fail. A longer list would hold up the leader's heartbeats. No bounded list can do, since any key may be asked for and the leader
 does not know the calm ones. A Bloom filter of the same 1 MiB would reach four times as far, and doubt one calm key in fifty there. The mend is to ask the sites about a key that is looked up, which was not built.
+
+**Review.** A new site turned away 250,000 keys under a real leader of the release before. Its link held, a failing customer fired, and the doubt ended with the flood. A list that only shrank [was not sent again](bug-long-list-is-never-sent-again.md).
+The outside check excuses a key that returns to a site during a flood, as the guarantees always have. It no longer does so for a flood that fits the table, or before one begins.

@@ -18,3 +18,6 @@ then refused like any other, and UNCERTAIN if it is failing. Ages are the sites'
 **Cost.** A key of the flood that fired can turn UNCERTAIN. A round in which a key lost its place takes one more pass over all streams.
 
 **Test.** `old_keys_fire_in_time_although_a_flood_came_calm_and_its_newest_keys_fail_first` in the stories.
+
+**Review.** Keys that fire were displaced under rules with no wait, a short and a long `for` and `keep_firing_for`, and before a takeover. None resolved, and no state was left after the flood.
+`a_key_that_fires_and_loses_its_room_to_an_older_one_does_not_resolve` keeps that. Displacement between sites was only read. The same waves [still take the room for names](bug-flood-in-waves-takes-the-names-of-old-keys.md).

@@ -16,3 +16,6 @@ One that has changed sides stays open, and the next query asks for its past.
 **Cost.** Such a key takes one more round trip, and its status is served no longer than before. If more keys wait or change sides than a query holds with their past, the rest still take turns.
 
 **Tests.** The three plans.
+
+**Review.** Takeovers were tried with 6 to 20 open keys and room for 20 rows, with and without the fix. It never added a doubt, though a storm can take two more queries. Keys that stay on their side were never in doubt.
+Those that cross [can still be](bug-storm-at-a-takeover-overfills-a-query.md).

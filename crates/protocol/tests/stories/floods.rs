@@ -173,6 +173,21 @@ fn the_view_vouches_for_the_keys_that_a_flood_has_spared_while_nothing_else_is_i
     assert_eq!(are_vouched_for(&mut stage, ["acme"]), [false]);
 }
 
+/// The forgery loses track of a list as it passes 32,768 keys. So does a leader of the release before, or one that holds many such lists.
+#[test]
+fn a_list_that_was_too_long_for_the_leader_is_sent_again_once_it_fits() {
+    let mut stage = settled("", Bounds::default());
+    stage.forgery = Some(|report| {
+        let is_long = |update: &&mut Update| update.window.unwatched == KeySet::of(32_700..32_800);
+        updates(report).filter(is_long).for_each(|update| update.window.unwatched = KeySet::ALL);
+    });
+    for (count, is_spared) in [(32_700, true), (32_800, false), (32_700, true)] {
+        (stage.crowded, stage.turned_away) = (Some(2), KeySet::of(0..count));
+        stage.run(12_000);
+        assert_eq!(are_vouched_for(&mut stage, ["acme"]), [is_spared], "with {count} keys");
+    }
+}
+
 #[test]
 fn a_site_that_names_too_many_keys_is_named_and_takes_no_room_from_the_others() {
     let mut stage = settled("max_groups = 10", Bounds::default());

@@ -103,3 +103,39 @@ fn an_old_key_is_not_in_doubt_although_one_site_turns_away_60_000_keys() {
         assert_eq!(are_vouched_for(&mut stage, ["acme", &junk(count - 1, 0)]), [true, false]);
     }
 }
+
+/// The keys of the second wave fire from the room for old ones, and then lose it to those of the first.
+#[test]
+fn a_key_that_fires_and_loses_its_room_to_an_older_one_does_not_resolve() {
+    for (wait, step_ms) in [("", 3_000), ("for = '2s'", 6_000), ("for = '10s'", 30_000)] {
+        let mut stage = Stage::keyed(3, &format!("{ERRORS}max_groups = 10\n{wait}"));
+        stage.run(15_000);
+        let failing = [200, 100];
+        for (wave, sums) in [(0, [1, 0]), (1, [1, 0]), (2, failing), (1, failing), (0, failing)] {
+            (0..100).for_each(|nth| stage.set(2, &junk(1_000 * wave + nth, 0), sums));
+            let told = stage.run(step_ms);
+            assert_eq!(
+                (firing(&told) > 0, told.contains("\"} SAFE")),
+                (sums == failing, false),
+                "with `{wait}`"
+            );
+        }
+        stage.dead = Some(0);
+        assert!(!stage.run(step_ms).contains("SAFE"), "with `{wait}`");
+    }
+}
+
+/// See journal/bug-flood-in-waves-takes-the-names-of-old-keys.md.
+#[test]
+#[should_panic(expected = "the old keys were late")]
+fn hundreds_of_old_keys_fire_in_time_although_a_flood_in_waves_has_filled_the_orders() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}max_key_bytes = 1024"));
+    (0..400).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [1, 0]));
+    stage.run(15_000);
+    for (wave, size, sums) in [(0, 4_500, [1, 0]), (1, 5_000, [2, 1]), (0, 4_500, [2, 1])] {
+        (0..size).for_each(|nth| stage.set(2, &junk(10_000 * wave + nth, 1_000), sums));
+        stage.run(4_500);
+    }
+    (0..400).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [200, 100]));
+    assert_eq!(firing(&stage.run(3_000)), 400, "the old keys were late");
+}

@@ -130,3 +130,16 @@ fn a_key_that_has_found_room_is_not_safe_until_its_wait_is_decided() {
         assert!(stage.has_paged());
     }
 }
+
+/// See journal/bug-storm-at-a-takeover-overfills-a-query.md.
+#[test]
+#[should_panic(expected = "keys that fit were in doubt")]
+fn keys_that_fit_into_a_query_and_cross_at_a_takeover_are_never_in_doubt() {
+    let mut stage = Stage::keyed(3, &format!("{ERRORS}for = '5s'")).with_room_for(20).without_policy();
+    stage.run(15_000);
+    (0..18).for_each(|nth| stage.set(2, &format!("failing-{nth}"), [200, 100]));
+    stage.dead = Some(0);
+    stage.run(8_000);
+    assert!(stage.has_paged());
+    assert!(!stage.was_uncertain_since(15.0), "keys that fit were in doubt");
+}

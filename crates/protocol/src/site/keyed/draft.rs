@@ -177,10 +177,11 @@ impl Draft<'_> {
     /// Has an update give only how the keys that are not watched have changed, and returns all of those.
     fn abridge_unwatched(&self, update: &mut Update) -> Option<KeySet> {
         let mut all = Some(update.window.unwatched.clone()).filter(|_| update.window.crowded)?;
-        let change = self
-            .unwatched_before
-            .as_ref()
-            .map_or(KeySet::ALL, |before| before.toggled(&all, KeySet::MAX_KEYS));
+        // A leader may have taken a long list to mean every key, so the list is sent whole once it is short again.
+        // See `a_list_that_was_too_long_for_the_leader_is_sent_again_once_it_fits`.
+        let is_short = |keys: &KeySet| keys.hashes().is_some_and(|it| it.len() <= KeySet::MAX_KEYS_EACH);
+        let before = self.unwatched_before.as_ref().filter(|before| is_short(before) || !is_short(&all));
+        let change = before.map_or(KeySet::ALL, |before| before.toggled(&all, KeySet::MAX_KEYS));
         if change != KeySet::ALL && change.bytes() <= all.bytes() {
             (update.window.unwatched, update.amends_unwatched) = (change, true);
         }
