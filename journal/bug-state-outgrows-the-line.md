@@ -1,6 +1,6 @@
 # On a narrow line, statuses are late after a takeover or a site's return
 
-**Open.** It is fixed for names that compress, and not for random ones.
+**Open.** It is nearly fixed for names that compress, and not for random ones.
 
 **How it shows.** The line into the coordinator is narrow beside what the sites have to say of their keys: 1,000 failing keys at each of 24 sites on 1.2 Mbit/s, or names of 1,000 bytes on 0.3 to 2.8 Mbit/s.
 A keyed rule is then about 0.5 s late.
@@ -19,6 +19,9 @@ So the first needs fewer bytes. In the other two the bytes would fit, for a lead
 **What is fixed.** A part that the leader fetches is now compressed with DEFLATE, if that halves it. Names had shared only their first 62 bytes with their neighbours, and sums and floors nothing.
 The four plans above and `takeover-restates-a-crowd-first` now pass. Each but `seed-840`, which is `flooded-leader` with other timings, was run under 20 timings: before, the three in the table failed under 20, 10 and 10.
 Their names are regular, as numbered customers, hosts and paths are. A list of paths becomes less than a quarter as long. Random ids gain nothing.
+
+**Review.** The plans were then run under 300 timings. Three of them never failed. `flooded-leader`, and so `seed-840`, failed under one, which is saved as the known failure `flooded-leader-rarely-doubts-too-long`.
+A site that was cut off one way has returned, the line is full for 1.8 s, and the rule stays UNCERTAIN for 31 ms too long. The checker calls that wrong, because it comes a lease after the fault. No fix was tried.
 
 **Cost.** A site keeps the bytes of each part that it has announced, and compresses them once. A compressed part is padded to a sixteenth of its length, which bounds the work that a hostile site can cause.
 Only a leader that speaks wire version 6 is sent one.
