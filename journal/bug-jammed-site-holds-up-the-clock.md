@@ -10,3 +10,6 @@
 
 **What is left.** Setting the clock took 2 s and begins a new term, whose first cut waits another second for the jammed site. The plan `lone-coordinator-waits-for-a-jammed-site` is marked as a known failure.
 The cut cannot begin sooner, since the sites would be asked for ticks that have not ended.
+
+**Review.** Slow sites lost their votes even against a time that their readings ruled out. One quick site that shared the coordinator's wrong clock, or lied, could then set the fleet's time an hour wrong against any number of them.
+A slow site now gives up its vote only if two precise readings agree with it. `slow_sites_still_outvote_a_time_that_they_rule_out` shows that.

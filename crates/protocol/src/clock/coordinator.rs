@@ -191,8 +191,14 @@ impl CoordinatorClock {
         let (has_waited, before) = (self.is_ready(machine), self.clock.offset_ms(machine));
         let mut times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
         // A node on a jammed link can confirm no time, and must not keep the others from a majority. See the plan `900003299`.
-        if has_waited && times.iter().filter(|time| time.is_precise()).count() > 1 {
-            times.retain(|time| time.is_precise() || !time.has_echo() || time.confirms(before));
+        // But it keeps its vote against a time that it rules out. See `slow_sites_still_outvote_a_time_that_they_rule_out`.
+        if has_waited {
+            let precise = Vec::from_iter(times.iter().copied().filter(|time| time.is_precise()));
+            let is_spare =
+                |time: Bounds| precise.iter().filter(|it| it.may_agree_with(time)).nth(1).is_some();
+            times.retain(|time| {
+                time.is_precise() || !time.has_echo() || time.confirms(before) || !is_spare(*time)
+            });
         }
         // A fleet of two has no majority. A site that has kept the fleet's time knows best, and else the coordinator.
         let is_pair = nodes == 2 && times.len() == 1;
@@ -235,7 +241,8 @@ impl CoordinatorClock {
             && !self.is_set
         {
             if wall_ms >= ABSURD_MS {
-                let guess_ms = least_ms + UNCONFIRMED_AHEAD_MS;
+                // A year past the last term would add a year with every start.
+                let guess_ms = least_ms.max(last_ms + UNCONFIRMED_AHEAD_MS);
                 self.clock = Clock::new(guess_ms.cast_signed() - machine.steady_ms.cast_signed());
             }
             self.is_presumed = true;

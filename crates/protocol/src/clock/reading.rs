@@ -89,6 +89,12 @@ impl Bounds {
         self.agrees_with(offset_ms) || (self.is_precise() && self.upper_ms.is_some_and(is_within))
     }
 
+    /// Whether the two may be clocks that are each within the tolerance of one time.
+    pub fn may_agree_with(self, other: Self) -> bool {
+        let is_behind = |a: Self, b: Self| a.behind(b.lower_ms - 2 * TOLERANCE_MS).is_some();
+        !is_behind(self, other) && !is_behind(other, self)
+    }
+
     pub fn has_echo(self) -> bool {
         self.upper_ms.is_some()
     }

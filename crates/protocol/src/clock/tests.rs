@@ -169,6 +169,36 @@ fn a_lone_coordinator_whose_clock_is_centuries_ahead_leaves_room_for_later_terms
     }
 }
 
+#[test]
+fn a_lone_coordinator_whose_clock_is_centuries_ahead_does_not_add_a_year_with_every_start() {
+    let machine = Machine { wall_error_ms: 3_000_000 * HOUR_MS, ..Machine::default() };
+    let mut fleet = known(4, START_MS);
+    for _ in 0..300 {
+        let mut clock = CoordinatorClock::new(machine.read(0));
+        clock.step(machine.read(2_000), || Some(fleet), [].into_iter());
+        assert!(clock.is_known());
+        fleet.term_ms = clock.clock().read(machine.read(3_000)).unix_ms;
+    }
+    assert_eq!((fleet.term_ms - START_MS) / 86_400_000, 365);
+}
+
+/// The coordinator's clock is an hour behind. One of the two sites that answer quickly says the same.
+#[test]
+fn slow_sites_still_outvote_a_time_that_they_rule_out() {
+    let machine = Machine { wall_error_ms: -HOUR_MS, ..Machine::default() };
+    let (mut clock, now) = (CoordinatorClock::new(machine.read(0)), machine.read(2_000));
+    let sites = [(-HOUR_MS, 80), (0, 80), (0, 1_500), (0, 1_500), (0, 1_500)];
+    for (site, (error_ms, exchange_ms)) in (0..).map(SiteId).zip(sites) {
+        let offset_ms = (START_MS + 2_000 - exchange_ms / 2).cast_signed() + error_ms;
+        let (echo_ms, purpose) = (Some(now.steady_ms - exchange_ms), Purpose::Answer);
+        let reading = Reading { steady_ms: 0, offset_ms, wall_lead_ms: 0, echo_ms, is_set: true, purpose };
+        clock.handle_site(now, site, reading);
+    }
+    clock.step(now, || Some(known(6, 0)), [].into_iter());
+    let error_ms = clock.clock().read(now).unix_ms.abs_diff(START_MS + 2_000);
+    assert!(error_ms < 1_000, "{error_ms}");
+}
+
 fn knows_the_time_alone(wall_error_ms: i64, fleet: KnownFleet) -> bool {
     let machine = Machine { wall_error_ms, ..Machine::default() };
     let mut clock = CoordinatorClock::new(machine.read(0));
