@@ -76,8 +76,11 @@ def partial_findings_come_within_3_s(record, truth):
 def a_new_rule_is_decided_within_3_s(record, truth):
     for applied in record["apply"]:
         span = (applied["sent"], applied["at"] + PROMISE_MS)
-        # No site is sent a new rule while the store lacks an edit.
-        if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span) and not truth.may_lack_an_edit(*span):
+        if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span):
+            if truth.may_lack_an_edit(*span):
+                # No site runs a new rule meanwhile, and its ticket is owed. The edit must be taken all the same.
+                yield verdict(applied["at"], applied["code"] == 0, f"{applied} failed")
+                continue
             said = {event["status"]["status"] for event in truth.alert(applied["rule"], ()).events if event["at"] <= span[1]}
             yield verdict(applied["at"], applied["code"] == 0 and said - {"UNCERTAIN"}, f"{applied} was followed by {said}")
             pages = [page for page in record["page"] if page["page"]["alert"]["labels"].get("rule") == applied["rule"] and page["at"] <= span[1]]

@@ -439,9 +439,15 @@ def a_lost_edit_raises_no_ticket(record, truth):
     record["alertmanager_turn"][:] = [turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] != "SafezoneUncertain"]
 
 
+def a_lost_edit_makes_another_fail(record, truth):
+    _, start = while_an_edit_is_lost(truth, "SAFE")
+    record.add("apply", rule="added-0", sent=start, code=1, at=start)
+
+
 def a_store_that_lost_no_edit_is_called_behind(record, truth):
     while_an_edit_is_lost(truth, "SAFE")
     record["apply"].clear()
+    record["mend"].clear()
     for loss in record["cold_store"]:
         loss["followed"].clear()
 
@@ -524,6 +530,7 @@ MUTATIONS = {
     a_lost_edit_stops_the_pages_of_other_rules: judge.each_change_of_side_is_paged,
     a_lost_edit_resolves_a_page: judge.a_lost_edit_is_never_taken_for_calm,
     a_lost_edit_raises_no_ticket: judge.a_lost_edit_is_never_taken_for_calm,
+    a_lost_edit_makes_another_fail: judge.a_new_rule_is_decided_within_3_s,
     a_store_that_lost_no_edit_is_called_behind: judge.a_healthy_fleet_is_never_uncertain,
     a_mended_store_is_called_behind_for_3_s: judge.alerts_come_within_3_s,
 }

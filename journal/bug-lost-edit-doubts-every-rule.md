@@ -15,3 +15,7 @@ UNCERTAIN with `store_behind`, so no page resolves. Its ticket stays open while 
 `a_rule_whose_sites_a_lost_edit_may_have_changed_pages_only_as_a_partial_finding` and `a_rule_that_no_lost_edit_touched_still_pages_and_one_that_was_redefined_does_not` show what must not fire.
 
 **The cost.** Two more numbers in each edition: a few bits in each report and order of wire version 6, and 10 bytes for each edition in the store. Sites that have no edition still give no sums.
+
+**Review.** This is from reading. A site's edition is taken before its sums, and a rule that it defines otherwise gives no finding, so an old limit cannot fire. An edition whose members are unknown counts as having other members.
+A site that makes up an edition can keep its own rules from being SAFE, as its silence would, and cannot make one fire. The two changed tests on real processes ask for more than before: FIRING with its exact value,
+`store_behind` on the calm rule, SAFE after the mend, and the audit of a whole finding. The audit of a partial one, which first showed that bug, goes by the same file of hashes.

@@ -49,3 +49,17 @@ Someone else, who wrote none of the product either, then read what the reviewers
 | The zones test multiplies by four | As strict about a margin's shape: a constant term or a wrong degree shows at least as much at four as at three, under the same tolerance. It no longer tests rounding, which a margin never promised to scale. The tests of superadditivity and soundness, whose shares are arbitrary, still do. This is from reading |
 
 One looseness is left in `checks/owed.py`: after a lost store it excuses UNCERTAIN for every alert of a rule until its `for` is over, and not only for those that are across.
+
+## A review of the changes to the outside check
+
+Someone who wrote none of them read these.
+
+| Change | Verdict |
+|---|---|
+| `store_behind` is owed in place of SAFE while an edit is lost | **It stands.** The old judges demanded a SAFE that must not be said. The span comes from the record's edits, backups and losses, and from no status. Within it SAFE now fails, and FIRING and its pages are owed as before. Outside it `store_behind` fails. Nine falsified records cover that. No seed, fault or load has changed. The only new action is the runbook's mend, without which the rest of a trial could not be judged |
+| A new rule is not judged while an edit is lost | It cannot be decided then, and its ticket is owed. But the edit no longer had to succeed either, which was wider than that cause. It must again, and `a_lost_edit_makes_another_fail` is caught |
+| A key that returns to a flooded site may be in doubt | It is an exception that the guarantees of `010f926` had. It needs a whole window's silence at a site, and a key that never left still fails |
+| A trial begins with its first batch | It drops only the time in which nothing had been sent |
+| Python's collector is off | It changes no judge, and clients stall less. A long run takes more memory |
+| A grouped rule's own cut, and a rule that is never answered for | Both are new checks, with falsified records |
+| The plan `90101906` runs under seven timings | Stricter: it had three, with the same seed, and was allowed to be late |
