@@ -20,3 +20,7 @@ Reminders for every rule with `for` broke the bound on traffic in `with_few_keys
 
 **The cost.** A new message in wire version 6, and one bit in each report. Two messages of up to 2 KB go out when such an alert starts or stops firing, at most once a second for each site. A calm fleet sends none.
 If the coordinators die in the second between a recovery and its reminder, and the store is then restored, the alert fires until it has recovered again, as it would from a backup of that moment.
+
+**Review.** [One site could forge a reminder](bug-one-site-forges-a-reminder.md), and [reminders were lost](bug-reminders-are-lost.md) in two ways. Both are mended, so three sites are now told, and they save it.
+A stale reminder counts only if the store is older still, and is then no worse than a backup of its moment. No site is sent one while nothing fires: the only transcripts that changed are the two in which an alert with `for` fires.
+The story of a restore gained cases and lost none.

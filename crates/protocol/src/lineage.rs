@@ -30,6 +30,13 @@ pub struct Edition {
     pub labels: u32,
 }
 
+impl Edition {
+    /// A digest as `members` and `labels` hold it.
+    pub(crate) fn shorten(digest: u64) -> u32 {
+        ((digest >> 32) as u32).max(1)
+    }
+}
+
 /// What a store may have lost of the fleet, beside any rules.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct FleetLoss {
@@ -75,6 +82,13 @@ impl Lineage {
         (!is_alike || self.maintenance.contains(&edition.since))
             && edition.since >= self.known_before
             && !self.editions.contains(&edition)
+    }
+
+    /// Whether it is sure that no edition has had these rules.
+    pub(crate) fn never_had(&self, rules_digest: u64) -> bool {
+        // What an edition's digest has beside its rules is the fleet's, and `labels` is made of that.
+        let had = |it: &Edition| Edition::shorten(it.digest.wrapping_sub(rules_digest)) == it.labels;
+        self.editions.len() < EDITIONS_MAX && !self.editions.iter().any(had)
     }
 
     /// Adds to `loss` how the fleet of a lost edition differs from the one in force.

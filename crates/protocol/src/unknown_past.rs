@@ -22,6 +22,8 @@ pub(crate) struct UnknownPast {
     /// A lone coordinator on an empty store claims term 1 if no site has told it the time yet, and only later a proper one.
     skipped: Vec<Range<Term>>,
     has_lost_terms: bool,
+    /// The store's last term before this process claimed one, if the store lists the editions of that term.
+    listed_term: Option<Term>,
     /// The epochs between the store's last and each of those terms of its own. None of them should exist either.
     skipped_epochs: Vec<Range<Epoch>>,
     /// The reminders that sites have handed over, until a claim shows whether they are from such epochs.
@@ -34,6 +36,8 @@ pub(crate) struct UnknownPast {
 struct FirstReport {
     term: Term,
     rules_digest: u64,
+    /// Whether the store says that it was present with this log, and so had been given a leader's rules.
+    was_present: bool,
     /// Its rules, with the store's fleet.
     edition: Edition,
 }
@@ -41,6 +45,13 @@ struct FirstReport {
 impl UnknownPast {
     pub fn note_served(&mut self) {
         self.has_served = true;
+    }
+
+    /// This process is about to claim a term, and this is its copy of the store.
+    pub fn note_store(&mut self, stored: &Stored) {
+        if !self.has_served && self.skipped.is_empty() {
+            self.listed_term = stored.lists_its_edition().then_some(stored.term);
+        }
     }
 
     pub fn note_claim(&mut self, expected: Term, term: Term) {
@@ -80,18 +91,27 @@ impl UnknownPast {
     }
 
     /// The edition that stands in for that of a site which has none, because it runs an earlier release or has only just
-    /// been upgraded. If it came with a term that the store has lost, then a leader gave it its rules.
+    /// been upgraded. If it came with a term that the store has lost, then a leader gave it its rules. So did one if it was
+    /// present in the store's last term, and then the store has lost an edit unless it lists those rules.
     pub fn presumed_edition(&mut self, site: SiteId, report: &Report, stored: &Stored) -> Option<Edition> {
         let Report { term, rules_digest, .. } = *report;
         let first = self.first_reports.entry(site).or_insert_with(|| {
             let since = Tick::at(term.0.saturating_mul(1_000));
             let edition =
                 Edition { since, digest: stored.fleet.digest_with(rules_digest), ..Edition::default() };
-            Some(FirstReport { term, rules_digest, edition })
+            let was_present = stored.marks.get(&site).is_some_and(|it| !it.is_silent && it.log == report.log);
+            Some(FirstReport { term, rules_digest, was_present, edition })
         });
         let is_apart = report.edition.is_none() && rules_digest != stored.rules.set.digest();
         *first = first.filter(|first| is_apart && first.rules_digest == rules_digest);
-        (*first).filter(|first| self.is_lost(first.term)).map(|first| first.edition)
+        let has_unlisted_rules = |first: &FirstReport| {
+            first.was_present
+                && self.listed_term == Some(first.term)
+                && stored.lineage.never_had(rules_digest)
+        };
+        (*first)
+            .filter(|first| self.is_lost(first.term) || has_unlisted_rules(first))
+            .map(|first| first.edition)
     }
 
     fn is_lost(&self, term: Term) -> bool {

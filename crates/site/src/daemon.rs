@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Metrics;
 use crate::writer::{Retention, STATE_FILE, Writer};
-use crate::{clock, files, http, uplink};
+use crate::{clock, files, http, reminder, uplink};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -116,12 +116,17 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     };
     let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
     let dialers = || dialers(&url);
+    let reminder = reminder::read(&args.data);
 
     let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
     thread::scope(|scope| {
         let writer = spawn(scope, "writer", &shutdown, || writer.run())?;
         spawn(scope, "uplink", &shutdown, || {
-            uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(Arc::clone(&shared), dialers)));
+            uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(
+                Arc::clone(&shared),
+                reminder,
+                dialers,
+            )));
         })?;
         runtime.block_on(server.serve(router, shutdown.clone()));
         shared.inbox.ask(|requests| requests.stop = true);

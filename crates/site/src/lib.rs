@@ -25,6 +25,7 @@ mod known_rules;
 mod log;
 mod metrics;
 mod recovery;
+mod reminder;
 pub mod sequencer;
 mod shared;
 mod state;

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use safezone_net::link::Dialer;
-use safezone_protocol::message::{FromSite, ToSite};
+use safezone_protocol::message::{FromSite, Reminder, ToSite};
 use safezone_protocol::site::{Output, Site};
 use safezone_protocol::{CoordinatorId, Now, SealedTick};
 use safezone_rules::RuleSet;
@@ -38,8 +38,8 @@ struct Uplink {
     filler: Option<thread::JoinHandle<()>>,
 }
 
-/// Runs until it is dropped. `dialers` makes one for each coordinator, in their order.
-pub async fn run(shared: Arc<Shared>, dialers: impl Fn() -> Vec<Dialer>) {
+/// Runs until it is dropped. `reminder` is the one that was saved. `dialers` makes one for each coordinator, in their order.
+pub async fn run(shared: Arc<Shared>, mut reminder: Option<Reminder>, dialers: impl Fn() -> Vec<Dialer>) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
@@ -52,6 +52,7 @@ pub async fn run(shared: Arc<Shared>, dialers: impl Fn() -> Vec<Dialer>) {
             outboxes: vec![None; links.len()],
             filler: None,
         };
+        uplink.site.set_reminder(reminder);
         let mut event = None;
         while let Some(pause) = uplink.turn(event) {
             event = tokio::select! {
@@ -60,6 +61,7 @@ pub async fn run(shared: Arc<Shared>, dialers: impl Fn() -> Vec<Dialer>) {
                 () = tokio::time::sleep(pause) => None,
             };
         }
+        reminder = uplink.site.reminder().cloned();
     }
 }
 
@@ -176,6 +178,9 @@ impl Uplink {
                 }
                 Output::SaveEdition(edition) => {
                     self.shared.inbox.ask(|requests| requests.edition = Some(edition))
+                }
+                Output::SaveReminder(reminder) => {
+                    self.shared.inbox.ask(|requests| requests.reminder = Some(reminder))
                 }
                 Output::Heard(process) => self.shared.inbox.ask(|requests| requests.heard = Some(process)),
                 Output::NoteLoss(tick) => {

@@ -4,6 +4,7 @@
 //! each such rule are told which of its alerts fire, once that is stored. They tell the next leader, which goes by
 //! that only if its store lacks the epoch. It is then just a later backup than the store's. A fleet in which nothing fires sends none.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_rules::Rule;
@@ -16,8 +17,11 @@ use crate::store::{AlertState, Commit, Stored, Track};
 use crate::timing::MARKS_MS;
 use crate::{AlertId, Epoch, Now, SiteId, Tick};
 
-/// So many of an alert's sites are told. A site keeps a reminder only in memory, so one may restart.
-const KEEPERS: usize = 2;
+/// So many of an alert's sites must remember it, unless it has only one. One alone may be lying.
+const WITNESSES: usize = 2;
+
+/// So many are told, since one may be on maintenance or lose its disk.
+const KEEPERS: usize = WITNESSES + 1;
 
 /// The least time between two reminders to one site, unless the first was lost.
 const GAP_MS: u64 = 1_000;
@@ -31,15 +35,15 @@ pub(super) struct Reminders {
     given: Option<BTreeMap<SiteId, Reminder>>,
     is_outdated: bool,
     due_ms: u64,
-    /// The sites whose reminders of an earlier term have been acted on.
-    recalled: BTreeSet<SiteId>,
+    /// What sites have handed over from epochs that the store has lost, less the alerts that have been acted on.
+    recalled: BTreeMap<SiteId, BTreeSet<AlertId>>,
 }
 
 impl Reminders {
     pub fn new(stored: &Stored) -> Self {
         let firing = stored.alerts.iter().filter(|(_, state)| state.whole.firing).map(|(id, _)| id.clone());
         let (firing, epoch) = (firing.collect(), stored.epoch);
-        Self { firing, epoch, given: None, is_outdated: true, due_ms: 0, recalled: BTreeSet::new() }
+        Self { firing, epoch, given: None, is_outdated: true, due_ms: 0, recalled: BTreeMap::new() }
     }
 
     pub fn note_stored(&mut self, commit: &Commit) {
@@ -135,30 +139,45 @@ impl Leader {
         outbox.send(site, self.sites.addressee(site).via, ToSite::Remind(reminder));
     }
 
-    /// A site has a reminder from an epoch that the store has lost. Its alerts go on firing, unless they have been judged since.
-    /// See `a_forgotten_alert_that_is_short_of_recover_at_is_not_safe`.
+    /// A site has a reminder from an epoch that the store has lost. Only its first in a term counts.
     pub(crate) fn recall(&mut self, now: Now, site: SiteId, reminder: &Reminder) {
-        if !self.reminders.recalled.insert(site) {
-            return;
-        }
+        let Entry::Vacant(entry) = self.reminders.recalled.entry(site) else { return };
+        entry.insert(reminder.firing.iter().cloned().collect());
+        self.resume_recalled(now);
+    }
+
+    /// The alerts that enough sites remember go on firing, unless they have been judged since. One whose rule or region the
+    /// store has lost waits for the edit that brings that back. See `a_forgotten_alert_that_is_short_of_recover_at_is_not_safe`.
+    pub(super) fn resume_recalled(&mut self, now: Now) {
         let (mut states, firing) = (Vec::new(), Track { firing: true, wait: None });
-        for running in &mut self.running {
-            let Some(monitored) = running.monitored_at(site, &self.scopes) else { continue };
+        let (lease_ms, recalled) = (self.rules.set.lease_ms(), &mut self.reminders.recalled);
+        let running = self.running.iter_mut().filter(|running| needs_reminders(&running.rule, lease_ms));
+        for monitored in running.flat_map(|running| &mut running.monitored) {
+            let members = &self.scopes[monitored.scope].members;
             let monitor = monitored.monitor_mut();
-            if monitor.summary().is_some_and(|summary| summary.is_whole) {
-                continue;
+            let mut witnesses = BTreeMap::<&AlertId, usize>::new();
+            for id in members.iter().filter_map(|site| recalled.get(site)).flatten() {
+                if monitor.names().include(id) {
+                    *witnesses.entry(id).or_default() += 1;
+                }
             }
-            // The list may have been cut short.
-            monitor.doubt_past(Tick(0)..now.tick());
-            for id in reminder.firing.iter().filter(|id| monitor.names().include(id)) {
-                let saved = self.saved.get(id).copied().unwrap_or_default();
+            let is_judged = monitor.summary().is_some_and(|summary| summary.is_whole);
+            if !is_judged && members.iter().any(|site| recalled.contains_key(site)) {
+                // The lists may have been cut short.
+                monitor.doubt_past(Tick(0)..now.tick());
+            }
+            witnesses.retain(|_, count| *count >= WITNESSES.min(members.len()));
+            for id in Vec::from_iter(witnesses.into_keys().cloned()) {
+                recalled.values_mut().for_each(|ids| _ = ids.remove(&id));
+                let saved = self.saved.get(&id).copied().unwrap_or_default();
                 let state = AlertState {
                     whole: firing,
                     partial: firing,
                     changed: saved.changed,
                     ..AlertState::default()
                 };
-                states.extend((!saved.whole.firing).then(|| (id.clone(), Some(state.under(monitor.rule())))));
+                let is_forgotten = !is_judged && !saved.whole.firing;
+                states.extend(is_forgotten.then(|| (id, Some(state.under(monitor.rule())))));
             }
         }
         if !states.is_empty() {

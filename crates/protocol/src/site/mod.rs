@@ -69,6 +69,8 @@ pub enum Output {
     SaveTerm(Term),
     /// The same for an edition.
     SaveEdition(Option<Edition>),
+    /// Save this for the next process's [`Site::set_reminder`]. Nothing waits for it.
+    SaveReminder(Option<Reminder>),
     /// A leader has checked the log. Forget the start that was saved for [`Boot::unheard_start`], and save
     /// this process for [`Boot::last_heard`].
     Heard(Predecessor),
@@ -164,6 +166,16 @@ impl Site {
         self.keyed.bounds = bounds;
     }
 
+    /// What a leader last gave it to keep.
+    pub fn reminder(&self) -> Option<&Reminder> {
+        self.reminder.as_ref()
+    }
+
+    /// Gives it the last reminder that was saved. Call it before any link comes up.
+    pub fn set_reminder(&mut self, reminder: Option<Reminder>) {
+        self.reminder = reminder;
+    }
+
     /// Whether a tick that is about to be sealed must hold the groups of a keyed rule. A table of groups is costly, so
     /// it must only where the rule is judged, or where a query is waiting for it.
     ///
@@ -226,8 +238,11 @@ impl Site {
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
             ToSite::Remind(reminder) => {
                 let least = self.reminder.as_ref().map_or(Epoch(0), |kept| kept.epoch);
-                if reminder.epoch >= least.max(Epoch::start_of(self.term)) {
-                    self.reminder = Some(reminder).filter(|it| !it.firing.is_empty());
+                let is_current = reminder.epoch >= least.max(Epoch::start_of(self.term));
+                let reminder = Some(reminder).filter(|it| !it.firing.is_empty());
+                if is_current && reminder != self.reminder {
+                    self.reminder.clone_from(&reminder);
+                    self.outputs.push_back(Output::SaveReminder(reminder));
                 }
             }
             ToSite::Fetch(fetch) => {

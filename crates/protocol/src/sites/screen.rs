@@ -48,8 +48,7 @@ impl Screen {
         let latest_start = Tick::at(now.unix_ms + 2 * MAX_LEAD_MS.unsigned_abs()).max(report.through + 1);
         report.process.boot_tick <= latest_start
             && report.keyed.iter().all(|(_, section)| Self::is_well_formed_section(section, report.through))
-            && report.reminder.iter().flat_map(|it| &it.firing).map(Reminder::bytes_of).sum::<usize>()
-                <= Reminder::MAX_BYTES
+            && report.reminder.iter().all(Reminder::fits)
             && report.caveats.is_sorted_by(|a, b| a.0 < b.0)
             && report.uncounted.no_keys.is_sorted_by(|a, b| a.0 < b.0)
             && report.caveats.iter().map(|(_, caveat)| caveat).chain(samples).all(is_short)

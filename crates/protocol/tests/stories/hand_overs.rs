@@ -1,9 +1,10 @@
 //! An edit, a restart and a takeover change no answer.
 
-use safezone_protocol::{Caveat, Status};
+use safezone_protocol::message::Reminder;
+use safezone_protocol::{AlertId, Caveat, Epoch, Status, Term};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY, seconds_to_fire, settled, with_many_keys};
-use crate::stage::{KEYED_CONFIG, SKEWED, Stage};
+use crate::stage::{KEYED_CONFIG, SKEWED, START_MS, Stage};
 
 /// Asserts that the one alert which fires goes on doing so, and that no status of it names an older cut than the last.
 #[track_caller]
@@ -114,7 +115,8 @@ fn an_alert_that_a_restored_store_has_forgotten_is_not_safe() {
         stage.set(1, "acme", FAILING);
         assert!(seconds_to_fire(&mut stage).is_some());
         // The sites keep their past ticks, which would tell the new leader, unless one of them has restarted.
-        // The first two also have reminders.
+        // Those that restart here lose their reminders too.
+        stage.reminders = Default::default();
         restarted.for_each(|site| stage.restart(site));
         stage.changes.clear();
         stage.restore(backup);
@@ -301,11 +303,73 @@ fn an_alert_that_fired_and_recovered_since_the_backup_does_not_fire_again() {
     assert!(transcript.contains("SAFE") && !stage.has_paged(), "{transcript}");
 }
 
-/// A known issue: see journal/bug-forgotten-alert-that-no-site-remembers-is-safe.md.
 #[test]
-#[should_panic(expected = "it is SAFE")]
 fn a_forgotten_alert_is_not_safe_although_the_sites_that_remembered_it_have_restarted() {
     let mut stage = restored_after_firing(1, "recover_at = 0.99", [250_000, 50_000]);
     (0..3).for_each(|site| stage.restart(site));
     assert!(!stage.run(6_000).contains("SAFE"), "it is SAFE");
+}
+
+#[test]
+fn a_forgotten_alert_is_not_safe_although_one_site_has_lost_its_reminder() {
+    let mut stage = restored_after_firing(1, "recover_at = 0.99", [250_000, 50_000]);
+    stage.reminders[1] = None;
+    stage.restart(1);
+    let transcript = stage.run(6_000);
+    assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+}
+
+/// The store has lost nothing, but every start leaves a gap in the epochs that a liar can name.
+#[test]
+fn one_site_that_makes_up_a_reminder_pages_nobody_and_leaves_no_doubt() {
+    for options in ["for = '1h'", "for = '8s'", "keep_firing_for = '1h'"] {
+        let mut stage = Stage::with_config(1, &crate::stage::config("10s", options));
+        stage.keeps_marks = true;
+        stage.run(5_000);
+        stage.forgery = Some(|report| {
+            let epoch = Epoch::start_of(Term(START_MS / 1_000 + 3));
+            report.reminder = Some(Reminder { epoch, firing: vec![AlertId::of_rule("concentration")] });
+        });
+        stage.restore(stage.back_up());
+        let transcript = stage.run(6_000);
+        assert!(transcript.contains("SAFE") && !stage.has_paged(), "{transcript}");
+        assert!(!stage.was_uncertain_since(5.0), "{transcript}");
+    }
+}
+
+#[test]
+fn a_forgotten_alert_goes_on_firing_once_its_lost_rule_is_applied_again() {
+    let lost = crate::stage::config("10s", "recover_at = 0.99");
+    for first in [crate::stage::config("10s", ""), lost.replace("concentration", "another")] {
+        let mut stage = Stage::with_config(1, &first);
+        stage.run(5_000);
+        let backup = stage.back_up();
+        stage.apply_rules(&lost);
+        stage.windows[0] = SKEWED;
+        stage.run(6_000);
+        stage.windows[0] = [250_000, 50_000];
+        stage.run(4_000);
+        stage.restore(backup);
+        stage.run(6_000);
+        stage.apply_rules(&lost);
+        let transcript = stage.run(6_000);
+        assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+    }
+}
+
+/// A known issue: see journal/bug-forgotten-alert-that-no-site-remembers-is-safe.md.
+#[test]
+#[should_panic(expected = "some are SAFE")]
+fn more_forgotten_alerts_than_a_reminder_can_name_are_not_safe() {
+    let mut stage = settled(1, &format!("{ERRORS}recover_at = 0.05"));
+    let (backup, names) = (stage.back_up(), Vec::from_iter((0..100).map(|nth| format!("customer-{nth}"))));
+    for sums in [[1_000, 500], [1_000, 100]] {
+        names.iter().for_each(|name| stage.set(1, name, sums));
+        stage.run(4_000);
+    }
+    assert!(names.iter().all(|name| stage.answer_for(name) == Some("FIRING")));
+    stage.changes.clear();
+    stage.restore(backup);
+    stage.run(6_000);
+    assert!(names.iter().all(|name| stage.answer_for(name) != Some("SAFE")), "some are SAFE");
 }

@@ -293,14 +293,76 @@ fn sites_that_have_no_edition_need_no_operator_if_an_empty_store_has_their_rules
     assert!(is_safe(&stage) && !transcript.contains("StoreBehind"), "{transcript}");
 }
 
+/// A settled fleet whose store keeps the sites' marks, as a real one does.
+fn with_marks() -> Stage {
+    let mut stage = Stage::new(1);
+    stage.keeps_marks = true;
+    stage.run(5_000);
+    stage
+}
+
+/// The store is put back to just before `edit`, under sites that have no edition.
+fn old_sites_after_losing(edit: fn(&mut Stage)) -> Stage {
+    let mut stage = with_marks();
+    let old = stage.back_up();
+    edit(&mut stage);
+    stage.run(3_000);
+    stage.installs = 0;
+    restore_under_old_sites(&mut stage, old);
+    stage
+}
+
+#[test]
+fn sites_that_have_no_edition_keep_their_rules_under_a_backup_from_their_own_term() {
+    let mut stage = old_sites_after_losing(edit_rules);
+    assert_held(&mut stage);
+    edit_rules(&mut stage);
+    let transcript = stage.run(3_000);
+    assert!(is_safe(&stage) && stage.installs == 0, "{transcript}");
+}
+
+#[test]
+fn sites_that_have_no_edition_and_missed_an_edit_need_no_operator() {
+    // An earlier release lists no edition, and leaves alone those that this one has listed.
+    for lister in ["this release", "none", "this release, before a rollback"] {
+        let mut stage = with_marks();
+        let before = stage.back_up();
+        stage.cut_off = (0..3).map(|site| (site, 0)).collect();
+        edit_rules(&mut stage);
+        stage.run(100);
+        let mut edited = Stored { marks: before.marks.clone(), ..stage.back_up() };
+        match lister {
+            "this release" => {}
+            "none" => edited.lineage = Default::default(),
+            _ => edited.lineage = before.lineage.clone(),
+        }
+        stage.restore(before);
+        restore_under_old_sites_that_stay_away(&mut stage, edited);
+        let transcript = stage.run(6_000);
+        assert!(
+            is_safe(&stage) && !transcript.contains("StoreBehind") && stage.installs == 3,
+            "{transcript}"
+        );
+    }
+}
+
+/// They start again with the rules of the stage's store, and the third dials only once the leader has written to `store`.
+fn restore_under_old_sites_that_stay_away(stage: &mut Stage, store: Stored) {
+    stage.dead = Some(0);
+    restore_under_old_sites(stage, store);
+    (stage.dead, stage.cut_off) = (None, [(2, 0)].into());
+    assert!(!stage.run(5_000).contains("StoreBehind"));
+    stage.cut_off.clear();
+    stage.redial(2);
+}
+
 /// A known issue: see journal/bug-old-sites-follow-an-old-store.md.
 #[test]
-#[should_panic(expected = "the sites took the old rules")]
-fn sites_that_have_no_edition_keep_their_rules_under_a_backup_from_their_own_term() {
-    let (mut stage, [_, old]) = edited(1, edit_rules);
-    restore_under_old_sites(&mut stage, old);
+#[should_panic(expected = "the lost label goes unnoticed")]
+fn sites_that_have_no_edition_show_that_the_store_has_lost_a_label() {
+    let mut stage = old_sites_after_losing(label);
     stage.run(6_000);
-    assert_eq!(stage.installs, 0, "the sites took the old rules");
+    assert!(is_behind(&stage), "the lost label goes unnoticed");
 }
 
 /// The store has lost `edit`, and then the value crosses.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use safezone_protocol::advice::{Advice, Advise, Adviser, Situation};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
-use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
+use safezone_protocol::message::{FromSite, PeerMessage, Reminder, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored, Track};
 use safezone_protocol::wire::{Codec, Message};
@@ -131,6 +131,8 @@ pub struct Stage {
     pub claim_ms: u64,
     /// How often a site has switched to other rules.
     pub installs: usize,
+    /// The reminder on each site's disk.
+    pub reminders: [Option<Reminder>; 3],
     last_probe: Option<(u8, usize, ToSite)>,
     advice: Arc<Mutex<Option<Advice>>>,
     transcript: String,
@@ -212,6 +214,7 @@ impl Stage {
             forgery: None,
             claim_ms: 0,
             installs: 0,
+            reminders: Default::default(),
             last_probe: None,
             advice: Arc::default(),
             transcript: String::new(),
@@ -328,6 +331,7 @@ impl Stage {
             term: self.store.term,
             rules: self.store.rules.set.clone(),
         });
+        self.sites[site].set_reminder(self.reminders[site].clone());
         self.redial(site);
     }
 
@@ -526,6 +530,9 @@ impl Stage {
             while let Some(output) = self.sites[site].poll_output() {
                 if let site::Output::Install(_) = output {
                     self.installs += 1;
+                }
+                if let site::Output::SaveReminder(reminder) = &output {
+                    self.reminders[site].clone_from(reminder);
                 }
                 if let site::Output::Send(CoordinatorId(to), report) = output {
                     self.note(&format!("site-{site} → c{to}  {}", tell::report(&report)));

@@ -196,3 +196,38 @@ async fn a_lone_coordinator_that_restarts_and_hears_no_site_says_uncertain() {
     cluster.restart(COORDINATOR).await.unwrap();
     until(&cluster, "busy", "reason_code", "missing_sites").await;
 }
+
+#[tokio::test]
+async fn an_alert_that_the_backup_lacks_goes_on_firing_although_every_site_has_restarted() {
+    let rule = "[[rule]]\nname = 'errors'\nvalue = 'mean(status >= 500)'\nabove = 0.5\nrecover_at = 0.1\n\
+                window = '1h'\n[fields]\nstatus = { type = 'number' }\n";
+    let mut cluster = Cluster::start(Spec::new(BINARY, rule, 2)).await.unwrap();
+    let (store, backup) = (cluster[COORDINATOR].entry.data.join("store.redb"), cluster.dir().join("backup"));
+    cluster[COORDINATOR].kill();
+    fs::copy(&store, &backup).unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    let post = async |status: u16, count| {
+        let post = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
+        let body = format!("{{\"status\": {status}}}\n").repeat(count);
+        let sent = post.header("content-type", "application/x-ndjson").body(body).send().await;
+        sent.unwrap().error_for_status().unwrap();
+    };
+    post(502, 100).await;
+    until(&cluster, "errors", "status", "FIRING").await;
+    let is_saved = |site| cluster[Node::Site(site)].entry.data.join("reminder.json").exists();
+    let are_saved = async || (0..2).all(is_saved).then_some(());
+    wait_until("the sites have saved their reminders", Duration::from_secs(60), are_saved).await.unwrap();
+    post(200, 300).await;
+
+    cluster[COORDINATOR].kill();
+    fs::copy(&backup, &store).unwrap();
+    for node in [Node::Site(0), Node::Site(1), COORDINATOR] {
+        cluster.restart(node).await.unwrap();
+    }
+    let look = async || {
+        let status = cluster.get(COORDINATOR, "/v1/rules/errors").await;
+        status.filter(|it| it["status"] != "UNCERTAIN" && it["value"] == 0.25)
+    };
+    let status = wait_until("the rule is decided", Duration::from_secs(60), look).await.unwrap();
+    assert_eq!(status["status"], "FIRING");
+}
