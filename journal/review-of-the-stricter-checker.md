@@ -63,3 +63,6 @@ Someone who wrote none of them read these.
 | Python's collector is off | It changes no judge, and clients stall less. A long run takes more memory |
 | A grouped rule's own cut, and a rule that is never answered for | Both are new checks, with falsified records |
 | The plan `90101906` runs under seven timings | Stricter: it had three, with the same seed, and was allowed to be late |
+
+The falsified record of a store that lost no edit kept the administrator's mends, which proved the later losses again, so it was missed on one record. It now drops them too.
+One older looseness is left: `each_group_and_partial_finding_is_paged` judges nothing after a trial's first lost store, so its falsified record is missed when such a trial is run alone.
