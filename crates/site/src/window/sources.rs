@@ -39,6 +39,19 @@ impl Window {
         spans.reduce(|newer, older| Span { first: older.first, last: newer.last })
     }
 
+    /// A position that no batch in a running rule's window comes before. A table can hold batches that the panes have lost.
+    /// See `a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits`.
+    pub(super) fn first_position(&self, index: usize) -> Option<u64> {
+        let (rule, sources) = (&self.rules().rules()[index], &self.sources[index]);
+        let is_lacking = |(generation, lookup): (&Generation, &Lookup)| {
+            generation.shortfall(rule, lookup, self.tick).lacks_through.is_some()
+        };
+        match self.parts(sources).any(is_lacking) {
+            true => Some(0),
+            false => self.add_up(sources, &mut []).map(|span| span.first),
+        }
+    }
+
     /// What a rule's sources cannot say at the present tick.
     pub(super) fn gaps_of(&self, sources: &Sources) -> Gaps {
         let mut gaps = sources.gaps.clone();

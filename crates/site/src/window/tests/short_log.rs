@@ -86,3 +86,32 @@ fn a_window_that_the_release_before_saved_has_no_finer_steps_and_says_so_when_it
     caveats.dedup();
     assert_eq!(caveats, [vec![], vec![(0, Caveat::ShortLog)], vec![]]);
 }
+
+#[test]
+fn a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits() {
+    const BY: &str = "by = ['key']";
+    let whole_again = ("sum(x)[2h] - sum(x)", 36_000, BY);
+    let mut site = Site::new(rules(&[("sum(y)[6h]", 12_000, ""), ("sum(x) offset 45m", 6050, BY)]));
+    site.tick = site.tick + 1000;
+    site.take("a", 1);
+    site.tick = site.tick + 4000;
+    site.seal();
+    let saved = postcard::from_bytes(&site.window.save().as_the_release_before()).unwrap();
+    site.window = Window::restore(saved, site.window.rules(), LogId(1)).unwrap();
+    let two_hours = ("sum(x)[2h] - sum(x)", 3000, BY);
+    for (ticks, edited) in [
+        (10_000, rules(&[two_hours])),
+        (54_000, rules(&[("sum(x) offset 3605s", 36_000, BY), two_hours])),
+        (1500, rules(&[whole_again])),
+    ] {
+        site.take("b", 1);
+        site.tick = lookback::round_up(site.tick + ticks, 15);
+        site.seal();
+        site.window.install(edited, site.tick);
+        site.seal();
+        let fill = site.build_fill_from(site.tick - RECORD_TICKS);
+        fill.into_iter().for_each(|fill| site.window.handle_filled(fill));
+    }
+    let sealed = site.seal();
+    assert_eq!((sealed.spans[0].map(|span| span.first), sealed.caveats), (Some(1), vec![]));
+}
