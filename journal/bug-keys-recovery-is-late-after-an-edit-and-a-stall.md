@@ -16,3 +16,5 @@ Those orders may take 48 KiB in all within 1.4 s, since under packet loss hundre
 
 **Tests.** The plan, and `a_storm_fires_in_time_although_the_leader_has_just_been_cut_off_from_a_site`, which both fail without the fix. `keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites` shows the older gap,
 and `only_a_few_large_orders_are_sent_again_early` its bound.
+
+The plan `leader-is-cut-from-a-site-as-it-fetches` (seed 940000464) is the same bug with a single fault. It failed under 8 of 12 timings without the fix.

@@ -377,9 +377,14 @@ impl<'a> ServedRule<'a> {
         let mut of_group = of_this_term.filter(|past| past.group == *group && past.rule == self.rule.name);
         let Some(past) = of_group.next() else { return status };
         let (own, is_newer) = (self.render(past), past.epoch.0 > status.epoch);
+        // The leader lets go of keys that have ended while a site is missing, if there are too many. They have no state then.
+        // See the plan `key-that-was-let-go-stays-uncertain`.
+        let is_let_go = !is_newer && !self.copy.stored.alerts.contains_key(&past.alert());
         match (own.status, status.status) {
-            // The leader ends each doubt about a key with another change of that key. The view may be older than both.
-            (State::Uncertain, State::Safe) if past.rules_version >= self.last.rules_version => {
+            // The leader ends any other doubt about a key with another change of that key. The view may be older than both.
+            (State::Uncertain, State::Safe)
+                if !is_let_go && past.rules_version >= self.last.rules_version =>
+            {
                 RuleStatus { epoch: own.epoch.max(status.epoch), ..own }
             }
             _ if !is_newer => status,
