@@ -333,3 +333,17 @@ fn a_site_that_sends_each_large_update_only_just_in_time_cannot_hold_up_the_rule
     }
     assert!(is_named && held_up_ms < 20_000, "held up for {held_up_ms} ms of 72 s; named: {is_named}");
 }
+
+#[test]
+fn a_slow_site_is_not_missing_while_its_rule_has_the_time_to_wait() {
+    let mut stage = settled("for = '10m'", Bounds::default());
+    stage.bulk_delay_ms = 500;
+    for wave in 0..8 {
+        (0..300).for_each(|nth| stage.set(2, &junk(300 * wave + nth, 240), [100, 100]));
+        (0..300 * wave).for_each(|nth| stage.set(2, &junk(nth, 240), [0, 0]));
+        for _ in 0..90 {
+            stage.run(100);
+            assert_eq!(stage.answer_for("acme"), Some("SAFE"), "in wave {wave}");
+        }
+    }
+}
