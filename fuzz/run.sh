@@ -18,7 +18,7 @@ gzip -c $samples/records.ndjson >corpus/gzip/records
 number=0
 while read -r line; do printf '%b' "$line" >corpus/expression/$((++number)); done <expressions.txt
 
-# Sanitizers need a nightly compiler, and the workspace has no unsafe code for them to watch.
+# Sanitizers need a nightly compiler, and the crates that are fuzzed have no unsafe code for them to watch.
 cp ../Cargo.lock .
 options=(--fuzz-dir . --sanitizer none --debug-assertions)
 for target in $targets; do cargo fuzz build "${options[@]}" "$target"; done

@@ -11,3 +11,5 @@
 **Test.** `a_mistake_in_another_file_does_not_keep_a_revoked_site_in`, in `net/tests/links.rs`.
 
 **Cost.** None.
+
+**Review.** By reading, a list that is itself malformed or has been removed is not taken, and a list that is taken alone trusts nothing that it would not trust beside good files.

@@ -11,3 +11,5 @@
 **Test.** `lost_store::a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do`. It shows the panic only in a release build: in a debug build, redb looks at every page as it opens the file.
 
 **Cost.** None.
+
+**Review.** The fix was read, and not attacked again. Its test fails without it only in a release build.

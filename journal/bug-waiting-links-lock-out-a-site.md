@@ -11,3 +11,5 @@
 **Tests.** `wrong_sites::links_that_a_thief_left_waiting_do_not_lock_out_the_site`, and `a_link_that_is_revoked_while_it_waits_is_not_admitted` in `net/tests/links.rs`.
 
 **Cost.** None.
+
+**Review.** By reading, an honest site that is refused because its own messages are waiting dials again at once, and keeps the links that it has.

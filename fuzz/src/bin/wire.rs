@@ -1,7 +1,8 @@
-//! The messages of one link, in order, since each is decoded against the last.
+//! The messages of one link, in order, since each is decoded against the last, and the parts that a leader fetches.
 
 #![no_main]
 
+use safezone_protocol::message::keyed::KeyedReport;
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::wire::{Codec, Message, Version};
 
@@ -10,6 +11,9 @@ libfuzzer_sys::fuzz_target!(|frames: Vec<&[u8]>| {
         link::<ToSite>(version, &frames);
         link::<FromSite>(version, &frames);
         link::<PeerMessage>(version, &frames);
+    }
+    for frame in &frames {
+        KeyedReport::from_bytes(frame, 4 << 20);
     }
 });
 

@@ -5,7 +5,8 @@
 //! leader fetches it piece by piece, as fast as its line allows.
 
 use miniz_oxide::deflate::compress_to_vec;
-use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use miniz_oxide::inflate::TINFLStatus;
+use miniz_oxide::inflate::core::{DecompressorOxide, decompress, inflate_flags};
 use serde::{Deserialize, Serialize};
 
 use super::KeyedReport;
@@ -24,6 +25,12 @@ const LEVEL: u8 = 1;
 /// A compressed part is padded until it grows no more than this many times, so that a hostile site cannot make the leader
 /// do much work for few bytes.
 const MAX_GROWTH: usize = 16;
+
+/// A compressed part may have one block for each so many bytes that it may grow to. Ours are several times as long.
+///
+/// An empty block takes ten bits, and microseconds to read, so a part that is made of them would stop the leader for seconds.
+/// See `a_part_of_many_empty_blocks_is_refused`.
+const BYTES_PER_BLOCK: usize = 4 << 10;
 
 /// Names a part of a stream. An answer sorts first, since the leader's rounds wait for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,12 +86,28 @@ impl KeyedReport {
         if 2 * compressed.len() <= plain.len() { compressed } else { plain }
     }
 
-    /// `None` if they are malformed, or grow to more than `max_bytes`.
-    pub(crate) fn from_bytes(bytes: &[u8], max_bytes: usize) -> Option<Self> {
-        let decode = |plain: &[u8]| Codec::new(Version::V5).decode(plain).ok();
+    /// Reads a part that has been fetched, and gives about how much memory it takes. `None` if the bytes are malformed, or
+    /// grow to more than `max_bytes`.
+    pub fn from_bytes(bytes: &[u8], max_bytes: usize) -> Option<(Self, usize)> {
+        let decode = |plain: &[u8]| Codec::new(Version::V5).decode_and_weigh(plain).ok();
         let [COMPRESSED, compressed @ ..] = bytes else { return decode(bytes) };
-        decode(&decompress_to_vec_with_limit(compressed, max_bytes.min(MAX_GROWTH * bytes.len())).ok()?)
+        decode(&inflate(compressed, max_bytes.min(MAX_GROWTH * bytes.len()))?)
     }
+}
+
+fn inflate(mut compressed: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
+    const FLAGS: u32 = inflate_flags::TINFL_FLAG_USING_NON_WRAPPING_OUTPUT_BUF
+        | inflate_flags::TINFL_FLAG_STOP_ON_BLOCK_BOUNDARY;
+    let (mut state, mut plain, mut length) = (Box::<DecompressorOxide>::default(), vec![0; max_bytes], 0);
+    for _block in 0..=max_bytes.div_ceil(BYTES_PER_BLOCK) {
+        let (status, read, written) = decompress(&mut state, compressed, &mut plain, length, FLAGS);
+        (compressed, length) = (compressed.get(read..)?, length + written);
+        if status != TINFLStatus::BlockBoundary {
+            plain.truncate(length);
+            return (status == TINFLStatus::Done).then_some(plain);
+        }
+    }
+    None
 }
 
 #[cfg(test)]
@@ -99,6 +122,10 @@ mod tests {
         KeyedReport { updates: vec![Update { names, ..Update::default() }.into()], ..KeyedReport::default() }
     }
 
+    fn read(bytes: &[u8], max_bytes: usize) -> Option<KeyedReport> {
+        KeyedReport::from_bytes(bytes, max_bytes).map(|(part, _)| part)
+    }
+
     #[test]
     fn a_part_comes_back_whether_it_is_compressed_padded_or_plain() {
         let paths = naming(|nth| format!("/api/v2/accounts/{nth}/orders/history?format=json"));
@@ -107,8 +134,8 @@ mod tests {
         for (part, gain) in [(paths, 4..MAX_GROWTH), (padded, 15..MAX_GROWTH + 1), (random, 1..2)] {
             let (plain, fewest) = (part.to_bytes(), part.to_fewest_bytes());
             assert!(gain.contains(&(plain.len() / fewest.len())), "{} for {}", fewest.len(), plain.len());
-            assert_eq!(KeyedReport::from_bytes(&fewest, plain.len()).as_ref(), Some(&part));
-            assert_eq!(KeyedReport::from_bytes(&plain, plain.len()), Some(part));
+            assert_eq!(read(&fewest, plain.len()).as_ref(), Some(&part));
+            assert_eq!(read(&plain, plain.len()), Some(part));
         }
     }
 
@@ -116,7 +143,32 @@ mod tests {
     fn a_part_that_grows_too_much_is_refused() {
         let part = naming(|nth| format!("{nth:.<1000}"));
         let unpadded = [&[COMPRESSED], &compress_to_vec(&part.to_bytes(), LEVEL)[..]].concat();
-        assert_eq!(KeyedReport::from_bytes(&unpadded, usize::MAX), None);
-        assert_eq!(KeyedReport::from_bytes(&part.to_fewest_bytes(), part.to_bytes().len() - 1), None);
+        assert_eq!(read(&unpadded, usize::MAX), None);
+        assert_eq!(read(&part.to_fewest_bytes(), part.to_bytes().len() - 1), None);
+    }
+
+    #[test]
+    fn a_part_of_many_empty_blocks_is_refused() {
+        const FOUR_EMPTY_BLOCKS: [u8; 5] = [0x02, 0x08, 0x20, 0x80, 0x00];
+        let part = naming(|nth| format!("/api/v2/accounts/{nth}/orders/history?format=json"));
+        let after = |fours| {
+            [&[COMPRESSED], &FOUR_EMPTY_BLOCKS.repeat(fours)[..], &part.to_fewest_bytes()[1..]].concat()
+        };
+        assert_eq!(read(&after(1), 4 << 20).as_ref(), Some(&part));
+        assert!(read(&after(1_000), 4 << 20).is_none());
+    }
+
+    #[test]
+    fn the_largest_parts_come_back_from_their_many_blocks() {
+        for (random_digits, dots) in [(16, 40), (16, 0), (4, 200), (1, 60)] {
+            let name = |nth: usize| {
+                let hash = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&nth.to_le_bytes()));
+                GroupKey::new([format!("{}{}", &hash[..random_digits], ".".repeat(dots))])
+            };
+            let names = (0..(3 << 20) / (random_digits + dots)).map(name).collect();
+            let updates = vec![Update { names, ..Update::default() }.into()];
+            let part = KeyedReport { updates, ..KeyedReport::default() };
+            assert!(read(&part.to_fewest_bytes(), part.to_bytes().len()) == Some(part));
+        }
     }
 }
