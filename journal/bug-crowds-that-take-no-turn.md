@@ -25,3 +25,6 @@ The document is written once. Alertmanager is asked one question at a time.
 
 **How far to trust the times.** The machine was overloaded by other work throughout: with no crowd at all, the status took from 0.2 to 3.1 s. With the whole fix, ten crowds on fresh and resumed streams gave 0.3 to 3.1 s.
 Before streams took turns to catch up, two crowds gave 5.2 and 6.1 s. In 3 of 32 trials, Alertmanager's list of 40,000 alerts showed the change only after over 16 s, which was not traced. Repeat this on an idle machine.
+
+**Review.** In 16 more trials, on three cores that builds shared at low priority, the change left for Alertmanager within 0.9 s of the status, and was listed there within 4.2 s of the crossing. The 16 s did not come back, even beside a listing of all alerts, and remain untraced.
+The test with the 3 s deadline passed 19 runs on that machine. The same crowd, with the crossing at the worst moment of the beat and three busy loops on its cores, gave at most 2.0 s.

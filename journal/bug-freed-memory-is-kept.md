@@ -13,3 +13,6 @@ A debug build with the fix itself ended 60 waves at 1,052 MiB, and none above 1,
 **Test.** `memory_that_was_freed_between_what_is_still_used_goes_back_to_the_system`, in `coordinator/src/memory.rs`.
 
 **Cost.** Giving back took up to 0.23 s of one thread, during which it locks the heaps one after another. It is the project's only `unsafe` declaration. Limiting glibc to two heaps also helped, but would have every thread contend for them all the time.
+
+**Review.** By reading, the call is sound, and is left out of builds without glibc. No such build was made. Whether it can cost a leader its term is not settled: a standby takes over after 0.4 s of silence, which is longer than any call that was measured.
+Three coordinators that shared three cores in a storm of 120,000 groups lost terms with the call and without it.

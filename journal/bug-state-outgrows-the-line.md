@@ -45,4 +45,4 @@ on a link that has only just started, and takes 1.2 s. With names that compress,
 
 **Review.** A hostile site [could stop the leader with its parts](bug-fetched-parts-stop-the-leader.md), which is fixed. By reading, a standby of the last release is harmless: an order that passes through it turns compression off,
 it relays pieces unread, and a part keeps the bytes in which it was first announced. Those five plans pass only because their names compress, as said above. Two have twins with random names, and the three with short numbered names have none.
-24 other saved plans had long names of dots, and so no longer filled their lines. They now have random letters, and still pass.
+23 other saved plans had long names of dots, and so no longer filled their lines. They now have random letters, and still pass.
