@@ -1,8 +1,8 @@
 # Calm keys can be UNCERTAIN for a moment when a flooded rule stops firing
 
-**Open.** The plan `calm-key-is-doubted-as-its-rule-stops-firing` is a known failure for lateness only. It showed in one of 14,000 fresh seeds (921005605).
+**Open.** The plan `calm-key-is-doubted-as-its-rule-stops-firing` is a known failure for lateness only. It showed in two of 16,000 fresh seeds (921005605 and 920008895).
 
-**How it shows.** A rule has a key that is not watched, and its last firing key recovers while others are still open. The rule turns UNCERTAIN, and so do its calm keys, for 85 ms, until the open keys are settled.
+**How it shows.** A rule has a key that is not watched, and its last firing key recovers while others are still open. The rule turns UNCERTAIN, and so do its calm keys, for 85 to 135 ms, until the open keys are settled.
 
 **The cause.** It is a cost of [the fix for the rule's own untrue finding](bug-own-finding-comes-before-its-keys.md), which was the worse bug. Until the keys are settled the rule has no cut on which none is across, and a calm key's SAFE needs that cut.
 
