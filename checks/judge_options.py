@@ -236,10 +236,10 @@ def open_partial_alerts(alert, cuts):
                     is_open, is_over = False, own_is_open
                 last_across = None
             else:
-                # `keep_firing_for` holds an alert across after its value is back.
+                # `keep_firing_for` holds an alert across after its value is back. That is no finding over new sites, and leaves one over the same.
                 is_held = getattr(alert.rule, "keep_s", 0) and not options.is_beyond(alert.rule, (partial or status)["value"], is_firing=True)
                 is_open |= bool(partial and not own_is_open or is_over and not is_held)
-                is_over, last_across = (is_over, None) if is_held else (False, covers)
+                is_over, last_across = (is_over, last_across if covers == last_across else None) if is_held else (False, covers)
         yield status["epoch"], is_open if is_known else None
 
 
