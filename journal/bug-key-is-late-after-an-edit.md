@@ -1,6 +1,6 @@
 # A key can be late just after another rule is edited
 
-**Open.** One of its three cases is traced and has a test. The other two are not explained.
+**Open.** One of its three cases is traced, and is fixed unless the names are many. The other two are not explained.
 
 **How it showed.** The outside check saw it three times. Each time an edit of another rule met a fault, and a key's change was published 1.6 s or more after the tick of its cut. An edit of other rules excuses nothing.
 
@@ -16,12 +16,13 @@ The edit is not needed. It makes the case more likely, because sites and leader 
 
 A story tried this with 31 failing keys of 120 bytes, at 17 moments for the cut and 9 for the edit. At 8e84f51 they fired after up to 5.35 s if the leader lost all its direct links, and 3.95 s if it lost one. A single key took 2.45 s at most.
 
-**What was tried.** Sending both again as soon as a site is heard through a standby, for rules with the 3 s deadline, brought every one of those under 3 s. But a link that is only busy with a long part looks the same,
+**The fix so far.** Since 93da71e7 requests and urgent orders [follow the site](bug-keys-recovery-is-late-after-an-edit-and-a-stall.md), which alone left 4.95 s. Sending both again as soon as a site is heard through a standby, for rules with the 3 s deadline, brought every one of those under 3 s. But a link that is only busy with a long part looks the same,
 and a new leader then got 2.1 copies of large streams, which `a_new_leader_gets_large_streams_once_and_misses_no_site_however_slowly_they_come` refuses. Repeating only a part's first request still gave 1.26.
-Repeating only parts of up to 12.6 kB passes both. With that, 300 keys of 130 bytes still took up to 4.05 s.
+So only parts of up to 12.6 kB are asked for again, which passes both, and the worst was 2.9 s. With that, 300 keys of 130 bytes still took up to 4.05 s.
+Those figures are from a draft of that commit, which also repeats no more than 48 KiB of orders in 1.4 s. That is its cost in bytes through the standbys, beside one more copy of each short part.
 
 **The other two.** The same story, with 300 keys and a missing site, a lost leader, or a site's restart 2 s before that loss, fired after 2.15, 3.0 and 3.0 s at worst. An edit adds up to 0.4 s there, and no wait of 1.4 s appeared.
 A story's nodes take no time to compute, while that run had four rules of 2,000 keys on busy cores, so it may have been that. A site that has yet to link to the new leader did give 4.35 s, but nothing shows that this happened.
 Seeds 5103 and 5201 of `groups.py` had no late status.
 
-**The test.** `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` is expected to fail.
+**The tests.** `keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites` fails without the repeats. `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` is expected to fail.

@@ -7,6 +7,40 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
 Every run had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
+## From 08046af on
+
+A fourth person, who wrote none of the product, ran 41 trials at 08046af with fresh seeds, and some again after later fixes. Each had its default length, on six cores of a busy machine. No record was lost, and no status was wrong.
+At 08046af four failed, one of them by the judge's mistake.
+
+- **A backup's resolution closed a page while its rule was UNCERTAIN** (D4, P2, P4), in `lone-ambushes`. That was known, and is [fixed](bug-backup-resolves-while-uncertain.md) since da6c5a17.
+- **A storm across a kill of the leader reached Alertmanager late** (P1), for 1,250 of 6,075 checks, the first after 3.6 s. Every status was in time. It is [open](bug-storm-across-a-failover-is-late.md).
+- **One customer's resolution reached Alertmanager 4.05 s after its status** (P1), in `groups.py`. It came behind some 4,000 alerts that a flood had fired in the same rule. The stand-in takes about 2,000 a second, so it may be partly to blame.
+  It was not traced further, and is probably [the lateness of pages in a flood](bug-pages-are-late-in-a-flood.md).
+- **Keys fired after up to 5.35 s if the leader was cut off from the sites** (B1, D1). No trial showed that this time. A story did, while an earlier failure was being traced, and it is [fixed unless the names are many](bug-key-is-late-after-an-edit.md).
+
+| Commit | Command | Seed | Result |
+|---|---|---|---|
+| 08046af | `operations.py --older` 010f926, 19 trials | 5200 | Held, both upgrades and the rollback too. Every falsehood was caught |
+| 08046af | `promises.py`, all 20 trials | 5200 | **`lone-ambushes` broke a promise. `duplicates` failed** by the judge's mistake, which is below. The other 18 held |
+| 08046af | `groups.py` | 5201 | **One of 37,554 checks of Alertmanager was late.** All else held |
+| 08046af | `storm.py` | | **Late at Alertmanager.** Its other 15 judges found nothing |
+| 4c3fe7f2 | `operations.py`: both upgrades, `rollback`, `restored-store`, `empty-store`, `floods`, `edits-and-restarts` | 5202 | Held |
+| 4c3fe7f2 | `promises.py`: `options-partitions`, after the fix for the late key | 5103 | Held |
+| 7cdb0678 | `operations.py`: `upgrade`, `rollback`, `restored-store` | 5203 | Held |
+| 7cdb0678 | `promises.py`: `ambushes` and `lone-ambushes`, after the fix for the backup's resolution | 5102, 5200 | Held |
+
+A seed does not fix the scheduling, so those three repeats may not have met their cases again. `long-window-edits` and most mutations of `promises.py` were not run.
+
+### Two changes to the judge of pages
+
+Both are in `each_group_and_partial_finding_is_paged`, and nobody else has reviewed them yet.
+
+- **It was blind from the first lost store to the end of a trial.** That is why "a partial finding is not paged" was missed, with seed 5101 and probably before. In that record it made 30 checks, and now makes 240.
+  It resumes with each alert's next finding. Only the webhook may keep a page from before the loss, since it cannot be asked what it holds. Of 17 records with a lost store, none fails the stricter judge.
+  The old judge missed that falsehood in 14 of them, and the new one in one. A finding that lasts under 3 s is still not judged, which probably explains that one. A new falsehood, "nothing is paged after a lost store", is caught in all 17, and by the old judge in none.
+- **It wanted a page kept open that must resolve.** A partial finding was across, a new leader restated it while `keep_firing_for` held it, and it then turned back over the same sites. [That ends the incident](../docs/reference/pages.md#one-incident-one-page),
+  as `groups.py` has always judged. This judge had forgotten the sites at the restatement. It now demands the resolution. The record of `duplicates` passes, five others are judged as before, and pages that are removed from four of them are still caught.
+
 ## From 928f132 on
 
 A third person, who wrote none of the product, ran every trial at its default length, on six cores of a machine whose disk other work shared. Each trial was started and judged by itself.
@@ -178,5 +212,5 @@ just before a coordinator's loss, which P4 allows. The others were not traced.
 
 ## What has not been run
 
-Each row names its commit. The whole check has run at its default length only across 928f132 and 8976d67, and later fixes have been through parts of it. `long-window-edits` last ran at 928f132.
+Each row names its commit. The whole check last ran at its default length at 08046af, and later fixes have been through parts of it. `long-window-edits` last ran at 928f132.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
