@@ -28,6 +28,7 @@ At 08046af four failed, one of them by the judge's mistake.
 | 4c3fe7f2 | `promises.py`: `options-partitions`, after the fix for the late key | 5103 | Held |
 | 7cdb0678 | `operations.py`: `upgrade`, `rollback`, `restored-store` | 5203 | Held |
 | 7cdb0678 | `promises.py`: `ambushes` and `lone-ambushes`, after the fix for the backup's resolution | 5102, 5200 | Held |
+| 2495329b | `operations.py`: both upgrades, `rollback`, `restored-store`, `lone-restored-store`, `empty-store`, `floods` | 5204 | Held |
 
 A seed does not fix the scheduling, so those three repeats may not have met their cases again. `long-window-edits` and most mutations of `promises.py` were not run.
 
