@@ -84,48 +84,61 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 
 ### Open
 
-- [`audit` can be refused while the store lacks an edit](bug-audit-is-refused-while-the-store-is-behind.md)
-- [After a second process has used a site's name, the site is doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
+- [Calm keys can be UNCERTAIN for a moment when a flooded rule stops firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md)
+- [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
+- [A dropped field can look just like errors that have ended](bug-dropped-field-looks-like-ended-errors.md)
+- [A FIRING that is stored as the leader loses its majority can go unpaged until after an edit](bug-edit-at-a-takeover-overtakes-a-page.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
-- [A flood of firing keys delays other rules' pages](bug-firing-flood-delays-other-pages.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
-- [A flood that fails in waves keeps old customers of its site from firing](bug-flood-in-waves-takes-the-room-of-old-keys.md)
-- [A customer whose every request fails from the start is SAFE](bug-group-that-never-had-a-value-is-safe.md)
-- [A page on which a webhook hangs holds up the others for 5 s](bug-hanging-page-holds-up-others.md)
-- [An incident that falls wholly inside a gap in the history is not paged](bug-incident-inside-a-gap-is-not-paged.md)
+- [A flood in waves makes hundreds of its site's old customers fire late](bug-flood-in-waves-takes-the-names-of-old-keys.md)
+- [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
+- [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
+- [After the store goes back, a key can stop being across before its `keep_firing_for` is over](bug-keep-firing-ends-early-after-a-rollback.md)
+- [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](bug-key-that-found-room-waits-out-its-for.md)
 - [A stream was 53 ms late when the leader lost the store beside a paused standby](bug-leader-loses-the-store-beside-a-paused-standby.md)
-- [A lone coordinator whose clock is a year ahead answers 503 until it hears a site](bug-lone-coordinator-a-year-ahead.md)
-- [A lone coordinator that started on a wrong clock was late with its first statuses](bug-lone-coordinator-on-a-wrong-clock-is-late.md)
-- [After the store loses one edit, no rule is SAFE or FIRING until an administrator acts](bug-lost-edit-doubts-every-rule.md)
+- [A leader whose `POST` alone fails at a webhook is replaced late](bug-leader-whose-posts-fail-is-replaced-late.md)
+- [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](bug-long-outage-doubts-a-new-wait.md)
+- [To the pager, a long stop looks like a backup, and a backup of seconds ago like a restart](bug-long-stop-looks-like-a-backup.md)
 - [Sites of an earlier release follow a store that has lost edits](bug-old-sites-follow-an-old-store.md)
-- [Keys that fit into a query do not fit with their past ticks](bug-past-ticks-overfill-a-query.md)
-- [Rare runs in which statuses are late](bug-rare-late-seeds.md)
-- [An alert that a restored store has forgotten can still be SAFE](bug-recent-backup-calls-a-firing-alert-safe.md)
-- [A site that restarted while nobody led is called missing, and its rule is late](bug-restarted-site-is-missing-under-two-leaders.md)
-- [A key fires again on an older cut when its region's only site is retired and added again](bug-returned-site-pages-on-an-older-cut.md)
-- [A slow disk under etcd stops statuses](bug-slow-etcd-disk-stops-statuses.md)
-- [Some renamed fields go unnoticed, and one healthy field passes for renamed](bug-some-renames-go-unnoticed.md)
+- [A keyed rule's own partial finding leaves out the keys that are not watched](bug-own-finding-leaves-out-unwatched-keys.md)
+- [Other rules' pages are late if the leader is lost in a flood](bug-pages-are-late-in-a-flood.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
-- [`tail` loses its place in a log that is damaged or edited beyond recognition](bug-tail-loses-its-place.md)
-- [Eight fresh seeds fail, and are not traced](bug-untraced-seeds.md)
+- [A storm that begins at a takeover is in doubt until it fires, although its keys fit](bug-storm-at-a-takeover-overfills-a-query.md)
+- [`tail` leaves out new lines of a damaged log that it cannot tell from old ones](bug-tail-leaves-out-lines-that-are-alike.md)
+- [`tail` sends a log again if an edit has left nothing of its lines](bug-tail-resends-a-rewritten-log.md)
+- [A client gets a stored change late, and a key is in doubt for a second too long](bug-three-rare-late-seeds.md)
+- [Tickets appear twice in Alertmanager after a rollback](bug-tickets-appear-twice-after-a-rollback.md)
 
 ### Fixed
 
 - [A customer's page resolved when the last of its requests began to fail](bug-all-failing-customer-is-safe.md)
 - [`audit` called the end of a region's alert forged](bug-audit-contradicts-ended-group.md)
+- [`audit` could be refused while the store lacked an edit](bug-audit-is-refused-while-the-store-is-behind.md)
+- [A resolution that was waiting in a backup ended a later incident](bug-backup-repeats-a-resolution.md)
+- [A resolution that was waiting in a backup closed a page while its rule was UNCERTAIN](bug-backup-resolves-while-uncertain.md)
+- [A mistake in one file of the credentials kept a revoked site in](bug-bad-file-blocks-revocation.md)
 - [A site never starts again after a bad sector](bug-bad-sector-stops-site.md)
 - [A site stamps a batch with a tick that had ended](bug-batch-stamped-early.md)
 - [A blind rule was SAFE for a moment when a site was retired](bug-blindness-leaves-with-its-site.md)
+- [Two edits in a row forget a silent key that had no room](bug-borrowed-table-forgets-a-silent-key.md)
+- [A calm fleet was asked for all its keys, and that deposed the leader](bug-calm-keys-are-all-asked-for.md)
 - [Keys that had only been pending stayed in the store for good](bug-calm-keys-stay-stored.md)
 - [The warning that a certificate would end resolved when it did](bug-certificate-alert-ends-too.md)
 - [The simulator's checker failed runs that kept every promise](bug-checker-asks-too-much.md)
 - [The simulator's checker passed runs in which clients got a wrong answer](bug-checker-excuses-wrong-answers.md)
+- [The checker expected a site that was down to recall a key which it had forgotten](bug-checker-recalls-a-forgotten-key.md)
 - [After large edits, nobody could lead](bug-claim-outgrows-etcd.md)
 - [A clone's records are left out in silence once the real site restarts](bug-clone-forks-the-log.md)
 - [A key that had not been watched was SAFE after a cold start](bug-cold-start-calls-unwatched-key-safe.md)
+- [A commoner name passes for a rename, and made-up names hide one](bug-commoner-name-passes-for-a-rename.md)
+- [Crowds on the calls that take no turns delayed statuses and pages](bug-crowds-that-take-no-turn.md)
+- [A keyed rule's cut lacks batches after an upgrade and three edits](bug-cut-lacks-batches-after-an-upgrade.md)
 - [A key's cut named batches that its value left out](bug-cut-names-uncounted-batches.md)
+- [A partial finding waited for a site of which neither process was believed](bug-cut-waits-for-a-site-that-runs-twice.md)
+- [A store that was damaged among its notes aborted the coordinator with a panic](bug-damaged-notes-panic.md)
+- [The test of a store with damaged notes failed now and then](bug-damaged-notes-test-fails-by-chance.md)
 - [The dashboard painted a time with no coordinator green](bug-dashboard-paints-outage-safe.md)
 - [A rule grouped by a field such as `3ds` never reached Alertmanager](bug-digit-field-never-pages.md)
 - [A harmless edit throws away a day's sums](bug-edit-drops-long-window.md)
@@ -136,61 +149,95 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [Epochs went backward when everything had forgotten the term, and a clock was behind](bug-epoch-goes-back-on-a-slow-clock.md)
 - [With a whole region missing, the evidence was 57 years old](bug-evidence-is-57-years-old.md)
 - [A site whose certificate has ended takes no records, and its rules stay SAFE](bug-expired-site-stays-safe.md)
+- [One site's large updates could stop each leader in turn](bug-fetched-parts-stop-the-leader.md)
+- [A flood of firing keys delayed other rules' pages](bug-firing-flood-delays-other-pages.md)
 - [A flood of one rule's pages made other rules' pages vanish](bug-firing-flood-loses-other-pages.md)
 - [Made-up keys make every site drop its link until a restart](bug-firing-names-cut-every-link.md)
 - [An interrupted first start stopped every later one](bug-first-start-spoils-store.md)
 - [After a flood, old customers that begin to fail never fire](bug-flood-elsewhere-hides-old-hosts.md)
+- [A flood that fails in waves kept old customers of its site from firing](bug-flood-in-waves-takes-the-room-of-old-keys.md)
 - [A confirmed edit was lost when the store forgot a claim](bug-forgotten-claim-loses-a-leave.md)
+- [A duplicate that had long gone put its site in doubt again after the store went backward](bug-forgotten-duplicate-is-doubted-again.md)
+- [Under waves of made-up keys, the coordinator's memory never stopped rising](bug-freed-memory-is-kept.md)
 - [A site never recovers from a full Btrfs disk](bug-full-btrfs-wedges-site.md)
 - [The fuzz targets do not compile](bug-fuzz-targets-compile.md)
 - [Keys that had long gone went on firing, because they outnumbered a query](bug-given-up-key-fires-on.md)
 - [A key that had been given up kept its whole rule UNCERTAIN](bug-given-up-key-keeps-an-old-doubt.md)
 - [Grafana showed no rule firing or pending while a site was missing](bug-grafana-green-while-site-is-missing.md)
+- [A customer whose every request failed from the start was SAFE](bug-group-that-never-had-a-value-is-safe.md)
 - [An edit that was followed by a takeover restarted a wait](bug-hand-over-restarts-a-wait.md)
+- [A page on which a webhook hung held up the others for 5 s](bug-hanging-page-holds-up-others.md)
+- [Waiting for links that heal made a partial finding late](bug-healing-links-delay-a-partial-finding.md)
 - [Links that healed one by one paged for what was never across](bug-healing-links-page.md)
+- [A customer with no errors made its rule UNCERTAIN, and paged](bug-healthy-group-with-no-value-pages.md)
 - [Recoveries that the history had forgotten were never paged](bug-history-overtakes-the-pager.md)
 - [For a moment, a cut trusts the wrong one of two processes of a site](bug-hung-site-is-seen-late-beside-its-clone.md)
 - [Keyed rules that match nothing make another rule's storm late](bug-idle-rules-slow-a-storm.md)
+- [An incident that fell wholly inside a gap in the history was not paged](bug-incident-inside-a-gap-is-not-paged.md)
+- [A key was UNCERTAIN in one region because another region did not watch it](bug-key-is-doubted-for-another-region.md)
+- [A key that the leader had let go was answered as UNCERTAIN long after its site was back](bug-key-that-was-let-go-stays-uncertain.md)
+- [A keyed rule was late when the leader had just been cut off from its sites](bug-keys-recovery-is-late-after-an-edit-and-a-stall.md)
 - [A large backlog of pages was thrown away at a failover](bug-large-backlog-is-thrown-away.md)
 - [A leader that alone could not reach Alertmanager kept its place, and nobody was paged](bug-leader-cannot-reach-receivers.md)
 - [A page was 11 s late if the leader lost etcd just after storing the alert](bug-leader-loses-store-after-commit.md)
 - [One false report keeps a site missing after it has been mended](bug-liar-locks-out-its-successor.md)
 - [One site holds every rule at 503, and is never named](bug-liar-never-missing.md)
 - [A site that never sends its large updates holds a rule at 503 again and again](bug-liar-returns-to-hold-the-rule-again.md)
+- [A lone coordinator whose clock was a year ahead answered 503 until it heard a site](bug-lone-coordinator-a-year-ahead.md)
 - [A lone coordinator that heard no site answered 503, and its pages lapsed](bug-lone-coordinator-hears-no-site.md)
+- [A lone coordinator that started on a wrong clock was late with its first statuses](bug-lone-coordinator-on-a-wrong-clock-is-late.md)
+- [A lone coordinator that heard no site stopped serving when its clock stepped back](bug-lone-coordinator-whose-clock-steps-back.md)
+- [Every key stayed in doubt after a long list of unwatched keys had become short](bug-long-list-is-never-sent-again.md)
 - [An edit resolved a page on a cut from before it fired](bug-longer-for-resolves-a-firing-host.md)
 - [A retry counts twice after a window is lengthened](bug-longer-window-counts-a-retry-twice.md)
+- [After the store lost one edit, no rule fired until an administrator acted](bug-lost-edit-doubts-every-rule.md)
 - [After a mass recovery, tens of thousands of pages stayed open](bug-mass-recovery-stays-open.md)
 - [A missing site closed a rule's ticket as over](bug-missing-site-closes-rules-ticket.md)
 - [While a site was missing, keys that were long gone piled up](bug-missing-site-keeps-dead-keys.md)
 - [An everyday edit pages for every customer](bug-new-field-pages-everyone.md)
 - [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](bug-new-store-wipes-rules.md)
+- [Sites of an earlier release took old rules from a backup of their own term](bug-old-sites-lose-rules-in-their-own-term.md)
 - [An old store resolved a later incident in Alertmanager](bug-old-store-resolves-a-later-incident.md)
 - [Every customer is UNCERTAIN for two minutes after a short flood](bug-one-flood-doubts-for-two-minutes.md)
 - [One record makes a site drop the rest of its batch, and nothing counts it](bug-one-record-drops-a-batch.md)
+- [One site could page on-call with a reminder that it had made up](bug-one-site-forges-a-reminder.md)
+- [A grouped rule's own partial finding could be untrue for a moment](bug-own-finding-comes-before-its-keys.md)
 - [A long storm grew each member of etcd by 1 GiB an hour](bug-pages-note-fills-etcds-memory.md)
 - [After two failovers in a row, a partial finding paged before its `for` was over](bug-partial-finding-pages-early.md)
+- [Keys that fit into a query do not fit with their past ticks](bug-past-ticks-overfill-a-query.md)
 - [A coordinator that woke from a pause paged for a rate of 0](bug-pause-pages-for-no-data.md)
+- [A leader whose own reads were slow could page after a pause in which it was replaced](bug-paused-leader-with-slow-reads-pages.md)
 - [Raising `max_groups` makes silent keys SAFE](bug-raised-bound-loses-silent-keys.md)
+- [Rare runs in which statuses were late](bug-rare-late-seeds.md)
 - [A site that was retired and added again was not watched](bug-readded-site-is-not-watched.md)
+- [A reader filled a standby's memory with request bodies](bug-readers-bodies-fill-a-standby.md)
 - [Readers that took no answers exhausted the leader's memory](bug-readers-exhaust-memory.md)
 - [A crowd of readers had each leader in turn replaced](bug-readers-stop-the-leader.md)
 - [`/readyz` was 200 while every status got 503](bug-ready-without-the-store.md)
+- [An alert that a restored store had forgotten could still be SAFE](bug-recent-backup-calls-a-firing-alert-safe.md)
 - [After a takeover, a recovery reached Alertmanager a second later than it could](bug-recovery-waits-for-a-second-listing.md)
 - [One page that a webhook refused held up all others for good](bug-refused-page-blocks-all.md)
+- [Short lists of unwatched keys took the room of a long one](bug-regions-lists-crowd-out-a-flood.md)
 - [A site whose disk hangs is not seen to run beside its clone](bug-relay-drops-the-sign-of-life.md)
+- [A forgotten alert was SAFE if its sites had restarted, or the store had lost its rule too](bug-reminders-are-lost.md)
 - [A renamed field resolves pages and leaves rules SAFE](bug-renamed-field-is-safe.md)
 - [A repeated `rules apply` silently undid another's edit](bug-repeated-apply-undoes-edit.md)
 - [Several flooded rules make a report that the coordinator must refuse](bug-report-outgrows-its-link.md)
 - [Made-up keys filled the leader's memory with resolved alerts](bug-resolved-alerts-pile-up.md)
 - [A restart after a flood leaves every customer UNCERTAIN](bug-restart-after-flood-doubts-all.md)
+- [A restart, or 2 s without a leader, dropped a resolution that was waiting](bug-restart-drops-a-waiting-resolution.md)
+- [A restart on a full disk resolves pages](bug-restart-ends-blocked-input.md)
 - [A customer that is down turns SAFE after a restart that follows an edit](bug-restart-forgets-silent-key.md)
 - [`status --check` passed for a site with no input, after its restart](bug-restart-passes-for-input.md)
 - [A site's restart left a failing customer SAFE for up to a minute past its deadline](bug-restart-puts-off-a-slow-alert.md)
 - [A restart brings back a key that had been forgotten](bug-restart-revives-forgotten-key.md)
+- [A site that restarted while nobody led was called missing, and its rule was late](bug-restarted-site-is-missing-under-two-leaders.md)
 - [After a restore of the store, an incident that was going on was SAFE, and its page resolved](bug-restore-resolves-a-firing-page.md)
 - [After etcd was restored, every finished incident paged again](bug-restored-store-replays-pages.md)
+- [The marks of retired sites could make a claim too large for etcd](bug-retired-marks-outgrow-a-claim.md)
+- [A site that lost its disk while it was retired came back as SAFE](bug-retired-site-loses-its-mark.md)
 - [A new leader leaves out a site that had just come back](bug-returned-site-is-still-marked-silent.md)
+- [A key fired again on an older cut when its region lost its only site and got it back](bug-returned-site-pages-on-an-older-cut.md)
 - [A revoked coordinator is shown the new admin token, and a revoked etcd is trusted](bug-revoked-coordinator-gets-new-token.md)
 - [A coordinator trusts a member of etcd that has been revoked](bug-revoked-etcd-is-trusted.md)
 - [Rolling a coordinator back resolved the pages of every rule with `for`](bug-rollback-resolves-pages.md)
@@ -200,17 +247,28 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [One site could end a term every second](bug-site-cuts-coordinators-apart.md)
 - [One site could take all of a standby's memory](bug-site-exhausts-standby-memory.md)
 - [A claim that took over 700 ms threw away the candidate's cut](bug-slow-claim-throws-away-a-cut.md)
+- [A slow disk under etcd stopped statuses](bug-slow-etcd-disk-stops-statuses.md)
+- [Slow readers of a site's sums filled its memory](bug-slow-readers-fill-a-site.md)
+- [A site that sent each large update just in time held its rule up for good](bug-slow-site-holds-a-rule-each-time.md)
+- [Some renamed fields go unnoticed](bug-some-renames-go-unnoticed.md)
 - [Nobody led while a standby had started without the store](bug-standby-starts-without-the-store.md)
 - [A large storm had a healthy leader replaced](bug-storm-deposes-leader.md)
 - [During a growing storm, other alerts lapsed in Alertmanager](bug-storm-lets-other-alerts-lapse.md)
 - [An event stream goes on after its token is withdrawn](bug-stream-outlives-its-token.md)
 - [Thousands of customers that fail together fire after the 3 s](bug-sudden-storm-is-late.md)
 - [`tail` drops a rotated file that is compressed before its turn](bug-tail-drops-waiting-file.md)
+- [`tail` loses its place in a log that is damaged or edited](bug-tail-loses-its-place.md)
+- [`tail` sends a log's first lines again if a copy has only those](bug-tail-resends-a-stump.md)
 - [`tail` counts a whole log twice after a power loss, or after `sed -i`](bug-tail-resends-log.md)
 - [`tail` sends nothing more once a part of a gzip log is cut short](bug-tail-stops-at-cut-gzip.md)
+- [`tail` takes new lines for ones that it has sent](bug-tail-takes-new-lines-for-old.md)
 - [After a takeover, a key that has just recovered fires again on an older cut](bug-takeover-pages-on-an-older-cut.md)
 - [A forgotten `https://` sends the admin token in the clear](bug-token-sent-in-clear.md)
+- [The input of a process that was not believed could be left out with no doubt](bug-unbelieved-input-after-a-dated-loss.md)
 - [A group that was asked for by a value that no key can have was SAFE](bug-undeclared-value-is-safe.md)
 - [A lull counted toward `keep_firing_for`](bug-undefined-spell-ends-keep-firing.md)
+- [Eight fresh seeds failed](bug-untraced-seeds.md)
+- [A key that was not watched was answered with a finding that it is not across](bug-unwatched-key-is-answered-as-not-across.md)
 - [A key was SAFE past its deadline after the leader had spent a lease on fetching](bug-wait-lapses-while-fetching.md)
+- [Links that a thief left waiting locked the real site out](bug-waiting-links-lock-out-a-site.md)
 - [`watch` printed incidents that were over before it began](bug-watch-replays-old-incidents.md)

@@ -33,3 +33,5 @@ All of these are fixed.
 ## What was only read
 
 The bounds on what a site can say in a report, on pages that wait and on Arrow streams were compared with their constants. Revocation of coordinators and of etcd's members, and a site on a disk that fills while it runs, were not attacked again.
+
+**Not settled.** In 3 of 32 trials with a crowd of readers, on busy cores, an Alertmanager that held 40,000 alerts showed a change only after over 16 s. In 16 later trials the worst was 4.2 s. It is not traced.

@@ -7,3 +7,5 @@
 **The cause.** It is a cost of [the fix for the rule's own untrue finding](bug-own-finding-comes-before-its-keys.md), which was the worse bug. Until the keys are settled the rule has no cut on which none is across, and a calm key's SAFE needs that cut.
 
 **What is left to try.** The rule could stay FIRING until its keys are settled, as one does that has no flood. That was not tried. In a flood some key may always be open, so it could turn this delay into a FIRING that is served too long, and it needs a large sweep.
+
+Seed 920010715 gives the same complaint, and is saved as `watched-key-is-doubted-for-an-instant`. It has not been shrunk, so its cause may be another.

@@ -1,6 +1,6 @@
 # Recoveries that the history had forgotten were never paged
 
-**Fixed.**
+**Fixed.** Its reproduction is `history_overtakes_the_pager`.
 
 **How it showed.** 140,000 groups recovered together. The history dropped the first of those changes before the pager read them, and Alertmanager was told that they fired for as long as the rule did.
 

@@ -24,6 +24,9 @@ In a second run nothing was late. All runs shared a busy machine, and each run m
 `checks/fleet_failovers.py --loss 1 --apart 70 --customers 10000 --rate 1000 --for 0s`, scaled down to 24 sites on five cores, had no wrong or late answer at 20 crossings.
 With 100 sites those cores were saturated: most answers were late, and none was wrong.
 
+At 800 sites, with the rule's usual `for = "1m"`, that check ran once at `08046af` on an idle machine of 32 cores. None of 913 cuts was wrong. Of 20 crossings, 18 were in time. One fired after 4.45 s when both leaders were killed,
+and at one pause of the leader the rules were UNCERTAIN for 0.7 s. The sites' cores were saturated for 1.2 s at each of the two, so the run does not say whether the product or the machine was at fault. Neither is traced.
+
 **Cost.** A site's other reports can wait behind four times as many bytes on its link as it has delivered of a part, if the last of those came within 250 ms.
 
 **Review.** The test of the round trips fails without the faster growth. The leader's window still bounds what all sites send. The sort is stable and stays within one rule's groups, so no alert's statuses change places.

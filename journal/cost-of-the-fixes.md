@@ -35,3 +35,8 @@ and 636, 1,040 and 776 at `928f132`.
 
 `customers-3s`, `customers-bad-day-3s`, `many-calm` and `window-1m` did not finish in the five minutes that they were given, at either commit, and `many-rules` may have been cut short.
 The other rows were not run, and nothing was run at 800 sites.
+
+## Since then
+
+The rise of `customers-calm` under loss came from two bugs, which are mended, and it was 51 bytes at `f97389a`. That of `many-rules` looks like chance: over three short seeds it took 484 to 1,302 bytes at `010f926`,
+and 636 to 1,040 at `928f132`. The table has not been measured again for the later fixes, whose own files give their costs.
