@@ -92,6 +92,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
 - [A flood in waves makes hundreds of its site's old customers fire late](bug-flood-in-waves-takes-the-names-of-old-keys.md)
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
+- [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [After the store goes back, a key can stop being across before its `keep_firing_for` is over](bug-keep-firing-ends-early-after-a-rollback.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
@@ -110,6 +111,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`tail` sends a log again if an edit has left nothing of its lines](bug-tail-resends-a-rewritten-log.md)
 - [A client gets a stored change late, and a key is in doubt for a second too long](bug-three-rare-late-seeds.md)
 - [Tickets appear twice in Alertmanager after a rollback](bug-tickets-appear-twice-after-a-rollback.md)
+- [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
 
 ### Fixed
 

@@ -34,13 +34,15 @@ A later sweep of 18,000 seeds, after the last of these fixes, is in [its own fil
 
 ## After the second set of fixes
 
-These are under the shipped policy. Each fix had its own sweep of 1,500 seeds or more as well, which are not counted here. That is still far short of 100,000, and the last few changes to `protocol` came after these.
+These are under the shipped policy. Each fix had its own sweep of 1,500 seeds or more as well, which are not counted here. That is still far short of 100,000, and only the last row is from after the last change to `protocol`.
 
 | Commit | Seeds | Count | Wrong | Only late |
 |---|---|--:|--:|--:|
 | `928f132`, before those fixes | 910000000..910004000 | 4,000 | 1 | 4 |
 | `08046af` | 920000000..920012000, 921000000..921006000 | 18,000 | 0 | 4 |
 | `2495329b` | 922000000..922008000 | 8,000 | 1 | 1 |
+| `c576ea75` | 923000000..923004000 | 4,000 | 1 | 4 |
 
 The wrong answer at `928f132` (910002898) is mended. Of the four late seeds at `08046af`, 921005783 is mended, and the others are [calm keys that are doubted for a moment](bug-calm-key-is-doubted-as-its-rule-stops-firing.md).
 The two at `2495329b` are older defects that are still open: [922001923](bug-keep-firing-ends-early-after-a-rollback.md) and [922004706](bug-edit-at-a-takeover-overtakes-a-page.md).
+Those at `c576ea75` are open too: [a doubt that lasts too long](bug-two-edits-prolong-the-doubt-after-a-flood.md), and [four late ones](bug-four-untraced-late-seeds.md).

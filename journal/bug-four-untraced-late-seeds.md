@@ -1,0 +1,12 @@
+# Four fresh seeds are late, and are not traced
+
+**Open.** `safezone-lab sim --seeds 923000000..923004000` found them at `c576ea75`. Each is saved under its number as a known failure. None has been shrunk, and no fix has been tried.
+
+| Seed | What it showed | Of four timings, it fails at `928f132` | At `c576ea75` |
+|---|---|--:|--:|
+| 923000096 | A partial finding is 43 ms late | 0 | 1 |
+| 923000637 | A watched key is UNCERTAIN with `too_many_groups` for 0.2 s, while the line is full | 0 | 1 |
+| 923000772 | A key that has all its sites is UNCERTAIN with `missing_sites` for 0.7 s, while the line is full | 0 | 1 |
+| 923003073 | A watched key is UNCERTAIN with `too_many_groups` in one answer | 2 | 2 |
+
+The first three may have come with a fix, or the fixes may only have moved the simulator's dice. Four timings are too few to tell.
