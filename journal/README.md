@@ -104,6 +104,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [Sites of an earlier release follow a store that has lost edits](bug-old-sites-follow-an-old-store.md)
 - [A keyed rule's own partial finding leaves out the keys that are not watched](bug-own-finding-leaves-out-unwatched-keys.md)
 - [Other rules' pages are late if the leader is lost in a flood](bug-pages-are-late-in-a-flood.md)
+- [A rule is UNCERTAIN with `filling` after an edit among restarts of sites](bug-rule-is-filling-after-an-edit-and-restarts.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](bug-storm-at-a-takeover-overfills-a-query.md)

@@ -211,6 +211,11 @@ The first was a record with no wait to hide, and the second probably one whose p
 The second was missed again with seeds 4101 and 4102 (010f926 and 0e0628f), "keep firing for is a lease short" with 4103, and "a page comes again after its resolution" with 4104. The last repeated the final page of an alert that had come
 just before a coordinator's loss, which P4 allows. The others were not traced.
 
+## After the last fixes
+
+At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the upgrades from `010f926` and the rollback. Eighteen held, and no falsehood was missed.
+`edits-and-restarts` had [needless doubt](bug-rule-is-filling-after-an-edit-and-restarts.md).
+
 ## What has not been run
 
 Each row names its commit. The whole check last ran at its default length at 08046af, and later fixes have been through parts of it. `long-window-edits` last ran at 928f132.
