@@ -418,8 +418,12 @@ async fn a_flood_is_not_ranked_anew_for_each_request_and_another_rules_alert_sti
     (0..KEYS).for_each(|key| store.commit("keyed", Some(key), true));
     let (shared, (sender, mut requests)) = (store.clone(), mpsc::unbounded_channel());
     let is_first = Arc::new(AtomicBool::new(true));
-    // A plain rule fires during the first request, which is answered once the leader has taken that in.
+    // A plain rule fires during the flood's first request, which is answered once the leader has taken that in.
     let take = async move |Json(alerts): Json<Vec<Value>>| {
+        // A probe, or the watchdog alone.
+        if alerts.len() <= 1 {
+            return;
+        }
         if is_first.swap(false, SeqCst) {
             shared.commit("slow", None, true);
             let has_it = |saved: &Vec<u8>| String::from_utf8_lossy(saved).contains("slow");
