@@ -1,8 +1,5 @@
 #!/usr/bin/env python3
-"""The waves of firing_flood.py, while the leader is killed in every other one. Another rule's page must still reach both receivers within 3 s.
-
-On four cores it is expected to fail: see journal/bug-pages-are-late-in-a-flood.md. So a late page fails it only with --strict. A lost one always does.
-"""
+"""The waves of firing_flood.py, while the leader is killed in every other one. Another rule's page must still reach both receivers within 3 s."""
 
 import argparse
 import signal
@@ -47,12 +44,11 @@ if __name__ == "__main__":
     parser.add_argument("out", type=Path, help="a new folder for the cluster")
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
     parser.add_argument("--keep-leader", action="store_true", help="the waves alone")
-    parser.add_argument("--strict", action="store_true", help="exit with 1 if a page is late")
     args = parser.parse_args()
     args.out.mkdir()
     found = delays_ms(args.binary.resolve(), args.out.resolve(), not args.keep_leader)
     for where, delays in found.items():
         print(where, "after", *(f"{delay:.0f}" for delay in delays), "ms")
     is_late = max(map(max, found.values())) > PROMISE_MS
-    print("BROKEN, as expected" if is_late else "kept")
-    sys.exit(args.strict and is_late)
+    print("BROKEN" if is_late else "kept")
+    sys.exit(is_late)

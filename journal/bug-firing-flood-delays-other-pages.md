@@ -21,4 +21,4 @@ A leader that is stuck without a lease sends the watchdog for 10 s more. In a fl
 
 **What is left.** Changes are stored in order, so another rule's is stored only after the wave before it. That is most of the 2 s that the slowest pages still take.
 
-**Review.** With leaders killed and paused in mid-flood, no epoch went back and no page was out of order, but [pages were late](bug-pages-are-late-in-a-flood.md). Paging without a lease [let a paused leader page](bug-paused-leader-with-slow-reads-pages.md) if its reads were slow, which is fixed.
+**Review.** With leaders killed and paused in mid-flood, no epoch went back and no page was out of order, but [pages were late](bug-pages-are-late-in-a-flood.md), which is fixed. Paging without a lease [let a paused leader page](bug-paused-leader-with-slow-reads-pages.md) if its reads were slow, which is fixed.

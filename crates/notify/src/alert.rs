@@ -66,6 +66,10 @@ impl Kind {
 pub(crate) struct Subject(String, BTreeMap<String, String>);
 
 impl Subject {
+    pub fn rule(&self) -> &str {
+        &self.0
+    }
+
     pub fn of(change: &Change) -> Self {
         Self(change.rule.clone(), change.group.0.iter().cloned().collect())
     }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::paging::Notes;
+use crate::paging::{Notes, Saved};
 use crate::session::Session;
 use crate::{STEP, Source};
 
@@ -23,17 +23,29 @@ fn names_of(receiver: &str) -> [String; 2] {
     [format!("delivered/{receiver}/rules"), format!("delivered/{receiver}")]
 }
 
-/// Reads all that the last leader left.
-pub(crate) async fn load(source: &impl Source, receivers: impl Iterator<Item = &str>) -> Notes {
+/// Reads all that the last leader left, but only the head of the checkpoint if that `may_do`.
+pub(crate) async fn load(source: &impl Source, receivers: impl Iterator<Item = &str>, may_do: bool) -> Notes {
+    let checkpoint = async {
+        if may_do {
+            let Some(start) = source.load_start(CHECKPOINT).await else { return Saved::default() };
+            if let Some(saved) = off_the_runtime(move || Saved::from_start(&start)).await {
+                return saved;
+            }
+        }
+        load_checkpoint(source).await
+    };
     let of_receiver = |receiver: String| async move {
         let [progress, number] = names_of(&receiver);
         (receiver, tokio::join!(read(source, &progress), read(source, &number)))
     };
     let receivers: Vec<_> = receivers.map(str::to_owned).collect();
     let receivers = join_all(receivers.into_iter().map(of_receiver));
-    let (checkpoint, recent, receivers) =
-        tokio::join!(read(source, CHECKPOINT), read(source, RECENT), receivers);
+    let (checkpoint, recent, receivers) = tokio::join!(checkpoint, read(source, RECENT), receivers);
     Notes { checkpoint, recent, receivers: receivers.into_iter().collect() }
+}
+
+pub(crate) async fn load_checkpoint(source: &impl Source) -> Saved {
+    read(source, CHECKPOINT).await
 }
 
 /// A note, which is empty if it is absent or damaged.
@@ -63,8 +75,8 @@ pub(crate) fn off_the_runtime<T: Send + 'static>(
 }
 
 impl<S: Source> Session<'_, S> {
-    pub async fn keep_saving_checkpoints(&self) {
-        let (mut paging, mut last) = (self.paging.subscribe(), Instant::now());
+    pub async fn keep_saving_checkpoints(&self, mut last: Instant) {
+        let mut paging = self.paging.subscribe();
         paging.mark_changed();
         while paging.changed().await.is_ok() {
             while last.elapsed() < Duration::from_millis(paging.borrow().checkpoint_rest_ms()) {

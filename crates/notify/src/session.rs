@@ -14,7 +14,8 @@ use tokio::time::sleep;
 use crate::destination::Destination;
 use crate::fence::Fence;
 use crate::links::Links;
-use crate::saving::off_the_runtime;
+use crate::paging::Crowded;
+use crate::saving::{load_checkpoint, off_the_runtime};
 use crate::storm::Storms;
 use crate::troubles::{self, Inspector};
 use crate::{Alert, NotifyArgs, PagingState, STEP, Source};
@@ -30,8 +31,6 @@ pub(crate) struct Session<'a, S> {
     pub args: &'a NotifyArgs,
     /// The fleet's name in Alertmanager.
     pub fleet: String,
-    /// The alerts that an earlier leader resolved.
-    pub resolved_earlier: Vec<Arc<Alert>>,
     pub paging: watch::Sender<PagingState>,
     /// Changes whenever a note has been saved, after which more pages may leave.
     pub saves: watch::Sender<()>,
@@ -52,13 +51,14 @@ impl<S: Source> Session<'_, S> {
         outcome
     }
 
-    /// Does `work` on the alerts as they are now, and on their storms, on a thread of its own.
+    /// Does `work` on the alerts of these `rules` as they are now, and on their storms, on a thread of its own.
     pub fn study<T: Send + 'static, W: FnOnce(&[Arc<Alert>], Storms) -> T + Send + 'static>(
         &self,
         paging: &mut watch::Receiver<PagingState>,
+        rules: &dyn Fn(&str) -> bool,
         work: W,
     ) -> impl Future<Output = T> + use<T, W, S> {
-        let (snapshot, source) = (paging.borrow_and_update().snapshot(), self.source.clone());
+        let (snapshot, source) = (paging.borrow_and_update().snapshot(rules), self.source.clone());
         off_the_runtime(move || {
             work(&snapshot.alerts, snapshot.storms(|rule, group| source.latest_counts(rule, group)))
         })
@@ -67,6 +67,21 @@ impl<S: Source> Session<'_, S> {
     fn step(&self, paging: &mut PagingState) -> bool {
         let news = self.source.news(paging.epoch());
         paging.step(now().unix_ms, &news, |reason, missing| self.source.explain(reason, missing))
+    }
+
+    /// Takes over the crowded rules. False if the checkpoint is not the one whose head was read.
+    pub async fn join(&self, crowded: Crowded) -> bool {
+        let source = self.source.clone();
+        let checkpoint =
+            if crowded.needs_checkpoint() { Some(load_checkpoint(&*source).await) } else { None };
+        let take_over =
+            move || crowded.take_over(checkpoint, |reason, missing| source.explain(reason, missing));
+        let Some(crowded) = off_the_runtime(take_over).await else { return false };
+        self.paging.send_modify(|paging| {
+            paging.join(crowded);
+            self.step(paging);
+        });
+        true
     }
 
     pub async fn keep_following(&self) {

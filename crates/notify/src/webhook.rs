@@ -101,7 +101,7 @@ impl Webhook {
             // A flood takes long to rank, and its pages go on with the last words about it meanwhile.
             let is_due = ranking.is_none() && paging.has_changed().unwrap_or(false);
             if is_due && storm::key(&page.alert).is_some() {
-                let mut begun = Box::pin(session.study(&mut paging, |_, storms| storms));
+                let mut begun = Box::pin(session.study(&mut paging, &|_| true, |_, storms| storms));
                 match timeout(RANKING_PATIENCE, &mut begun).await {
                     Ok(ranked) => storms = ranked,
                     Err(_) => ranking = Some(begun),

@@ -30,6 +30,8 @@ rule = [
 /// Shorter than any request's timeout, so that waiting behind a hung receiver fails a test.
 const PATIENCE: Duration = Duration::from_millis(1900);
 
+const START_BYTES: usize = 100_000;
+
 #[derive(Default)]
 struct Store {
     term: AtomicU64,
@@ -48,6 +50,9 @@ struct Store {
     /// How often a leader has loaded the paging state.
     loads: AtomicU64,
     is_behind: AtomicBool,
+    /// Whether it keeps a leader waiting that reads all of a note that is large, or asks for a group's counts.
+    holds_large_notes: AtomicBool,
+    holds_lookups: AtomicBool,
     gave_way: tokio::sync::Notify,
     changes: Mutex<Vec<Arc<Change>>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
@@ -160,6 +165,9 @@ impl Source for Leader {
 
     fn latest_counts(&self, _: &Rule, _: &Group) -> Option<(Tick, Counts)> {
         self.store.lookups.fetch_add(1, SeqCst);
+        while self.store.holds_lookups.load(SeqCst) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         None
     }
 
@@ -172,8 +180,16 @@ impl Source for Leader {
     }
 
     async fn load(&self, name: &str) -> Option<Vec<u8>> {
+        let note = self.store.saved.lock().unwrap().get(name).cloned()?;
+        while note.len() > START_BYTES && self.store.holds_large_notes.load(SeqCst) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        Some(note)
+    }
+
+    async fn load_start(&self, name: &str) -> Option<Vec<u8>> {
         self.store.loads.fetch_add(u64::from(name == "pages"), SeqCst);
-        self.store.saved.lock().unwrap().get(name).cloned()
+        self.store.saved.lock().unwrap().get(name).map(|note| note[..note.len().min(START_BYTES)].into())
     }
 
     async fn save(&self, term: Term, name: &str, bytes: Vec<u8>) -> bool {
@@ -731,4 +747,82 @@ async fn the_store_says_until_when_a_page_has_been_failing() {
         }
     };
     timeout(10 * PATIENCE, saying).await.expect("its progress is saved");
+}
+
+const FLOOD: u32 = 2500;
+
+/// A store in which a leader that reached no receiver has saved a flood.
+async fn with_a_flood_saved(args: impl Fn(Url) -> NotifyArgs) -> Arc<Store> {
+    let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
+    (0..FLOOD).for_each(|key| store.commit("keyed", Some(key), true));
+    store.elect(&args(hung_url));
+    while store.saved.lock().unwrap().get("pages").is_none_or(|note| note.len() <= START_BYTES) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    store
+}
+
+impl Receiver {
+    /// Reads pages, or requests to Alertmanager, until so many alerts of a rule have come.
+    async fn hear_of(&mut self, rule: &str, count: u32) {
+        let mut heard = HashSet::new();
+        let hearing = async {
+            while heard.len() < count as usize {
+                let body = self.bodies.recv().await.unwrap();
+                let alerts = body.as_array().map_or(std::slice::from_ref(&body["alert"]), Vec::as_slice);
+                let labels = alerts.iter().map(|alert| alert["labels"].clone());
+                heard.extend(labels.filter(|labels| labels["rule"] == rule));
+            }
+        };
+        assert!(timeout(15 * PATIENCE, hearing).await.is_ok(), "{rule} is held up");
+    }
+}
+
+#[tokio::test]
+async fn a_new_leader_pages_for_another_rule_while_it_waits_for_a_floods_checkpoint() {
+    let (mut webhook, mut alertmanager) = (Receiver::start().await, Receiver::start().await);
+    let args = |url| NotifyArgs { webhook: vec![webhook.url.clone()], ..paging_at(&url) };
+    webhook.broken.store(true, SeqCst);
+    let store = with_a_flood_saved(args).await;
+    store.holds_large_notes.store(true, SeqCst);
+    store.elect(&args(alertmanager.url.clone()));
+    store.commit("slow", None, true);
+    webhook.broken.store(false, SeqCst);
+    webhook.hear_of("slow", 1).await;
+    alertmanager.hear_of("slow", 1).await;
+
+    store.holds_large_notes.store(false, SeqCst);
+    alertmanager.hear_of("keyed", FLOOD).await;
+    webhook.hear_of("keyed", 10).await;
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_is_damaged_beyond_its_head_is_made_again_from_the_history() {
+    let (store, mut alertmanager) =
+        (with_a_flood_saved(|url| paging_at(&url)).await, Receiver::start().await);
+    store.elect(&paging_at(&alertmanager.url));
+    store.saved.lock().unwrap().get_mut("pages").unwrap().pop();
+    alertmanager.hear_of("keyed", FLOOD).await;
+}
+
+#[tokio::test]
+async fn another_rules_alert_reaches_alertmanager_while_a_flood_is_being_ranked() {
+    struct Held(Arc<Store>);
+    impl Drop for Held {
+        fn drop(&mut self) {
+            self.0.holds_lookups.store(false, SeqCst);
+        }
+    }
+    let (store, mut alertmanager) = (Arc::new(Store::default()), Receiver::start().await);
+    let held = Held(store.clone());
+    store.holds_lookups.store(true, SeqCst);
+    (0..FLOOD).for_each(|key| store.commit("keyed", Some(key), true));
+    store.elect(&paging_at(&alertmanager.url));
+    while store.lookups.load(SeqCst) == 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    store.commit("slow", None, true);
+    alertmanager.hear_of("slow", 1).await;
+    drop(held);
+    alertmanager.hear_of("keyed", FLOOD).await;
 }

@@ -6,7 +6,7 @@
 mod pace;
 mod sent;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -14,17 +14,19 @@ use reqwest::Url;
 use reqwest::header::HeaderMap;
 use safezone_net::now;
 use safezone_protocol::Epoch;
+use safezone_protocol::store::Stored;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::sent::Sent;
+pub(crate) use self::sent::Sent;
 use crate::destination::Destination;
 use crate::evidence::short;
 use crate::labels::{FLEET, Labels};
 use crate::links::Links;
 use crate::paging::{ALERT_LIFETIME_MS, Outcome};
+use crate::saving::off_the_runtime;
 use crate::session::Session;
 use crate::storm::Storms;
 use crate::{Alert, CategoryShare, OwnValue, PagingState, Source};
@@ -36,6 +38,12 @@ const RESEND: Duration = Duration::from_secs(1);
 const ALERTS_PER_REQUEST: usize = 500;
 
 const RETRY: Duration = Duration::from_millis(250);
+
+/// How often it looks for the other rules' news while the crowded rules' alerts are being ranked.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// How many alerts of a listing are compared at one turn of the task that sends pages.
+const COMPARED_AT_ONCE: usize = 2000;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -52,7 +60,7 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(60);
 
 /// An alert that Alertmanager lists as firing.
 #[derive(Deserialize)]
-struct Held {
+pub(crate) struct Held {
     labels: BTreeMap<String, String>,
     #[serde(rename = "startsAt")]
     starts_at: String,
@@ -75,16 +83,44 @@ impl Held {
 
     /// The paging state's alert for it. A store that came back old may have only an earlier incident with these labels,
     /// whose end says nothing of this one.
-    fn alert_in<'a>(&self, paging: &'a PagingState) -> Option<&'a Arc<Alert>> {
+    pub fn alert_in<'a>(&self, paging: &'a PagingState) -> Option<&'a Arc<Alert>> {
         let start = humantime::parse_rfc3339(&self.starts_at).unwrap_or(UNIX_EPOCH);
         paging.alert(&self.known_as()).filter(|alert| {
             labels_of(alert) == self.labels
                 && alert.ends_at_unix_ms.is_none_or(|ms| start <= UNIX_EPOCH + Duration::from_millis(ms))
         })
     }
+
+    /// How it differs from what the leader knows.
+    pub fn compare(
+        self,
+        paging: &PagingState,
+        stored: &Stored,
+        links: &Links,
+        fleet: &str,
+    ) -> Option<Mismatch> {
+        let labels = self.known_as();
+        let is_ours = labels.contains_key("rule") || self.labels.get(FLEET).is_some_and(|it| it == fleet);
+        match self.alert_in(paging) {
+            Some(alert) => (!alert.is_firing()).then(|| Mismatch::Resolved(alert.clone())),
+            // A store that came back old has forgotten it, and it would go on firing until it lapsed.
+            None if is_ours && paging.is_at_rest(&labels, stored) => Some(Mismatch::Forgotten(self)),
+            // Nothing is known until the store has the fleet's rules again, and it must not lapse meanwhile.
+            None if stored.lineage.lost.is_some() && links.is_ours(&self.generator_url) => {
+                Some(Mismatch::Forgotten(Self { goes_on: true, ..self }))
+            }
+            None => None,
+        }
+    }
 }
 
-/// All of those, and when they were asked for.
+/// An alert that Alertmanager lists as firing, and that does not fire in the paging state.
+pub(crate) enum Mismatch {
+    Resolved(Arc<Alert>),
+    Forgotten(Held),
+}
+
+/// All that it lists, and when they were asked for.
 type Listing = (Instant, Vec<Held>);
 
 /// Where the Alertmanager at `base` takes alerts and lists them.
@@ -97,90 +133,170 @@ pub(crate) fn alerts_url(base: &Url) -> Url {
 /// Keeps one Alertmanager's picture fresh. It never returns.
 pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl Source>) {
     let (sender, listings) = mpsc::channel(1);
-    // The last leader may have failed to send these. They count as sent before the first listing, so that it can
-    // correct that.
+    let began = Instant::now();
+    let mut informer = Informer { to, session, began, parts: 0, last_refusal: None, uncrowded_due: began };
     let mut sent = Sent::default();
-    sent.note(Instant::now(), session.resolved_earlier.clone(), &Storms::default());
-    tokio::join!(keep_listing(to, sender), keep_sending(to, session, sent, listings));
+    informer.note_resolved_earlier(&mut sent);
+    tokio::join!(keep_listing(to, sender), informer.keep_sending(sent, listings));
 }
 
 async fn keep_listing(to: &Destination, listings: mpsc::Sender<Listing>) {
     while let Ok(slot) = listings.reserve().await {
         let asked = Instant::now();
         if let Some(answer) = to.get(LISTING_TIMEOUT).await {
-            slot.send((asked, serde_json::from_slice(&answer).unwrap_or_default()));
+            slot.send((
+                asked,
+                off_the_runtime(move || serde_json::from_slice(&answer).unwrap_or_default()).await,
+            ));
         }
         sleep(RESEND.max(asked.elapsed() * LISTING_REST)).await;
     }
 }
 
-async fn keep_sending(
-    to: &Destination,
-    session: &Session<'_, impl Source>,
-    mut sent: Sent,
-    mut listings: mpsc::Receiver<Listing>,
-) {
-    let (mut paging, mut forgotten, mut last_refusal) =
-        (session.paging.subscribe(), Vec::<Held>::new(), None);
-    let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
-    loop {
-        // Ranking reads every alert. Doing that for each request of a flood would be quadratic.
-        let is_ranked = is_in_backlog && Instant::now() < resend && !paging.has_changed().unwrap_or(true);
-        let (alerts, has_more_news) = if is_ranked {
-            sent.next_most_urgent()
-        } else {
-            let rank = move |alerts: &[Arc<Alert>], storms| {
-                (sent.most_urgent(Instant::now(), alerts.iter(), &storms), sent, storms)
+/// Sends to one Alertmanager, one request at a time.
+struct Informer<'a, S> {
+    to: &'a Destination,
+    session: &'a Session<'a, S>,
+    began: Instant,
+    /// How many of the parts of [`PagingState::resolved_earlier`] it has taken in.
+    parts: usize,
+    last_refusal: Option<(Instant, usize)>,
+    /// While some rules are crowded, when the others' alerts are next sent although none has changed.
+    uncrowded_due: Instant,
+}
+
+impl<S: Source> Informer<'_, S> {
+    async fn keep_sending(mut self, mut sent: Sent, mut listings: mpsc::Receiver<Listing>) {
+        let session = self.session;
+        let (mut paging, mut forgotten) = (session.paging.subscribe(), Vec::<Held>::new());
+        let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
+        loop {
+            // Ranking reads every alert. Doing that for each request of a flood would be quadratic.
+            let is_ranked = is_in_backlog && Instant::now() < resend && !paging.has_changed().unwrap_or(true);
+            let (alerts, has_more_news) = if is_ranked {
+                sent.next_most_urgent()
+            } else {
+                let request;
+                (request, sent, storms) = self.rank(&mut paging, sent).await;
+                resend = Instant::now() + RESEND;
+                resend = sent.next_release().map_or(resend, |release| release.min(resend));
+                request
             };
-            let request;
-            (request, sent, storms) = session.study(&mut paging, rank).await;
-            resend = Instant::now() + RESEND;
-            resend = sent.next_release().map_or(resend, |release| release.min(resend));
-            request
-        };
-        is_in_backlog = false;
-        let mut over = forgotten.split_off(forgotten.len().saturating_sub(ALERTS_PER_REQUEST));
-        over.retain(|held| held.alert_in(&paging.borrow()).is_none());
-        if let Some(refused) = send(to, session, &alerts, &over, &storms).await {
-            last_refusal = (refused > 0).then(|| (Instant::now(), refused)).or(last_refusal);
-            last_refusal.take_if(|(at, _)| at.elapsed() > REFUSAL_LASTS);
-            to.set_backlog((0, last_refusal.map_or(0, |(_, refused)| refused)));
-            sent.note(Instant::now(), alerts, &storms);
-            if has_more_news || !forgotten.is_empty() {
+            is_in_backlog = false;
+            let mut over = forgotten.split_off(forgotten.len().saturating_sub(ALERTS_PER_REQUEST));
+            over.retain(|held| held.alert_in(&paging.borrow()).is_none());
+            if !self.tell(&mut sent, alerts, &over, &storms).await {
+                resend = Instant::now() + RETRY;
+            } else if has_more_news || !forgotten.is_empty() {
                 is_in_backlog = true;
                 continue;
             }
-        } else {
-            to.set_backlog((0, alerts.len()));
-            resend = Instant::now() + RETRY;
-        }
-        loop {
-            let (asked, held) = tokio::select! {
-                _ = timeout_at(resend, paging.changed()) => break,
-                Some(listing) = listings.recv() => listing,
-            };
-            let (stored, paging) = (session.source.news(Epoch(u64::MAX)).stored, paging.borrow());
-            let mut is_wrong = false;
-            forgotten.clear();
-            let links = session.links();
-            for held in held {
-                let labels = held.known_as();
-                let is_ours = labels.contains_key("rule") || held.labels.get(FLEET) == Some(&session.fleet);
-                match held.alert_in(&paging) {
-                    Some(alert) => is_wrong |= !alert.is_firing() && sent.take_back(alert, asked),
-                    // A store that came back old has forgotten it, and it would go on firing until it lapsed.
-                    None if is_ours && paging.is_at_rest(&labels, &stored) => forgotten.push(held),
-                    // Nothing is known until the store has the fleet's rules again, and it must not lapse meanwhile.
-                    None if stored.lineage.lost.is_some() && links.is_ours(&held.generator_url) => {
-                        forgotten.push(Held { goes_on: true, ..held });
+            loop {
+                let (asked, held) = tokio::select! {
+                    _ = timeout_at(resend, paging.changed()) => break,
+                    Some(listing) = listings.recv() => listing,
+                };
+                let (mut held, mut is_wrong) = (held.into_iter(), false);
+                forgotten.clear();
+                while held.len() > 0 {
+                    self.note_resolved_earlier(&mut sent);
+                    let (stored, links) = (session.source.news(Epoch(u64::MAX)).stored, session.links());
+                    for held in held.by_ref().take(COMPARED_AT_ONCE) {
+                        match held.compare(&paging.borrow(), &stored, &links, &session.fleet) {
+                            Some(Mismatch::Resolved(alert)) => is_wrong |= sent.take_back(&alert, asked),
+                            Some(Mismatch::Forgotten(held)) => forgotten.push(held),
+                            None => {}
+                        }
                     }
-                    None => {}
+                    tokio::task::yield_now().await;
+                }
+                if is_wrong || !forgotten.is_empty() {
+                    break;
                 }
             }
-            if is_wrong || !forgotten.is_empty() {
-                break;
+        }
+    }
+
+    /// The last leader may have failed to send these. They count as sent before the first listing, so that it can
+    /// correct that.
+    fn note_resolved_earlier(&mut self, sent: &mut Sent) {
+        for part in &self.session.paging.borrow().resolved_earlier()[self.parts..] {
+            sent.note(self.began, part.clone(), &Storms::default());
+            self.parts += 1;
+        }
+    }
+
+    /// Finds what to send next. A flood takes long to rank, so the other rules' alerts are sent by themselves meanwhile.
+    /// See `another_rules_alert_reaches_alertmanager_while_a_flood_is_being_ranked`.
+    async fn rank(
+        &mut self,
+        paging: &mut watch::Receiver<PagingState>,
+        mut sent: Sent,
+    ) -> ((Vec<Arc<Alert>>, bool), Sent, Storms) {
+        self.note_resolved_earlier(&mut sent);
+        let crowded = paging.borrow().crowded_rules();
+        let uncrowded = (!crowded.is_empty()).then(|| {
+            sent.split_off(&paging.borrow().snapshot(|rule| !crowded.contains(rule)).alerts, &crowded)
+        });
+        let rank = move |alerts: &[Arc<Alert>], storms| {
+            (sent.most_urgent(Instant::now(), alerts.iter(), &storms), sent, storms)
+        };
+        let ranking = self.session.study(paging, &|rule| crowded.is_empty() || crowded.contains(rule), rank);
+        let Some(mut uncrowded) = uncrowded else { return ranking.await };
+        let mut ranking = std::pin::pin!(ranking);
+        loop {
+            let has_more_news = self.tell_of_uncrowded(&mut uncrowded, &crowded).await;
+            if let Ok((request, mut sent, storms)) = timeout(LOOK_EVERY, &mut ranking).await {
+                sent.absorb(uncrowded);
+                if has_more_news {
+                    paging.mark_changed();
+                }
+                return (request, sent, storms);
             }
         }
+    }
+
+    /// Sends one request of the alerts of the rules that are not `crowded`, if any is due. True if another is.
+    async fn tell_of_uncrowded(&mut self, sent: &mut Sent, crowded: &BTreeSet<String>) -> bool {
+        let session = self.session;
+        let snapshot = {
+            let paging = session.paging.borrow();
+            // Another flood has come, or has been taken over. The next ranking sets it apart.
+            if !paging.crowded_rules().is_subset(crowded) || paging.resolved_earlier().len() > self.parts {
+                return false;
+            }
+            paging.snapshot(|rule| !crowded.contains(rule))
+        };
+        let is_due = Instant::now() >= self.uncrowded_due;
+        if !is_due && !snapshot.alerts.iter().any(|alert| sent.is_news(alert)) {
+            return false;
+        }
+        let storms = snapshot.storms(|rule, group| session.source.latest_counts(rule, group));
+        let (alerts, has_more_news) = sent.most_urgent(Instant::now(), snapshot.alerts.iter(), &storms);
+        if !alerts.iter().any(|alert| is_due || sent.is_news(alert)) {
+            return false;
+        }
+        self.uncrowded_due = Instant::now() + RESEND;
+        self.tell(sent, alerts, &[], &storms).await && has_more_news
+    }
+
+    /// False if Alertmanager takes nothing just now.
+    async fn tell(
+        &mut self,
+        sent: &mut Sent,
+        alerts: Vec<Arc<Alert>>,
+        over: &[Held],
+        storms: &Storms,
+    ) -> bool {
+        let Some(refused) = send(self.to, self.session, &alerts, over, storms).await else {
+            self.to.set_backlog((0, alerts.len()));
+            return false;
+        };
+        self.last_refusal = (refused > 0).then(|| (Instant::now(), refused)).or(self.last_refusal);
+        self.last_refusal.take_if(|(at, _)| at.elapsed() > REFUSAL_LASTS);
+        self.to.set_backlog((0, self.last_refusal.map_or(0, |(_, refused)| refused)));
+        sent.note(Instant::now(), alerts, storms);
+        true
     }
 }
 
@@ -200,7 +316,7 @@ async fn send(
     /// Enough to single out two alerts in a full request.
     const SPLITS_MAX: usize = 20;
     let post = |alerts: &[Arc<Alert>], forgotten: &[Held]| {
-        let body = body(alerts, forgotten, storms, &session.links(), &session.fleet);
+        let body = body(alerts, forgotten, storms, &session.links(), &session.fleet, now().unix_ms);
         to.post(
             body.to_string().into_bytes(),
             HeaderMap::new(),
@@ -242,8 +358,14 @@ fn labels_of(alert: &Alert) -> Labels {
     labels
 }
 
-fn body(alerts: &[Arc<Alert>], forgotten: &[Held], storms: &Storms, links: &Links, fleet: &str) -> Value {
-    let now_ms = now().unix_ms;
+pub(crate) fn body(
+    alerts: &[Arc<Alert>],
+    forgotten: &[Held],
+    storms: &Storms,
+    links: &Links,
+    fleet: &str,
+    now_ms: u64,
+) -> Value {
     let watchdog = json!({
         "labels": {"alertname": "SafezoneWatchdog", FLEET: fleet},
         "annotations": {"summary": "This fires for as long as safezone can page. Be paged when it stops."},

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use safezone_protocol::Epoch;
 
 use super::Bounds;
+use super::alerts::Alerts;
 use super::log::{Entry, Log};
 use super::outbox::{Outbox, Page};
 use super::resolved::Resolved;
@@ -19,7 +20,7 @@ pub(super) struct Book {
     /// The last change that has been taken in.
     pub epoch: Epoch,
     /// The alerts that fire, and those that resolved lately.
-    pub alerts: BTreeMap<Labels, Arc<Alert>>,
+    pub alerts: Alerts,
     /// The labels of the findings that fire.
     findings: HashMap<Subject, BTreeMap<Kind, Labels>>,
     resolved: Resolved,
@@ -44,13 +45,27 @@ impl Book {
         book
     }
 
+    /// Takes in the book of other rules, which was restored from the same notes.
+    pub fn absorb(&mut self, mut other: Self) {
+        self.alerts.absorb(other.alerts);
+        // The other is the larger.
+        other.findings.extend(self.findings.drain());
+        self.findings = other.findings;
+        self.resolved.absorb(other.resolved);
+        self.last_page = self.last_page.max(other.last_page);
+        for (receiver, outbox) in other.outboxes {
+            self.outboxes.entry(receiver).or_default().absorb(outbox);
+        }
+        self.log.absorb(other.log);
+    }
+
     /// A subject's own alert and its partial finding, each if it fires.
     pub fn open(&self, subject: &Subject) -> [Option<Arc<Alert>>; 2] {
         Kind::FINDINGS.map(|kind| self.firing_with(self.findings.get(subject)?.get(&kind)?))
     }
 
     pub fn firing(&self) -> impl Iterator<Item = &Arc<Alert>> {
-        self.alerts.values().filter(|alert| alert.is_firing())
+        self.alerts.of(|_| true).filter(|alert| alert.is_firing())
     }
 
     pub fn firing_with(&self, labels: &Labels) -> Option<Arc<Alert>> {
@@ -139,8 +154,7 @@ impl Book {
                 }
             }
         }
-        let was_firing =
-            self.alerts.insert(alert.labels.clone(), alert.clone()).is_some_and(|it| it.is_firing());
+        let was_firing = self.alerts.insert(alert.clone()).is_some_and(|it| it.is_firing());
         let crowded_out = self.resolved.note(&alert, was_firing, self.bounds.resolved);
         self.forget(crowded_out);
     }

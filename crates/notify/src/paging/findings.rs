@@ -77,13 +77,25 @@ impl Findings {
             && self.found_safe_by(rule, group, stored).is_some()
     }
 
-    /// Takes in at most a `slice` of each rule's changes, and queues the rest. True if anything has changed.
+    /// Takes in the findings of the rules whose intake was paused, as of when it was.
+    pub fn absorb(&mut self, mut other: Self) {
+        self.last_changes.extend(other.last_changes);
+        self.uncertain_groups.append(&mut other.uncertain_groups);
+        self.partials.append(&mut other.partials);
+        self.taken_through.extend(other.taken_through);
+        // Their alerts have yet to follow any edit since.
+        self.rules = other.rules;
+        self.intake.resume();
+    }
+
+    /// Takes in at most a `slice` of the changes of each of the `rules`, and queues the rest. True if anything has changed.
     pub fn catch_up(
         &mut self,
         book: &mut Book,
         now_ms: u64,
         news: &News,
         slice: usize,
+        rules: impl Fn(&str) -> bool,
         explain: impl Fn(&Reason, &[SiteId]) -> String,
     ) -> bool {
         let set = &news.stored.rules.set;
@@ -93,15 +105,17 @@ impl Findings {
         }
         let (before, mut has_grouped_rule_changed) = (book.epoch, false);
         // A leader that starts afresh within its term has not seen its rules' statuses, and no restatement will come.
-        for change in
-            news.changes.iter().filter(|it| news.has_gap && it.epoch <= before && it.group.is_empty())
-        {
+        let own = news.changes.iter().filter(|it| news.has_gap && it.epoch <= before && it.group.is_empty());
+        for change in own.filter(|it| rules(&it.rule)) {
             self.last_changes.insert(change.rule.clone(), change.clone());
         }
         let mut changes: Vec<_> = news.changes.iter().filter(|change| change.epoch > before).collect();
         let (mut fresh, mut read) = (Vec::new(), before);
         for together in changes.chunk_by_mut(|one, next| fire_together(one, next)) {
             let after = std::mem::replace(&mut read, together[together.len() - 1].epoch);
+            if !rules(&together[0].rule) {
+                continue;
+            }
             self.rule(&together[0].rule).into_iter().for_each(|rule| put_worst_first(together, rule));
             fresh.extend(together.iter().map(|&change| (after, change.clone())));
         }
@@ -114,13 +128,12 @@ impl Findings {
             for (_, change) in together {
                 // A grouped rule's own status only sums up its groups, each of which pages by itself.
                 if change.group.0.iter().map(|(name, _)| name).eq(&rule.by_names) {
-                    let reason = match &change.status {
-                        Status::Uncertain { reason, missing, .. } => Some(explain(reason, missing)),
-                        Status::Safe(_) | Status::Firing(_) => None,
-                    };
-                    let evidence = Evidence::of(change, rule, &news.stored.fleet, reason);
                     if self.taken_through.get(&rule.name).is_none_or(|epoch| change.epoch > *epoch) {
-                        self.take(book, change, rule, evidence);
+                        let reason = match &change.status {
+                            Status::Uncertain { reason, missing, .. } => Some(explain(reason, missing)),
+                            Status::Safe(_) | Status::Firing(_) => None,
+                        };
+                        self.take(book, change, rule, Evidence::of(change, rule, &news.stored.fleet, reason));
                     }
                     if matches!(change.status, Status::Uncertain { .. }) && !rule.is_keyed() {
                         self.uncertain_groups.insert(change.alert());
@@ -142,7 +155,7 @@ impl Findings {
         let has_caught_up = were_behind.iter().any(|rule| self.intake.behind(rule).is_none());
         if has_grouped_rule_changed || has_gap || (self.is_search_due && has_caught_up) {
             self.resolve_unmentioned(book, &news.stored);
-            self.is_search_due = self.intake.rules().len() > 0;
+            self.is_search_due = !self.intake.is_idle();
             self.after_gap.take_if(|_| !self.is_search_due);
         }
         if has_new_rules || has_grouped_rule_changed {

@@ -5,7 +5,7 @@
 //! A rule with too many changes is left in that note as it last was. Its pages then wait for the next checkpoint, and no
 //! other rule's do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use safezone_protocol::Epoch;
@@ -78,6 +78,8 @@ pub(super) struct Log {
     held: BTreeMap<String, u64>,
     /// The stored recent note.
     recent: Recent,
+    /// What that note had of the [crowded](super::crowded) rules, while they are being taken over.
+    of_crowded: Option<BTreeMap<String, (Epoch, Entries)>>,
 }
 
 impl Log {
@@ -92,6 +94,23 @@ impl Log {
     /// The log of a leader that must save a checkpoint before any page leaves.
     pub fn starting(lineage: u64) -> Self {
         Self { lineage, ..Self::default() }
+    }
+
+    /// Until it has [absorbed](Self::absorb) their log, each recent note has of these rules what the `stored` one does.
+    pub fn go_without(&mut self, rules: &BTreeSet<String>, stored: &Recent) {
+        let parts =
+            stored.rules.iter().filter(|(rule, _)| stored.lineage == self.lineage && rules.contains(*rule));
+        self.of_crowded = Some(parts.map(|(rule, part)| (rule.clone(), part.clone())).collect());
+    }
+
+    pub fn absorb(&mut self, other: Self) {
+        self.of_crowded = None;
+        self.rules.extend(other.rules);
+        self.held.extend(other.held);
+        self.recent.rules.extend(other.recent.rules);
+        if let (Some(own), Some(other)) = (&mut self.checkpoint, other.checkpoint) {
+            own.size += other.size;
+        }
     }
 
     pub fn push(&mut self, rule: &str, number: u64, entry: Entry) {
@@ -115,7 +134,7 @@ impl Log {
 
     /// Whether each change should be saved in a checkpoint, and none in the recent note.
     fn is_small(&self, bounds: &Bounds) -> bool {
-        self.checkpoint.is_none_or(|it| it.size + self.len() <= bounds.small)
+        self.checkpoint.is_none_or(|it| self.of_crowded.is_none() && it.size + self.len() <= bounds.small)
     }
 
     fn len(&self) -> usize {
@@ -147,7 +166,8 @@ impl Log {
             };
             Some((rule.clone(), part))
         };
-        let rules = self.rules.iter().filter_map(part).collect();
+        let rules =
+            self.rules.iter().filter_map(part).chain(self.of_crowded.clone().into_iter().flatten()).collect();
         Some(Recent { lineage: self.lineage, after: checkpoint.last_page, rules, ..Recent::default() })
     }
 

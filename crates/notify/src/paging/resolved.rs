@@ -31,6 +31,11 @@ impl Resolved {
         rule.resolved.pop_front_if(|_| is_full)
     }
 
+    /// Takes in those of other rules.
+    pub fn absorb(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
     /// Takes out those that have lapsed in Alertmanager by now, whatever it was told.
     pub fn take_lapsed(&mut self, now_ms: u64) -> Vec<Arc<Alert>> {
         let has_lapsed =

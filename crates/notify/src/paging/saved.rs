@@ -1,12 +1,13 @@
 //! How one leader hands the paging state to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_protocol::{Epoch, Term};
+use safezone_protocol::{Epoch, Reason, SiteId, Term};
 use serde::{Deserialize, Serialize};
 
 use super::book::Book;
+use super::crowded::largest;
 use super::findings::Partial;
 use super::inherited::{Inherited, may_be_outdated};
 use super::log::{Checkpoint, Entry, Log, Recent};
@@ -14,15 +15,21 @@ use super::outbox::{Outbox, Page, Progress, SavedOutbox};
 use super::{Bounds, PagingState};
 use crate::alert::Subject;
 use crate::labels::Labels;
-use crate::{Alert, Kind};
+use crate::{Alert, Kind, News};
 
 /// A resolved alert is saved for this long. A new leader finds older ones by asking Alertmanager what it holds.
 const SAVE_RESOLVED_MS: u64 = 60_000;
 
 /// A checkpoint as it is stored. A field that a later release adds is skipped, and one that is absent is empty.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Saved {
+    /// The same without the [crowded](super::crowded) rules, if there are any. It comes first, so that it can be read alone.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    head: Option<Box<Saved>>,
+    /// Those rules, if this is the head.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    left_out: BTreeSet<String>,
     /// It is 0 if a release that has no other notes wrote this.
     lineage: u64,
     /// The term of the leader that wrote it.
@@ -40,6 +47,46 @@ pub(crate) struct Saved {
 }
 
 impl Saved {
+    /// The head of the note that begins with these bytes, or else all of it. None if they have neither.
+    pub fn from_start(bytes: &[u8]) -> Option<Self> {
+        let first = bytes.strip_prefix(br#"{"head":"#).unwrap_or(bytes);
+        serde_json::Deserializer::from_slice(first).into_iter().next()?.ok()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub(super) fn is_head(&self) -> bool {
+        !self.left_out.is_empty()
+    }
+
+    pub(super) fn left_out(&self) -> impl Iterator<Item = &String> {
+        self.left_out.iter()
+    }
+
+    pub(super) fn is_whole_of(&self, head: &Self) -> bool {
+        let name = |it: &Self| (it.lineage, it.term, it.epoch, it.last_page);
+        name(self) == name(head) && self.ahead == head.ahead
+    }
+
+    fn of(&self, rules: impl Fn(&str) -> bool) -> Self {
+        let outbox = |(receiver, SavedOutbox { pages }): (&String, &SavedOutbox)| {
+            let pages = pages.iter().filter(|page| rules(page.alert.rule())).cloned().collect();
+            (receiver.clone(), SavedOutbox { pages })
+        };
+        Self {
+            head: None,
+            left_out: BTreeSet::new(),
+            ahead: self.ahead.clone(),
+            alerts: self.alerts.iter().filter(|alert| rules(alert.rule())).cloned().collect(),
+            outboxes: self.outboxes.iter().map(outbox).collect(),
+            waits: self.waits.clone(),
+            partials: self.partials.iter().filter(|(subject, _)| rules(subject.rule())).cloned().collect(),
+            ..*self
+        }
+    }
+
     /// See [`Alert::recast_undelivered`].
     fn with_undelivered_as(mut self, kind: Kind) -> Self {
         let pages = self.outboxes.values_mut().flat_map(|outbox| &mut outbox.pages);
@@ -56,7 +103,7 @@ impl Saved {
 }
 
 /// All that a new leader finds in the store.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Notes {
     pub checkpoint: Saved,
     pub recent: Recent,
@@ -80,14 +127,16 @@ pub(crate) struct Takeover {
 }
 
 impl PagingState {
-    /// Carries on from the notes. `catch_up` takes in the changes since.
-    pub(crate) fn take_over(
+    /// Carries on from the notes, and from the `news` since their checkpoint, for these `rules`.
+    pub(super) fn take_over(
         notes: Notes,
         takeover: Takeover,
         bounds: Bounds,
-        catch_up: impl FnOnce(&mut Self),
+        news: &News,
+        rules: impl Fn(&str) -> bool,
+        explain: impl Fn(&Reason, &[SiteId]) -> String,
     ) -> Self {
-        let Notes { checkpoint, recent, receivers } = notes;
+        let Notes { checkpoint, mut recent, receivers } = notes;
         // A write that was given up may land late and put an earlier note back. The other notes are then ahead of it.
         let (lineage, mut last_page) = (checkpoint.lineage, checkpoint.last_page);
         let written_in = checkpoint.term.max(checkpoint.epoch.term());
@@ -98,7 +147,9 @@ impl PagingState {
         }
         is_old |= receivers.values().any(|(it, _)| it.lineage == lineage && it.last_page() > last_page);
         let has_same_receivers = checkpoint.outboxes.keys().eq(receivers.keys());
-        let mut paging = Self::restore(checkpoint, recent, &receivers, bounds);
+        recent.rules.retain(|rule, _| rules(rule));
+        let mut paging = Self::restore(checkpoint, recent, &receivers, bounds, &rules);
+        paging.resolved_earlier = vec![paging.alerts().filter(|alert| !alert.is_firing()).cloned().collect()];
         if is_old || !has_same_receivers || paging.book.log.lineage == 0 {
             paging.book.log = Log::starting(takeover.lineage);
         }
@@ -108,7 +159,7 @@ impl PagingState {
         // The history that is replayed on an old note has incidents that were paged long ago. Only the last page of each
         // alert is still true, and the receiver may hold any of them open.
         paging.book.is_replaying = is_old;
-        catch_up(&mut paging);
+        paging.findings.catch_up(&mut paging.book, takeover.now_ms, news, usize::MAX, rules, explain);
         paging.book.is_replaying = false;
         for outbox in paging.book.outboxes.values_mut().filter(|_| is_old) {
             outbox.keep_last_pages();
@@ -134,11 +185,24 @@ impl PagingState {
     }
 
     pub(super) fn restore(
-        saved: Saved,
+        mut saved: Saved,
         mut recent: Recent,
         receivers: &BTreeMap<String, (Progress, u64)>,
         bounds: Bounds,
+        rules: impl Fn(&str) -> bool,
     ) -> Self {
+        // An earlier release numbers a receiver's progress by a place among the pages of all rules.
+        let delivered = |receiver: &String, pages: &[Page]| {
+            let through = receivers.get(receiver).filter(|_| saved.lineage == 0).map(|(_, number)| *number);
+            pages.iter().position(|page| Some(page.number) == through).map_or(0, |nth| nth + 1)
+        };
+        let mut emptied = BTreeMap::new();
+        for (receiver, SavedOutbox { pages }) in &mut saved.outboxes {
+            let mut outbox = Outbox::default();
+            pages.drain(..delivered(receiver, pages)).for_each(|page| outbox.raise_to(page.epoch));
+            emptied.insert(receiver.clone(), outbox);
+        }
+        let saved = saved.of(&rules);
         let outline = saved.outline();
         let Saved {
             lineage, epoch, ahead, alerts, last_page, outboxes, waits, partials, doubted_before, ..
@@ -148,18 +212,13 @@ impl PagingState {
         }
         let mut paging = Self { book: Book::new(epoch, alerts, last_page, bounds), ..Self::default() };
         let Self { book, findings, inherited_waits, .. } = &mut paging;
-        findings.taken_through = ahead.into_iter().collect();
+        findings.taken_through = ahead.into_iter().filter(|(rule, _)| rules(rule)).collect();
         findings.partials = partials.into_iter().collect();
         findings.doubted_before = doubted_before.max(recent.doubted_before);
         inherited_waits.extend(if recent.last_page > last_page { recent.waits.clone() } else { waits });
-        for (receiver, SavedOutbox { pages }) in outboxes {
-            let through = receivers.get(&receiver).filter(|_| lineage == 0).map(|(_, number)| *number);
-            let delivered =
-                pages.iter().position(|page| Some(page.number) == through).map_or(0, |nth| nth + 1);
-            let mut outbox = Outbox::default();
-            pages[..delivered].iter().for_each(|page| outbox.raise_to(page.epoch));
-            pages.into_iter().skip(delivered).for_each(|page| _ = outbox.push(page, None));
-            book.outboxes.insert(receiver, outbox);
+        book.outboxes = emptied;
+        for (outbox, SavedOutbox { pages }) in book.outboxes.values_mut().zip(outboxes.into_values()) {
+            pages.into_iter().for_each(|page| _ = outbox.push(page, None));
         }
         for (rule, (epoch, entries)) in &recent.rules {
             let through = findings.taken_through.entry(rule.clone()).or_default();
@@ -197,7 +256,9 @@ impl PagingState {
         let epoch = behind.min().unwrap_or(self.book.epoch);
         let rules = self.findings.rules().into_iter().flat_map(|set| set.rules());
         let through = rules.map(|rule| (rule.name.clone(), self.taken_through(&rule.name)));
-        Saved {
+        let saved = Saved {
+            head: None,
+            left_out: BTreeSet::new(),
             lineage: self.book.log.lineage,
             term,
             epoch,
@@ -209,7 +270,11 @@ impl PagingState {
             partials: self.findings.partials.clone().into_iter().collect(),
             doubted_before: self.findings.doubted_before,
         }
-        .with_undelivered_as(Kind::TooFarApart)
+        .with_undelivered_as(Kind::TooFarApart);
+        let sizes = self.book.alerts.counts().chain(self.book.outboxes.values().flat_map(Outbox::sizes));
+        let crowded = largest(sizes, self.book.bounds.slice);
+        let head = (!crowded.is_empty()).then(|| saved.of(|rule| !crowded.contains(rule)));
+        Saved { head: head.map(|head| Box::new(Saved { left_out: crowded, ..head })), ..saved }
     }
 
     /// How long after the last checkpoint the next is due, if anything has changed.

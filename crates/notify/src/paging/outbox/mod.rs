@@ -6,7 +6,7 @@
 mod lane;
 mod retry;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
@@ -50,13 +50,13 @@ pub(crate) enum Outcome {
 }
 
 /// An outbox as it is stored.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct SavedOutbox {
     pub pages: Vec<Page>,
 }
 
 /// How far a receiver has got. It is small, and is saved apart from the pages.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
     /// That of the paging state whose pages it numbers.
     pub lineage: u64,
@@ -88,6 +88,8 @@ pub(super) struct Outbox {
     last_delivered: u64,
     /// The last of the deliveries, which a new leader would repeat.
     unrecorded: VecDeque<Arc<Alert>>,
+    /// The stored progress of the [crowded](super::crowded) rules, while they are being taken over.
+    of_crowded: Option<BTreeMap<String, LaneProgress>>,
 }
 
 impl Outbox {
@@ -96,6 +98,22 @@ impl Outbox {
         let mut pages: Vec<_> = self.lanes.values().flat_map(Lane::undelivered).map(raised).collect();
         pages.sort_by_key(|page| page.number);
         pages
+    }
+
+    pub fn sizes(&self) -> impl Iterator<Item = (&str, usize)> {
+        self.lanes.iter().map(|(rule, lane)| (rule.as_str(), lane.len() + lane.withheld().count()))
+    }
+
+    /// Until it has [absorbed](Self::absorb) their lanes, its progress has of these rules what the `stored` one does.
+    pub fn go_without(&mut self, rules: &BTreeSet<String>, stored: Option<&Progress>) {
+        let lanes = stored.into_iter().flat_map(|it| &it.rules).filter(|(rule, _)| rules.contains(*rule));
+        self.of_crowded = Some(lanes.map(|(rule, lane)| (rule.clone(), lane.clone())).collect());
+    }
+
+    pub fn absorb(&mut self, other: Self) {
+        self.of_crowded = None;
+        self.raise_to(other.epoch);
+        self.lanes.extend(other.lanes);
     }
 
     /// See [`Lane::withhold`].
@@ -187,14 +205,16 @@ impl Outbox {
 
     pub fn progress(&self, lineage: u64, at_unix_ms: u64) -> Progress {
         let mut firsts = self.lanes.values().flat_map(|lane| lane.pages().take(1).chain(lane.withheld()));
+        let rules = self.lanes.iter().map(|(rule, lane)| (rule.clone(), lane.progress()));
         Progress {
             lineage,
             at_unix_ms,
             epoch: self.epoch,
-            rules: self.lanes.iter().map(|(rule, lane)| (rule.clone(), lane.progress())).collect(),
+            rules: rules.chain(self.of_crowded.clone().into_iter().flatten()).collect(),
             deliveries: self.deliveries,
-            through: Some(self.last_delivered)
-                .filter(|last| *last > 0 && firsts.all(|page| page.number > *last)),
+            through: Some(self.last_delivered).filter(|last| {
+                *last > 0 && self.of_crowded.is_none() && firsts.all(|page| page.number > *last)
+            }),
         }
     }
 

@@ -156,3 +156,51 @@ fn a_resolution_that_waits_in_a_backup_does_not_end_a_later_incident() {
         assert_eq!(world.heard_of("plain"), [true, fires_again]);
     }
 }
+
+/// A flood is in the checkpoint, in the recent note and among the changes since, and part of it has been delivered.
+fn in_a_flood() -> World {
+    let mut world = World::new(Bounds { slice: 50, small: 10, ..Bounds::default() });
+    world.turn("other", 0..1);
+    world.turn("keyed", 0..300);
+    world.land(world.checkpoint());
+    world.turn("keyed", 300..310);
+    world.save_recent();
+    (0..100).for_each(|_| _ = world.deliver(|_| Answer::Takes));
+    world.land(world.progress());
+    (310..500).for_each(|key| world.commit("keyed", key));
+    world
+}
+
+#[test]
+fn a_new_leader_pages_for_other_rules_before_it_has_taken_over_a_flood() {
+    let mut world = in_a_flood();
+    // The first two leaders are lost before they have got to the flood.
+    for _ in 0..3 {
+        world.commit("plain", 0);
+        world.begin_to_fail_over();
+        assert!(world.paging.alerts().all(|alert| alert.rule() != "keyed"), "the flood was taken over first");
+        world.commit("other", 0);
+        world.commit("keyed", 0);
+        world.step();
+        world.save_recent();
+        while world.deliver(|_| Answer::Takes) {}
+        world.land(world.progress());
+    }
+    assert_eq!(world.heard_of("plain"), [true, false, true]);
+    assert_eq!(world.heard_of("other"), [true, false, true, false]);
+
+    world.join();
+    while world.paging.is_behind() {
+        world.step();
+    }
+    world.settle();
+    world.assert_right();
+    assert_eq!(world.heard_of("keyed").len(), 503, "a page was lost or repeated");
+}
+
+#[test]
+fn an_earlier_release_finds_every_rule_in_a_checkpoint_that_has_a_head() {
+    let note: serde_json::Value = serde_json::from_slice(&in_a_flood().store["pages"]).unwrap();
+    let alerts = |part: &serde_json::Value| part["alerts"].as_array().unwrap().len();
+    assert_eq!((alerts(&note["head"]), alerts(&note)), (1, 301));
+}

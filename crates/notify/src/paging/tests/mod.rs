@@ -17,7 +17,6 @@ use safezone_protocol::{
 use safezone_rules::RuleSet;
 use safezone_zones::Undefined;
 
-use super::saved::Saved;
 use super::*;
 use crate::troubles::Inspector;
 use crate::{Health, NotifyArgs};
@@ -111,7 +110,8 @@ impl Story {
     fn successor(&self, now_s: u64) -> Self {
         let saved = serde_json::to_string(&self.paging.save(now_s * 1000, Term(0))).unwrap();
         let saved: Saved = serde_json::from_str(&saved).unwrap();
-        let paging = PagingState::restore(saved, Default::default(), &BTreeMap::new(), Bounds::default());
+        let paging =
+            PagingState::restore(saved, Default::default(), &BTreeMap::new(), Bounds::default(), |_| true);
         Self {
             paging,
             news: self.news.clone(),

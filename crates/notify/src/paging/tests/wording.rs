@@ -174,7 +174,7 @@ fn a_storm_is_paged_worst_first_and_leads_with_what_its_groups_share() {
         story.store_change(0, key(&format!("c{nth}")), Status::Firing(decision));
     }
     assert_eq!(story.at(0, None), [6, 5, 4, 3, 2, 1].map(|nth| format!("+narrow c{nth}")));
-    let storms = story.paging.snapshot().storms(|_, _| None);
+    let storms = story.paging.snapshot(|_| true).storms(|_, _| None);
     let storm = storms.of(story.first_alert()).unwrap();
     assert!(
         storm.starts_with("In region eu: 6 groups fire. The worst are c6 (600 of 2000), c5 (500"),

@@ -40,6 +40,8 @@ pub struct World {
     pub now_ms: u64,
     pub paging: PagingState,
     pub store: Store,
+    /// The rules that the leader has yet to take over.
+    crowded: Option<Crowded>,
     bounds: Bounds,
     takeover: Takeover,
     stored: Stored,
@@ -65,6 +67,7 @@ impl World {
             now_ms: 1,
             paging: PagingState::default(),
             store: Store::new(),
+            crowded: None,
             bounds,
             takeover: Takeover::default(),
             stored: Stored::new(rules, Arc::default()),
@@ -150,6 +153,7 @@ impl World {
     }
 
     pub fn checkpoint(&self) -> Write {
+        assert!(self.has_every_rule());
         let saved = self.paging.save(self.now_ms, self.takeover.term);
         let outline = saved.outline();
         Write::of("pages", &saved, move |paging| paging.checkpoint_saved(outline))
@@ -181,6 +185,13 @@ impl World {
         self.start_afresh();
     }
 
+    /// The same, but the new leader has yet to [join](Self::join) the crowded rules to the others.
+    pub fn begin_to_fail_over(&mut self) {
+        self.takeover.term.0 += 1;
+        self.restate();
+        self.start_uncrowded();
+    }
+
     /// Each term begins by restating the rules' statuses.
     pub fn restate(&mut self) {
         for rule in ["plain", "other", "keyed"] {
@@ -191,16 +202,35 @@ impl World {
 
     /// The leader loads the notes, as it also does when its read lease has lapsed for long.
     pub fn start_afresh(&mut self) {
+        self.start_uncrowded();
+        self.join();
+    }
+
+    /// It takes over the rules that are not crowded, for which it needs only the head of the checkpoint.
+    pub fn start_uncrowded(&mut self) {
         fn read<T: DeserializeOwned + Default>(store: &Store, name: &str) -> T {
             store.get(name).map_or_else(T::default, |note| serde_json::from_slice(note).unwrap())
         }
         (self.takeover.lineage, self.takeover.now_ms) = (self.takeover.lineage + 1, self.now_ms);
         let store = &self.store;
         let receivers = [(RECEIVER.into(), (read(store, "progress"), read(store, "number")))].into();
-        let notes = Notes { checkpoint: read(store, "pages"), recent: read(store, "recent"), receivers };
-        self.paging = PagingState::take_over(notes, self.takeover, self.bounds, |paging| {
-            paging.catch_up(self.now_ms, &self.news(paging.epoch()), |_, _| String::new());
-        });
+        let checkpoint = store.get("pages").map_or_else(Saved::default, |it| Saved::from_start(it).unwrap());
+        let news = self.news(checkpoint.epoch());
+        let notes = Notes { checkpoint, recent: read(store, "recent"), receivers };
+        (self.paging, self.crowded) =
+            PagingState::take_over_uncrowded(notes, self.takeover, self.bounds, news, |_, _| String::new());
+    }
+
+    pub fn has_every_rule(&self) -> bool {
+        self.crowded.is_none()
+    }
+
+    /// It takes over the crowded rules too.
+    pub fn join(&mut self) {
+        let Some(crowded) = self.crowded.take() else { return };
+        let checkpoint = self.store.get("pages").map(|note| serde_json::from_slice(note).unwrap());
+        self.paging.join(crowded.take_over(checkpoint, |_, _| String::new()).unwrap());
+        self.step();
     }
 
     /// Puts an earlier store back under coordinators that remember the history.

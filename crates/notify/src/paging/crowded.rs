@@ -1,0 +1,96 @@
+//! A takeover in two parts, so that no other rule's page waits for a flood to be loaded.
+//!
+//! The rules that have the most alerts, pages or changes are **crowded**. A new leader takes over the others first, from
+//! the head of the checkpoint, and pages for them. Meanwhile it takes over the crowded rules in just the same way on another
+//! thread, and then joins the two. Until then it saves no checkpoint, and its other notes say of those rules what they did.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_protocol::{Reason, SiteId};
+
+use super::saved::Saved;
+use super::{Bounds, Notes, PagingState, Takeover};
+use crate::News;
+
+/// The rules to leave out, largest first, so that the sizes of the rest add up to at most `room`.
+pub(super) fn largest<'a>(sizes: impl Iterator<Item = (&'a str, usize)>, room: usize) -> BTreeSet<String> {
+    let mut by_rule = BTreeMap::<_, usize>::new();
+    sizes.for_each(|(rule, size)| *by_rule.entry(rule).or_default() += size);
+    let (mut by_size, mut total) = (Vec::from_iter(by_rule), 0);
+    by_size.sort_by_key(|(_, size)| *size);
+    let fits = |(_, size): &(&str, usize)| {
+        total += size;
+        total <= room
+    };
+    by_size.into_iter().skip_while(fits).map(|(rule, _)| rule.to_owned()).collect()
+}
+
+/// What it takes to take over the crowded rules.
+pub(crate) struct Crowded {
+    rules: BTreeSet<String>,
+    notes: Notes,
+    takeover: Takeover,
+    bounds: Bounds,
+    news: News,
+}
+
+impl Crowded {
+    /// Whether only the head of the checkpoint has been read.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.notes.checkpoint.is_head()
+    }
+
+    /// None if that head was not of this `checkpoint`, which is then damaged or has been replaced by a late write.
+    pub fn take_over(
+        self,
+        checkpoint: Option<Saved>,
+        explain: impl Fn(&Reason, &[SiteId]) -> String,
+    ) -> Option<PagingState> {
+        let Self { rules, mut notes, takeover, bounds, news } = self;
+        if notes.checkpoint.is_head() {
+            notes.checkpoint = checkpoint.filter(|whole| whole.is_whole_of(&notes.checkpoint))?;
+        }
+        Some(PagingState::take_over(notes, takeover, bounds, &news, |rule| rules.contains(rule), explain))
+    }
+}
+
+impl PagingState {
+    /// Carries on from the notes, and from the `news` since their checkpoint, for all rules but any that are crowded.
+    pub(crate) fn take_over_uncrowded(
+        notes: Notes,
+        takeover: Takeover,
+        bounds: Bounds,
+        news: News,
+        explain: impl Fn(&Reason, &[SiteId]) -> String,
+    ) -> (Self, Option<Crowded>) {
+        let mut rules = largest(news.changes.iter().map(|change| (change.rule.as_str(), 1)), bounds.slice);
+        rules.extend(notes.checkpoint.left_out().cloned());
+        if rules.is_empty() {
+            return (Self::take_over(notes, takeover, bounds, &news, |_| true, explain), None);
+        }
+        let mut paging =
+            Self::take_over(notes.clone(), takeover, bounds, &news, |rule| !rules.contains(rule), explain);
+        let Self { book, findings, .. } = &mut paging;
+        findings.intake.pause(&rules, book.epoch);
+        book.log.go_without(&rules, &notes.recent);
+        for (receiver, outbox) in &mut book.outboxes {
+            let progress = notes.receivers.get(receiver).map(|(progress, _)| progress);
+            outbox.go_without(&rules, progress.filter(|it| it.lineage == book.log.lineage));
+            // The last leader may have delivered any of their pages without recording it.
+            outbox.raise_to(book.epoch);
+        }
+        (paging, Some(Crowded { rules, notes, takeover, bounds, news }))
+    }
+
+    /// Takes in the state of the crowded rules.
+    pub(crate) fn join(&mut self, crowded: Self) {
+        self.book.absorb(crowded.book);
+        self.findings.absorb(crowded.findings);
+        self.resolved_earlier.extend(crowded.resolved_earlier);
+    }
+
+    /// The rules that have too many alerts to be ranked between two of another rule's.
+    pub(crate) fn crowded_rules(&self) -> BTreeSet<String> {
+        largest(self.book.alerts.counts(), self.book.bounds.slice)
+    }
+}
