@@ -6,16 +6,15 @@
 
 **The cause.** Pages come one at a time, and every request was given 5 s.
 
-**The fix.** A request that has been unanswered for 1 s is given up as soon as another rule has a page waiting. Its page is [set aside](bug-refused-page-blocks-all.md) and tried again, like any that fails. So pages still leave one at a time, and no epoch goes back.
-A receiver that is simply slow [is waited for](../crates/notify/src/patience.rs): for twice its slowest answer of the last minute, and in full after two requests in a row were given up. A page that was given up eight times gets its 5 s too.
+**The fix.** Once a request has been unanswered for 1 s, another rule's page [leaves beside it](../crates/notify/src/patience.rs). The first keeps its 5 s.
+Requests that are open together have one `epoch`, so none goes back in whatever order the receiver takes them. Each rule's pages still wait for each other, unless the open one has been [set aside](bug-refused-page-blocks-all.md) and overtaken.
+A receiver that works on one request at a time loses nothing by the queue, since the 5 s of each start afresh whenever an earlier one is answered.
 
-**What was ruled out.** Sending a second page beside the first: two requests can arrive in either order.
+**What was tried first.** The request was given up after 1 s. That [sent slow pages twice](bug-slow-page-comes-twice.md).
 
-**The test.** `a_page_on_which_the_receiver_hangs_holds_up_no_other`, `a_receiver_that_is_slow_with_every_page_is_soon_waited_for` and `one_slow_page_is_taken_although_others_never_stop_coming`.
+**The test.** `a_page_on_which_the_receiver_hangs_holds_up_no_other`.
 
-**What it cost.** A receiver that suddenly takes over 1 s can get a page twice, with the same `id`.
+**What it cost.** A receiver that takes over 1 s can have up to eight requests open. No design avoids that: if a request may take 5 s and no other may be open meanwhile, the next page misses its 3 s.
+The `epoch` of a page that leaves beside another can be lower than that of its evidence.
 
 **What is left.** The later pages of the hanging page's own rule wait for its first two tries, since each rule's pages come in order.
-
-**Review.** A receiver took 0, 1.5 or 4.5 s at random over the pages of six rules. It got every rule's page, in order and with no epoch going back, and two of them twice.
-It may still be working on a request that was given up when the next comes, so it must drop a page with a lower `epoch`, as the reference says.

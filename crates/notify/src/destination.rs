@@ -158,16 +158,17 @@ impl Destination {
         Some(response.error_for_status().ok()?.bytes().await.ok()?.into())
     }
 
-    /// Posts JSON once. It gives up early if `cut_short` ends, which is first polled as the request leaves.
+    /// Posts JSON once. It waits for the store for up to `timeout`, and for an answer until `patience` ends, which is first
+    /// polled as the request leaves.
     pub async fn post(
         &self,
         json: Vec<u8>,
         headers: HeaderMap,
         timeout: Duration,
         fence: &Fence,
-        cut_short: impl Future<Output = ()>,
+        patience: impl Future<Output = ()>,
     ) -> Outcome {
-        let request = self.http.post(self.url.clone()).timeout(timeout).headers(headers);
+        let request = self.http.post(self.url.clone()).headers(headers);
         let request = request.header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, json.len());
         self.requests.inc();
         // A wait for the store must not pass for a receiver that does not answer.
@@ -180,10 +181,10 @@ impl Destination {
         let response = tokio::select! {
             biased;
             response = request.body(fence.guard(json)).send() => Some(response),
-            () = cut_short => None,
+            () = patience => None,
         };
         let (outcome, answer) = match response {
-            None => (Outcome::TimedOut, "it had not answered when another page was due".into()),
+            None => (Outcome::TimedOut, "it did not answer in time".into()),
             Some(Ok(response)) => (outcome_of(response.status()), response.status().to_string()),
             Some(Err(error)) => (
                 if error.is_timeout() { Outcome::TimedOut } else { Outcome::Unavailable },

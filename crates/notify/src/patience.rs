@@ -1,90 +1,101 @@
-//! How long a webhook may keep one page unanswered while another is waiting.
+//! How long a webhook may take over a page, and when another may leave beside it.
 //!
-//! Pages leave one at a time, so the request for a page on which the receiver hangs must be given up before the next can
-//! leave. But a receiver that is slow with every page must be waited for, or it would never take any.
+//! Pages leave one at a time for as long as the receiver answers within a second. It has five for each, though, and another
+//! rule's page cannot wait so long. That one then leaves too, and the first request stays open.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::paging::Outcome;
 
+/// How long a receiver has to answer.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
+
 /// What the 3 s leave of a page's time, when it is decided at the end of a beat.
-const LEAST: Duration = Duration::from_secs(1);
+const ALONE: Duration = Duration::from_secs(1);
 
-/// For how long a slow answer is remembered.
-const MEMORY: Duration = Duration::from_secs(60);
+/// Requests that hang never reach this, as each is given up in its time. A queue at a slow receiver can.
+const OPEN_MAX: usize = 8;
 
-/// After this many requests in a row were cut short, the receiver itself may be slow, and is waited for.
-const CUTS_IN_A_ROW_MAX: u32 = 2;
-
-/// A page that was cut short this often is waited for, in case it is only slow and others never stop coming.
-const CUTS_OF_A_PAGE_MAX: u32 = 8;
-
+/// The requests that are open, in the order in which they were made.
 #[derive(Default)]
 pub(crate) struct Patience {
-    /// The slowest recent answer, and when it came.
-    slowest: Option<(Duration, Instant)>,
-    cuts_in_a_row: u32,
-    /// By the page's number.
-    cuts: HashMap<u64, u32>,
+    /// None while one waits for the store's leave to go.
+    open: BTreeMap<u64, Option<Times>>,
+    made: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Times {
+    left: Instant,
+    given_up: Instant,
 }
 
 impl Patience {
-    /// After how long the request for this page gives way to another. None if it does not.
-    pub fn with(&self, page: u64) -> Option<Duration> {
-        let may_cut = self.cuts_in_a_row < CUTS_IN_A_ROW_MAX
-            && self.cuts.get(&page).is_none_or(|cuts| *cuts < CUTS_OF_A_PAGE_MAX);
-        may_cut.then(|| LEAST.max(2 * self.slowest()))
+    pub fn has_room(&self, now: Instant) -> bool {
+        let is_slow = |times: &Option<Times>| times.is_some_and(|it| now >= it.left + ALONE);
+        self.open.len() < OPEN_MAX && self.open.values().all(is_slow)
     }
 
-    /// Takes in what became of a request. It `was_cut` if it gave way.
-    pub fn note(&mut self, page: u64, outcome: Outcome, took: Duration, was_cut: bool) {
-        if was_cut {
-            self.cuts_in_a_row += 1;
-            *self.cuts.entry(page).or_default() += 1;
-            return;
-        }
-        self.cuts_in_a_row = 0;
-        self.cuts.remove(&page);
-        if outcome != Outcome::TimedOut && took >= self.slowest() {
-            self.slowest = Some((took, Instant::now()));
-        }
+    /// Gives the number of a new request.
+    pub fn open(&mut self) -> u64 {
+        self.made += 1;
+        self.open.insert(self.made, None);
+        self.made
     }
 
-    fn slowest(&self) -> Duration {
-        self.slowest.filter(|(_, at)| at.elapsed() < MEMORY).map_or(Duration::ZERO, |(took, _)| took)
+    /// When to give up a request that has left by `now`. It can become later.
+    pub fn deadline(&mut self, request: u64, now: Instant) -> Instant {
+        self.open
+            .entry(request)
+            .or_default()
+            .get_or_insert(Times { left: now, given_up: now + TIMEOUT })
+            .given_up
+    }
+
+    /// A receiver that works on one request at a time only now begins on the next, so the later ones' time starts afresh.
+    pub fn close(&mut self, request: u64, outcome: Outcome, now: Instant) {
+        self.open.remove(&request);
+        if outcome != Outcome::TimedOut {
+            self.open.range_mut(request..).flat_map(|(_, it)| it).for_each(|it| it.given_up = now + TIMEOUT);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
-    /// Whether the receiver gets to take a page that it needs so long for, while others are always waiting.
-    fn is_taken(patience: &mut Patience, page: u64, needs: Duration) -> bool {
-        let cut = patience.with(page).filter(|after| *after < needs);
-        let outcome = if cut.is_some() { Outcome::TimedOut } else { Outcome::Taken };
-        patience.note(page, outcome, cut.unwrap_or(needs), cut.is_some());
-        cut.is_none()
+    #[test]
+    fn a_receiver_that_works_on_one_page_at_a_time_has_its_five_seconds_for_each() {
+        let (start, mut patience, mut queue) = (Instant::now(), Patience::default(), VecDeque::new());
+        for tenth in 0..1000 {
+            let now = start + Duration::from_millis(100 * tenth);
+            if let Some(request) = queue.pop_front_if(|_| tenth % 49 == 0) {
+                patience.close(request, Outcome::Taken, now);
+            }
+            if patience.has_room(now) {
+                queue.push_back(patience.open());
+            }
+            assert!(queue.iter().all(|request| now < patience.deadline(*request, now)), "it is given up");
+        }
+        assert_eq!(queue.len(), OPEN_MAX);
     }
 
     #[test]
-    fn a_receiver_that_is_slow_with_every_page_is_soon_waited_for() {
-        let mut patience = Patience::default();
-        assert_eq!(
-            [1, 2, 1, 2, 3].map(|page| is_taken(&mut patience, page, 4 * LEAST)),
-            [false, false, true, true, true]
-        );
-    }
-
-    #[test]
-    fn one_slow_page_is_taken_although_others_never_stop_coming() {
-        let mut patience = Patience::default();
-        assert!(
-            (1..10).any(|other| is_taken(&mut patience, other, Duration::ZERO)
-                && is_taken(&mut patience, 0, 4 * LEAST))
-        );
+    fn a_request_that_hangs_adds_nothing_to_the_time_of_the_next() {
+        let (start, mut patience) = (Instant::now(), Patience::default());
+        let first = patience.open();
+        assert!(!patience.has_room(start + ALONE), "the first has not left yet");
+        patience.deadline(first, start);
+        assert!(!patience.has_room(start + ALONE / 2) && patience.has_room(start + ALONE));
+        let second = patience.open();
+        patience.deadline(second, start + ALONE);
+        patience.close(first, Outcome::TimedOut, start + TIMEOUT);
+        assert_eq!(patience.deadline(second, start + TIMEOUT), start + ALONE + TIMEOUT);
     }
 }

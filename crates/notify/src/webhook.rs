@@ -4,27 +4,27 @@
 //! later pages leave, and a new leader repeats those that were not. A page waits until its alert's last one is recorded,
 //! so a repeat never undoes a later page.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use reqwest::header::{HeaderMap, HeaderValue};
 use ring::{digest, hmac};
 use safezone_net::now;
 use serde_json::json;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::destination::Destination;
 use crate::paging::Outcome;
-use crate::patience::Patience;
+use crate::patience::{Patience, TIMEOUT};
 use crate::session::Session;
 use crate::storm::{self, Storms};
 use crate::{Page, Source};
-
-const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How often it looks whether a page is due to be tried again, and the pause between rules while requests do not get through.
 const RETRY_STEP: Duration = Duration::from_millis(20);
@@ -85,13 +85,25 @@ impl Webhook {
             (Storms::default(), session.saves.subscribe(), session.paging.subscribe());
         paging.mark_changed();
         let (mut unavailable_for, mut ranking) = (None::<Page>, None);
-        let (mut patience, mut recorded) = (Patience::default(), Instant::now());
+        let (patience, mut recorded) = (Mutex::<Patience>::default(), Instant::now());
+        let mut requests = FuturesUnordered::new();
         loop {
             saves.mark_unchanged();
             self.destination.set_backlog(session.paging.borrow().backlog(&self.receiver));
-            let Some(page) = session.quietly(|paging| paging.next_page(&self.receiver, now().steady_ms))
-            else {
-                let _ = timeout(RETRY_STEP, saves.changed()).await;
+            let has_room = lock(&patience).has_room(Instant::now());
+            let next = || session.quietly(|paging| paging.next_page(&self.receiver, now().steady_ms));
+            let Some(page) = has_room.then(next).flatten() else {
+                let (page, outcome): (Page, Outcome) = tokio::select! {
+                    biased;
+                    Some(ended) = requests.next() => ended,
+                    _ = timeout(RETRY_STEP, saves.changed()) => continue,
+                };
+                session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &page, outcome));
+                if outcome == Outcome::Taken || recorded.elapsed() >= RECORD_FAILURES_EVERY {
+                    recorded = Instant::now();
+                    progressed.notify_one();
+                }
+                unavailable_for = (outcome == Outcome::Unavailable).then_some(page);
                 continue;
             };
             // One rule's tries have their own pauses, but there may be a thousand rules.
@@ -109,23 +121,19 @@ impl Webhook {
             } else if let Some(ranked) = ranking.as_mut().and_then(FutureExt::now_or_never) {
                 (storms, ranking) = (ranked, None);
             }
-            let outcome = self.post(&page, &storms, &mut patience, session).await;
-            session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &page, outcome));
-            if outcome == Outcome::Taken || recorded.elapsed() >= RECORD_FAILURES_EVERY {
-                recorded = Instant::now();
-                progressed.notify_one();
-            }
-            unavailable_for = (outcome == Outcome::Unavailable).then_some(page);
+            let (storm, request) = (storms.of(&page.alert).cloned(), lock(&patience).open());
+            requests.push(self.post(page, storm, request, &patience, session));
         }
     }
 
     async fn post(
         &self,
-        page: &Page,
-        storms: &Storms,
-        patience: &mut Patience,
+        page: Page,
+        storm: Option<Arc<str>>,
+        request: u64,
+        patience: &Mutex<Patience>,
         session: &Session<'_, impl Source>,
-    ) -> Outcome {
+    ) -> (Page, Outcome) {
         let links = session.links();
         let id = fingerprint(&json!(page.alert).to_string());
         let body = json!({
@@ -136,7 +144,7 @@ impl Webhook {
             "url": links.dashboard(&page.alert),
             "mirrors": links.mirrors(&page.alert),
             "silence": links.silence(&page.alert),
-            "storm": storms.of(&page.alert).map(|storm| &**storm),
+            "storm": storm.as_deref(),
             "alert": page.alert,
         });
         let (body, unix_s) = (body.to_string(), now().unix_ms / 1000);
@@ -147,20 +155,21 @@ impl Webhook {
         if let Some(secret) = &self.secret {
             headers.insert("webhook-signature", header(&secret.sign(&id, unix_s, &body)));
         }
-        let (mut began, mut was_cut) = (None, false);
-        let cut_short = async {
-            began = Some(Instant::now());
-            sleep(patience.with(page.number).unwrap_or(2 * TIMEOUT)).await;
-            while !session.paging.borrow().is_holding_up(&self.receiver, page) {
-                sleep(RETRY_STEP).await;
+        let waiting = async {
+            let deadline = || lock(patience).deadline(request, Instant::now());
+            while Instant::now() < deadline() {
+                sleep_until(deadline()).await;
             }
-            was_cut = true;
         };
         let outcome =
-            self.destination.post(body.into_bytes(), headers, TIMEOUT, &session.fence, cut_short).await;
-        patience.note(page.number, outcome, began.map_or(Duration::ZERO, |at| at.elapsed()), was_cut);
-        outcome
+            self.destination.post(body.into_bytes(), headers, TIMEOUT, &session.fence, waiting).await;
+        lock(patience).close(request, outcome, Instant::now());
+        (page, outcome)
     }
+}
+
+fn lock(patience: &Mutex<Patience>) -> MutexGuard<'_, Patience> {
+    patience.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A short name for a text, the same on every coordinator, that does not give the text away.

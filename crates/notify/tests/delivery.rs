@@ -826,3 +826,26 @@ async fn another_rules_alert_reaches_alertmanager_while_a_flood_is_being_ranked(
     drop(held);
     alertmanager.hear_of("keyed", FLOOD).await;
 }
+
+#[tokio::test]
+async fn a_page_that_takes_seconds_comes_once_and_another_rules_goes_past_it_with_the_same_epoch() {
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    let ((sender, mut arrivals), answer) = (mpsc::unbounded_channel(), Arc::new(tokio::sync::Notify::new()));
+    let may_answer = answer.clone();
+    let take = async move |Json(page): Json<Value>| {
+        let _ = sender.send((page["alert"]["labels"]["key"].clone(), page["epoch"].clone()));
+        if page["alert"]["labels"]["key"] == "0" {
+            may_answer.notified().await;
+        }
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    store.commit("keyed", Some(0), true);
+    store.elect(&NotifyArgs { webhook: vec![url], ..NotifyArgs::default() });
+    assert_eq!(arrivals.recv().await.unwrap(), (json!("0"), json!(1)));
+    store.commit("keyed", Some(1), true);
+    store.commit("slow", None, true);
+    let beside = arrivals.recv().await.unwrap();
+    answer.notify_one();
+    assert_eq!(arrivals.recv().await.unwrap().0, "1", "the slow page came twice");
+    assert_eq!(beside, (Value::Null, json!(1)));
+}

@@ -317,13 +317,9 @@ async fn send(
     const SPLITS_MAX: usize = 20;
     let post = |alerts: &[Arc<Alert>], forgotten: &[Held]| {
         let body = body(alerts, forgotten, storms, &session.links(), &session.fleet, now().unix_ms);
-        to.post(
-            body.to_string().into_bytes(),
-            HeaderMap::new(),
-            TIMEOUT,
-            &session.fence,
-            std::future::pending(),
-        )
+        to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence, async {
+            sleep(TIMEOUT).await
+        })
     };
     match post(alerts, forgotten).await {
         Outcome::Taken => return Some(0),

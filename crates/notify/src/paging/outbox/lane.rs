@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::retry::{Retry, Try};
+use super::retry::{Attempt, Retry, Try};
 use super::{Outcome, Page};
 use crate::Alert;
 use crate::paging::Bounds;
@@ -35,6 +35,8 @@ pub(super) struct Lane {
     /// The last page that was tried again out of order.
     retried: u64,
     retry: Retry,
+    /// The requests that have not ended.
+    open: Vec<(Page, Attempt)>,
     /// Whether the oldest page has failed, and this lane has not been asked for another since.
     has_oldest_just_failed: bool,
     /// Its progress before it gave pages up, until the next page leaves. The store has those pages until then, and they
@@ -95,23 +97,13 @@ impl Lane {
         self.pages.len()
     }
 
-    pub fn set_aside(&self) -> usize {
-        self.set_aside
+    /// The pages that are set aside, but for one whose first request is still open.
+    pub fn failed(&self) -> usize {
+        self.set_aside.saturating_sub(self.open.iter().filter(|(_, attempt)| !attempt.is_again).count())
     }
 
     pub fn has_oldest_just_failed(&self) -> bool {
         self.has_oldest_just_failed
-    }
-
-    pub fn is_overtaken(&self) -> bool {
-        self.retry.takes_others
-    }
-
-    /// The first page that has never been tried and need not wait for one that has.
-    pub fn fresh(&self) -> Option<&Page> {
-        let mut untried = self.pages.range(self.passed + 1..).map(|(_, page)| page);
-        (self.set_aside == 0 || !self.retry.is_down)
-            .then(|| untried.find(|page| is_first(&self.alerts, page)))?
     }
 
     pub fn push(&mut self, page: Page) {
@@ -144,8 +136,16 @@ impl Lane {
         if self.set_aside == 0 {
             self.retry = Retry::default();
         }
+        // Pages leave in order, unless the receiver has shown that the trouble is only with those that are still open.
+        let may_overtake = self.retry.takes_others && !self.retry.is_down;
+        if !self.open.iter().all(|(_, attempt)| attempt.is_again && may_overtake) {
+            return None;
+        }
         let follows_oldest = std::mem::take(&mut self.has_oldest_just_failed);
-        let mut which = self.retry.next(now_ms)?;
+        let mut which = if self.open.is_empty() { self.retry.next(now_ms)? } else { Try::Fresh };
+        // The page of an open request may have been given up as outdated, and could still undo the next of its alert.
+        let is_open = |page: &Page| self.open.iter().any(|(open, _)| open.alert.labels == page.alert.labels);
+        let may_leave = |page: &Page| may_leave(page) && !is_open(page);
         let first_in = |after: u64, through: u64| {
             self.pages
                 .range(after + 1..)
@@ -170,7 +170,8 @@ impl Lane {
         }
         let page = page.clone();
         self.before_shedding = None;
-        self.retry.begin(which, page.number <= self.passed);
+        let attempt = Attempt { is_again: page.number <= self.passed, is_check: which == Try::Check };
+        self.open.push((page.clone(), attempt));
         if page.number > self.passed {
             self.set_aside += self.pages.range(self.passed + 1..=page.number).count();
             self.passed = page.number;
@@ -183,6 +184,8 @@ impl Lane {
 
     /// `deliveries` counts the pages of any rule that the receiver has taken.
     pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome, deliveries: u64) {
+        let open = self.open.iter().position(|(open, _)| open.number == page.number);
+        let attempt = open.map(|nth| self.open.remove(nth).1).unwrap_or_default();
         let is_oldest = self.pages.keys().next().is_none_or(|oldest| page.number <= *oldest);
         self.has_oldest_just_failed = is_oldest && outcome != Outcome::Taken;
         match outcome {
@@ -200,7 +203,7 @@ impl Lane {
         match outcome {
             Outcome::Taken if is_oldest => self.retry = Retry::default(),
             Outcome::Taken => self.retry.overtaken(now_ms),
-            _ => self.retry.failed(now_ms, outcome, self.set_aside, deliveries),
+            _ => self.retry.failed(now_ms, attempt, outcome, self.set_aside, deliveries),
         }
     }
 

@@ -84,6 +84,9 @@ pub(super) struct Outbox {
     keeps_turn: bool,
     /// The receiver may have seen this epoch, so no page may leave with a lower one.
     epoch: Epoch,
+    /// How many requests are open, and their epoch. They share one, since the receiver may take them in any order.
+    open: usize,
+    open_epoch: Epoch,
     deliveries: u64,
     last_delivered: u64,
     /// The last of the deliveries, which a new leader would repeat.
@@ -134,7 +137,7 @@ impl Outbox {
 
     /// How many pages wait, and how many of those have been set aside.
     pub fn counts(&self) -> (usize, usize) {
-        self.lanes.values().fold((0, 0), |(all, aside), lane| (all + lane.len(), aside + lane.set_aside()))
+        self.lanes.values().fold((0, 0), |(all, aside), lane| (all + lane.len(), aside + lane.failed()))
     }
 
     /// Adds a page. True if its rule was then over its `bounds`, and some of its pages were given up.
@@ -150,7 +153,7 @@ impl Outbox {
 
     /// The page to try now. `saved_through` gives the number up to which a rule's pages are in the store.
     pub fn next(&mut self, now_ms: u64, saved_through: impl Fn(&str) -> u64) -> Option<Page> {
-        if self.unrecorded.len() >= UNRECORDED_MAX {
+        if self.unrecorded.len() + self.open >= UNRECORDED_MAX {
             return None;
         }
         let (turn, unrecorded) = (self.turn.as_str(), &self.unrecorded);
@@ -172,20 +175,16 @@ impl Outbox {
         self.has_kept_turn = is_kept;
         page.alert.rule().clone_into(&mut self.turn);
         self.raise_to(page.epoch);
-        Some(Page { epoch: self.epoch, ..page })
+        if self.open == 0 {
+            self.open_epoch = self.epoch;
+        }
+        self.open += 1;
+        Some(Page { epoch: self.open_epoch, ..page })
     }
 
-    /// Whether a page that has never been tried could leave but for this one. Its own rule's wait for it in any case,
-    /// until the receiver has shown that the fault is this page's.
-    pub fn is_holding_up(&self, page: &Page, saved_through: impl Fn(&str) -> u64) -> bool {
-        self.lanes.iter().any(|(rule, lane)| {
-            (rule != page.alert.rule() || lane.is_overtaken())
-                && lane.fresh().is_some_and(|fresh| fresh.number <= saved_through(rule))
-        })
-    }
-
-    /// Takes in what became of the page that [`Self::next`] gave.
+    /// Takes in what became of a page that [`Self::next`] gave.
     pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome) {
+        self.open = self.open.saturating_sub(1);
         if outcome == Outcome::Taken {
             (self.deliveries, self.last_delivered) =
                 (self.deliveries + 1, self.last_delivered.max(page.number));
@@ -194,6 +193,7 @@ impl Outbox {
         if let Some(lane) = self.lanes.get_mut(page.alert.rule()) {
             lane.settle(now_ms, page, outcome, self.deliveries);
             // The sooner a later page follows, the less likely it is that the receiver comes back in between.
+            page.alert.rule().clone_into(&mut self.turn);
             self.keeps_turn =
                 lane.has_oldest_just_failed() && !self.has_kept_turn && outcome != Outcome::TimedOut;
         }

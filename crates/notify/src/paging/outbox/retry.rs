@@ -14,7 +14,7 @@ const LONGEST_PAUSE_MS: u64 = 2000;
 /// behind one that it never takes are still in time.
 const PATIENCE_MS: u64 = 600;
 
-/// Pages leave one at a time, so one on which the receiver hangs holds up the rest for a second when it is tried. Its pauses
+/// A page on which the receiver hangs holds up the rest for a second when it is tried. Its pauses
 /// grow from the first of these to the second, since the receiver may only have been slow twice.
 const HANGING_PAUSES_MS: [u64; 2] = [10_000, 60_000];
 
@@ -36,6 +36,13 @@ pub(super) enum Try {
     Check,
 }
 
+/// Whether a page that is being tried had been set aside, and whether that try is a [`Try::Check`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Attempt {
+    pub is_again: bool,
+    pub is_check: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Retry {
     /// When the next round is due, if a page has failed.
@@ -52,9 +59,6 @@ pub(super) struct Retry {
     may_probe: bool,
     /// Whether the last failure was a timeout.
     hangs: bool,
-    /// Whether the page that is being tried had been set aside, and whether that try is a [`Try::Check`].
-    is_again: bool,
-    is_check: bool,
     /// How many pages the receiver had taken when the first of these failed.
     deliveries: u64,
 }
@@ -80,10 +84,6 @@ impl Retry {
         Try::Check
     }
 
-    pub fn begin(&mut self, which: Try, is_again: bool) {
-        (self.is_again, self.is_check) = (is_again, which == Try::Check);
-    }
-
     /// The receiver has taken a page that passed the oldest. It may just have come back, so that one is tried at once.
     pub fn overtaken(&mut self, now_ms: u64) {
         if !std::mem::replace(&mut self.takes_others, true) && !self.hangs {
@@ -93,7 +93,14 @@ impl Retry {
     }
 
     /// `set_aside` is how many pages are set aside now, and `deliveries` how many of any rule have been taken.
-    pub fn failed(&mut self, now_ms: u64, outcome: Outcome, set_aside: usize, deliveries: u64) {
+    pub fn failed(
+        &mut self,
+        now_ms: u64,
+        attempt: Attempt,
+        outcome: Outcome,
+        set_aside: usize,
+        deliveries: u64,
+    ) {
         let is_refusal = matches!(outcome, Outcome::Refused(_));
         let round = if is_refusal && self.takes_others { REFUSALS_MAX } else { 2 };
         self.hangs = outcome == Outcome::TimedOut;
@@ -101,14 +108,14 @@ impl Retry {
             (self.due_ms, self.pause_ms) = (Some(now_ms + FIRST_PAUSE_MS), FIRST_PAUSE_MS);
             (self.is_down, self.deliveries) = (true, deliveries);
             self.patient_until_ms = Some(now_ms + PATIENCE_MS);
-        } else if !self.is_again {
+        } else if !attempt.is_again {
             self.is_down = !is_refusal;
         } else if self.hangs && deliveries > self.deliveries {
             self.pause_ms = (2 * self.pause_ms).clamp(HANGING_PAUSES_MS[0], HANGING_PAUSES_MS[1]);
             (self.due_ms, self.deliveries) = (Some(now_ms + self.pause_ms), deliveries);
             (self.is_down, self.failures) = (false, usize::from(self.failures == 0));
             (self.patient_until_ms, self.takes_others) = (None, true);
-        } else if self.is_check {
+        } else if attempt.is_check {
             // The try that this one stood in for comes next.
         } else if self.patient_until_ms.is_some() {
             self.due_ms = Some(now_ms + FIRST_PAUSE_MS);

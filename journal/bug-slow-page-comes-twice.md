@@ -1,0 +1,11 @@
+# A page that a webhook answered within its 5 s could come twice
+
+**Fixed.** It came with the first fix for [a page that hangs](bug-hanging-page-holds-up-others.md), and was never released.
+
+**How it showed.** A receiver took 0, 1.5 or 4.5 s at random over the pages of six rules, and got two of them twice. It is promised 5 s for each.
+
+**The cause.** A request that had been unanswered for 1 s was given up if another rule had a page waiting. The receiver could also still be working on it when the next came, so that it saw an epoch go back.
+
+**The fix.** No request is given up early. The other rule's page leaves beside it, with the same `epoch`.
+
+**The test.** `a_page_that_takes_seconds_comes_once_and_another_rules_goes_past_it_with_the_same_epoch` and `a_receiver_that_works_on_one_page_at_a_time_has_its_five_seconds_for_each`.
