@@ -279,6 +279,28 @@ def each_group_and_partial_finding_is_paged(record, truth):
                     yield verdict(start, holds, f"{receiver} was not told that {' or '.join(names)} {'fires' if due else 'is over'} for {alert}: {status}")
 
 
+def partial_incidents(record, truth):
+    """The changes that open a partial finding's alert. Not those with a store lost since the last SAFE, or before their page could leave."""
+    cuts = {cut["epoch"]: cut["cut"] for cut in record["cut"] if cut["code"] == 200}
+    for alert in truth.plain_alerts + truth.option_alerts:
+        was_open, safe_at = False, 0
+        for event, (_, is_open) in zip(alert.events, open_partial_alerts(alert, cuts)):
+            if event["status"]["status"] == "SAFE":
+                safe_at = event["status"]["changed_at_unix_ms"]
+            if is_open and was_open is False:
+                until = max([event["at"], *(each["ended"] for each in record["refusal"] if each["began"] <= event["at"])]) + FINDS_OUT_MS
+                if truth.began < event["at"] and until < truth.ended and not truth.lost_store(safe_at, until):
+                    yield event
+            was_open = is_open
+
+
+def no_page_of_a_partial_finding_is_lost(record, truth):
+    """However short the finding was, and however long the webhook refused."""
+    paged = {page["page"]["alert"]["evidence"]["epoch"] for page in record["page"] if page["page"]["alert"]["kind"] == "partial_finding"}
+    for event in partial_incidents(record, truth):
+        yield verdict(event["at"], event["status"]["epoch"] in paged, f"no page for {event['status']}")
+
+
 def no_page_of_a_group_is_lost_or_made_up(record, truth):
     pages = defaultdict(list)
     for page in record["page"]:
@@ -344,5 +366,6 @@ JUDGES = {
     a_lost_disk_may_have_held_a_silent_key: "by",
     each_group_and_partial_finding_is_paged: "page",
     no_page_of_a_group_is_lost_or_made_up: "page",
+    no_page_of_a_partial_finding_is_lost: "page",
     a_missing_site_is_one_alert: "page",
 }

@@ -257,7 +257,8 @@ def an_alert_recovers_before_recover_at(record, truth):
 
 
 def a_wait_is_not_shown(record, truth):
-    for status in statuses_of(record, lambda status: status["rule"].endswith("slow") and truth.lease_ms == 3000):
+    middle(judge_options.waits_are_shown(record, truth, of_keys=False))
+    for status in statuses_of(record, lambda status: status["pending_since_tick"]):
         status["pending_since_tick"] = None
 
 
@@ -334,9 +335,20 @@ def a_duplicate_site_goes_unnoticed(record, _):
         status["status"] = "SAFE"
 
 
-def a_partial_finding_is_not_paged(record, _):
-    middle(turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] == "SafezonePartialFinding")
+def a_partial_finding_is_not_paged(record, truth):
+    """To Alertmanager, which is told only what is so now. So it need not hear of a finding that is over within 3 s."""
+    def has_lasted(event):
+        end = event["at"] + PROMISE_MS
+        later = (each["status"] for each in truth.alert_of(event["status"]).events if each["status"]["epoch"] > event["status"]["epoch"])
+        return all(status["changed_at_unix_ms"] > end for status in later) and truth.coordinators_can_work(event["at"], end)
+
+    middle(filter(has_lasted, judge_options.partial_incidents(record, truth)))
     record["alertmanager_turn"][:] = [turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] != "SafezonePartialFinding"]
+
+
+def the_page_of_one_partial_finding_is_lost(record, truth):
+    lost = middle(judge_options.partial_incidents(record, truth))["status"]["epoch"]
+    record["page"][:] = [page for page in record["page"] if page["page"]["alert"]["evidence"]["epoch"] != lost]
 
 
 def nothing_is_paged_after_a_lost_store(record, truth):
@@ -359,7 +371,8 @@ def a_partial_finding_joins_an_open_alert(record, truth):
 def a_page_comes_again_after_its_resolution(record, truth):
     middle([] if truth.lost_store(0, truth.ended) else [True])
     pages = judge.pages_of(record, workload.STEERED)
-    first = middle(page for page in pages[:-1] if page["page"]["id"] != pages[-1]["page"]["id"])
+    last_ids = {str(page["page"]["alert"]["labels"]): page["page"]["id"] for page in pages}.values()
+    first = middle(page for page in pages if page["page"]["id"] not in last_ids)
     record["page"].append(first | {"at": record["page"][-1]["at"]})
 
 
@@ -516,6 +529,7 @@ MUTATIONS = {
     maintenance_outlasts_its_time: judge.a_site_past_its_lease_means_uncertain,
     a_duplicate_site_goes_unnoticed: judge_options.a_duplicate_site_means_uncertain,
     a_partial_finding_is_not_paged: judge_options.each_group_and_partial_finding_is_paged,
+    the_page_of_one_partial_finding_is_lost: judge_options.no_page_of_a_partial_finding_is_lost,
     nothing_is_paged_after_a_lost_store: judge_options.each_group_and_partial_finding_is_paged,
     a_partial_finding_joins_an_open_alert: judge_options.each_group_and_partial_finding_is_paged,
     a_page_comes_again_after_its_resolution: judge.no_page_is_lost_or_made_up,
