@@ -533,6 +533,35 @@ async fn while_the_store_lacks_the_fleets_rules_their_alerts_are_kept_from_lapsi
 }
 
 #[tokio::test]
+async fn a_page_that_the_store_has_forgotten_is_kept_from_lapsing_until_it_is_safe() {
+    let (soon, late) = ("2020-01-01T00:15:00.000Z", "2100-01-01T00:00:00.000Z");
+    let alert = |name, rule, team, home, end| {
+        json!({"labels": {"alertname": name, "rule": rule, "team": team}, "startsAt": "2020-01-01T00:00:00Z",
+               "endsAt": end, "generatorURL": format!("{home}/#/rules/{rule}")})
+    };
+    let held = json!([
+        alert("slow", "slow", "ours", "http://standby", soon),
+        alert("slow", "slow", "of another fleet", "http://elsewhere", soon),
+        alert("slow", "slow", "repeated by someone", "http://standby", late),
+        alert("SafezoneUncertain", "slow", "no page", "http://standby", soon),
+        alert("removed", "removed", "of no rule", "http://standby", soon),
+    ]);
+    let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
+    let store = Arc::new(Store::default());
+    store.commit("slow", None, true);
+    store.elect(&paging_at(&alertmanager.url));
+    for _ in 0..6 {
+        if let [_firing, forgotten @ .., watchdog] = &alertmanager.next().await.as_array().unwrap()[..]
+            && !forgotten.is_empty()
+        {
+            assert_eq!(Vec::from_iter(forgotten.iter().map(|it| &it["labels"]["team"])), ["ours"]);
+            return assert!(forgotten[0]["endsAt"].as_str() > watchdog["endsAt"].as_str());
+        }
+    }
+    panic!("the alert is not repeated");
+}
+
+#[tokio::test]
 async fn an_alert_that_a_proxy_refuses_holds_up_no_other_of_its_rule() {
     let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
     let (sender, mut keys) = mpsc::unbounded_channel();

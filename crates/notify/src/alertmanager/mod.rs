@@ -64,6 +64,8 @@ pub(crate) struct Held {
     labels: BTreeMap<String, String>,
     #[serde(rename = "startsAt")]
     starts_at: String,
+    #[serde(default, rename = "endsAt")]
+    ends_at: String,
     #[serde(default)]
     annotations: BTreeMap<String, String>,
     #[serde(default, rename = "generatorURL")]
@@ -74,6 +76,19 @@ pub(crate) struct Held {
 }
 
 impl Held {
+    /// Whether an alert that the paging state lacks must be repeated, or it would lapse during its incident.
+    fn must_go_on(&self, paging: &PagingState, stored: &Stored, links: &Links) -> bool {
+        let is_linked = links.is_ours(&self.generator_url);
+        // Nothing is known until the store has the fleet's rules again.
+        if stored.lineage.lost.is_some() {
+            return is_linked;
+        }
+        // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
+        let soon = UNIX_EPOCH + Duration::from_millis(now().unix_ms + ALERT_LIFETIME_MS / 2);
+        humantime::parse_rfc3339(&self.ends_at).is_ok_and(|end| end < soon)
+            && paging.may_go_on(&self.labels, is_linked, stored)
+    }
+
     /// Its labels as the paging state would have them.
     fn known_as(&self) -> Labels {
         let mut labels = self.labels.clone();
@@ -105,8 +120,7 @@ impl Held {
             Some(alert) => (!alert.is_firing()).then(|| Mismatch::Resolved(alert.clone())),
             // A store that came back old has forgotten it, and it would go on firing until it lapsed.
             None if is_ours && paging.is_at_rest(&labels, stored) => Some(Mismatch::Forgotten(self)),
-            // Nothing is known until the store has the fleet's rules again, and it must not lapse meanwhile.
-            None if stored.lineage.lost.is_some() && links.is_ours(&self.generator_url) => {
+            None if self.must_go_on(paging, stored, links) => {
                 Some(Mismatch::Forgotten(Self { goes_on: true, ..self }))
             }
             None => None,
