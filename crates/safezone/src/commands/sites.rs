@@ -1,8 +1,11 @@
 //! `safezone sites`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
+use anyhow::Context;
 use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{FleetChange, InputState, Leave, Rule, Rules, Site, Sites, State};
 use safezone_net::ClientArgs;
@@ -30,6 +33,16 @@ enum Action {
     Label(Labels),
     /// Let sites be away for a time without making any rule UNCERTAIN. They still count whenever they can be reached
     Maintenance(Maintenance),
+    /// Make the members and their labels those of a saved list, in one edit. Sites that it lacks are retired
+    Restore(Saved),
+}
+
+#[derive(clap::Args)]
+struct Saved {
+    /// What `safezone sites list --json` printed
+    file: PathBuf,
+    #[command(flatten)]
+    common: Common,
 }
 
 #[derive(clap::Args)]
@@ -85,6 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::runtime::block_on(async {
         match args.action {
             Action::List(common) => list(&common).await,
+            Action::Restore(saved) => restore(&saved).await,
             Action::Add(Named { names, common }) => {
                 change(&common, FleetChange { add: names, ..FleetChange::default() }).await
             }
@@ -109,6 +123,38 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
         }
     })
+}
+
+/// Site by site, each region would for a while be only some of its sites, and a total that fires `below` would page.
+/// See `restoring_the_fleet_pages_for_no_region_that_is_half_labelled`.
+async fn restore(Saved { file, common }: &Saved) -> anyhow::Result<()> {
+    let text = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let saved: Sites = serde_json::from_slice(&text)
+        .with_context(|| format!("{} is not what `safezone sites list --json` prints", file.display()))?;
+    let client = Client::new(&common.client)?;
+    let mut difference = change_to(&saved, &client.get("/v1/sites").await?);
+    if !difference.add.is_empty() {
+        // A site that had been retired comes back with the labels that it left with, which show only then.
+        client.change_fleet(&difference).await.map_err(with_doubt)?;
+        difference = change_to(&saved, &client.get("/v1/sites").await?);
+    }
+    change(common, difference).await
+}
+
+fn change_to(saved: &Sites, running: &Sites) -> FleetChange {
+    let names: BTreeSet<_> = saved.sites.iter().map(|site| &site.name).collect();
+    let members: BTreeMap<_, _> = running.sites.iter().map(|site| (&site.name, &site.labels)).collect();
+    let relabelled = saved.sites.iter().filter(|site| members.get(&site.name) != Some(&&site.labels));
+    let label = relabelled.map(|site| {
+        let labels = members.get(&site.name).into_iter().flat_map(|old| old.keys()).chain(site.labels.keys());
+        (site.name.clone(), labels.map(|label| (label.clone(), site.labels.get(label).cloned())).collect())
+    });
+    FleetChange {
+        add: names.iter().filter(|name| !members.contains_key(*name)).map(|name| name.to_string()).collect(),
+        retire: members.keys().filter(|name| !names.contains(*name)).map(|name| name.to_string()).collect(),
+        label: label.filter(|(_, labels): &(_, BTreeMap<_, _>)| !labels.is_empty()).collect(),
+        ..FleetChange::default()
+    }
 }
 
 async fn warn_of_open_alerts(common: &Common) -> anyhow::Result<()> {

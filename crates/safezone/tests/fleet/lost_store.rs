@@ -104,6 +104,41 @@ async fn a_fleet_goes_from_one_coordinator_to_three_and_loses_no_record() {
 }
 
 #[tokio::test]
+async fn restoring_the_fleet_pages_for_no_region_that_is_half_labelled() {
+    let rules = "[[rule]]\nname = 'quiet'\nvalue = 'count()'\nsites = \"region == 'eu'\"\nbelow = 15\n";
+    let mut cluster = Cluster::start(Spec::new(BINARY, FIRST, 3)).await.unwrap();
+    for site in 0..2 {
+        let post = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(site))));
+        let post = post.header("content-type", "application/x-ndjson").body("{}\n".repeat(10));
+        post.send().await.unwrap().error_for_status().unwrap();
+        run(&cluster, &["sites", "label", &format!("site-{site}"), "region=eu"]);
+    }
+    cluster[Node::Site(2)].kill();
+    run(&cluster, &["sites", "retire", "site-2"]);
+    apply(&cluster, rules);
+    until(&cluster, "quiet", "status", "SAFE").await;
+    fs::write(cluster.dir().join("sites.json"), run(&cluster, &["sites", "list", "--json"])).unwrap();
+    fs::write(cluster.dir().join("rules.toml"), rules).unwrap();
+
+    cluster.wipe(COORDINATOR).unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    until(&cluster, "busy", "reason_code", "store_behind").await;
+    // The store has a label and a member that the fleet no longer had.
+    run(&cluster, &["sites", "label", "site-0", "rack=1"]);
+    let runbook =
+        include_str!("../../../../docs/guides/runbook.md").split_once("### Restoring it").unwrap().1;
+    let commands = runbook.split_once("```sh\n").unwrap().1.split_once("safezone store confirm").unwrap().0;
+    // The pause gives a cut time to show what each command has left.
+    let script = format!("safezone() {{ {BINARY} \"$@\" && sleep 0.5; }}\n{commands}");
+    let mut bash = Command::new("bash");
+    bash.args(["-ec", &script]).current_dir(cluster.dir()).env("SAFEZONE_URL", any_coordinator(&cluster));
+    assert!(bash.status().unwrap().success());
+    let history = cluster.get(COORDINATOR, "/v1/rules/quiet/history").await.unwrap().to_string();
+    assert!(!history.contains("\"across\":true") && !history.contains("FIRING"), "{history}");
+    assert_eq!(until(&cluster, "quiet", "status", "SAFE").await["value"], 20.0);
+}
+
+#[tokio::test]
 async fn a_finding_can_be_audited_while_the_store_is_behind() {
     let mut cluster = Cluster::start(Spec::new(BINARY, FIRST, 2)).await.unwrap();
     edit(&cluster).await;
