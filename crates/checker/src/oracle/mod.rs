@@ -38,8 +38,19 @@ impl Truth {
 
     /// Whether these sums have no value for lack of records.
     pub fn has_too_few_records(condition: &Condition, sums: &[i128]) -> bool {
-        statistic::records(&condition.statistic, sums, condition.min_records).is_none()
-            || matches!(&condition.statistic, Statistic::Totals { divisors, .. } if divisors.iter().any(|it| sums[*it] == 0))
+        if statistic::records(&condition.statistic, sums, condition.min_records).is_none() {
+            return true;
+        }
+        let Statistic::Totals { decimals, formula, divisors } = &condition.statistic else { return false };
+        if sums.iter().all(|sum| *sum == 0) {
+            return Self::at(condition, sums).value.is_none();
+        }
+        // An empty window under a total that is not empty is no lack of records, if that points beyond the limit.
+        let beyond =
+            if matches!(condition.limit, Limit::Above(_)) { f64::INFINITY } else { f64::NEG_INFINITY };
+        let tendency =
+            || formula::tendency(formula, &statistic::operands(&condition.statistic, decimals, sums));
+        divisors.iter().any(|it| sums[*it] == 0) && (sums[0] == 0 || tendency() != beyond)
     }
 
     /// Whether these sums are out of their formula's domain in a way that keeps a group from being SAFE.

@@ -207,6 +207,21 @@ mod tests {
     }
 
     #[test]
+    fn a_group_is_back_once_it_has_no_records_and_not_while_its_value_is_infinite() {
+        let keeps_firing = |value: &str, sums: &[i128]| {
+            let fields = "fields = { customer = { type = 'string' }, x = { type = 'number' } }";
+            let rule =
+                format!("{fields}\n[[rule]]\nname = 'r'\nvalue = '{value}'\nby = ['customer']\nabove = 1");
+            Side::of(&RuleSet::parse(&rule).unwrap().rules()[0], sums).keeps_firing.unwrap()
+        };
+        assert_eq!(
+            [[5, 0], [0, 0]].map(|sums| keeps_firing("count()[9s] / count()[1s]", &sums)),
+            [true, false]
+        );
+        assert_eq!([[5, 0], [0, 0]].map(|sums| keeps_firing("1 / sum(x)", &sums)), [true, false]);
+    }
+
+    #[test]
     fn a_group_with_no_value_is_back_only_if_it_has_too_few_records() {
         let rules = RuleSet::parse(
             "window = '10s'
