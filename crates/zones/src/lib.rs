@@ -138,12 +138,24 @@ impl Condition {
         if sums.len() != self.dims() {
             return Finding::Undefined(Undefined::OutOfDomain);
         }
-        if self.count(sums) < self.least_records().into() || self.empty_divisor(sums).is_some() {
+        if self.count(sums) < self.least_records().into() {
             return Finding::Undefined(Undefined::TooFewRecords);
+        }
+        if self.empty_divisor(sums).is_some() {
+            // `count()[1h] / count()[5m]` grows as traffic falls, and is not back when the last of it has gone.
+            let tendency = (self.count(sums) > 0).then(|| judge::tendency(&self.statistic, sums));
+            let is_beyond = tendency.is_some_and(|it| it.is_infinite() && self.limit.is_across(it));
+            return Finding::Undefined(if is_beyond {
+                Undefined::OutOfDomain
+            } else {
+                Undefined::TooFewRecords
+            });
         }
         match judge::value(&self.statistic, sums, self.limit.threshold()) {
             Ok(value) if self.limit.is_across(value) => Finding::Across(value),
             Ok(value) => Finding::Safe(value),
+            // A group goes on firing while it is out of its domain. One whose traffic has ended would do so for ever.
+            Err(_) if sums.iter().all(|sum| *sum == 0) => Finding::Undefined(Undefined::TooFewRecords),
             Err(reason) => Finding::Undefined(reason),
         }
     }

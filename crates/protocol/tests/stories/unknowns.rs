@@ -28,6 +28,21 @@ fn a_key_goes_on_firing_when_its_last_success_has_gone() {
     }
 }
 
+/// The first value is then 0/0, and the second is infinite.
+#[test]
+fn a_key_whose_traffic_has_ended_does_not_go_on_firing() {
+    for value in ["sum(status < 500) / sum(status < 500) ^ 2", "1 / sum(status < 500)"] {
+        let mut stage = settled(1, &format!("value = '{value}'\nabove = 0.5\n"));
+        stage.customers.iter_mut().for_each(|customers| customers.clear());
+        for (sums, status) in [([100, 1], "FIRING"), ([100, 0], "FIRING"), ([0, 0], "SAFE")] {
+            stage.set(1, "cove", sums);
+            stage.run(6_000);
+            assert_eq!(stage.answer_for("cove"), Some(status), "{value} with {sums:?}");
+        }
+        assert_eq!(stage.stored_alerts(), 0);
+    }
+}
+
 #[test]
 fn a_key_that_was_only_pending_leaves_no_state_behind() {
     let mut stage = settled(1, &format!("{ERRORS}for = '5s'"));

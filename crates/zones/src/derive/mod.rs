@@ -80,6 +80,11 @@ pub(crate) fn zone(condition: &Condition, reference: &[i128]) -> Option<Zone> {
 
 /// Takes the bound on curvature as an argument, so that a test can show that a wrong one is caught.
 pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: Bound) -> Option<Zone> {
+    // While only a later window is empty, records that enter the first can take the value beyond any limit.
+    let has_its_records = condition.count(reference) >= condition.least_records().into();
+    if has_its_records && condition.empty_divisor(reference).is_some_and(|index| index > 0) {
+        return None;
+    }
     let zone = zone_for(condition, reference, condition.judge(reference).side()?, bound)?;
     (zone.margin(1.0, &vec![0; reference.len()]) > 0.0).then_some(zone)
 }

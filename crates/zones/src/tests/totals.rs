@@ -109,6 +109,19 @@ fn a_burn_rate_keeps_its_zone_right_up_to_the_limit_however_traffic_grows() {
 }
 
 #[test]
+fn a_ratio_that_grows_as_its_divisors_window_empties_is_not_back_once_it_has() {
+    let formula = Total(0).binary(Div, Total(1));
+    let drop = Statistic::Totals { decimals: vec![0; 2], formula, divisors: vec![1] };
+    let (above, below) = (condition(&drop, Limit::Above(20.0)), condition(&drop, Limit::Below(2.0)));
+    let too_few = Finding::Undefined(Undefined::TooFewRecords);
+    assert_eq!(above.judge(&[70, 0]), Finding::Undefined(Undefined::OutOfDomain));
+    assert!(above.may_hide_a_crossing(&[70, 0]) && above.zone(&[0, 0]).is_none());
+    assert_eq!([above.judge(&[0, 0]), below.judge(&[70, 0])], [too_few; 2]);
+    // A customer that has gone quiet has no share of errors in the short window, and so no burn rate.
+    assert_eq!(condition(&burn_rate(), Limit::Above(14.4)).judge(&[70, 70, 0, 0]), too_few);
+}
+
+#[test]
 fn a_ratio_to_a_window_with_no_records_has_a_zone_until_it_has_one() {
     let formula = Total(1).binary(Div, Total(0));
     let drop =
