@@ -212,7 +212,8 @@ impl RuleEntry {
         let silence_fires =
             is_keyed && matches!(condition.judge(&vec![0; condition.dims()]), Finding::Across(_));
         let forget_after_ms = match &self.forget_after {
-            Some(text) if silence_fires => duration_ms(text)?,
+            // No ticks at all would mean that silence cannot fire, and then no key is ever said to be forgotten.
+            Some(text) if silence_fires => duration_ms(text)?.max(TICK_MS),
             Some(text) => {
                 let message =
                     "`forget_after` is for a rule with a field in `by` that fires on an empty window";

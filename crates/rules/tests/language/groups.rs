@@ -66,6 +66,7 @@ fn a_silent_key_is_remembered_only_if_silence_can_fire() {
     assert_eq!(remembered("above = 5").forget_after_ticks, 0);
     assert_eq!(remembered("below = 5").forget_after_ticks, 36_000);
     assert_eq!(remembered("below = 5\nforget_after = '10s'").forget_after_ticks, 100);
+    assert_eq!(remembered("below = 5\nforget_after = '0s'").forget_after_ticks, 1);
 }
 
 #[test]
