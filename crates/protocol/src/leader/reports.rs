@@ -47,6 +47,7 @@ impl Leader {
 
     /// A keyed rule's sections name their session and number themselves, so they can be taken from any report.
     fn take_keyed(&mut self, now: Now, site: SiteId, report: &mut Report) {
+        self.transfers.follow_process(site, report.process.incarnation);
         let mut sections = std::mem::take(&mut report.keyed);
         for (index, running) in self.running.iter_mut().enumerate().filter(|(_, it)| it.rule.is_keyed()) {
             let Some(monitored) = running.monitored_at(site, &self.scopes) else { continue };
@@ -65,6 +66,8 @@ impl Leader {
                     section.answer = whole.answer.or(section.answer);
                 }
             }
+            // A site that says it has no such part announces nothing. The number may be an earlier process's.
+            section.pieces.retain(|piece| piece.length > 0);
             keyed.monitor.take_section(site, report, section);
         }
     }

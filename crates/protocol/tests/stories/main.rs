@@ -16,6 +16,7 @@ mod message_sizes;
 mod old_keys;
 mod pages;
 mod regions;
+mod restarts;
 mod room;
 mod stage;
 mod storms;

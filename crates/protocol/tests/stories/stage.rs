@@ -320,6 +320,11 @@ impl Stage {
 
     /// A site's process is replaced by one that has all of its records, but remembers no past tick.
     pub fn restart(&mut self, site: usize) {
+        self.restart_with(site, false);
+    }
+
+    /// The same, but the process may first seal the last 3 s again, as one does that finds batches of them in its log.
+    pub fn restart_with(&mut self, site: usize, replays: bool) {
         self.sites[site] = Site::new(Boot {
             incarnation: self.now_ms,
             tick: self.now().tick(),
@@ -332,6 +337,8 @@ impl Stage {
             rules: self.store.rules.set.clone(),
         });
         self.sites[site].set_reminder(self.reminders[site].clone());
+        let now = self.now();
+        (1..=30).rev().filter(|_| replays).for_each(|age| self.seal_at(site..=site, now, now.tick() - age));
         self.redial(site);
     }
 
@@ -430,7 +437,11 @@ impl Stage {
     }
 
     fn seal(&mut self, now: Now, tick: Tick) {
-        for (index, site) in self.sites.iter_mut().enumerate() {
+        self.seal_at(0..=2, now, tick);
+    }
+
+    fn seal_at(&mut self, sites: std::ops::RangeInclusive<usize>, now: Now, tick: Tick) {
+        for (index, site) in self.sites.iter_mut().enumerate().filter(|(index, _)| sites.contains(index)) {
             let (window, growth) = (&mut self.windows[index], self.growth[index]);
             *window = [window[0] + growth[0], window[1] + growth[1]];
             if self.stalled == Some(index) {

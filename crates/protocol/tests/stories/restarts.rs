@@ -1,0 +1,41 @@
+//! A site restarts while the leader is fetching something large from it.
+
+use safezone_protocol::message::keyed::{Part, Piece};
+
+use crate::floods::{ERRORS, junk};
+use crate::stage::{KEYED_CONFIG, Stage};
+
+/// The next process is asked the same query, and its answer has other bytes: it lacks the older ticks.
+/// In the earlier restarts, it is the query that was on its way.
+#[test]
+fn a_site_that_restarts_while_its_answer_is_fetched_does_not_hold_up_the_rule() {
+    let config = |groups| format!("lease = '4s'\n{KEYED_CONFIG}{ERRORS}for = '24s'\nmax_groups = {groups}");
+    for restart_ms in [350, 300, 250, 100] {
+        let mut stage = Stage::with_config(1, &config(4_000));
+        for nth in 0..1_500 {
+            let sums = [[25, 25], [60, 0], [300 + 3_777 * nth as i128, 0]];
+            (0..3).for_each(|site| stage.set(site, &junk(nth, 8), sums[site]));
+        }
+        stage.set(0, "failing", [100, 100]);
+        stage.run_to(9.3);
+        stage.apply_rules(&config(4_001));
+        stage.run(restart_ms);
+        stage.restart_with(2, true);
+        stage.run(1_000);
+        assert_eq!(stage.answer_for("acme"), Some("SAFE"), "after a restart at {restart_ms} ms");
+    }
+}
+
+/// A fetch that was meant for a site's last process reaches the next, whose numbers are lower.
+#[test]
+fn a_site_does_not_owe_an_update_that_it_says_it_does_not_have() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.forgery = Some(|report| {
+        let gone = Piece { part: Part::Update(57), length: 0, offset: 0, bytes: Vec::new() };
+        report.keyed.iter_mut().for_each(|(_, section)| section.pieces.push(gone.clone()));
+    });
+    stage.run(5_000);
+    stage.forgery = None;
+    let story = stage.run(10_000);
+    assert!(!story.contains("probe") && !stage.was_uncertain_since(5.0), "{story}");
+}
