@@ -1,11 +1,16 @@
 # `tail` leaves out new lines of a damaged log that it cannot tell from old ones
 
-**Open.** It is what is left of [`tail` losing its place](bug-tail-loses-its-place.md).
+**Open.** It is what is left of [`tail` losing its place](bug-tail-loses-its-place.md). Most of it is now [fixed](bug-tail-ignores-the-order-of-lines.md).
 
-**How it shows.** A log loses its end, and the server writes new lines before `tail` looks. If the lines have no times and are of very few kinds, `tail` goes on at its old offset, and leaves out the new lines before that.
-It does the same, with a warning, if a log without times keeps fewer than eight lines, or if all that a log keeps was sent over two million lines ago, or by an older release.
+**How it shows.** A log without times loses its end, and the server writes new lines before `tail` looks. Those at the start that are the same as the lost lines in their places are left out. With two kinds of line that is one line on average, and with one kind it is all that fill the gap.
 
-**Why it is open.** Where lines are all alike, a log that lost 100 lines and gained 10 is the same file as one that lost 90, so no fix is possible. Knowing lines [in their order](bug-tail-takes-new-lines-for-old.md) mends it for logs with
-more variety. Following the whole order, and not eight lines at a time, would reach logs with fewer kinds of line, and was not tried. A time in each line avoids it.
+**Why no fix is possible for that.** A log that lost 100 lines and gained 10, of which the first two are the same as the first two lost, is byte for byte the log that lost 98 and gained 8. The test checks that of its own two files.
+One has 10 new lines and the other 8, so whatever `tail` does is wrong for one of them.
 
-**Test.** `new_lines_count_after_a_log_with_two_kinds_of_line_has_lost_its_end` is expected to fail.
+**What else is left out.** `tail` goes on at its old offset if it has no record of what the log keeps: that was sent over two million lines ago, or by an older release, or before `tail` first ran.
+The record is bounded, and without one a kept line and a new one differ in nothing. It does the same if a log without times keeps under 4 KiB, or fewer lines than it takes to know their order.
+Sending such a file again would count old lines twice, and without times the site cannot turn any away as late. A power loss causes none of this, since `tail` syncs what it sends.
+
+**It is not silent.** `tail` warns in each case that new lines may be left out, and gives the offset. The one exception is a log that has grown past its old end, and has just the same last 1,024 bytes before it. A time in each line avoids all of it.
+
+**Test.** `new_lines_count_after_a_log_with_two_kinds_of_line_has_lost_its_end` is expected to fail. 98 of its 100 new lines count, where none did.

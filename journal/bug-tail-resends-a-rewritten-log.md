@@ -8,8 +8,12 @@
 `tail` sends them, because a line that is left out is lost for good, while one that is sent twice is bounded by `max_age` and comes with a warning.
 `a_file_of_as_many_new_lines_that_is_moved_over_the_log_is_sent` requires that.
 
-**What could still be mended.** An edit that only masks is recognised by comparing the two files. If `tail` was stopped, or the edit was written into the same file, the old one is gone, and the log is sent again. Keeping the words of the last lines in the state would help, and was not tried.
-A mask that takes away only what most lines share, such as a proxy's address, looks like a new round of probes, and so that log is sent again too.
-By reading, lines are also sent again if an edit changes the first 4 KiB of a log whose lines mostly repeat, or if a trimmed copy is written over the log so slowly that `tail` sees it half done.
+**What is mended.** An edit that only masks is recognised, [now also if `tail` was stopped or the edit was written into the same file](bug-tail-resends-a-masked-log.md).
+
+**The other cases that are sent again.** Each is also what a new log can look like, so the same argument holds. All come with a warning.
+
+- A mask has digits, or takes away only what most lines share, such as a proxy's address. So does a new round of probes, with its time.
+- An edit changes the first 4 KiB of a log whose lines mostly repeat. A new log has the same lines.
+- An edited copy is written over the log so slowly that `tail` sees it half done. `tail` could wait until the file is still, but a busy log that was emptied never is, and its lines would be late.
 
 **Test.** `a_log_in_which_every_line_was_rewritten_is_not_sent_again` is expected to fail.

@@ -50,8 +50,16 @@ impl Ledger {
     /// Its lines, if they go on into `trail`, and new ones would not pass for them. They do not go on if an older release
     /// sent the trail.
     pub fn reaching(&self, trail: &Trail) -> Option<Known> {
+        Known::telling(&self.hashes()).filter(|known| known.has_all_of(trail))
+    }
+
+    /// The order of its lines, if they go on into `trail`, and are so alike that nothing else tells them from new ones.
+    pub fn in_order(&self, trail: &Trail) -> Option<Known> {
+        Known::in_order(&self.hashes()).filter(|known| known.has_all_of(trail))
+    }
+
+    fn hashes(&self) -> Vec<u32> {
         let files = [&self.older, &self.newer].map(|path| fs::read(path).unwrap_or_default());
-        let hashes = files.iter().flat_map(|bytes| bytes.as_chunks().0).copied().map(u32::from_le_bytes);
-        Known::telling(&Vec::from_iter(hashes)).filter(|known| known.has_all_of(trail))
+        files.iter().flat_map(|bytes| bytes.as_chunks().0).copied().map(u32::from_le_bytes).collect()
     }
 }

@@ -106,7 +106,7 @@ impl Source {
     /// The whole lines in up to `limit_bytes`. A line longer than a batch goes in pieces, which the site turns away and counts.
     pub fn read_lines(&mut self, offset: u64, limit_bytes: u64) -> io::Result<Vec<u8>> {
         let mut bytes = self.read(offset, limit_bytes)?;
-        let none = if bytes.len() as u64 == BATCH_BYTES { bytes.len() } else { 0 };
+        let none = if bytes.len() as u64 >= BATCH_BYTES { bytes.len() } else { 0 };
         bytes.truncate(memchr::memrchr(b'\n', &bytes).map_or(none, |at| at + 1));
         Ok(bytes)
     }

@@ -86,14 +86,14 @@ impl Trail {
 
 /// Some lines that were sent.
 pub struct Known {
-    /// A [`digest`] of each stretch of `span` lines, sorted.
+    /// The [`digests`] of each stretch of `span` lines, sorted.
     digests: Vec<u64>,
     span: usize,
 }
 
 impl Known {
     fn new(hashes: &[u32], span: usize) -> Self {
-        let mut digests: Vec<_> = hashes.windows(span).map(digest).collect();
+        let mut digests: Vec<_> = digests(hashes, span).collect();
         digests.sort_unstable();
         Self { digests, span }
     }
@@ -105,26 +105,30 @@ impl Known {
         Some(Self::new(hashes, span))
     }
 
-    fn contains(&self, stretch: &[u32]) -> bool {
-        self.digests.binary_search(&digest(stretch)).is_ok()
+    /// The same if single lines come again and again, in stretches that are long enough not to, or else as long as can be.
+    pub fn in_order(hashes: &[u32]) -> Option<Self> {
+        let span = [1, TELLING_LINES, 8 * TELLING_LINES].into_iter().find(|&span| !recur(hashes, span));
+        (span != Some(1)).then(|| Self::new(hashes, span.unwrap_or(MAX_LINES / 2)))
+    }
+
+    fn contains(&self, digest: u64) -> bool {
+        self.digests.binary_search(&digest).is_ok()
     }
 
     pub fn has_all_of(&self, trail: &Trail) -> bool {
-        Vec::from(trail.0.clone()).windows(self.span).all(|stretch| self.contains(stretch))
+        digests(&Vec::from(trail.0.clone()), self.span).all(|digest| self.contains(digest))
     }
 
     /// Where the last run of these lines ends within `bytes`. One at the very start may be short.
     /// Also gives how far the file has been read, if it ends before `bytes` does.
     pub fn last_run(&self, source: &mut Source, bytes: Range<u64>) -> io::Result<(Option<u64>, Option<u64>)> {
         let (mut run, mut found, mut read) = (TELLING_LINES, None, bytes.start);
-        let mut stretch = Vec::new();
+        let mut push = rolling_digest(self.span);
         each_line(source, bytes.start, |hash, end| {
             read = end;
-            stretch.push(hash);
-            if stretch.len() == self.span {
-                run = if self.contains(&stretch) { run + 1 } else { 0 };
+            if let Some(digest) = push(hash) {
+                run = if self.contains(digest) { run + 1 } else { 0 };
                 found = if run >= TELLING_LINES && end <= bytes.end { Some(end) } else { found };
-                stretch.remove(0);
             }
             end < bytes.end
         })?;
@@ -134,14 +138,29 @@ impl Known {
 
 /// Whether more than a few of the newest stretches of `span` lines are in the older half too.
 fn recur(hashes: &[u32], span: usize) -> bool {
-    let newest = hashes[hashes.len() - MAX_LINES.min(hashes.len() / 4)..].windows(span).map(digest);
-    let mut fresh: HashSet<u64> = newest.clone().collect();
-    hashes[..hashes.len() / 2].windows(span).for_each(|stretch| _ = fresh.remove(&digest(stretch)));
-    16 * newest.clone().filter(|it| !fresh.contains(it)).count() > newest.len()
+    let newest = Vec::from_iter(digests(&hashes[hashes.len() - MAX_LINES.min(hashes.len() / 4)..], span));
+    let mut fresh: HashSet<u64> = newest.iter().copied().collect();
+    digests(&hashes[..hashes.len() / 2], span).for_each(|digest| _ = fresh.remove(&digest));
+    16 * newest.iter().filter(|it| !fresh.contains(it)).count() > newest.len()
 }
 
-fn digest(hashes: &[u32]) -> u64 {
-    hashes.iter().fold(0, |all, &hash| all.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(hash.into()))
+/// A hash of each stretch of `span` lines.
+fn digests(hashes: &[u32], span: usize) -> impl Iterator<Item = u64> {
+    hashes.iter().copied().filter_map(rolling_digest(span))
+}
+
+/// Takes the hash of one line after another, and gives that of the last `span` once there are so many.
+fn rolling_digest(span: usize) -> impl FnMut(u32) -> Option<u64> {
+    const FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+    let oldest_factor = (0..span).fold(1, |power: u64, _| power.wrapping_mul(FACTOR));
+    let (mut stretch, mut digest) = (VecDeque::new(), 0u64);
+    move |hash| {
+        stretch.push_back(u64::from(hash));
+        let oldest = if stretch.len() > span { stretch.pop_front().unwrap_or_default() } else { 0 };
+        digest = digest.wrapping_mul(FACTOR).wrapping_add(hash.into());
+        digest = digest.wrapping_sub(oldest.wrapping_mul(oldest_factor));
+        (stretch.len() == span).then_some(digest)
+    }
 }
 
 /// Shows `visit` the hash and the end of each line from `start` on, for as long as it answers true.

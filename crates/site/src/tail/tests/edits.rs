@@ -163,11 +163,55 @@ fn new_lines_count_after_a_log_without_times_has_lost_more_than_its_remembered_l
     assert_eq!(counted_after_a_long_cut(5000), 100);
 }
 
-/// A known issue: any few lines in a row may be old ones.
+/// A known issue: the first two new lines are the same as the first two lost ones. So this is the very file that a log
+/// leaves which has kept two lines more, and gained two fewer.
 #[test]
 #[should_panic(expected = "new lines were left out")]
 fn new_lines_count_after_a_log_with_two_kinds_of_line_has_lost_its_end() {
+    assert_eq!(items(0..5000, 2) + &items(20_000..20_100, 2), items(0..5002, 2) + &items(20_002..20_100, 2));
     assert_eq!(counted_after_a_long_cut(2), 100, "new lines were left out");
+}
+
+#[test]
+fn new_lines_count_however_few_kinds_of_line_a_cut_log_has() {
+    for (kinds, kept) in [2, 20, 5000].into_iter().flat_map(|it| [(it, 2000), (it, 5100), (it, 5995)]) {
+        for (first_new, is_in_flight) in [(7000, false), (8000, false), (9000, true)] {
+            let (mut bench, mut running) = Bench::having_sent(items(0..5800, kinds));
+            bench.write("log", items(5800..6000, kinds));
+            bench.send_one(&mut running);
+            if !is_in_flight {
+                running.advance();
+                running.save().unwrap();
+            }
+            bench.cut(items(0..kept, kinds).len());
+            bench.write("log", items(first_new..first_new + 300, kinds));
+            // Nothing tells a new line from the lost one in whose place it is, if it and all before it are the same.
+            let item = |nth| items(nth..nth + 1, kinds);
+            let same = (0..6000 - kept).take_while(|nth| item(kept + nth) == item(first_new + nth)).count();
+            let case = format!("{kinds} kinds, {kept} kept, from {first_new}");
+            assert_eq!(bench.count(&mut bench.start()), 6300 - same, "{case}");
+        }
+    }
+}
+
+#[test]
+fn errors_count_after_a_log_of_little_but_successes_has_lost_its_end() {
+    let line = |nth| if items(nth..nth + 1, 300) == "/item/0\n" { "500\n" } else { "200\n" };
+    let (mut bench, _) = Bench::having_sent(String::from_iter((0..20_000).map(line)));
+    bench.cut(4 * 19_000);
+    bench.write("log", "500\n".repeat(100));
+    assert!((20_099..=20_100).contains(&bench.count(&mut bench.start())));
+}
+
+#[test]
+fn a_cut_is_noticed_although_the_last_batch_is_in_its_place_again() {
+    let (mut bench, mut follower) = Bench::having_sent(items(0..3000, 2));
+    bench.write("log", "/item/0\n");
+    bench.drain(&mut follower);
+    follower.save().unwrap();
+    bench.cut(items(0..2950, 2).len());
+    bench.write("log", "/item/2\n".repeat(50) + "/item/0\n");
+    assert_eq!(bench.count(&mut bench.start()), 3052);
 }
 
 #[test]
@@ -217,6 +261,17 @@ fn a_new_round_of_probes_that_is_moved_over_the_last_is_no_masked_log() {
     assert_eq!(bench.count(&mut follower), 200);
 }
 
+#[test]
+fn a_round_of_probes_that_all_fail_is_no_masked_log() {
+    for is_running in [false, true] {
+        let healthy = (0..100).map(|host| format!("1500,host{host},{}ms\n", 20 + host));
+        let (mut bench, running) = Bench::having_sent(String::from_iter(healthy));
+        bench.write("copy", String::from_iter((0..100).map(|host| format!("1501,host{host},timeout\n"))));
+        bench.rename("copy", "log");
+        assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 200);
+    }
+}
+
 /// Requests as nginx logs them. Those before `masked_until` have lost their addresses.
 fn requests(numbers: std::ops::Range<u32>, masked_until: u32) -> String {
     let line = |number: u32| {
@@ -246,14 +301,41 @@ fn a_log_in_which_every_line_was_masked_is_not_sent_again() {
 }
 
 #[test]
+fn a_log_that_was_masked_in_place_or_while_it_was_down_loses_and_doubles_no_line() {
+    let ways = ["by a copy", "in place", "in place while it runs", "and rotated"];
+    for (way, banner) in ways.into_iter().flat_map(|way| [(way, ""), (way, "banner\n")]) {
+        for (sent, has_arrived) in [(3000, true), (2995, true), (2995, false), (1000, false)] {
+            let mut bench = Bench::new();
+            bench.write("log", format!("{banner}{}", requests(0..500, 0)));
+            let mut running = bench.start();
+            bench.write("log", requests(500..sent, 0));
+            bench.drain(&mut running);
+            bench.write("log", requests(sent..3000, 0));
+            _ = if has_arrived { bench.send_one(&mut running) } else { running.next().is_ok() };
+            let name = if way.starts_with("in place") { "log" } else { "copy" };
+            std::fs::write(bench.path(name), format!("{banner}{}", requests(0..3050, 3050))).unwrap();
+            bench.rename(name, if way == "and rotated" { "log.1" } else { "log" });
+            if way == "and rotated" {
+                std::fs::remove_file(bench.path("log")).unwrap();
+            }
+            bench.write("log", requests(3050..3100, 0));
+            let mut follower = if way.ends_with("runs") { running } else { bench.start() };
+            assert_eq!(bench.count(&mut follower), 2600, "{way}, {banner:?}, {sent}, {has_arrived}");
+        }
+    }
+}
+
+#[test]
 fn a_file_of_as_many_new_lines_that_is_moved_over_the_log_is_sent() {
     for (first, second) in
         [(requests(0..100, 0), requests(100..200, 200)), (numbered(0..100), numbered(100..200))]
     {
-        let (mut bench, mut follower) = Bench::having_sent(first);
-        bench.write("copy", second);
-        bench.rename("copy", "log");
-        assert_eq!(bench.count(&mut follower), 200);
+        for is_running in [false, true] {
+            let (mut bench, running) = Bench::having_sent(&first);
+            bench.write("copy", &second);
+            bench.rename("copy", "log");
+            assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 200);
+        }
     }
 }
 
