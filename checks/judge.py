@@ -326,7 +326,8 @@ def lasting_sides(truth, rule):
     events = truth.alert(rule, ()).events
     for event, following in zip(events, events[1:]):
         side, deadline = event["status"]["status"], event["at"] + PROMISE_MS
-        if side != "UNCERTAIN" and deadline <= following["at"] and truth.coordinators_can_work(event["at"], deadline):
+        # A receiver may hear of the next change before a stream does. Two beats are just 3 s, so that is often within a moment of the deadline.
+        if side != "UNCERTAIN" and deadline <= following["status"]["changed_at_unix_ms"] and truth.coordinators_can_work(event["at"], deadline):
             yield side, event["at"], deadline
 
 
