@@ -40,7 +40,7 @@ pub async fn follow(member: Member, keys: Keys, copy: SharedCopy) {
 }
 
 async fn watch(member: &Member, keys: &Keys, copy: &SharedCopy, failing: &mut bool) -> anyhow::Result<()> {
-    let mut writes = member.watch(keys.head()).await?;
+    let (mut writes, _wanted) = member.watch(keys.head()).await?;
     let mut silent_looks = 0;
     while silent_looks < SILENT_LOOKS_MAX {
         match timeout(LOOK_EVERY, writes.chunk()).await {

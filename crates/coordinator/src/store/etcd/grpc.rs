@@ -14,6 +14,7 @@ use reqwest::tls::TlsInfo;
 use safezone_net::{NodeClient, now};
 use tokio::sync::watch;
 use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::messages::{
     CompactionRequest, RangeRequest, RangeResponse, TxnRequest, TxnResponse, WatchRequest,
@@ -126,10 +127,16 @@ impl Member {
     }
 
     /// A response that has a chunk once the watch has begun, and then another after each write to `key`.
-    pub async fn watch(&self, key: String) -> Result<reqwest::Response, Failure> {
-        let first = Ok::<_, std::io::Error>(frame(&WatchRequest::of(key))?);
-        let body = reqwest::Body::wrap_stream(stream::iter([first]).chain(stream::pending()));
-        timeout(CALL_TIMEOUT, self.send("Watch/Watch", body)).await.context("it does not answer")?
+    ///
+    /// The watch ends when both it and the guard are dropped. The connection keeps a call open for as long as its request
+    /// has not ended, even with nobody to read the response. See `a_watch_that_is_replaced_ends_in_etcd_too`.
+    pub async fn watch(&self, key: String) -> Result<(reqwest::Response, DropGuard), Failure> {
+        let (first, unwanted) =
+            (Ok::<_, std::io::Error>(frame(&WatchRequest::of(key))?), CancellationToken::new());
+        let guard = unwanted.clone().drop_guard();
+        let body = stream::iter([first]).chain(stream::pending().take_until(unwanted.cancelled_owned()));
+        let sending = timeout(CALL_TIMEOUT, self.send("Watch/Watch", reqwest::Body::wrap_stream(body)));
+        Ok((sending.await.context("it does not answer")??, guard))
     }
 
     async fn call<T: Message + Default>(&self, method: &str, request: &impl Message) -> Result<T, Failure> {

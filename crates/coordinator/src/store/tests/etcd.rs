@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use safezone_local::cluster::{Cluster, Node, Role, Spec};
+use safezone_local::cluster::{Cluster, Node, Role, Spec, wait_until};
 use tokio::time::timeout;
 
 use super::*;
@@ -45,6 +45,28 @@ async fn two_replicas() -> (Cluster, Author, Author) {
 pub async fn learns(replica: &Author, epoch: Epoch) {
     let mut copy = replica.store.watch_copy();
     timeout(SOON, copy.wait_for(|copy| copy.stored.epoch >= epoch)).await.unwrap().unwrap();
+}
+
+/// A calm fleet writes only every 10 s, so each of its watches is soon replaced for its silence.
+#[tokio::test]
+async fn a_watch_that_is_replaced_ends_in_etcd_too() {
+    let mut cluster = lay_out();
+    start(&mut cluster).await;
+    let _replica = replica(&cluster, 0, seed(4)).await;
+    let has_one_of_several = async || {
+        let scrape = cluster.http().get(format!("{}/metrics", cluster.url(Node::Etcd(0))));
+        let metrics = scrape.send().await.ok()?.text().await.ok()?;
+        let value = |name: &str| {
+            metrics.lines().find(|it| it.starts_with(name))?.rsplit(' ').next()?.parse::<u32>().ok()
+        };
+        let begun = value("grpc_server_started_total{grpc_method=\"Watch\"")?;
+        (begun > 1 && value("etcd_debugging_mvcc_watcher_total")? == 1).then_some(begun)
+    };
+    // The first look may fall between the start of the second call and the start of its watcher.
+    for _ in 0..2 {
+        wait_until("one watch is left", Duration::from_secs(30), has_one_of_several).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
 }
 
 #[tokio::test]
