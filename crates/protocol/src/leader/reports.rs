@@ -68,7 +68,8 @@ impl Leader {
             }
             // A site that says it has no such part announces nothing. The number may be an earlier process's.
             section.pieces.retain(|piece| piece.length > 0);
-            keyed.monitor.take_section(site, report, section);
+            let afford = &mut |items| self.effort.afford(now, site, items);
+            keyed.monitor.take_section(site, report, section, afford);
         }
     }
 

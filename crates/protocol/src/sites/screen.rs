@@ -22,6 +22,9 @@ const DEPOSE_GAP_MS: u64 = 600_000;
 /// A caveat's text goes into the store and into pages.
 const MAX_CAVEAT_BYTES: usize = 256;
 
+/// A promise has a floor for each goal, which is one of three sides of one of two limits. The leader keeps each rule's last.
+const MAX_FLOORS: usize = 6;
+
 /// What one coordinator believes of all sites. It outlives terms.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Screen {
@@ -48,6 +51,7 @@ impl Screen {
         let latest_start = Tick::at(now.unix_ms + 2 * MAX_LEAD_MS.unsigned_abs()).max(report.through + 1);
         report.process.boot_tick <= latest_start
             && report.keyed.iter().all(|(_, section)| Self::is_well_formed_section(section, report.through))
+            && report.samples.iter().flat_map(|it| &it.promise).all(|it| it.floors.len() <= MAX_FLOORS)
             && report.reminder.iter().all(Reminder::fits)
             && report.caveats.is_sorted_by(|a, b| a.0 < b.0)
             && report.uncounted.no_keys.is_sorted_by(|a, b| a.0 < b.0)

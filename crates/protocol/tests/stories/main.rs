@@ -9,6 +9,7 @@ mod floors;
 mod gone_fields;
 mod groups;
 mod hand_overs;
+mod hostile;
 mod keyed_waits;
 mod lookups;
 mod lost_store;

@@ -86,6 +86,14 @@ impl Statements {
         self.said_unwatched.hashes().map_or(0, <[u32]>::len)
     }
 
+    /// How many key numbers, hashes and sums there are. An update of any size may touch them all.
+    pub fn items(&self) -> usize {
+        self.numbers()
+            + self.hashes()
+            + self.refused.count().unwrap_or(KeySet::MAX_KEYS_EACH)
+            + self.sums.len()
+    }
+
     /// How many numbers it would need if it started anew. Keys with no records are then numbered last.
     pub fn numbers_needed(&self, dims: usize) -> usize {
         let named = self.by_number.iter().filter(|named| named.slot.is_some()).count();
