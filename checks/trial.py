@@ -205,5 +205,5 @@ def run(name, plan, binary, directory, seed, duration_s):
         Trial(record, cluster, receiver, network, plan, f"{name}/{seed}").run(duration_s)
         for node in cluster.nodes:
             if not node.is_alive():
-                record.add("trouble", what=f"{node.name} died by itself")
+                record.add("trouble", what=f"{node.name} died by itself, with status {node.child and node.child.poll()}")
         record.save(directory / "record.jsonl.gz")

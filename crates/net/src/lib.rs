@@ -11,5 +11,7 @@ mod security;
 mod socket;
 
 pub use client::{Client, ClientArgs, ClientError, read_within};
-pub use process::{init_logging, machine_now, now, share_fleet_time, shutdown_signal};
+pub use process::{
+    daemon_shutdown_signal, init_logging, machine_now, now, share_fleet_time, shutdown_signal,
+};
 pub use security::{NodeClient, Scope, Security, SecurityArgs, TokenName};

@@ -91,6 +91,18 @@ pub fn shutdown_signal() -> CancellationToken {
     shutdown
 }
 
+/// The same for a daemon, which also lives through SIGHUP. A terminal that closes sends that, and so do scripts that rotate logs or
+/// reload Prometheus. By default it would end the process without a line in the log.
+pub fn daemon_shutdown_signal() -> CancellationToken {
+    let mut hangups = signal(SignalKind::hangup()).expect("SIGHUP can be handled");
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::info!("ignoring SIGHUP; SIGTERM stops this process");
+        }
+    });
+    shutdown_signal()
+}
+
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;

@@ -72,7 +72,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     anyhow::ensure!(args.max_body_size <= ByteSize::mib(256), "--max-body-size may be at most 256MiB");
     let runtime = Builder::new_multi_thread().worker_threads(args.threads.get()).enable_all().build()?;
     let entered = runtime.enter();
-    let shutdown = safezone_net::shutdown_signal();
+    let shutdown = safezone_net::daemon_shutdown_signal();
     let security = args.security.load()?;
     let mut registry = Registry::default();
     let traffic = Traffic::register(&mut registry);

@@ -3,9 +3,10 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use safezone_lab::cluster::{Cluster, Role, Spec};
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 
 use crate::harness::BINARY;
 
@@ -28,6 +29,19 @@ async fn promtool_finds_no_fault_in_the_metrics_of_a_site_a_leader_or_a_standby(
         assert!(metrics.contains("# TYPE safezone_link_messages_total counter\n"), "{metrics}");
         fs::write(&scraped, metrics)?;
         passes(Command::new("promtool").args(["check", "metrics"]).stdin(File::open(&scraped)?))?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_coordinator_and_a_site_live_through_a_hangup() -> Result<()> {
+    let mut cluster =
+        Cluster::start(Spec::new(BINARY, include_str!("../../../../deploy/safezone.toml"), 1)).await?;
+    for node in [Node::Coordinator(0), Node::Site(0)] {
+        passes(Command::new("sh").args(["-c", &format!("kill -HUP {}", cluster[node].entry.pid)]))?;
+        let has_noted = async || cluster[node].log_tail().contains("ignoring SIGHUP").then_some(());
+        wait_until("it has logged the signal", Duration::from_secs(30), has_noted).await?;
+        cluster.answering(node).await?;
     }
     Ok(())
 }

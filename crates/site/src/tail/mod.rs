@@ -52,7 +52,7 @@ pub struct TailArgs {
 
 /// Follows the log until SIGTERM or SIGINT, or until the site refuses in a way that asking again cannot mend.
 pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
-    let stop = safezone_net::shutdown_signal();
+    let stop = safezone_net::daemon_shutdown_signal();
     let client = args.site.client()?;
     let cannot_keep = || format!("cannot keep --state {}", args.state.display());
     let _lock = files::lock(&args.state.with_added_extension("lock")).with_context(cannot_keep)?;
