@@ -73,11 +73,12 @@ impl Tokens {
                 [Scope::Ingest, Scope::Read, Scope::Admin].into_iter().find(|it| it.to_string() == scope)?;
             Some((scope, hash.to_ascii_lowercase(), name))
         };
-        let tokens =
-            (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()).map(|(number, line)| {
-                parse_line(line)
-                    .with_context(|| format!("line {number} is not ingest, read or admin and a SHA-256"))
-            });
+        // To put a `#` before a token must withdraw it. Were that a mistake in the file, the token would stay good.
+        let is_in_force = |line: &str| line.trim().chars().next().is_some_and(|first| first != '#');
+        let tokens = (1..).zip(text.lines()).filter(|(_, line)| is_in_force(line)).map(|(number, line)| {
+            parse_line(line)
+                .with_context(|| format!("line {number} is not ingest, read or admin and a SHA-256"))
+        });
         let tokens: Vec<_> = tokens.collect::<Result<_, _>>()?;
         anyhow::ensure!(!tokens.is_empty(), "it is empty");
         Ok(Self(tokens))
@@ -154,6 +155,16 @@ mod tests {
                 assert_eq!(check(needed, &format!("Bearer {held}-secret")), expected);
             }
         }
+    }
+
+    #[test]
+    fn a_token_that_is_commented_out_is_withdrawn() {
+        let text = format!("# {}{}", token_line(Read, "stolen", "old"), token_line(Read, "secret", "new"));
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, "Bearer stolen".parse().unwrap())]);
+        assert_eq!(
+            Tokens::parse(&text).unwrap().check(Read, &headers),
+            Err(Denial::Unknown { needed: Read })
+        );
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# A token that was commented out stayed good
+
+**Fixed.**
+
+**How it showed.** By reading how tokens are withdrawn. An operator in a hurry puts a `#` before a stolen token's line in `token-hashes.txt`. The node logged an error, and went on accepting that token.
+
+**Cause.** The line was a mistake in the file, and a node keeps the last good list.
+
+**Fix.** A line that begins with `#` is a comment. A list with any other mistake, or with no token at all, is still refused with an error in the log, since it may be half copied.
+
+**Test.** `a_token_that_is_commented_out_is_withdrawn`.
+
+**Cost.** None.
