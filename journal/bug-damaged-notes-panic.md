@@ -8,8 +8,8 @@
 
 **Fix.** Every use of the file, and closing it, ends in the same error, which says to restore the store or move it aside.
 
-**Test.** `lost_store::a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do`. It shows the panic only in a release build: in a debug build, redb looks at every page as it opens the file.
+**Test.** `lost_store::a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do`. The tests build redb without its debug assertions, with which it would look at every page as it opens the file.
 
 **Cost.** None.
 
-**Review.** The fix was read, and not attacked again. Its test fails without it only in a release build.
+**Review.** The fix was read, and not attacked again. Its test fails without it, in the profile that CI uses too.

@@ -8,3 +8,6 @@
 for a torn write, and started on the commit before, which was whole. Stopping the process by hand at that moment showed the same.
 
 **The fix.** The test makes two edits first, so that both commits have the note. It does the same damage, and asks for the same refusal.
+
+**Review.** That was as strict as before, which was not strict enough. After a stop that had not closed the file, the next start checks all of it and refuses it, with or without the fix that the test is for. So does any start in a debug build.
+The test now kills the coordinator after one edit, and closes the file itself. Only the fix can then make it pass.

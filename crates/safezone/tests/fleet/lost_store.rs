@@ -209,17 +209,11 @@ async fn a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do() {
     let has_note = |bytes: &[u8]| bytes.windows(13).any(|text| text == b"chart/minute/");
     let saved = async || fs::read(&store).ok().filter(|bytes| has_note(bytes));
     wait_until("a chart is saved", Duration::from_secs(60), saved).await.unwrap();
-    // If the process ends before it has closed the file, redb takes damage in the last commit alone for a torn write, and
-    // starts on the one before. So the note must be in both.
-    for label in ["rack=1", "rack=2"] {
-        run(&cluster, &["sites", "label", "site-0", label]);
-    }
-    // After a kill, the next start would check the whole file.
-    cluster[COORDINATOR].terminate();
-    let stat = format!("/proc/{}/stat", cluster[COORDINATOR].entry.pid);
-    let ended = async || fs::read_to_string(&stat).ok().is_none_or(|it| it.contains(") Z ")).then_some(());
-    wait_until("it has stopped", Duration::from_secs(60), ended).await.unwrap();
+    // The note's bytes are in the file before their commit is durable, which it is once a later one has been answered.
+    run(&cluster, &["sites", "label", "site-0", "rack=1"]);
     cluster[COORDINATOR].kill();
+    // Unless the file was closed, the next start checks all of it. A coordinator that is stopped often ends before that.
+    drop(redb::Database::open(&store).unwrap());
     let mut bytes = fs::read(&store).unwrap();
     let is_leaf = |page: &[u8]| page[0] == 1;
     bytes.chunks_mut(4096).filter(|page| is_leaf(page) && has_note(page)).for_each(|page| page.fill(0));
