@@ -20,4 +20,4 @@ The checker now refuses SAFE for such a group, and UNCERTAIN for any other.
 The sites push each such key, as they do one that fires. A standby of the release before answers UNCERTAIN for the other keys meanwhile.
 
 **Review.** Grouped formulas were run on real processes with healthy customers, which showed [a new bug](bug-healthy-group-with-no-value-pages.md). `safezone status` and the dashboard's overview
-did not name the groups that have no value, and now do unless the rule has another reason. The metrics have no count of them. Takeovers, missing sites and the pager's search for forgotten groups were read, and held.
+did not name the groups that have no value, and now do. They are [counted](bug-groups-with-no-value-are-not-counted.md) too. Takeovers, missing sites and the pager's search for forgotten groups were read, and held.

@@ -109,7 +109,7 @@ function Row({ rule, covered, points, nowMs }) {
       <span class="name">
         <strong>${rule.name}</strong>
         <${Detail} rule=${rule} nowMs=${nowMs} />
-        ${rule.groups && (lacksAValue || Object.values(rule.groups).some(Boolean)) && html`<${FirstGroups} rule=${rule} />`}
+        ${rule.groups && Object.values(rule.groups).some(Boolean) && html`<${FirstGroups} rule=${rule} />`}
       </span>
       <${Sparkline} points=${points} limit=${rule.limit} />
       <span class="value">
@@ -141,9 +141,10 @@ function Detail({ rule, nowMs }) {
   return html`<small class="brief"><${Formula} rule=${rule} /></small>`;
 }
 
-function GroupCount({ counts: { firing, partial, pending, unresolved } }) {
+function GroupCount({ counts: { firing, partial, pending, unresolved, out_of_domain } }) {
   const across = firing + partial;
   if (across === 0 && unresolved > 0) return html`<b>${count(unresolved, "group")}</b><small>page still open</small>`;
+  if (across + pending === 0 && out_of_domain > 0) return html`<b>${count(out_of_domain, "group")}</b><small>with no value</small>`;
   if (across + pending === 0) return html`<small>none firing</small>`;
   const note = across ? `firing${pending ? `, ${plain(pending)} pending` : ""}` : "pending";
   return html`<b>${count(across || pending, "group")}</b><small>${note}</small>`;

@@ -38,7 +38,8 @@ function mayLack(rule) {
 function lookOfRule(rule) {
   const own = lookOf(rule.current && { unresolved: rule.groups?.unresolved > 0, ...rule.current }, rule);
   if (rule.groups?.firing) return "FIRING";
-  return rule.groups?.pending && LOOKS.indexOf(own) > LOOKS.indexOf("PENDING") ? "PENDING" : own;
+  if (rule.groups?.pending && LOOKS.indexOf(own) > LOOKS.indexOf("PENDING")) return "PENDING";
+  return own === "CALM" && rule.groups?.out_of_domain ? "UNCERTAIN" : own;
 }
 
 /**

@@ -251,7 +251,7 @@ impl<'a> ServedRule<'a> {
         self.group_changes().map(|last| &last.group).collect()
     }
 
-    /// How many groups fire, have a partial finding that is across, are pending, and are unresolved.
+    /// How many groups fire, have a partial finding that is across, are pending, are unresolved, and have no value.
     pub fn group_counts(&self) -> GroupCounts {
         let (pending, unresolved) = (self.groups_pending().len(), self.groups_unresolved().len());
         let mut counts = GroupCounts { pending, unresolved, ..GroupCounts::default() };
@@ -259,6 +259,7 @@ impl<'a> ServedRule<'a> {
             match &last.status {
                 Status::Firing(_) => counts.firing += 1,
                 Status::Uncertain { partial: Some(found), .. } if found.across => counts.partial += 1,
+                status if status.is_out_of_domain() => counts.out_of_domain += 1,
                 Status::Safe(_) | Status::Uncertain { .. } => {}
             }
         }

@@ -91,6 +91,9 @@ pub struct GroupCounts {
     /// Those that are not across on the data at hand, and whose page stays open until they are SAFE.
     #[serde(default)]
     pub unresolved: usize,
+    /// Those that are UNCERTAIN because they are out of their formula's domain, as with errors and no successes.
+    #[serde(default)]
+    pub out_of_domain: usize,
 }
 
 /// How a rule is being watched.

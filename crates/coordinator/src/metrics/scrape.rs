@@ -168,6 +168,11 @@ impl Families {
             "Whether it would fire on the data at hand",
             partial.map(|it| f64::from(it.across)),
         );
+        add(
+            "safezone_rule_groups_out_of_domain",
+            "Its groups that are UNCERTAIN because they have no value",
+            groups.map(|counts| counts.out_of_domain as f64),
+        );
         add("safezone_rule_partial_value", "The value behind that finding", partial.and_then(|it| it.value));
         add(
             "safezone_rule_evidence_age_seconds",

@@ -85,6 +85,25 @@ async fn a_rule_is_not_safe_while_its_records_lack_their_key_at_every_site() -> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_that_has_no_value_is_counted_and_named_although_another_fires() -> Result<()> {
+    let config = "fields = { x.type = 'number', customer.type = 'string' }\n\
+        [[rule]]\nname = 'r'\nvalue = 'sum(x >= 500) / sum(x < 500)'\nby = ['customer']\nabove = 0.5\n";
+    let fleet = SmallFleet::start(Spec::new(BINARY, config, 1), &[]).await?;
+    let records = [("acme", 500), ("bolt", 500), ("bolt", 200)];
+    fleet
+        .send(0, records.map(|(name, x)| format!("{}\n", json!({"customer": name, "x": x}))).concat())
+        .await?;
+    let is_counted = |groups: &Value| groups["firing"] == 1 && groups["out_of_domain"] == 1;
+    fleet.until("/v1/rules", |it| is_counted(&it["rules"][0]["groups"])).await?;
+    let said = fleet.command(&["status"]);
+    assert!(said.contains("1 with no value") && said.contains("acme"), "{said}");
+    let scrape = fleet.cluster.http().get(format!("{}/metrics", fleet.cluster.url(Node::Coordinator(0))));
+    let metrics = scrape.send().await?.text().await?;
+    assert!(metrics.contains("safezone_rule_groups_out_of_domain{rule=\"r\"} 1"), "{metrics}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rule_or_a_region_with_no_site_is_not_safe() -> Result<()> {
     let fleet = start("by = ['site.region']").await?;
     let region = |name| format!("/v1/rules/r/group?site.region={name}");

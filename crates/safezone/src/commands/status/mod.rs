@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::{Context, ensure};
 use safezone_coordinator::client::Client;
 use safezone_coordinator::json::{
-    Coverage, GroupCounts, Groups, ReasonCode, Rule, RuleCoverage, RuleStatus, Rules, State,
+    Coverage, GroupCounts, Groups, Rule, RuleCoverage, RuleStatus, Rules, State,
 };
 use safezone_net::ClientArgs;
 use safezone_protocol::{Group, Tick};
@@ -70,9 +70,7 @@ async fn show(args: Args) -> anyhow::Result<()> {
         let mut rows = Vec::new();
         for rule in &running.rules {
             rows.push(row(rule, cover(rule), running.now_unix_ms));
-            let lacks_a_value =
-                rule.current.as_ref().is_some_and(|it| it.reason_code == Some(ReasonCode::OutOfDomain));
-            if rule.groups.is_some_and(|counts| counts != GroupCounts::default() || lacks_a_value) {
+            if rule.groups.is_some_and(|counts| counts != GroupCounts::default()) {
                 let path = format!("/v1/rules/{}/groups?show=active&limit={limit}", rule.name);
                 rows.extend(group_rows(rule, &client.get(&path).await?, running.now_unix_ms));
             }
@@ -148,12 +146,15 @@ fn limit(rule: &Rule) -> Option<String> {
     rule.above.map(|limit| format!("above {limit}")).or(rule.below.map(|limit| format!("below {limit}")))
 }
 
-fn count_groups(GroupCounts { firing, partial, pending, unresolved }: GroupCounts) -> Option<String> {
+fn count_groups(
+    GroupCounts { firing, partial, pending, unresolved, out_of_domain }: GroupCounts,
+) -> Option<String> {
     let counts = [
         (firing, "firing"),
         (partial, "firing on incomplete data"),
         (pending, "pending"),
         (unresolved, "with a page still open"),
+        (out_of_domain, "with no value"),
     ];
     let counts: Vec<_> = counts
         .iter()
