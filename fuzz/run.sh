@@ -17,6 +17,15 @@ cp access.log corpus/log_format
 gzip -c $samples/records.ndjson >corpus/gzip/records
 number=0
 while read -r line; do printf '%b' "$line" >corpus/expression/$((++number)); done <expressions.txt
+# One input for each conversation whose bytes the tests pin. Random bytes would seldom reach a report's last fields.
+python3 - ../crates/protocol/tests/wire/snapshots/*.snap <<'END'
+import sys
+conversations = [text for path in sys.argv[1:] for text in open(path).read().split("\n# ")[1:]]
+for number, text in enumerate(conversations):
+    frames = [bytes.fromhex(line) for line in text.splitlines()[1:]]
+    with open(f"corpus/wire/{number}", "wb") as seed:
+        seed.write(b"".join(len(frame).to_bytes(2, "little") + frame for frame in frames))
+END
 
 # Sanitizers need a nightly compiler, and the crates that are fuzzed have no unsafe code for them to watch.
 cp ../Cargo.lock .
