@@ -29,7 +29,7 @@ use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use safezone_protocol::timing::BEAT_STEP_TICKS;
 use safezone_protocol::{SiteId, TICK_MS, Tick};
-use safezone_rules::{Rule, RuleSet};
+use safezone_rules::RuleSet;
 pub use safezone_simnet::{PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES};
 use serde::{Deserialize, Serialize};
 
@@ -112,10 +112,8 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
     let mut truth = Truth::new(trace, &down, ways.iter().any(|options| options.paths().has_random_loss()))?;
     let protocols: Vec<_> = ways.iter().flat_map(|options| options.protocols.clone()).collect();
     let keyed: Vec<_> = (0..rules.rules().len()).filter(|&rule| rules.rules()[rule].is_keyed()).collect();
-    let has_own_sites =
-        |rule: &Rule| rule.sites.is_some() || rule.by.iter().any(|entry| entry.field().is_none());
     ensure!(
-        protocols.iter().all(|it| *it == Protocol::Floors) || !rules.rules().iter().any(has_own_sites),
+        protocols.iter().all(|it| *it == Protocol::Floors) || !rules.rules().iter().any(truth::has_own_sites),
         "only the protocol that ships can replay a rule that selects or groups sites by their labels"
     );
     let mut worlds: Vec<_> = ways.iter().flat_map(|options| worlds(&rules, shape, &fleet, options)).collect();

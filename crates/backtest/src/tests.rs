@@ -120,3 +120,26 @@ fn a_right_answer_is_not_accused_where_floating_point_would_cancel() {
     let report = &replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap().reports[0];
     assert_eq!((statuses(report), &report.broken_promises[..]), (vec![State::Safe], &[][..]));
 }
+
+#[test]
+fn a_rule_for_each_site_is_judged_by_that_sites_own_records() {
+    let config = "window = '5s'\n[fields]\nms = { type = 'number' }\n\
+                  [[rule]]\nname = 'slow'\nvalue = 'mean(ms)'\nabove = 100\nby = ['site.name']";
+    let folder = tempfile::tempdir().unwrap();
+    let paths = [150, 0].map(|later_ms| {
+        let path = folder.path().join(later_ms.to_string());
+        let line = |second| {
+            format!(
+                "{{\"time\": {}, \"ms\": {}}}\n",
+                1_800_000_000 + second,
+                later_ms * i32::from(second > 15)
+            )
+        };
+        std::fs::write(&path, (0..40).map(line).collect::<String>()).unwrap();
+        path
+    });
+    let mut logs =
+        Logs::open(Arc::new(RuleSet::parse(config).unwrap()), &paths, &Default::default()).unwrap();
+    let report = &replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap().reports[0];
+    assert_eq!((&report.broken_promises[..], report.alert_delays_ms.len()), (&[][..], 1));
+}

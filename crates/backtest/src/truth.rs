@@ -36,7 +36,7 @@ pub(super) struct Truth {
     lease_ms: u64,
     /// For each keyed rule, the ledger's number for each of the trace's keys.
     numbers: Vec<Vec<u32>>,
-    /// Only a site that goes down may be left out of a cut, so only those need sums of their own.
+    /// Only the sites that may be left out of a cut need sums of their own: those that go down, or all if a rule picks among them.
     pub fallible: BTreeSet<u32>,
 }
 
@@ -59,7 +59,10 @@ impl Truth {
             // The loss of a leader excuses nothing, so the checker need not know of the standbys.
             ..Record::new(sites, 1, Ledger::new(&[trace.rules().source()])?)
         };
-        let fallible: BTreeSet<u32> = down.iter().flatten().copied().collect();
+        let mut fallible: BTreeSet<u32> = down.iter().flatten().copied().collect();
+        if trace.rules().rules().iter().any(has_own_sites) {
+            fallible.extend((0..).take(sites));
+        }
         if has_random_loss {
             // A partial finding may then leave out any site. The checker must know that each has input whose sums
             // were not kept, or it would hold the finding's value against that of the whole fleet.
@@ -122,11 +125,10 @@ impl Truth {
             broken, late_under_loss, mut alert_delays_ms, partial_delays_ms, waited_delays_ms, ..
         } = promises::check_replay(&self.record, &left_out);
         alert_delays_ms.extend(partial_delays_ms.into_iter().chain(waited_delays_ms));
+        let down: BTreeSet<usize> = self.outages().filter_map(|fault| fault.kind.site()).collect();
         let dropped = changes.iter().filter_map(|change| {
-            let site = change.left_out.iter().find(|site| !self.fallible.contains(site))?;
-            let has_own_sites =
-                self.oracles().any(|it| it.rule.name == change.rule && it.rule.sites.is_some());
-            (!has_own_sites)
+            let site = change.left_out.iter().find(|site| !down.contains(&(**site as usize)))?;
+            (!self.oracles().any(|it| it.rule.name == change.rule && has_own_sites(it.rule)))
                 .then(|| format!("epoch {} leaves out site {site}, which was never down", change.epoch))
         });
         // The checker gives a fleet 3 s to come up. Here every site is up from the start.
@@ -170,6 +172,11 @@ impl Truth {
         }
         polls
     }
+}
+
+/// Whether a rule selects or groups sites by their labels.
+pub(super) fn has_own_sites(rule: &safezone_rules::Rule) -> bool {
+    rule.sites.is_some() || rule.by.iter().any(|entry| entry.field().is_none())
 }
 
 /// What a site sends in the tick before it goes down may be lost, so its outage counts from that tick's start.
