@@ -14,4 +14,4 @@ The checkpoint says which pages are withheld, so the next leader goes on waiting
 **The test.** `a_resolution_from_a_backup_waits_for_as_long_as_its_rule_is_uncertain` and `a_withheld_resolution_holds_up_no_other_key_and_is_not_lost_behind_it`.
 The randomised test of the pager now also runs with long stops, and held for 300 seeds.
 
-**What it cost.** A stored page has a new field, `is_withheld`. An earlier release ignores it, and sends the page. After a long stop with an intact store, [a resolution can be late or lost](bug-long-stop-looks-like-a-backup.md).
+**What it cost.** A stored page has a new field, `is_withheld`. An earlier release ignores it, and sends the page. After a long stop with an intact store, [a resolution could be late or lost](bug-long-stop-looks-like-a-backup.md), until the sites kept bookmarks.

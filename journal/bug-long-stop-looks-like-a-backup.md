@@ -1,17 +1,22 @@
-# To the pager, a long stop looks like a backup, and a backup of seconds ago like a restart
+# To the pager, a long stop looked like a backup, and a backup of seconds ago like a restart
 
-**Open.** No fix is possible with what the store and the sites now keep.
+**Fixed.** It came with [the fix for a backup's resolution](bug-backup-resolves-while-uncertain.md), and was never released. [One case is left](bug-long-stop-without-sites-looks-like-a-backup.md).
 
-**How it shows.** A resolution waits for a webhook, and every coordinator stops.
+**How it showed.** A resolution waited for a webhook, and every coordinator stopped.
 
-- If they stop for over 10 s, the resolution waits until its alert is SAFE, which for a group also takes its whole rule to be certain. If the alert fires first, the resolution is never sent. The webhook hears two firings, and holds the alert open.
-- If they start on a backup that is under 10 s old, the resolution is sent again with its old `id`. If another incident was paged within those seconds, that closes it until its next finding that is across.
+- If they stopped for over 10 s, the resolution waited until its alert was SAFE. If the alert fired first, it was never sent, and the webhook heard two firings.
+- If they started on a backup that was under 10 s old, the resolution was sent again, and closed any incident that had been paged within those seconds.
 
 **The cause.** An intact store after a long stop and a restored one hold the same bytes. With the one the resolution must be sent, and with the other it must not.
 
-**What was tried.** [Doubting every cold start](bug-restart-drops-a-waiting-resolution.md) lost resolutions at each restart. [Doubting none](bug-backup-repeats-a-resolution.md) closed pages during their incidents.
-Sending the resolution after the later incident would break the order of an alert's pages.
+**What was tried first.** [Doubting every cold start](bug-restart-drops-a-waiting-resolution.md) lost resolutions at each restart. [Doubting none](bug-backup-repeats-a-resolution.md) closed pages during their incidents.
 
-**What could fix it.** Sites keep the epoch of an alert that fires, which shows a backup for what it is, but only for rules that have waits or `recover_at`. Doing that for every rule would cost messages at each change. It has not been tried.
+**The fix.** No later page of an alert leaves until the delivery of its resolution is recorded. The leader now gives three sites a [bookmark](../crates/protocol/src/bookmarks.rs) of that record, which they save.
+After a cold start with a resolution waiting, it asks the sites for theirs. If one is later than the store's, the store is a backup, however young. If none is, and enough have answered, it is intact, however old.
 
-**The test.** `a_long_stop_of_every_coordinator_loses_no_resolution_that_was_waiting` and `a_resolution_from_a_backup_of_seconds_ago_waits_while_its_rule_is_uncertain` are expected to fail.
+**The test.** `a_long_stop_of_every_coordinator_loses_no_resolution_that_was_waiting`, `a_resolution_from_a_backup_of_seconds_ago_waits_while_its_rule_is_uncertain`, and with real processes
+`a_resolution_outlasts_a_long_stop_although_its_alert_fires_again_meanwhile`.
+
+**What it cost.** Wire version 6 has a new message each way, a site has a new file, and the note of a webhook's progress a new field. Three sites get one message after a term's first page and after resolutions, at most once a second, and do not answer it.
+A fleet with no webhook sends none. After a cold start with a resolution waiting and sites away, pages wait until the process is 1.5 s old, or for 0.25 s.
+A bookmark is not waited for. So a backup passes for intact if all that it lacks is the last second before the stop, or a time in which no site was linked to the leader.

@@ -11,4 +11,6 @@ And while a webhook fails, the leader saves its progress with the time, at most 
 
 **The test.** `a_restart_loses_no_resolution_that_was_waiting`, `an_outage_of_the_store_loses_no_resolution_that_was_waiting` and `the_store_says_until_when_a_page_has_been_failing`.
 
-**What it cost.** A small write every second or two while a webhook fails, and a new field in that note. The test of the earlier fix now lets its backup age by 11 s, since [a younger one is believed](bug-long-stop-looks-like-a-backup.md).
+**What it cost.** A small write every second or two while a webhook fails, and a new field in that note. The test of the earlier fix now lets its backup age by 11 s, since a younger one is believed unless [the sites know better](bug-long-stop-looks-like-a-backup.md).
+
+**Review.** The time in that note [could make a backup look new](bug-second-leader-trusts-a-backup.md) to a second leader, which is fixed.

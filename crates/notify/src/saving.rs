@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use safezone_net::now;
+use safezone_protocol::message::Bookmark;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
@@ -113,11 +114,15 @@ impl<S: Source> Session<'_, S> {
 
     /// Records how far a receiver has got. Saving a checkpoint after each of a thousand pages would be quadratic.
     pub async fn save_progress(&self, receiver: &str) {
-        let (progress, [name, number_name]) =
-            (self.paging.borrow().progress(receiver, now().unix_ms), names_of(receiver));
-        let (deliveries, through) = (progress.deliveries, progress.through);
+        let (progress, [name, number_name]) = (
+            self.paging.borrow().progress(receiver, Bookmark { term: self.term, at_unix_ms: now().unix_ms }),
+            names_of(receiver),
+        );
+        let (deliveries, through, bookmark) = (progress.deliveries, progress.through, progress.bookmark());
         tokio::join!(self.save(&name, progress), join_all(through.map(|it| self.save(&number_name, it))));
-        self.quietly(|paging| paging.progress_saved(receiver, deliveries));
+        if self.quietly(|paging| paging.progress_saved(receiver, deliveries, bookmark)) {
+            self.bookmark.send_modify(|latest| *latest = Some(bookmark).max(*latest));
+        }
         self.saves.send_replace(());
     }
 

@@ -13,8 +13,9 @@ use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use reqwest::Url;
 use safezone_notify::{Counts, Health, News, Notifier, NotifyArgs, Source};
+use safezone_protocol::message::Bookmark;
 use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status, Term, Tick};
+use safezone_protocol::{Bookmarks, Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status, Term, Tick};
 use safezone_rules::{Rule, RuleSet};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -53,6 +54,8 @@ struct Store {
     /// Whether it keeps a leader waiting that reads all of a note that is large, or asks for a group's counts.
     holds_large_notes: AtomicBool,
     holds_lookups: AtomicBool,
+    /// The one that the sites keep.
+    bookmark: Mutex<Option<Bookmark>>,
     gave_way: tokio::sync::Notify,
     changes: Mutex<Vec<Arc<Change>>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
@@ -119,6 +122,15 @@ impl Source for Leader {
 
     async fn give_way(&self) {
         self.store.gave_way.notify_one();
+    }
+
+    async fn leave_bookmark(&self, bookmark: Bookmark) -> bool {
+        *self.store.bookmark.lock().unwrap() = Some(bookmark);
+        true
+    }
+
+    async fn bookmarks(&self, _: bool) -> Bookmarks {
+        Bookmarks { latest: *self.store.bookmark.lock().unwrap(), are_enough: true }
     }
 
     fn fleet(&self) -> String {

@@ -4,6 +4,7 @@
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
 pub mod advice;
+mod bookmarks;
 mod bounds;
 mod cadence;
 pub mod clock;
@@ -34,6 +35,7 @@ mod unknown_past;
 mod view;
 pub mod wire;
 
+pub use bookmarks::Bookmarks;
 pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
 pub use group_sums::{GroupSlots, GroupSums};

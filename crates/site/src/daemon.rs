@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Metrics;
 use crate::writer::{Retention, STATE_FILE, Writer};
-use crate::{clock, files, http, reminder, uplink};
+use crate::{bookmark, clock, files, http, reminder, uplink};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -116,7 +116,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     };
     let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
     let dialers = || dialers(&url);
-    let reminder = reminder::read(&args.data);
+    let (reminder, bookmark) = (reminder::read(&args.data), bookmark::read(&args.data));
 
     let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
     thread::scope(|scope| {
@@ -125,6 +125,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
             uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(
                 Arc::clone(&shared),
                 reminder,
+                bookmark,
                 dialers,
             )));
         })?;

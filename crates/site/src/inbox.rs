@@ -3,7 +3,7 @@
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-use safezone_protocol::message::{Predecessor, Reminder};
+use safezone_protocol::message::{Bookmark, Predecessor, Reminder};
 use safezone_protocol::{Edition, LogId, Term, Tick};
 use safezone_rules::RuleSet;
 use tokio::sync::oneshot;
@@ -56,6 +56,7 @@ pub struct Requests {
     pub term: Option<Term>,
     pub edition: Option<Option<Edition>>,
     pub reminder: Option<Option<Reminder>>,
+    pub bookmark: Option<Bookmark>,
     pub rules: Option<Arc<RuleSet>>,
     pub auditable: Vec<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,

@@ -13,6 +13,7 @@
 #![cfg_attr(fuzzing, allow(missing_docs))]
 
 pub mod audit;
+mod bookmark;
 mod checkpoint;
 mod clock;
 mod daemon;

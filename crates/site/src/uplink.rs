@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use safezone_net::link::Dialer;
-use safezone_protocol::message::{FromSite, Reminder, ToSite};
+use safezone_protocol::message::{Bookmark, FromSite, Reminder, ToSite};
 use safezone_protocol::site::{Output, Site};
 use safezone_protocol::{CoordinatorId, Now, SealedTick};
 use safezone_rules::RuleSet;
@@ -36,10 +36,16 @@ struct Uplink {
     /// The newest rules, which may not be running yet.
     rules: Arc<RuleSet>,
     filler: Option<thread::JoinHandle<()>>,
+    bookmark: Option<Bookmark>,
 }
 
-/// Runs until it is dropped. `reminder` is the one that was saved. `dialers` makes one for each coordinator, in their order.
-pub async fn run(shared: Arc<Shared>, mut reminder: Option<Reminder>, dialers: impl Fn() -> Vec<Dialer>) {
+/// Runs until it is dropped. `reminder` and `bookmark` are those that were saved. `dialers` makes one for each coordinator, in their order.
+pub async fn run(
+    shared: Arc<Shared>,
+    mut reminder: Option<Reminder>,
+    mut bookmark: Option<Bookmark>,
+    dialers: impl Fn() -> Vec<Dialer>,
+) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
@@ -51,6 +57,7 @@ pub async fn run(shared: Arc<Shared>, mut reminder: Option<Reminder>, dialers: i
             site: Site::new(boot),
             outboxes: vec![None; links.len()],
             filler: None,
+            bookmark,
         };
         uplink.site.set_reminder(reminder);
         let mut event = None;
@@ -61,7 +68,7 @@ pub async fn run(shared: Arc<Shared>, mut reminder: Option<Reminder>, dialers: i
                 () = tokio::time::sleep(pause) => None,
             };
         }
-        reminder = uplink.site.reminder().cloned();
+        (reminder, bookmark) = (uplink.site.reminder().cloned(), uplink.bookmark);
     }
 }
 
@@ -144,6 +151,15 @@ impl Uplink {
                 }
                 if let ToSite::Lookup(lookup) = &message {
                     outbox.take_if(|link| link.try_send(FromSite::Found(self.site.look_up(lookup))).is_err());
+                }
+                if let ToSite::Bookmark(given) = message {
+                    outbox.take_if(|link| {
+                        given.is_none() && link.try_send(FromSite::Bookmark(self.bookmark)).is_err()
+                    });
+                    if given > self.bookmark {
+                        self.bookmark = given;
+                        self.shared.inbox.ask(|requests| requests.bookmark = given);
+                    }
                 }
                 self.site.handle_message(now, from, message);
             }

@@ -1,18 +1,19 @@
 //! The resolutions that were waiting in a store which may be a backup.
 //!
-//! After a cold start, nobody knows whether it is one. If it is, those pages have long been delivered, and the receiver
+//! After a cold start, only the sites' bookmarks can show whether it is one. If it is, those pages have long been delivered, and the receiver
 //! may by now hold a later incident of the same alert open. A repeat would resolve that. So they are **withheld** until
 //! their alert is SAFE, and dropped if it fires first. Other alerts' pages go on.
 
-use safezone_protocol::Epoch;
+use safezone_protocol::message::Bookmark;
 use safezone_protocol::store::Stored;
+use safezone_protocol::{Bookmarks, Epoch};
 
 use super::findings::group_of;
 use super::{Page, PagingState};
 use crate::Alert;
 
-/// A store that says that a page was still waiting this recently is taken for no backup: the coordinators have only
-/// restarted. See `a_restart_loses_no_resolution_that_was_waiting`.
+/// If the sites cannot tell, a store that says that a page was still waiting this recently is taken for no backup: the
+/// coordinators have only restarted. See `a_restart_loses_no_resolution_that_was_waiting`.
 const RESTART_MS: u64 = 10_000;
 
 /// An alert can become SAFE with no change of status, when a wait for its `for` ends. So it is looked at this often.
@@ -31,10 +32,16 @@ impl Inherited {
     }
 }
 
+/// Whether a store whose latest bookmark is `stored` is a backup, if the sites can tell.
+pub(super) fn is_backup(stored: Bookmark, sites: Bookmarks) -> Option<bool> {
+    let is_behind = sites.latest? > stored;
+    (is_behind || sites.are_enough).then_some(is_behind)
+}
+
 /// Whether this is a resolution that the receiver may have had long ago. It was last known to wait at `waited_ms`.
-pub(super) fn may_be_outdated(Page { alert, .. }: &Page, waited_ms: u64, now_ms: u64) -> bool {
-    let is_old = |ended_ms: u64| now_ms.abs_diff(ended_ms.max(waited_ms)) > RESTART_MS;
-    alert.kind.is_finding() && alert.ends_at_unix_ms.is_some_and(is_old)
+pub(super) fn may_be_outdated(page: &Page, is_backup: Option<bool>, waited_ms: u64, now_ms: u64) -> bool {
+    let is_old = |ended_ms: u64| is_backup.unwrap_or(now_ms.abs_diff(ended_ms.max(waited_ms)) > RESTART_MS);
+    page.alert.kind.is_finding() && page.alert.ends_at_unix_ms.is_some_and(is_old)
 }
 
 impl PagingState {

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_protocol::{Epoch, Reason, SiteId, Term};
+use safezone_protocol::{Bookmarks, Epoch, Reason, SiteId, Term};
 use serde::{Deserialize, Serialize};
 
 use super::book::Book;
 use super::crowded::largest;
 use super::findings::Partial;
-use super::inherited::{Inherited, may_be_outdated};
+use super::inherited::{Inherited, is_backup, may_be_outdated};
 use super::log::{Checkpoint, Entry, Log, Recent};
 use super::outbox::{Outbox, Page, Progress, SavedOutbox};
 use super::{Bounds, PagingState};
@@ -55,6 +55,10 @@ impl Saved {
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    fn written_in(&self) -> Term {
+        self.term.max(self.epoch.term())
     }
 
     pub(super) fn is_head(&self) -> bool {
@@ -124,6 +128,25 @@ pub(crate) struct Takeover {
     pub mended_in: Term,
     /// A lineage that no leader has used.
     pub lineage: u64,
+    /// What the sites have said, if the notes [are in doubt](Notes::are_in_doubt).
+    pub bookmarks: Bookmarks,
+}
+
+impl Notes {
+    /// Whether they may be a backup's, and a resolution may be waiting in them or among the `news` after an epoch.
+    pub fn are_in_doubt(&self, first_term: Term, news: impl FnOnce(Epoch) -> News) -> bool {
+        let Self { checkpoint, recent, receivers } = self;
+        let is_waiting = |(receiver, SavedOutbox { pages }): (&String, &SavedOutbox)| {
+            let is_delivered = |page| receivers.get(receiver).is_none_or(|(it, _)| it.has_passed(page));
+            pages.iter().any(|page| !page.alert.is_firing() && !is_delivered(page))
+        };
+        // An earlier release leaves no bookmarks.
+        (checkpoint.lineage != 0 && !receivers.is_empty() && checkpoint.written_in() < first_term)
+            && (checkpoint.is_head()
+                || checkpoint.outboxes.iter().any(is_waiting)
+                || (recent.lineage == checkpoint.lineage && recent.last_page > checkpoint.last_page)
+                || news(checkpoint.epoch).changes.iter().any(|change| change.epoch.term() < first_term))
+    }
 }
 
 impl PagingState {
@@ -139,7 +162,7 @@ impl PagingState {
         let Notes { checkpoint, mut recent, receivers } = notes;
         // A write that was given up may land late and put an earlier note back. The other notes are then ahead of it.
         let (lineage, mut last_page) = (checkpoint.lineage, checkpoint.last_page);
-        let written_in = checkpoint.term.max(checkpoint.epoch.term());
+        let written_in = checkpoint.written_in();
         let (mut is_old, is_cold) = (written_in < takeover.mended_in, written_in < takeover.first_term);
         if recent.lineage == lineage {
             is_old |= recent.after > last_page;
@@ -168,12 +191,16 @@ impl PagingState {
         let since = Epoch::start_of(takeover.term);
         paging.inherited = Inherited::since(since);
         let is_inherited = |page: &Page| is_cold && page.alert.evidence.epoch < since;
+        let stored_bookmark = receivers.values().map(|(progress, _)| progress.bookmark()).max();
+        let is_backup = is_backup(stored_bookmark.unwrap_or_default(), takeover.bookmarks);
         for (receiver, outbox) in &mut paging.book.outboxes {
+            outbox.keeps_stored_bookmark = is_cold;
             let waited_ms = receivers.get(receiver).map_or(0, |(progress, _)| progress.at_unix_ms);
             outbox.withhold(
                 |page| {
                     page.is_withheld
-                        || (is_inherited(page) && may_be_outdated(page, waited_ms, takeover.now_ms))
+                        || (is_inherited(page)
+                            && may_be_outdated(page, is_backup, waited_ms, takeover.now_ms))
                 },
                 |page| page.is_withheld || is_inherited(page),
             );
@@ -279,11 +306,14 @@ impl PagingState {
 
     /// How long after the last checkpoint the next is due, if anything has changed.
     pub(crate) fn checkpoint_rest_ms(&self) -> u64 {
-        self.book.log.rest_ms(&self.book.bounds)
+        let is_first_after_cold_start =
+            self.book.outboxes.values().any(|outbox| outbox.keeps_stored_bookmark);
+        if is_first_after_cold_start { 0 } else { self.book.log.rest_ms(&self.book.bounds) }
     }
 
     pub(crate) fn checkpoint_saved(&mut self, checkpoint: Checkpoint) {
         self.book.log.checkpointed(checkpoint);
+        self.book.outboxes.values_mut().for_each(|outbox| outbox.keeps_stored_bookmark = false);
     }
 
     /// The changes since the last checkpoint, unless the next is about to save them.

@@ -234,7 +234,7 @@ impl Site {
                 let heard = Output::Heard(Predecessor { incarnation, boot_tick: self.process.boot_tick });
                 self.outputs.extend((!std::mem::replace(&mut self.process.is_heard, true)).then_some(heard));
             }
-            ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
+            ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) | ToSite::Bookmark(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
             ToSite::Remind(reminder) => {
                 let least = self.reminder.as_ref().map_or(Epoch(0), |kept| kept.epoch);

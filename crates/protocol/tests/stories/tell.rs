@@ -42,6 +42,7 @@ pub fn to_site(message: &ToSite) -> String {
         ToSite::Order(order) => order,
         ToSite::ProbeLink(coordinator) => return format!("test your link to c{coordinator}"),
         ToSite::Remind(reminder) => return format!("remember that {} fire", reminder.firing.len()),
+        ToSite::Bookmark(_) => return "a bookmark".to_owned(),
         ToSite::Lookup(_) => return "look up".to_owned(),
         ToSite::Fetch(fetch) => return format!("fetch {} bytes", fetch.end - fetch.start),
         _ => return "confirmed".to_owned(),

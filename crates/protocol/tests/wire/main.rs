@@ -9,7 +9,9 @@ mod lookup_examples;
 use std::fmt::Debug;
 
 use proptest::prelude::*;
-use safezone_protocol::message::{Floor, FromSite, Goal, PeerMessage, Promise, Relayed, Report, ToSite};
+use safezone_protocol::message::{
+    Bookmark, Floor, FromSite, Goal, PeerMessage, Promise, Relayed, Report, ToSite,
+};
 use safezone_protocol::timing::Distance;
 use safezone_protocol::wire::{Codec, Message, Version};
 use safezone_protocol::{Reason, SiteId, Tick};
@@ -56,6 +58,10 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
     }
     if version >= Version::V6 {
         conversations.push(("a disk's last process", send(version, [examples::report_after_a_restart()])));
+        let bookmarks = [
+            None,
+            Some(Bookmark { term: safezone_protocol::Term(1_800_000_000), at_unix_ms: 1_800_000_014_000 }),
+        ];
         let behind = examples::heartbeat_with(Reason::StoreBehind(safezone_protocol::SiteId(3)));
         conversations.extend([
             ("an edition, from a site", send(version, [(); 2].map(|()| examples::report_with_an_edition()))),
@@ -65,6 +71,8 @@ fn conversations(version: Version) -> Vec<(&'static str, Vec<Vec<u8>>)> {
                 "a reminder, from a site",
                 send(version, [Report { reminder: Some(examples::reminder()), ..pushed(0, Vec::new()) }]),
             ),
+            ("a bookmark, to a site", send(version, bookmarks.map(ToSite::Bookmark))),
+            ("a bookmark, from a site", send(version, bookmarks.map(FromSite::Bookmark))),
             ("a store that is behind", send(version, [behind])),
         ]);
         let relayed =

@@ -63,6 +63,12 @@ pub(super) struct LaneProgress {
     set_aside: Vec<u64>,
 }
 
+impl LaneProgress {
+    pub fn has_passed(&self, page: &Page) -> bool {
+        page.number <= self.passed && self.set_aside.binary_search(&page.number).is_err()
+    }
+}
+
 #[derive(Clone, Debug)]
 struct ByLabels(Arc<Alert>);
 
@@ -219,9 +225,9 @@ impl Lane {
 
     /// Drops what was delivered. The pages that were set aside may have been too, and so may the next `unrecorded`.
     pub fn resume(&mut self, progress: Option<&LaneProgress>, unrecorded: usize) {
-        if let Some(LaneProgress { passed, set_aside }) = progress {
-            self.passed = *passed;
-            self.retain(|page| page.number > *passed || set_aside.binary_search(&page.number).is_ok());
+        if let Some(progress) = progress {
+            self.passed = progress.passed;
+            self.retain(|page| !progress.has_passed(page));
         }
         let mut doubted = HashSet::new();
         for page in self.pages.values_mut() {

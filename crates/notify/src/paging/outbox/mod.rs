@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
-use safezone_protocol::Epoch;
+use safezone_protocol::message::Bookmark;
+use safezone_protocol::{Epoch, Term};
 use serde::{Deserialize, Serialize};
 
 use self::lane::{Lane, LaneProgress};
@@ -62,7 +63,9 @@ pub(crate) struct Progress {
     pub lineage: u64,
     epoch: Epoch,
     rules: BTreeMap<String, LaneProgress>,
-    /// When it had got no further than this.
+    /// In which term, and when, it had got no further than this.
+    #[serde(default)]
+    term: Term,
     #[serde(default)]
     pub at_unix_ms: u64,
     /// How many pages this leader had delivered.
@@ -91,6 +94,13 @@ pub(super) struct Outbox {
     last_delivered: u64,
     /// The last of the deliveries, which a new leader would repeat.
     unrecorded: VecDeque<Arc<Alert>>,
+    /// That of the progress which this leader found.
+    stored_bookmark: Bookmark,
+    /// Whether its own has that too, until a checkpoint says which pages were withheld after a cold start. Were it renewed,
+    /// the next leader would take a backup for the latest store. See `a_backup_is_doubted_by_a_second_leader_too`.
+    pub keeps_stored_bookmark: bool,
+    /// Whether the sites have a bookmark of this leader's, and it has recorded no resolution since.
+    has_left_bookmark: bool,
     /// The stored progress of the [crowded](super::crowded) rules, while they are being taken over.
     of_crowded: Option<BTreeMap<String, LaneProgress>>,
 }
@@ -203,11 +213,14 @@ impl Outbox {
         self.lanes.values_mut().for_each(|lane| lane.remove(number));
     }
 
-    pub fn progress(&self, lineage: u64, at_unix_ms: u64) -> Progress {
+    pub fn progress(&self, lineage: u64, bookmark: Bookmark) -> Progress {
+        let Bookmark { term, at_unix_ms } =
+            if self.keeps_stored_bookmark { self.stored_bookmark } else { bookmark };
         let mut firsts = self.lanes.values().flat_map(|lane| lane.pages().take(1).chain(lane.withheld()));
         let rules = self.lanes.iter().map(|(rule, lane)| (rule.clone(), lane.progress()));
         Progress {
             lineage,
+            term,
             at_unix_ms,
             epoch: self.epoch,
             rules: rules.chain(self.of_crowded.clone().into_iter().flatten()).collect(),
@@ -218,14 +231,17 @@ impl Outbox {
         }
     }
 
-    /// The store has this leader's first `deliveries`.
-    pub fn recorded(&mut self, deliveries: u64) {
+    /// The store has this leader's first `deliveries`, with this bookmark. True if the sites should be given it.
+    pub fn recorded(&mut self, deliveries: u64, bookmark: Bookmark) -> bool {
         let later = usize::try_from(self.deliveries - deliveries).unwrap_or(usize::MAX);
-        self.unrecorded.drain(..self.unrecorded.len().saturating_sub(later));
+        let mut recorded = self.unrecorded.drain(..self.unrecorded.len().saturating_sub(later));
+        self.has_left_bookmark &= recorded.all(|alert| alert.is_firing());
+        bookmark != self.stored_bookmark && !std::mem::replace(&mut self.has_left_bookmark, true)
     }
 
     /// Carries on from an earlier leader's progress. That one may also have delivered pages without recording them.
     pub fn resume(&mut self, progress: &Progress) {
+        self.stored_bookmark = progress.bookmark();
         let saved = self.lanes.values().flat_map(Lane::pages).map(|page| page.epoch).max();
         self.raise_to(progress.epoch.max(saved.unwrap_or_default()));
         for (rule, lane) in &mut self.lanes {
@@ -240,6 +256,15 @@ impl Outbox {
 }
 
 impl Progress {
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark { term: self.term, at_unix_ms: self.at_unix_ms }
+    }
+
+    /// Whether the page has been delivered or given up.
+    pub fn has_passed(&self, page: &Page) -> bool {
+        self.rules.get(page.alert.rule()).is_some_and(|lane| lane.has_passed(page))
+    }
+
     /// The highest number of a page that has been tried.
     pub fn last_page(&self) -> u64 {
         self.rules.values().map(|lane| lane.passed).max().unwrap_or(0)

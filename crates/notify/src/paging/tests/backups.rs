@@ -99,9 +99,9 @@ fn an_outage_of_the_store_loses_no_resolution_that_was_waiting() {
 }
 
 #[test]
-#[should_panic(expected = "the end of the first incident was never paged")]
 fn a_long_stop_of_every_coordinator_loses_no_resolution_that_was_waiting() {
     let mut world = with_a_resolution_waiting("plain");
+    world.has_sites = true;
     world.now_ms += 60_000;
     world.start_cold(world.store.clone(), false);
     world.turn("plain", 0..1);
@@ -110,9 +110,9 @@ fn a_long_stop_of_every_coordinator_loses_no_resolution_that_was_waiting() {
 }
 
 #[test]
-#[should_panic(expected = "it resolved while its rule was UNCERTAIN")]
 fn a_resolution_from_a_backup_of_seconds_ago_waits_while_its_rule_is_uncertain() {
     let mut world = with_a_resolution_waiting("plain");
+    world.has_sites = true;
     let backup = world.store.clone();
     world.settle();
     world.turn("plain", 0..1);
@@ -122,4 +122,38 @@ fn a_resolution_from_a_backup_of_seconds_ago_waits_while_its_rule_is_uncertain()
     world.doubt("plain");
     world.settle();
     assert_eq!(world.heard_of("plain"), [false; 0], "it resolved while its rule was UNCERTAIN");
+}
+
+#[test]
+fn a_backup_is_doubted_by_a_second_leader_too() {
+    for has_sites in [false, true] {
+        let mut world = with_a_resolution_waiting("plain");
+        world.turn("other", 0..1);
+        world.run(3000, |_| DOWN);
+        let backup = world.store.clone();
+        world.settle();
+        world.turn("plain", 0..1);
+        world.settle();
+        world.heard.clear();
+        (world.now_ms, world.has_sites) = (world.now_ms + 60_000, has_sites);
+
+        // The first leader records a delivery, and is lost before it has saved a checkpoint.
+        world.start_cold(backup, false);
+        assert!(world.deliver(|_| Answer::Takes));
+        world.land(world.progress());
+        world.fail_over_in_doubt("plain");
+        world.settle();
+        assert_eq!(world.heard_of("plain"), [false; 0], "it resolved during its incident");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the end of the first incident was never paged")]
+fn a_long_stop_after_which_no_site_answers_loses_no_resolution_that_was_waiting() {
+    let mut world = with_a_resolution_waiting("plain");
+    world.now_ms += 60_000;
+    world.start_cold(world.store.clone(), false);
+    world.turn("plain", 0..1);
+    world.settle();
+    assert_eq!(world.heard_of("plain"), [false, true], "the end of the first incident was never paged");
 }

@@ -3,6 +3,8 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
+use safezone_protocol::Bookmarks;
+use safezone_protocol::message::Bookmark;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -28,10 +30,10 @@ pub enum Answer {
 pub type Store = HashMap<&'static str, Vec<u8>>;
 
 /// A write that is on its way to the store, and what the leader does once it has landed.
-pub struct Write(&'static str, Vec<u8>, Box<dyn FnOnce(&mut PagingState)>);
+pub struct Write(&'static str, Vec<u8>, Box<dyn FnOnce(&mut World)>);
 
 impl Write {
-    fn of(name: &'static str, note: &impl Serialize, then: impl FnOnce(&mut PagingState) + 'static) -> Self {
+    fn of(name: &'static str, note: &impl Serialize, then: impl FnOnce(&mut World) + 'static) -> Self {
         Self(name, serde_json::to_vec(note).unwrap(), Box::new(then))
     }
 }
@@ -42,6 +44,9 @@ pub struct World {
     pub store: Store,
     /// The rules that the leader has yet to take over.
     crowded: Option<Crowded>,
+    /// The sites' latest, and whether they can be asked for it.
+    bookmark: Option<Bookmark>,
+    pub has_sites: bool,
     bounds: Bounds,
     takeover: Takeover,
     stored: Stored,
@@ -68,6 +73,8 @@ impl World {
             paging: PagingState::default(),
             store: Store::new(),
             crowded: None,
+            bookmark: None,
+            has_sites: false,
             bounds,
             takeover: Takeover::default(),
             stored: Stored::new(rules, Arc::default()),
@@ -156,23 +163,28 @@ impl World {
         assert!(self.has_every_rule());
         let saved = self.paging.save(self.now_ms, self.takeover.term);
         let outline = saved.outline();
-        Write::of("pages", &saved, move |paging| paging.checkpoint_saved(outline))
+        Write::of("pages", &saved, move |world| world.paging.checkpoint_saved(outline))
     }
 
     pub fn recent(&self) -> Option<Write> {
         let recent = self.paging.recent()?;
-        Some(Write::of("recent", &recent.clone(), |paging| paging.recent_saved(recent)))
+        Some(Write::of("recent", &recent.clone(), |world| world.paging.recent_saved(recent)))
     }
 
     pub fn progress(&self) -> Write {
-        let progress = self.paging.progress(RECEIVER, self.now_ms);
-        let deliveries = progress.deliveries;
-        Write::of("progress", &progress, move |paging| paging.progress_saved(RECEIVER, deliveries))
+        let progress =
+            self.paging.progress(RECEIVER, Bookmark { term: self.takeover.term, at_unix_ms: self.now_ms });
+        let (deliveries, bookmark) = (progress.deliveries, progress.bookmark());
+        Write::of("progress", &progress, move |world| {
+            if world.paging.progress_saved(RECEIVER, deliveries, bookmark) {
+                world.bookmark = world.bookmark.max(Some(bookmark));
+            }
+        })
     }
 
     pub fn land(&mut self, Write(name, note, then): Write) {
         self.store.insert(name, note);
-        then(&mut self.paging);
+        then(self);
     }
 
     pub fn save_recent(&mut self) {
@@ -217,6 +229,10 @@ impl World {
         let checkpoint = store.get("pages").map_or_else(Saved::default, |it| Saved::from_start(it).unwrap());
         let news = self.news(checkpoint.epoch());
         let notes = Notes { checkpoint, recent: read(store, "recent"), receivers };
+        let are_asked =
+            self.has_sites && notes.are_in_doubt(self.takeover.first_term, |after| self.news(after));
+        self.takeover.bookmarks =
+            Bookmarks { latest: self.bookmark.filter(|_| are_asked), are_enough: are_asked };
         (self.paging, self.crowded) =
             PagingState::take_over_uncrowded(notes, self.takeover, self.bounds, news, |_, _| String::new());
     }

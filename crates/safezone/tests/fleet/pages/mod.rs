@@ -3,6 +3,7 @@
 mod bad_day;
 pub mod chain;
 mod hover;
+mod long_stop;
 mod open_pages;
 mod whole_day;
 
