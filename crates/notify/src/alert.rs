@@ -97,6 +97,10 @@ pub struct Alert {
     /// opened has none, and stays the same alert there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fleet: Option<String>,
+    /// Whether the store has no state for it after a gap in the history, in which it has probably resolved. Alertmanager may
+    /// have been told that, so it is not sent there. No page has this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) may_have_ended: bool,
 }
 
 impl Alert {
@@ -130,6 +134,7 @@ impl Alert {
             ends_at_unix_ms: None,
             evidence,
             fleet: None,
+            may_have_ended: false,
         }
     }
 

@@ -189,12 +189,10 @@ impl Book {
 
     fn page(&mut self, alert: &Arc<Alert>) -> Page {
         self.last_page += 1;
-        Page {
-            number: self.last_page,
-            epoch: self.epoch,
-            alert: alert.clone(),
-            was_closed: false,
-            is_withheld: false,
+        let mut alert = alert.clone();
+        if alert.may_have_ended {
+            Arc::make_mut(&mut alert).may_have_ended = false;
         }
+        Page { number: self.last_page, epoch: self.epoch, alert, was_closed: false, is_withheld: false }
     }
 }

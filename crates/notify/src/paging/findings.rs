@@ -155,6 +155,9 @@ impl Findings {
         let has_caught_up = were_behind.iter().any(|rule| self.intake.behind(rule).is_none());
         if has_grouped_rule_changed || has_gap || (self.is_search_due && has_caught_up) {
             self.resolve_unmentioned(book, &news.stored);
+            if self.after_gap.is_some() {
+                self.doubt_stateless(book, &news.stored);
+            }
             self.is_search_due = !self.intake.is_idle();
             self.after_gap.take_if(|_| !self.is_search_due);
         }
@@ -239,9 +242,9 @@ impl Findings {
                 book.announce(Arc::new(known.continued_as(alert(known.kind))));
             } else if is_whole || known.kind == Kind::PartialFinding {
                 book.fire(known.continued_as(alert(known.kind)));
-            } else if known.evidence.waiting.is_some() {
+            } else if known.evidence.waiting.is_some() || known.may_have_ended {
                 let evidence = Evidence { waiting: None, ..known.evidence.clone() };
-                book.fire(Alert { evidence, ..Alert::clone(known) });
+                book.fire(Alert { evidence, may_have_ended: false, ..Alert::clone(known) });
             }
         }
         if is_whole && crossing.is_none() {
@@ -274,6 +277,21 @@ impl Findings {
                     Evidence { epoch: last.epoch, status, summary, ..Evidence::default() },
                 );
             }
+        }
+    }
+
+    /// While its rule is UNCERTAIN, such an alert stays open. But the last leader may have resolved it in Alertmanager, where
+    /// a repeat would page anew. See `an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_again`.
+    fn doubt_stateless(&self, book: &mut Book, stored: &Stored) {
+        let is_stateless = |alert: &&Arc<Alert>| {
+            let rule = self.rule(alert.rule()).filter(|rule| self.intake.behind(&rule.name).is_none());
+            let id = rule
+                .and_then(|it| Some(AlertId { rule: it.name.clone(), group: group_of(it, &alert.group)? }));
+            id.is_some_and(|id| stored.alerts.get(&id).is_none_or(|state| state.has_ended()))
+        };
+        let findings = book.firing().filter(|alert| alert.kind.is_finding() && !alert.may_have_ended);
+        for alert in Vec::from_iter(findings.filter(is_stateless).cloned()) {
+            book.fire(Alert { may_have_ended: true, ..Alert::clone(&alert) });
         }
     }
 

@@ -204,3 +204,23 @@ fn an_earlier_release_finds_every_rule_in_a_checkpoint_that_has_a_head() {
     let alerts = |part: &serde_json::Value| part["alerts"].as_array().unwrap().len();
     assert_eq!((alerts(&note["head"]), alerts(&note)), (1, 301));
 }
+
+#[test]
+fn an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_again() {
+    let sent =
+        |world: &World| world.paging.snapshot(|_| true).alerts.iter().filter(|it| it.is_firing()).count();
+    let mut world = World::new(Bounds::default());
+    world.turn("keyed", 0..10);
+    world.settle();
+    world.turn("keyed", 1..10);
+    world.forget_history(1);
+    for _ in 0..2 {
+        world.fail_over_in_doubt("keyed");
+        assert_eq!(sent(&world), 1);
+        world.settle();
+    }
+    world.turn("keyed", 1..2);
+    assert_eq!(sent(&world), 2);
+    world.settle();
+    world.assert_right();
+}

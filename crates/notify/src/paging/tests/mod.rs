@@ -1,3 +1,4 @@
+mod alertmanager;
 mod backups;
 mod failovers;
 mod floods;

@@ -1,10 +1,11 @@
 //! Failovers, a store that stalls or goes backward, lost history, small bounds, and a receiver that is slow, down or
-//! refuses, mixed at random. The seeds are fixed, and nothing reads a clock.
+//! refuses, mixed at random, for a webhook and for Alertmanager. The seeds are fixed, and nothing reads a clock.
 
 use std::collections::BTreeSet;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::alertmanager::Alertmanager;
 use super::world::{Answer, World, Write, id_of};
 use super::*;
 
@@ -29,7 +30,12 @@ fn is_poison(group: &Group) -> bool {
 
 /// If it `stops`, half of the failovers are long stops of every coordinator.
 fn run(seed: u64, slice: usize, stops: bool) {
-    let mut dice = Dice(seed, 0);
+    run_with(seed, slice, stops, None);
+}
+
+/// With an `alertmanager`, a takeover's second part comes later, requests to the webhook overlap, and sites keep bookmarks.
+fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alertmanager>) {
+    let (mut dice, mut more_dice) = (Dice(seed, 0), Dice(!seed, 0));
     // A store that has gone backward and a history with a gap, together, leave no trace of what was paged.
     let (is_tight, loss) = (dice.below(2) == 0, dice.below(3));
     let (goes_backward, loses_history) = (loss == 1, loss == 2);
@@ -41,7 +47,23 @@ fn run(seed: u64, slice: usize, stops: bool) {
     let refusing = |alert: &Alert, or| if is_poison(&id_of(alert).group) { refusal } else { or };
     let (mut answer, mut is_stalled, mut backup) = (Answer::Takes, false, world.store.clone());
     let mut writes: [Option<Write>; 3] = Default::default();
+    world.has_sites = alertmanager.is_some() && more_dice.below(3) > 0;
+    let (mut is_up, has_stale_requests) = (true, more_dice.below(4) == 0);
     for _ in 0..STEPS {
+        if let Some(alertmanager) = &mut alertmanager {
+            alertmanager.follow(&world, has_stale_requests);
+            match more_dice.below(100) {
+                0..25 => alertmanager.rank(&world),
+                25..45 => alertmanager.send(&world, is_up, more_dice.below(5) > 0),
+                45..60 if is_up => alertmanager.list(&world),
+                60..63 => is_up = more_dice.below(3) > 0,
+                63 => alertmanager.restart(),
+                64..70 => world.join(),
+                70..80 => world.begin_to_deliver(),
+                80..95 => _ = world.answer_open(more_dice.below(8), |alert| refusing(alert, answer)),
+                _ => {}
+            }
+        }
         world.now_ms += dice.below(200) as u64;
         match dice.below(100) {
             0..3 => world.commit("plain", 0),
@@ -54,6 +76,7 @@ fn run(seed: u64, slice: usize, stops: bool) {
                 match writes[which].take() {
                     Some(write) if is_stalled => writes[which] = Some(write),
                     Some(write) => world.land(write),
+                    None if which == 0 && !world.has_every_rule() => {}
                     None if which == 0 => writes[which] = Some(world.checkpoint()),
                     None => writes[which] = if which == 1 { world.recent() } else { Some(world.progress()) },
                 }
@@ -72,7 +95,13 @@ fn run(seed: u64, slice: usize, stops: bool) {
                     .filter_map(Option::take)
                     .filter(|_| dice.below(2) == 0)
                     .for_each(|it| world.land(it));
-                if stops && dice.below(2) == 0 { world.stop_for_long() } else { world.fail_over() }
+                if stops && dice.below(2) == 0 {
+                    world.stop_for_long()
+                } else if alertmanager.is_some() {
+                    world.begin_to_fail_over()
+                } else {
+                    world.fail_over()
+                }
             }
             97 => backup = world.store.clone(),
             _ if goes_backward => {
@@ -84,6 +113,8 @@ fn run(seed: u64, slice: usize, stops: bool) {
         }
     }
     writes.into_iter().flatten().for_each(|write| world.land(write));
+    world.join();
+    while world.answer_open(0, |_| Answer::Fails(Outcome::TimedOut)) {}
     if stops {
         world.restate();
     }
@@ -92,13 +123,23 @@ fn run(seed: u64, slice: usize, stops: bool) {
     assert_eq!(held_up, [], "behind the pages that are refused with {refusal:?}");
     world.settle();
     world.assert_right();
+    if let Some(alertmanager) = &mut alertmanager {
+        alertmanager.follow(&world, has_stale_requests);
+        alertmanager.settle(&mut world);
+    }
 
     // A rule that stays within its bounds has every incident paged, whatever the others do.
     let firing = world.heard.iter().filter(|page| page.alert.is_firing());
     let paged: BTreeSet<_> = firing.map(|page| (id_of(&page.alert), page.alert.starts_at_unix_ms)).collect();
+    let resolved = world.heard.iter().filter(|page| !page.alert.is_firing());
+    let ended: BTreeSet<_> =
+        resolved.map(|page| (id_of(&page.alert), page.alert.starts_at_unix_ms)).collect();
     for incident @ (id, _) in world.incidents.iter().filter(|_| loss == 0) {
         let has_room = 2 * world.incidents.iter().filter(|(other, _)| other.rule == id.rule).count() <= pages;
         assert!(!has_room || paged.contains(incident), "{incident:?} was never paged");
+        let is_over = world.firing_since(id) != Some(incident.1);
+        let must_end = has_room && is_over && (!stops || world.has_sites && world.has_had_bookmarks);
+        assert!(!must_end || ended.contains(incident), "the end of {incident:?} was never paged");
     }
 }
 
@@ -122,4 +163,14 @@ fn the_same_holds_through_long_stops_after_which_resolutions_are_withheld() {
         let slice = if seed % 2 == 0 { usize::MAX } else { 4 };
         assert!(std::panic::catch_unwind(|| run(seed, slice, true)).is_ok(), "seed {seed} fails");
     }
+}
+
+#[test]
+fn the_same_holds_at_alertmanager_and_through_takeovers_in_two_parts_and_requests_that_overlap() {
+    let seeds = std::env::var("PAGER_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let fails = |seed: &u64| {
+        let slice = [usize::MAX, 2, 8, 32][usize::try_from(seed / 2 % 4).unwrap()];
+        std::panic::catch_unwind(|| run_with(*seed, slice, seed % 2 == 1, Some(Alertmanager::new()))).is_err()
+    };
+    assert_eq!(Vec::from_iter((0..seeds).filter(fails)), [0; 0], "these seeds fail");
 }

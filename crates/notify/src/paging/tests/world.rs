@@ -47,6 +47,8 @@ pub struct World {
     /// The sites' latest, and whether they can be asked for it.
     bookmark: Option<Bookmark>,
     pub has_sites: bool,
+    /// Whether they had one at each long stop.
+    pub has_had_bookmarks: bool,
     bounds: Bounds,
     takeover: Takeover,
     stored: Stored,
@@ -56,6 +58,8 @@ pub struct World {
     in_force: BTreeMap<AlertId, Arc<Change>>,
     /// Each incident's alert and start.
     pub incidents: BTreeSet<(AlertId, u64)>,
+    /// The pages whose requests have not ended.
+    open: Vec<Page>,
     /// What the receiver has taken, and the last of that for each alert.
     pub heard: Vec<Page>,
     last_heard: BTreeMap<AlertId, Arc<Alert>>,
@@ -75,6 +79,7 @@ impl World {
             crowded: None,
             bookmark: None,
             has_sites: false,
+            has_had_bookmarks: true,
             bounds,
             takeover: Takeover::default(),
             stored: Stored::new(rules, Arc::default()),
@@ -82,6 +87,7 @@ impl World {
             forgotten: Epoch(0),
             in_force: BTreeMap::new(),
             incidents: BTreeSet::new(),
+            open: Vec::new(),
             heard: Vec::new(),
             last_heard: BTreeMap::new(),
         };
@@ -224,6 +230,7 @@ impl World {
             store.get(name).map_or_else(T::default, |note| serde_json::from_slice(note).unwrap())
         }
         (self.takeover.lineage, self.takeover.now_ms) = (self.takeover.lineage + 1, self.now_ms);
+        self.open.clear();
         let store = &self.store;
         let receivers = [(RECEIVER.into(), (read(store, "progress"), read(store, "number")))].into();
         let checkpoint = store.get("pages").map_or_else(Saved::default, |it| Saved::from_start(it).unwrap());
@@ -235,6 +242,20 @@ impl World {
             Bookmarks { latest: self.bookmark.filter(|_| are_asked), are_enough: are_asked };
         (self.paging, self.crowded) =
             PagingState::take_over_uncrowded(notes, self.takeover, self.bounds, news, |_, _| String::new());
+    }
+
+    pub fn takeovers(&self) -> u64 {
+        self.takeover.lineage
+    }
+
+    pub fn stored(&self) -> &Stored {
+        &self.stored
+    }
+
+    /// The start of an alert's incident, if that is going on.
+    pub fn firing_since(&self, id: &AlertId) -> Option<u64> {
+        let (_, start_ms) = self.incidents.range((id.clone(), 0)..=(id.clone(), u64::MAX)).next_back()?;
+        self.stored.alerts.contains_key(id).then_some(*start_ms)
     }
 
     pub fn has_every_rule(&self) -> bool {
@@ -291,6 +312,7 @@ impl World {
 
     /// Every coordinator stops for a minute, and starts on the same store while all rules are UNCERTAIN.
     pub fn stop_for_long(&mut self) {
+        self.has_had_bookmarks &= self.bookmark.is_some();
         self.now_ms += 60_000;
         self.takeover.term.0 += 1;
         self.takeover.first_term = self.takeover.term;
@@ -303,6 +325,22 @@ impl World {
     /// Sends the next page, if one may leave.
     pub fn deliver(&mut self, answer: impl FnOnce(&Alert) -> Answer) -> bool {
         let Some(page) = self.paging.next_page(RECEIVER, self.now_ms) else { return false };
+        self.end_request(page, answer)
+    }
+
+    /// The same, but the request stays open.
+    pub fn begin_to_deliver(&mut self) {
+        self.open.extend(self.paging.next_page(RECEIVER, self.now_ms));
+    }
+
+    /// The receiver gets to one of the open requests, if there are any.
+    pub fn answer_open(&mut self, nth: usize, answer: impl FnOnce(&Alert) -> Answer) -> bool {
+        let Some(nth) = nth.checked_rem(self.open.len()) else { return false };
+        let page = self.open.remove(nth);
+        self.end_request(page, answer)
+    }
+
+    fn end_request(&mut self, page: Page, answer: impl FnOnce(&Alert) -> Answer) -> bool {
         let outcome = match answer(&page.alert) {
             Answer::Takes => Outcome::Taken,
             Answer::TakesSlowly => Outcome::TimedOut,
