@@ -15,3 +15,5 @@ The checkpoint says which pages are withheld, so the next leader goes on waiting
 The randomised test of the pager now also runs with long stops, and held for 300 seeds.
 
 **What it cost.** A stored page has a new field, `is_withheld`. An earlier release ignores it, and sends the page. After a long stop with an intact store, [a resolution could be late or lost](bug-long-stop-looks-like-a-backup.md), until the sites kept bookmarks.
+
+**Review.** What was withheld [could be forgotten](bug-second-leader-trusts-a-backup.md) if the first leader was lost before its first checkpoint, which is fixed.

@@ -13,5 +13,9 @@ If they are answered 401 or 407, or have all failed for 20 s, it gives way to a 
 **What it cost.** A webhook that answers `HEAD` and fails everyone's pages in those ways costs one failover for each standby.
 
 **What was ruled out.** Giving way sooner would cost those failovers whenever a receiver has a bad few seconds. A standby could post the failing page itself, but that repeat could arrive after the leader's next page of the same alert, and undo it.
+The same repeat could arrive after other rules' pages, and take the epoch back.
+
+So the leader cannot tell this from a webhook that fails everyone, except by giving way. To be in time it would have to do that after a second of failures, and twice within 3 s if the first standby's fail too.
+Any short outage of a webhook would then cost a failover, and so would one page that it answers with 500, whose key a visitor can choose. That would put statuses and Alertmanager's pages at risk, which this bug does not.
 
 **The test.** `a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_in_time` is expected to fail.

@@ -20,3 +20,6 @@ After a cold start with a resolution waiting, it asks the sites for theirs. If o
 **What it cost.** Wire version 6 has a new message each way, a site has a new file, and the note of a webhook's progress a new field. Three sites get one message after a term's first page and after resolutions, at most once a second, and do not answer it.
 A fleet with no webhook sends none. After a cold start with a resolution waiting and sites away, pages wait until the process is 1.5 s old, or for 0.25 s.
 A bookmark is not waited for. So a backup passes for intact if all that it lacks is the last second before the stop, or a time in which no site was linked to the leader.
+
+**Review.** Both cases were run with three coordinators, etcd and Alertmanager. A backup that was 4 s old resolved the later incident before the fix, and not after it.
+After a stop of 12 s, with two of four sites restarted and a third away, the resolution was lost before the fix, and came first after it.

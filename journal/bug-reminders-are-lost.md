@@ -12,3 +12,6 @@
 `an_alert_that_the_backup_lacks_goes_on_firing_although_every_site_has_restarted`.
 
 **The cost.** One small file is replaced at three sites when such an alert starts or stops firing, at most once a second.
+
+**Review.** With three coordinators, etcd and Alertmanager, a rule and a key were held by `recover_at`, another key had recovered, and the leader had been replaced. Every process was then restarted on a backup from before all that,
+and one site had lost its reminder. Both alerts went on firing, nothing resolved, and the key that had recovered did not fire again.

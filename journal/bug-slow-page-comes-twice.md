@@ -9,3 +9,5 @@
 **The fix.** No request is given up early. The other rule's page leaves beside it, with the same `epoch`.
 
 **The test.** `a_page_that_takes_seconds_comes_once_and_another_rules_goes_past_it_with_the_same_epoch` and `a_receiver_that_works_on_one_page_at_a_time_has_its_five_seconds_for_each`.
+
+**Review.** That receiver now got each of 18 pages once, each rule's in order, and finished them with no epoch going back. So did one that works on one request at a time, although a request waited there for 15 s.

@@ -8,5 +8,6 @@
 
 **What was ruled out.** The earlier release works out a ticket's labels afresh from the site, and resolves any stored ticket that has others. So storing the label would make it resolve the ticket during its incident and open another,
 at webhooks too. Changing the labels before a rollback does the same. Leaving the label out lets fleets that share an Alertmanager close each other's tickets again.
+So does adding it only once another fleet's watchdog has been seen, if two fleets open a ticket before either has seen the other. A shorter life for such tickets would resolve them during their incidents whenever the coordinators are away.
 
 **The test.** `an_earlier_release_would_repeat_a_ticket_under_the_same_labels` is expected to fail.
