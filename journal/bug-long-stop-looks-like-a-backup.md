@@ -12,7 +12,8 @@
 **What was tried first.** [Doubting every cold start](bug-restart-drops-a-waiting-resolution.md) lost resolutions at each restart. [Doubting none](bug-backup-repeats-a-resolution.md) closed pages during their incidents.
 
 **The fix.** No later page of an alert leaves until the delivery of its resolution is recorded. The leader now gives three sites a [bookmark](../crates/protocol/src/bookmarks.rs) of that record, which they save.
-After a cold start with a resolution waiting, it asks the sites for theirs. If one is later than the store's, the store is a backup, however young. If none is, and enough have answered, it is intact, however old.
+After a cold start with a resolution waiting, it asks the sites for theirs. If two are later than the store's, the store is a backup, however young. If none is, and enough have answered, it is intact, however old.
+One site alone, which may be lying, leaves it to the store's age as before (`one_site_that_makes_up_a_bookmark_costs_no_resolution_at_a_restart`).
 
 **The test.** `a_long_stop_of_every_coordinator_loses_no_resolution_that_was_waiting`, `a_resolution_from_a_backup_of_seconds_ago_waits_while_its_rule_is_uncertain`, and with real processes
 `a_resolution_outlasts_a_long_stop_although_its_alert_fires_again_meanwhile`.
@@ -20,6 +21,7 @@ After a cold start with a resolution waiting, it asks the sites for theirs. If o
 **What it cost.** Wire version 6 has a new message each way, a site has a new file, and the note of a webhook's progress a new field. Three sites get one message after a term's first page and after resolutions, at most once a second, and do not answer it.
 A fleet with no webhook sends none. After a cold start with a resolution waiting and sites away, pages wait until the process is 1.5 s old, or for 0.25 s.
 A bookmark is not waited for. So a backup passes for intact if all that it lacks is the last second before the stop, or a time in which no site was linked to the leader.
+So does one with which the sites' disks were put back too. Nothing can tell that from a long stop.
 
 **Review.** Both cases were run with three coordinators, etcd and Alertmanager. A backup that was 4 s old resolved the later incident before the fix, and not after it.
 After a stop of 12 s, with two of four sites restarted and a third away, the resolution was lost before the fix, and came first after it.

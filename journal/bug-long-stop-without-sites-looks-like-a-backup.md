@@ -4,7 +4,7 @@
 
 **How it shows.** A resolution waits for a webhook, and every coordinator stops for over 10 s. When they start, three sites or half of all have no link to the leader, or none has a bookmark, as after an upgrade.
 The resolution then waits until its alert is SAFE, and is dropped if the alert fires first. The webhook hears two firings, and holds the alert open, which is right.
-With no bookmark to be had, a backup that is under 10 s old also passes for a restart.
+With no bookmark to be had, a backup that is under 10 s old also passes for a restart. And if the sites' disks are put back with the store, a backup of any age passes for intact, and its resolution is repeated.
 
 **Why no fix is possible.** All that the leader can reach is then the same as after a restore, in which the webhook had that resolution long ago and holds a later incident open. Sending it would resolve a page during its incident.
 Waiting for the sites would hold up the next incident's page. More keepers would change how many sites must be away, and cost a message each.

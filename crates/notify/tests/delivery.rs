@@ -130,7 +130,8 @@ impl Source for Leader {
     }
 
     async fn bookmarks(&self, _: bool) -> Bookmarks {
-        Bookmarks { latest: *self.store.bookmark.lock().unwrap(), are_enough: true }
+        let latest = *self.store.bookmark.lock().unwrap();
+        Bookmarks { latest, seconded: latest, are_enough: true }
     }
 
     fn fleet(&self) -> String {

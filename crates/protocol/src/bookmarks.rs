@@ -19,6 +19,8 @@ const KEEPERS: usize = 3;
 pub struct Bookmarks {
     /// The latest that any has.
     pub latest: Option<Bookmark>,
+    /// The latest that two have reached, or the fleet's only site. One alone may be lying.
+    pub seconded: Option<Bookmark>,
     /// Whether so many have answered that one of those who were given the last bookmark must be among them.
     pub are_enough: bool,
 }
@@ -50,18 +52,21 @@ impl Keepers {
     /// Asks the linked sites that have not been asked, or all of them `afresh`. Gives the answers so far.
     pub fn ask(&mut self, afresh: bool, fleet: &Fleet, outbox: &mut Outbox) -> Bookmarks {
         self.asked.retain(|site, answer| !afresh && (answer.is_some() || outbox.links.contains_key(site)));
-        let (mut latest, mut heard, mut unheard) = (None, 0, 0);
+        let (mut answers, mut unheard) = (Vec::new(), 0);
         for (site, _) in fleet.members() {
             if outbox.links.contains_key(&site) && !self.asked.contains_key(&site) {
                 self.asked.insert(site, None);
                 outbox.send(site, None, ToSite::Bookmark(None));
             }
             match self.asked.get(&site).copied().flatten() {
-                Some(kept) => (latest, heard) = (latest.max(kept), heard + 1),
+                Some(kept) => answers.push(kept),
                 None => unheard += 1,
             }
         }
-        Bookmarks { latest, are_enough: unheard < KEEPERS.min(heard) }
+        answers.sort_unstable();
+        let nth_latest = |nth| answers.iter().rev().nth(nth).copied().flatten();
+        let seconded = nth_latest(usize::from(answers.len() + unheard > 1));
+        Bookmarks { latest: nth_latest(0), seconded, are_enough: unheard < KEEPERS.min(answers.len()) }
     }
 
     pub fn take(&mut self, site: SiteId, kept: Option<Bookmark>) {
@@ -106,7 +111,7 @@ mod tests {
         keepers.take(SiteId(3), Some(BOOKMARK));
         assert_eq!(
             keepers.ask(false, &fleet, &mut outbox),
-            Bookmarks { latest: Some(BOOKMARK), are_enough: true }
+            Bookmarks { latest: Some(BOOKMARK), seconded: None, are_enough: true }
         );
         assert_eq!(addressees(&mut outbox), [0, 1, 2, 3]);
     }

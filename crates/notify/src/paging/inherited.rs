@@ -34,8 +34,10 @@ impl Inherited {
 
 /// Whether a store whose latest bookmark is `stored` is a backup, if the sites can tell.
 pub(super) fn is_backup(stored: Bookmark, sites: Bookmarks) -> Option<bool> {
-    let is_behind = sites.latest? > stored;
-    (is_behind || sites.are_enough).then_some(is_behind)
+    if sites.seconded > Some(stored) {
+        return Some(true);
+    }
+    (sites.latest? <= stored && sites.are_enough).then_some(false)
 }
 
 /// Whether this is a resolution that the receiver may have had long ago. It was last known to wait at `waited_ms`.

@@ -157,3 +157,13 @@ fn a_long_stop_after_which_no_site_answers_loses_no_resolution_that_was_waiting(
     world.settle();
     assert_eq!(world.heard_of("plain"), [false, true], "the end of the first incident was never paged");
 }
+
+#[test]
+fn one_site_that_makes_up_a_bookmark_costs_no_resolution_at_a_restart() {
+    let mut world = with_a_resolution_waiting("plain");
+    (world.has_sites, world.lie) = (true, Some(Bookmark { term: Term(99), at_unix_ms: 0 }));
+    world.start_cold(world.store.clone(), false);
+    world.turn("plain", 0..1);
+    world.settle();
+    assert_eq!(world.heard_of("plain"), [false, true]);
+}

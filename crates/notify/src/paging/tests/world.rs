@@ -47,6 +47,8 @@ pub struct World {
     /// The sites' latest, and whether they can be asked for it.
     bookmark: Option<Bookmark>,
     pub has_sites: bool,
+    /// What one of them says instead.
+    pub lie: Option<Bookmark>,
     /// Whether they had one at each long stop.
     pub has_had_bookmarks: bool,
     bounds: Bounds,
@@ -79,6 +81,7 @@ impl World {
             crowded: None,
             bookmark: None,
             has_sites: false,
+            lie: None,
             has_had_bookmarks: true,
             bounds,
             takeover: Takeover::default(),
@@ -238,8 +241,9 @@ impl World {
         let notes = Notes { checkpoint, recent: read(store, "recent"), receivers };
         let are_asked =
             self.has_sites && notes.are_in_doubt(self.takeover.first_term, |after| self.news(after));
+        let seconded = self.bookmark.filter(|_| are_asked);
         self.takeover.bookmarks =
-            Bookmarks { latest: self.bookmark.filter(|_| are_asked), are_enough: are_asked };
+            Bookmarks { latest: seconded.max(self.lie), seconded, are_enough: are_asked };
         (self.paging, self.crowded) =
             PagingState::take_over_uncrowded(notes, self.takeover, self.bounds, news, |_, _| String::new());
     }
