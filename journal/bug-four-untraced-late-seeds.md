@@ -10,3 +10,5 @@
 | 923003073 | A watched key is UNCERTAIN with `too_many_groups` in one answer | 2 | 2 |
 
 The first three may have come with a fix, or the fixes may only have moved the simulator's dice. Four timings are too few to tell.
+
+923000637 was [a rule that stops firing in a flood](bug-calm-key-is-doubted-as-its-rule-stops-firing.md), and 923003073 [a key that is too long at a start with no view](bug-long-key-doubts-another-after-a-cold-start.md). Both are fixed.

@@ -1,12 +1,18 @@
 # A key that finds room stays UNCERTAIN for longer than the guarantees allow
 
-**Open.**
+**Open.** It is shorter than it was. What is left cannot be fixed for every rule, as is shown below.
 
-**How it shows.** The plan `key-that-found-room-waits-out-its-for`. `max_groups` is raised, and a key that had been turned away is across at the next whole round. It is UNCERTAIN until its `for` is over, which is
-later than the end that [guarantees.md](../docs/guarantees.md) gives to the doubt after a flood.
+**How it shows.** `max_groups` is raised, or a flood ends, and a key that had been turned away is across at the next whole round. It is UNCERTAIN until its `for` is over, which can be
+later than the end that [guarantees.md](../docs/guarantees.md) gives to the doubt after a flood. The plan `two-edits-prolong-the-doubt-after-a-flood` shows it, and so does seed 950004998.
 
-**Cause.** The leader does not know for how long the key has been across, so it may neither fire nor be SAFE. The site has refilled its window from the log, but keeps no past ticks of that key to answer from.
+**Cause.** The leader does not know for how long the key has been across, so it may neither fire nor be SAFE.
 
-**What was weighed.** Serving it as SAFE and pending would pass the plan, and could hide a customer that has been failing all along. The mend is for a site to rebuild its past ticks when it fills a window. That was not built.
+**What was mended.** Under a `for` of a lease or more, the cut that ends such a wait was left to the next heartbeat, which added up to 9 s. It is now asked for when the wait ends, at the cost of one query.
+The plan `key-that-found-room-waits-out-its-for` fails without that. It also showed [a wrong SAFE](bug-raised-bound-is-safe-until-the-next-heartbeat.md).
 
-**What no fix can reach.** The log goes back 10 minutes, so the past of a longer `for` is nowhere, and the key can be neither SAFE nor FIRING. For a shorter one the site would need a table for each past tick, replayed from the log.
+**Why the rest has no fix.** Take a rule with a window of 1 minute and `for = "30m"`, and two histories in which a site turns a key away for an hour. In one the key has failed all that time. In the other it was healthy until 15 minutes before it found room.
+The site's table has nothing of the key, and its log need hold only the last 10 minutes, so every node is in the same state in both. SAFE is a wrong answer in the first history, and FIRING is an early page in the second.
+So for the next 15 minutes only UNCERTAIN is right, while the guarantees end the doubt after 73 s. To tell the two apart a site would have to keep something of every key that it turns away, which is what `max_groups` is there to prevent.
+
+**What was weighed, and not built.** If the window and the `for` together are shorter than the log, the past could be read from there. Every site of the rule would have to replay it, and not only the flooded one, since
+sites keep at most seven past ticks. And after an edit that restarts all waits, the key could be served as SAFE and pending. But an alert that fires goes on through such an edit, so that would hide a customer who has been failing all along.

@@ -1,21 +1,21 @@
-# A keyed rule's own partial finding leaves out the keys that are not watched
+# A keyed rule's own partial finding left out the keys that are not watched
 
-**Open.** It is as old as 010f926.
+**Fixed.** It was as old as 010f926.
 
-**How it shows.** In the plan `given-up-key-fires-on`, more keys fire than fit into a query. The leader gives them up in turn, and the rule's own status is then UNCERTAIN with a partial finding that is not across.
-A moment later one of those keys is asked for, and is across on that very cut. So the rule's finding was an untrue cut, for up to 0.7 s at a time. The same holds, unseen, for a failing key that a site has turned away.
-
-**What it does.** Nothing is SAFE that should not be, and no page goes by this finding. It misleads a client that reads `partial.across` of the rule itself.
+**How it showed.** In the plan `given-up-key-fires-on`, more keys fire than fit into a query. The leader gives them up in turn, and the rule's own status was then UNCERTAIN with a partial finding that is not across.
+A moment later one of those keys was asked for, and was across on that very cut. So the rule's finding was an untrue cut, for up to 0.7 s at a time. The same held, unseen, for a failing key that a site has turned away.
+Nothing was SAFE that should not be, and no page went by this finding.
 
 **The cause.** The rule's finding speaks for the keys that are watched. It cannot simply be left out, because the calm keys have no changes of their own, and their SAFE names that same cut.
 
-**What was tried.**
+**What failed.** *Naming no cut while any key is not watched* took the calm keys' SAFE away in every flood, and nine of 500 fresh seeds broke a promise. *Naming no cut while any key is given up* did so whenever the leader's room was short,
+and did nothing about keys that a site has turned away.
 
-- *Naming no cut while any key is not watched.* Calm keys then lose their SAFE in every flood, which the guarantees forbid. Nine of 500 fresh seeds broke a promise that they keep without it.
-- *Naming no cut while any key is given up.* That mends the plan, and broke none of those 500 seeds. But it takes the same SAFE away whenever the leader's room is what is short, and does nothing about keys that a site has turned away.
-  So it was not kept.
+**The fix.** The rule's change keeps its cut, and is stored with a mark that some keys were not watched. Its status then has no `partial` and no `cut_tick`, whatever else is in doubt. The calm keys still name the cut,
+and `GET /v1/cuts` gives it with `"across": null`. A rule that has a key across still says so, since no unwatched key can undo that.
+An unwatched key's own answer now also has no `partial` while its region has another doubt.
 
-What is left to try is to store with the rule's change that its cut is only lent to calm keys, and to show no finding for the rule then. That changes the store's records and what `GET /v1/cuts` means.
-[The answer for such a key itself](bug-unwatched-key-is-answered-as-not-across.md) is mended.
+**What it cost.** A stored finding has a new field, and `across` in a cut can be null. A replica of an earlier release ignores the field, and answers as before. An earlier `safezone audit` cannot read such a cut.
+While a site is missing, the start and the end of a flood are each one more change of the rule.
 
-**The test.** `a_grouped_rule_is_across_on_each_cut_on_which_a_key_that_was_given_up_is` is expected to fail.
+**The tests.** `a_grouped_rule_is_across_on_each_cut_on_which_a_key_that_was_given_up_is` was an expected failure. `a_rule_is_not_said_to_be_back_while_a_site_turns_a_failing_key_away` shows the site's case.

@@ -20,7 +20,8 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
         Status::Firing(_) => (State::Firing, None, &[][..]),
         Status::Uncertain { reason, missing, .. } => (State::Uncertain, Some(reason), &missing[..]),
     };
-    let decision = change.status.decision();
+    let excluded = change.status.decision().map_or(&[][..], |decision| &decision.cut.excluded);
+    let decision = change.status.decision().filter(|decision| decision.has_side());
     let cut_tick = decision.map(|decision| decision.cut.tick.0);
     let (whole, partial) = if why.is_none() { (decision, None) } else { (None, decision) };
     json::RuleStatus {
@@ -33,7 +34,7 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
         reason: why.map(|why| explain(why, missing, fleet)),
         reason_code: why.map(code),
         missing_sites: names(missing, fleet),
-        excluded_sites: decision.map(|decision| names(&decision.cut.excluded, fleet)).unwrap_or_default(),
+        excluded_sites: names(excluded, fleet),
         pending_since_tick: None,
         unresolved: false,
         partial: partial.map(|decision| json::Partial {
@@ -102,7 +103,7 @@ pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cu
         epoch: change.epoch.0,
         tick: decision.cut.tick.0,
         value: decision.value,
-        across: decision.across,
+        across: decision.has_side().then_some(decision.across),
         partial: matches!(change.status, Status::Uncertain { .. }),
         rules_version: change.rules_version,
         fleet_version: decision.cut.fleet_version,

@@ -310,7 +310,7 @@ impl<'a> ServedRule<'a> {
             Status::Uncertain { reason, missing, partial } => {
                 // The rule's finding says nothing of a key that is not watched.
                 // See `a_key_that_had_no_room_is_not_answered_as_not_across`.
-                let partial = partial.filter(|_| self.is_spared_by_flood(group) != Some(false));
+                let partial = partial.filter(|_| !self.may_be_unwatched(group));
                 Status::Uncertain { reason, missing, partial: partial.map(calm) }
             }
         };
@@ -335,6 +335,15 @@ impl<'a> ServedRule<'a> {
         let region = self.live.unwatched.iter().flat_map(|it| &it.regions).find(is_own);
         let unwatched = region.and_then(|site| self.live.unwatched_in(self.rule.fingerprint, *site));
         unwatched.map(|keys| !keys.contains(key.as_bytes()))
+    }
+
+    /// Whether this group's key may be one that is not watched, whatever else is in doubt.
+    fn may_be_unwatched(&self, group: &Group) -> bool {
+        let is_listed = || {
+            let both = self.live.unwatched.as_ref().zip(group.split(self.rule).0);
+            both.is_some_and(|(unwatched, key)| unwatched.keys.contains(key.as_bytes()))
+        };
+        self.is_spared_by_flood(group).map_or_else(is_listed, |is_spared| !is_spared)
     }
 
     /// Whether the rule is UNCERTAIN only for other regions than this group's.

@@ -44,6 +44,6 @@ pub use key_set::KeySet;
 pub use lineage::{Edition, Lineage};
 pub use sealed::{Caveat, InputHealth, NoKeys, SealedTick, Span, Uncounted};
 pub use status::{
-    AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status,
+    AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,
 };
 pub use view::{GroupView, Mode, Point, RuleView, SiteView, Unwatched, View};

@@ -137,6 +137,26 @@ pub struct Decision {
     pub sums: Vec<i128>,
     /// The same sums at `moved_since`.
     pub earlier_sums: Option<Vec<i128>>,
+    /// What it says of keys that it has no sums for.
+    #[serde(default)]
+    pub unseen: Option<Unseen>,
+}
+
+/// Why a keyed rule's finding does not follow from sums alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unseen {
+    /// It is the rule's own, and some keys were not watched. Any of those may be across, so it claims nothing for the rule.
+    /// Its cut is there for the calm keys, whose SAFE must name one.
+    UnwatchedKeys,
+    /// No site remembers its key. So that is not across, even if a key with no records would be.
+    ForgottenKey,
+}
+
+impl Decision {
+    /// Whether it says on which side its own alert is.
+    pub fn has_side(&self) -> bool {
+        self.unseen != Some(Unseen::UnwatchedKeys)
+    }
 }
 
 /// Why a status is uncertain.

@@ -151,8 +151,8 @@ pub struct Cut {
     pub tick: u64,
     /// The exact value over these inputs. A grouped rule has none of its own.
     pub value: Option<f64>,
-    /// Whether that is across the limit.
-    pub across: bool,
+    /// Whether that is across the limit. It is null for a keyed rule's own cut if some keys were not watched, and no other is across.
+    pub across: Option<bool>,
     /// Whether this is the partial finding of an UNCERTAIN status.
     pub partial: bool,
     /// The version of the configuration that defines the rule.

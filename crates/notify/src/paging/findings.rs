@@ -12,7 +12,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use safezone_protocol::store::Stored;
-use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status};
+use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status, Unseen};
 use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -177,8 +177,10 @@ impl Findings {
         let Some(found) = change.status.decision().filter(has_sites) else { return };
         let subject = Subject::of(change);
         let last = self.partials.remove(&subject);
-        // The value itself, whatever the waits make of it.
-        let is_beyond = found.value.is_some_and(|value| rule.recovery().limit.is_across(value));
+        // The value itself, whatever the waits make of it. A key that has been forgotten is back, although its count is 0.
+        // See the plan `forgotten-key-keeps-its-partial-page`.
+        let is_beyond = found.unseen != Some(Unseen::ForgottenKey)
+            && found.value.is_some_and(|value| rule.recovery().limit.is_across(value));
         let next = match &change.status {
             Status::Safe(_) => {
                 let open = book.open(&subject).into_iter().flatten();

@@ -2,12 +2,14 @@
 
 use crate::monitor::{Scope, Summary};
 use crate::status::Gist;
-use crate::{Decision, Reason, SiteId, Status};
+use crate::{Decision, Reason, SiteId, Status, Unseen};
 
 /// It is UNCERTAIN while any of its groups is, and otherwise FIRING while any is.
 #[derive(Clone, Debug, Default)]
 pub(super) struct GroupedRule {
     shown: Option<Gist>,
+    /// Whether that said nothing of the rule's side, since some keys were not watched.
+    has_no_side: bool,
 }
 
 impl GroupedRule {
@@ -36,15 +38,19 @@ impl GroupedRule {
             return None;
         }
         let gist = Gist::of(reason, cut.map(|cut| (across, &**cut)))?.over_any_sites();
-        if self.shown.replace(gist) == Some(gist) {
+        // A key that is not watched may be across. See `a_grouped_rule_is_across_on_each_cut_on_which_a_key_that_was_given_up_is`.
+        let has_no_side = reason.is_some() && !across && summaries().any(|summary| summary.lacks_keys);
+        if self.shown.replace(gist) == Some(gist) && (has_no_side == self.has_no_side || cut.is_none()) {
             return None;
         }
+        self.has_no_side = has_no_side;
+        let unseen = has_no_side.then_some(Unseen::UnwatchedKeys);
         let mut missing: Vec<SiteId> = parts.clone().flat_map(|(_, scope)| &scope.missing).copied().collect();
         missing.sort_unstable();
         Status::of(
             reason.cloned(),
             &missing,
-            cut.map(|cut| Decision { across, cut: cut.clone(), ..Decision::default() }),
+            cut.map(|cut| Decision { across, cut: cut.clone(), unseen, ..Decision::default() }),
         )
     }
 }

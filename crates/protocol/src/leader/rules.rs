@@ -18,7 +18,7 @@ use crate::policy::keyed::KeyedPolicy;
 use crate::sites::SiteTracker;
 use crate::store::{AlertState, Fleet};
 use crate::timing::Schedule;
-use crate::{AlertId, Bounds, Group, Now, SiteId, Tick};
+use crate::{AlertId, Bounds, Group, KeySet, Now, SiteId, Tick};
 
 /// One rule over one scope.
 #[derive(Clone, Debug)]
@@ -144,8 +144,17 @@ impl RunningRule {
             if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
                 heir.monitor.keep_baseline(&old.monitor);
             }
+            let crowded = old.monitor().crowded_site(&old_scopes[old.scope]);
             if let (Kind::Keyed(heir), Some(old)) = (&mut heir.kind, old.keyed()) {
-                heir.monitor.keep_unwatched_keys(old.monitor.unwatched_keys());
+                // The list leaves out keys that were too long, so any key may be one that has just found room.
+                // See `a_key_that_was_too_long_is_not_safe_when_the_bound_is_raised`.
+                let [was, is] = [&old.monitor, &heir.monitor].map(|it| it.rule().key_limits.max_key_bytes);
+                let keys = if crowded.is_some() && is > was {
+                    Some(KeySet::ALL)
+                } else {
+                    old.monitor.unwatched_keys()
+                };
+                heir.monitor.keep_unwatched_keys(keys, crowded);
             }
         }
         ended

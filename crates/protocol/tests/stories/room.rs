@@ -1,9 +1,9 @@
 //! Keys that cannot be cut in time, mostly for lack of room. Such a key may go unwatched, but it is not SAFE then.
 
-use safezone_protocol::Status;
+use safezone_protocol::{KeySet, Status};
 
 use crate::groups::{ERRORS, FAILING, settled};
-use crate::stage::Stage;
+use crate::stage::{KEYED_CONFIG, Stage};
 
 /// Lets time pass, and asserts that a customer who is failing is not served as SAFE at any moment.
 #[track_caller]
@@ -142,4 +142,34 @@ fn keys_that_fit_into_a_query_and_cross_at_a_takeover_are_never_in_doubt() {
     stage.run(8_000);
     assert!(stage.has_paged());
     assert!(!stage.was_uncertain_since(15.0), "keys that fit were in doubt");
+}
+
+/// The sites cut the edited rule at once, but that cut speaks only of the keys which the leader knows.
+#[test]
+fn a_key_that_had_no_room_is_not_safe_between_an_edit_and_the_next_heartbeat() {
+    let rule = |max_groups| format!("{ERRORS}for = '20s'\nmax_groups = {max_groups}");
+    let mut stage = settled(1, &rule(10));
+    stage.crowded = Some(2);
+    stage.run_to(58.0);
+    stage.apply_rules(&format!("{KEYED_CONFIG}{}", rule(100)));
+    stage.crowded = None;
+    stage.set(2, "turned-away", FAILING);
+    assert_never_safe(&mut stage, "turned-away", 30_000);
+    assert_eq!(stage.answer_for("turned-away"), Some("FIRING"));
+}
+
+/// A key that is too long is in no list of unwatched keys.
+#[test]
+fn a_key_that_was_too_long_is_not_safe_when_the_bound_is_raised() {
+    for wait in ["5s", "20s"] {
+        let rule = |bytes| format!("{ERRORS}for = '{wait}'\nmax_key_bytes = {bytes}");
+        let mut stage = settled(1, &rule(8));
+        (stage.crowded, stage.turned_away) = (Some(2), KeySet::empty());
+        stage.run_to(58.0);
+        stage.apply_rules(&format!("{KEYED_CONFIG}{}", rule(100)));
+        stage.crowded = None;
+        stage.set(2, "a-long-name", FAILING);
+        assert_never_safe(&mut stage, "a-long-name", 30_000);
+        assert_eq!(stage.answer_for("a-long-name"), Some("FIRING"));
+    }
 }

@@ -71,7 +71,7 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
         question,
         value: cut.value,
         is_of_group: !cut.group.is_empty(),
-        across: cut.across,
+        across: cut.across == Some(true),
         witnesses: witnesses.collect(),
     };
 

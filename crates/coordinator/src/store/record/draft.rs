@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Rules};
-use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Lineage, SiteId, Status, Term};
+use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Lineage, SiteId, Status, Term, Unseen};
 
 use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
 use crate::json::Edit;
@@ -107,6 +107,8 @@ impl Draft {
             across: decision.across,
             cut: self.cut_index(&decision.cut)?,
             compares_sites: decision.compares_sites,
+            has_unwatched_keys: decision.unseen == Some(Unseen::UnwatchedKeys),
+            is_of_forgotten_key: decision.unseen == Some(Unseen::ForgottenKey),
             movers: decision.movers.iter().map(Into::into).collect(),
             regions: decision.regions.iter().map(Into::into).collect(),
             moved_since: decision.moved_since.map(|tick| tick.0),

@@ -1,6 +1,6 @@
 //! The world does what plans with customers, edits and lasting losses say, and sweeps notice what they never reach.
 
-use safezone_coordinator::json::State;
+use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
 use safezone_rules::RuleSet;
 
 use super::*;
@@ -87,9 +87,13 @@ fn assert_rule_is_across_with_its_keys(name: &str, timings: u64) {
     let plan = Saved::load(&super::saved::folder().join(name)).unwrap().plan;
     for timing in 0..timings {
         let cuts = run(&plan.with_timing(timing)).record.cuts;
-        for own in cuts.iter().filter(|cut| cut.group.is_empty() && !cut.across) {
+        for own in cuts.iter().filter(|cut| cut.group.is_empty() && cut.across == Some(false)) {
             let mut same = cuts.iter().filter(|cut| (cut.tick, &cut.sites) == (own.tick, &own.sites));
-            assert!(same.all(|cut| !cut.across), "{} is not across on a cut on which a key is", own.epoch);
+            assert!(
+                same.all(|cut| cut.across != Some(true)),
+                "{} is not across on a cut on which a key is",
+                own.epoch
+            );
         }
     }
 }
@@ -101,7 +105,6 @@ fn a_grouped_rule_is_across_on_each_cut_on_which_a_key_is() {
 
 /// See `journal/bug-own-finding-leaves-out-unwatched-keys.md`.
 #[test]
-#[should_panic(expected = "is not across on a cut on which a key is")]
 fn a_grouped_rule_is_across_on_each_cut_on_which_a_key_that_was_given_up_is() {
     assert_rule_is_across_with_its_keys("given-up-key-fires-on.toml", 3);
 }
@@ -124,4 +127,21 @@ fn a_key_that_had_no_room_is_not_answered_as_not_across() {
     assert_eq!(ask("old-0").status, State::Safe);
     let failing = ask("acme-0");
     assert_eq!((failing.status, failing.partial, failing.cut_tick), (State::Uncertain, None, None));
+}
+
+/// See `journal/bug-own-finding-leaves-out-unwatched-keys.md`.
+#[test]
+fn a_rule_is_not_said_to_be_back_while_a_site_turns_a_failing_key_away() {
+    let mut plan = errors_at(50_000);
+    plan.rules = RuleSet::parse(&CUSTOMERS.replace("2.5", "2.5, max_groups = 2")).unwrap().into();
+    let old =
+        Flow { prefix: "old-".into(), customers: 0..2, when_ms: 10_000..11_000, ..plan.flows[0].clone() };
+    plan.flows.push(Flow { records: 1, ..old });
+    let record = run(&plan).record;
+    let is_flooded = |status: &&RuleStatus| status.reason_code == Some(ReasonCode::TooManyGroups);
+    let own = record.sightings.iter().map(|seen| &seen.status).filter(|status| status.group.is_empty());
+    let own = Vec::from_iter(own.filter(is_flooded));
+    assert!(!own.is_empty() && own.iter().all(|status| (status.partial, status.cut_tick) == (None, None)));
+    let lent = record.cuts.iter().find(|cut| cut.epoch == own[0].epoch).expect("calm keys name this cut");
+    assert_eq!(lent.across, None);
 }

@@ -114,7 +114,7 @@ fn a_count_over_no_site_is_not_across() {
         seen.status.cut_tick = Some(tick);
     }
     let (value, sites) = (Some(0.0), Vec::new());
-    let cut = Cut { epoch, tick, value, sites, across: true, partial: true, ..record.cuts[0].clone() };
+    let cut = Cut { epoch, tick, value, sites, across: Some(true), partial: true, ..record.cuts[0].clone() };
     record.cuts.push(cut);
     assert_says(&promises::check(&record), "it is across only for a count over no site");
 }

@@ -78,7 +78,7 @@ fn with_one_site_of_800_paused_the_rest_give_a_partial_finding() {
     assert_eq!(verdict.broken, []);
     assert!(matches!(verdict.partial_delays_ms[..], [..=3000]), "{verdict:?}");
     let partial = record.cuts.iter().filter(|cut| cut.partial && cut.sites.len() == 799);
-    assert_eq!(partial.map(|cut| cut.across).collect::<Vec<_>>(), [false, true, false]);
+    assert_eq!(partial.map(|cut| cut.across).collect::<Vec<_>>(), [false, true, false].map(Some));
 }
 
 #[test]

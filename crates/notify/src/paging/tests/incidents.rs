@@ -95,6 +95,18 @@ fn a_partial_finding_whose_wait_begins_again_has_not_turned_back() {
 }
 
 #[test]
+fn a_partial_finding_turns_back_when_its_silent_key_is_forgotten() {
+    let mut story = Story::new("by = ['key']");
+    story.store_group(0, "a", "partly-across");
+    story.expect(0, "", &["+SafezonePartialFinding a"]);
+    let unseen = Some(safezone_protocol::Unseen::ForgottenKey);
+    let partial = Some(Decision { across: false, unseen, ..decision(true) });
+    let forgotten = Status::Uncertain { reason: Reason::MissingSites, missing: vec![SiteId(0)], partial };
+    story.store_change(1, key("a"), forgotten);
+    story.expect(1, "", &["-SafezonePartialFinding a"]);
+}
+
+#[test]
 fn an_alert_that_keep_firing_for_holds_when_a_site_returns_is_no_new_incident() {
     let mut story = Story::new("keep_firing_for = '1m'");
     story.expect(0, "firing", &["+narrow"]);

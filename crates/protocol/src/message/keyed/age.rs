@@ -20,6 +20,11 @@ impl Age {
         Self(shift as u16 * STEPS + (ticks >> shift) as u16)
     }
 
+    /// Its place among all ages, which grows by as much with each doubling.
+    pub(crate) fn rank(self) -> usize {
+        self.0.into()
+    }
+
     /// The ticks that it stands for.
     pub fn ticks(self) -> u64 {
         let shift = (self.0 / STEPS).saturating_sub(1);

@@ -3,11 +3,28 @@
 use safezone_zones::Side;
 
 use super::{KeyedMonitor, KeyedProver, Slot};
-use crate::monitor::Keys;
 use crate::monitor::prover::{Finding, Prover};
+use crate::monitor::{Keys, Scope};
 use crate::{KeySet, SiteId};
 
 impl KeyedProver {
+    /// The site to name for the keys that a round does not watch, given one that says so itself.
+    ///
+    /// Only a whole round shows that the keys which the last left out have found room. A slow rule is cut whole long before
+    /// that. See `a_key_that_had_no_room_is_not_safe_between_an_edit_and_the_next_heartbeat`.
+    pub(super) fn name_unwatched(
+        &mut self,
+        crowded: Option<SiteId>,
+        is_whole: bool,
+        scope: &Scope,
+    ) -> Option<SiteId> {
+        let has_left_out = self.left_out.as_ref().is_some_and(|keys| *keys != KeySet::empty());
+        let last = self.crowded_site.filter(|site| scope.members.contains(site));
+        let kept = last.or(scope.members.first().copied()).filter(|_| has_left_out && !is_whole);
+        self.crowded_site = crowded.or(kept);
+        self.crowded_site
+    }
+
     /// Takes in the keys that a round leaves out, and returns the calm ones among its findings that the last round did.
     /// Only those that may be across matter.
     pub(super) fn leave_out(
@@ -56,13 +73,18 @@ impl KeyedProver {
 
 impl KeyedMonitor {
     /// Goes on from the keys that were not watched before an edit or a takeover, if those are known.
-    pub fn keep_unwatched_keys(&mut self, keys: Option<KeySet>) {
-        self.prover.left_out = keys;
+    pub fn keep_unwatched_keys(&mut self, keys: Option<KeySet>, site: Option<SiteId>) {
+        (self.prover.left_out, self.prover.crowded_site) = (keys, site.or(self.prover.crowded_site));
     }
 
     /// The keys that are not watched, if they are known, apart from those that are too long.
     pub fn unwatched_keys(&self) -> Option<KeySet> {
         Some(self.prover.and_unwatched(&[self.prover.left_out.as_ref()?], &self.keys))
+    }
+
+    /// Whether there may be any such key.
+    pub fn may_have_unwatched_keys(&self) -> bool {
+        self.prover.left_out != Some(KeySet::empty()) || self.keys.unwatched().next().is_some()
     }
 
     /// Whether all other keys are watched, and nothing else is in doubt.
