@@ -87,6 +87,16 @@ pub(crate) fn tune(tcp: &TcpStream, patience: Duration) -> io::Result<()> {
     tcp.set_nodelay(true)
 }
 
+/// Has the kernel take no further write while this many bytes have yet to leave. By default it takes megabytes, and nothing
+/// can overtake those. Bytes that have left and await their acknowledgement do not count, so a fast line stays full.
+pub(crate) fn limit_unsent(tcp: &TcpStream, bytes: u32) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(tcp).set_tcp_notsent_lowat(bytes)?;
+    #[cfg(not(target_os = "linux"))]
+    let _ = (tcp, bytes);
+    Ok(())
+}
+
 /// Has the kernel check a connection once it has been idle for `idle`, so that a machine that lost power is noticed.
 pub(crate) fn probe_when_idle(tcp: &TcpStream, idle: Duration) -> io::Result<()> {
     let second = Duration::from_secs(1);

@@ -246,3 +246,26 @@ async fn a_mistake_in_another_file_does_not_keep_a_revoked_site_in() {
     pki.0.revoke(&["east".into()]).unwrap();
     assert!(matches!(timeout(PATIENCE, from_east.recv()).await, Ok(Err(LinkError::Revoked(_)))));
 }
+
+/// The other end reads nothing, which is to the sender as a line that is slow. What has been written can no longer be overtaken.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_coordinator_does_not_queue_megabytes_in_the_kernel() {
+    use safezone_protocol::message::Reminder;
+    use safezone_protocol::{AlertId, Epoch};
+
+    let pki = Pki::new();
+    let mut hub = Hub::start(&pki.of("hub"));
+    let dialer = Dialer::new(&pki.of("hub"), &hub.address, Hello::peer("hub"), &Traffic::default());
+    let (mut sender, _receiver) = dialer.try_connect::<ToSite, FromSite>().await.unwrap().split();
+    let _unread = hub.links.recv().await;
+    let kilobyte = |nth: u64| {
+        let firing = vec![AlertId::of_rule(format!("{nth:05}").repeat(200))];
+        ToSite::Remind(Reminder { epoch: Epoch(nth), firing })
+    };
+    for nth in 0..1_000 {
+        let Ok(sent) = timeout(Duration::from_millis(300), sender.send(&kilobyte(nth))).await else { return };
+        sent.unwrap();
+    }
+    panic!("the kernel has taken a megabyte");
+}

@@ -25,6 +25,10 @@ const SITE_IDLE: Duration = Duration::from_secs(230);
 /// A coordinator's links carry pings, and fall idle only while it is paused.
 const PEER_IDLE: Duration = Duration::from_secs(1);
 
+/// What a coordinator relays must wait in its own queue, where its pings overtake it. Behind a fleet's reports in the kernel
+/// they took so long that a healthy leader stepped down. See `a_coordinator_does_not_queue_megabytes_in_the_kernel`.
+const PEER_UNSENT_BYTES: u32 = 16 << 10;
+
 /// Makes links to one coordinator.
 #[derive(Debug)]
 pub struct Dialer {
@@ -83,6 +87,9 @@ impl Dialer {
         let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
         socket::tune(&tcp, WRITE_PATIENCE)?;
         socket::probe_when_idle(&tcp, if self.hello.role == Role::Site { SITE_IDLE } else { PEER_IDLE })?;
+        if self.hello.role == Role::Peer {
+            socket::limit_unsent(&tcp, PEER_UNSENT_BYTES)?;
+        }
         timeout(GREETING_TIMEOUT, self.greet(tcp)).await?
     }
 
