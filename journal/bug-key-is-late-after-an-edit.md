@@ -1,6 +1,6 @@
 # A key can be late just after another rule is edited
 
-**Open.** One of its three cases is traced, and is fixed unless the names are many. The other two are not explained.
+**Open.** One of its three cases is traced, and is fixed unless the names take megabytes. The other two are not explained.
 
 **How it showed.** The outside check saw it three times. Each time an edit of another rule met a fault, and a key's change was published 1.6 s or more after the tick of its cut. An edit of other rules excuses nothing.
 
@@ -21,8 +21,20 @@ and a new leader then got 2.1 copies of large streams, which `a_new_leader_gets_
 So only parts of up to 12.6 kB are asked for again, which passes both, and the worst was 2.9 s. With that, 300 keys of 130 bytes still took up to 4.05 s.
 Those figures are from a draft of that commit, which also repeats no more than 48 KiB of orders in 1.4 s. That is its cost in bytes through the standbys, beside one more copy of each short part.
 
+**The fix for many names.** Four changes brought 400 keys of 130 bytes from 4.35 s to 2.7 s at worst, and 7,000 of them to 3.0 s, over 24 moments of the cut.
+
+- A site answers each request for a part with a first piece of 700 bytes. That comes at once even on a narrow link, so the leader can tell a busy link from a dead one. A part of any length is asked for again if that piece has not come.
+- An order that is given up for lost is sent again at once. It had waited 350 ms for the next probe.
+- Between coordinators that are at most 25 ms apart, 2 MiB of orders may be repeated in place of 48 KiB.
+- When a site's part has to come through a standby, the sites that have been quiet for a second are probed. Otherwise the leader found out only after its query that their links were dead too.
+
+The cost is one more message for each request, and one probe of the quiet sites on every route when a lost packet meets an urgent part. A site on a narrow link may be sent a large order twice.
+
+**What is left.** Orders beyond that allowance still wait 1.4 s. The leader cannot tell whether a large order is lost or only slow, and copies for a whole fleet would hold up all else that the standbys relay.
+
 **The other two.** The same story, with 300 keys and a missing site, a lost leader, or a site's restart 2 s before that loss, fired after 2.15, 3.0 and 3.0 s at worst. An edit adds up to 0.4 s there, and no wait of 1.4 s appeared.
 A story's nodes take no time to compute, while that run had four rules of 2,000 keys on busy cores, so it may have been that. A site that has yet to link to the new leader did give 4.35 s, but nothing shows that this happened.
 Seeds 5103 and 5201 of `groups.py` had no late status.
 
-**The tests.** `keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites` fails without the repeats. `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` is expected to fail.
+**The tests.** `keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites` fails without the repeats, and `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` without the four changes.
+`keys_fire_in_time_although_the_leader_is_cut_off_as_it_sends_megabytes_of_names` is expected to fail.

@@ -25,9 +25,8 @@ impl Leader {
         self.sites.hold_back(now, site, owes_updates);
         let old_via = self.sites.addressee(site).via;
         let Some(accepted) = self.sites.handle_report(now, site, arrival, &report) else { return };
-        if self.sites.addressee(site).via.is_some_and(|via| Some(via) != old_via) {
-            self.transfers.handle_detour(now, site);
-        }
+        let is_detour = self.sites.addressee(site).via.is_some_and(|via| Some(via) != old_via);
+        let has_lost_order = is_detour && self.transfers.handle_detour(now, site, self.schedule.distance);
         self.check_reminder(site, &report, outbox);
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();
@@ -39,9 +38,12 @@ impl Leader {
         }
         let via = self.sites.addressee(site).via;
         accepted.ack.into_iter().for_each(|ack| outbox.send(site, via, ack));
-        if accepted.wants_probe {
+        if accepted.wants_probe || has_lost_order {
             let probe = self.probe(now, site);
             self.send(now, site, probe, outbox);
+        }
+        if is_detour && self.transfers.has_urgent_parts_of(site) {
+            self.probe_quiet_sites(now, outbox);
         }
     }
 

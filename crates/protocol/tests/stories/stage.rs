@@ -113,6 +113,8 @@ pub struct Stage {
     pub longest_relayed: usize,
     /// The bytes of all reports so far.
     pub report_bytes: usize,
+    /// The same for those that standbys have passed on.
+    pub relayed_report_bytes: usize,
     /// How long a report of over a packet takes, beyond the usual. Those behind it on its link wait for it.
     pub bulk_delay_ms: u64,
     /// The last change that was stored.
@@ -205,6 +207,7 @@ impl Stage {
             longest_order: 0,
             longest_relayed: 0,
             report_bytes: 0,
+            relayed_report_bytes: 0,
             bulk_delay_ms: 0,
             last_change: None,
             changes: Vec::new(),
@@ -524,6 +527,9 @@ impl Stage {
             Packet::Peer(from, to, message) => {
                 if let PeerMessage::Down(_, relayed) = &message {
                     self.longest_relayed = self.longest_relayed.max(encode(relayed).len());
+                }
+                if let PeerMessage::Up(_, report, _) = &message {
+                    self.relayed_report_bytes += encode(report).len();
                 }
                 self.coordinators[usize::from(to)].handle_peer(
                     now,

@@ -36,21 +36,35 @@ fn a_storm_at_most_sites_fires_after_one_round_trip() {
     assert!(delay_ms(2) < 350, "{} ms", delay_ms(2));
 }
 
-/// The leader loses its direct links just as it has asked for the names, which take 30 kB.
-/// See journal/bug-key-is-late-after-an-edit.md.
-#[test]
-#[should_panic(expected = "it is late")]
-fn many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names() {
+/// So many customers with names of so many bytes fail at 16.6 s, and the leader loses its direct links at `cut_at`.
+fn page_in_time_across_a_cut(customers: usize, bytes: usize, cut_at: f64) -> bool {
     let mut stage = Stage::keyed(3, ERRORS);
     stage.run_to(16.6);
-    (0..400).for_each(|nth| stage.set(0, &junk(nth, 130), [1_000, 900]));
-    stage.run_to(18.2);
+    (0..customers).for_each(|nth| stage.set(0, &junk(nth, bytes), [1_000, 900]));
+    stage.run_to(cut_at);
     stage.cut_off.extend((0..3).map(|site| (site, 0)));
     stage.run_to(19.7);
     let is_in_time = stage.has_paged();
     stage.run(6_000);
-    assert_eq!(stage.answer_for(&junk(0, 130)), Some("FIRING"));
-    assert!(is_in_time, "it is late");
+    assert_eq!(stage.answer_for(&junk(0, bytes)), Some("FIRING"));
+    is_in_time
+}
+
+/// The names take 55 kB. The cut comes as the leader has asked for them, or as it sends them on to the other sites.
+#[test]
+fn many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names() {
+    for cut_at in [18.2, 18.5] {
+        assert!(page_in_time_across_a_cut(400, 130, cut_at), "it is late after a cut at {cut_at} s");
+    }
+}
+
+/// The orders take 2.4 MB each. See journal/bug-key-is-late-after-an-edit.md.
+#[test]
+#[should_panic(expected = "it is late")]
+fn keys_fire_in_time_although_the_leader_is_cut_off_as_it_sends_megabytes_of_names() {
+    for cut_at in [18.7, 18.8, 18.9, 19.0] {
+        assert!(page_in_time_across_a_cut(10_000, 240, cut_at), "it is late after a cut at {cut_at} s");
+    }
 }
 
 /// A fleet in which every customer has the same requests and errors at a site.
@@ -153,4 +167,17 @@ fn keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites() {
     for cut_at in [17.0, 18.2, 18.3] {
         assert!(fire_in_time_across_a_cut(cut_at), "they are late after a cut at {cut_at} s");
     }
+}
+
+/// The store is slow, as while it elects, so both standbys stand. Each site has 30 kB of names to state to each.
+#[test]
+fn a_candidate_that_has_lost_does_not_relay_the_keys_that_it_asked_for() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    for site in 0..3 {
+        (0..125).for_each(|nth| stage.set(site, &junk(nth, 240), [1, 1]));
+    }
+    stage.run(15_000);
+    (stage.dead, stage.claim_ms, stage.relayed_report_bytes) = (Some(0), 400, 0);
+    stage.run(3_000);
+    assert!(stage.is_serving() && stage.relayed_report_bytes < 1_000, "{} bytes", stage.relayed_report_bytes);
 }

@@ -29,6 +29,10 @@ const ABANDONED_TICKS: u64 = 30;
 /// A piece has at most this many bytes, which TCP sends without waiting for an acknowledgement.
 const PIECE_BYTES: usize = 9 * PACKET_BYTES;
 
+/// The first piece that answers a request fits one packet, so that it comes at once even on a narrow link. By that the leader tells
+/// a link that is busy from one that is dead.
+const FIRST_PIECE_BYTES: usize = PACKET_BYTES / 2;
+
 /// No more than this of a part is sent twice. A probe goes on every route, and to all late sites at once.
 const COPY_BYTES: usize = PACKET_BYTES / 4;
 
@@ -371,11 +375,9 @@ impl Stream {
         };
         let Some(wanted) = all.get(fetch.start..fetch.end) else { return vec![piece(0, &[])] };
         let size = PIECE_BYTES.min(self.max_bytes);
-        (fetch.start..)
-            .step_by(size)
-            .zip(wanted.chunks(size))
-            .map(|(offset, bytes)| piece(offset, bytes))
-            .collect()
+        let (first, rest) = wanted.split_at(FIRST_PIECE_BYTES.min(size).min(wanted.len()));
+        let rest = (fetch.start + first.len()..).step_by(size).zip(rest.chunks(size));
+        [(fetch.start, first)].into_iter().chain(rest).map(|(offset, bytes)| piece(offset, bytes)).collect()
     }
 
     /// Puts a part into a report, if it is still kept.
