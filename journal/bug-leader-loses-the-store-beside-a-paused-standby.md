@@ -1,14 +1,15 @@
-# A stream was 53 ms late when the leader lost the store beside a paused standby
+# A stream on a leader that had lost the store got the next leader's changes a second late
 
-**Open.**
+**Fixed.**
 
-**How it shows.** One standby is paused, and the leader loses the store and then its sites. In the plan `leader-loses-the-store-beside-a-paused-standby`, which is marked as a known
-failure, one client gets a recovery 53 ms after its deadline.
+**How it showed.** The leader lost the store, and a standby took over and stored a change 0.4 to 0.7 s before its deadline. One client got it up to 0.27 s after the deadline.
 
-**What is known.** The other standby takes over and stores the recovery 0.4 s before the deadline, so the election is not late. The likely cause, which was not confirmed, is that a
-streaming client moves to the paused standby and waits there for a second before it moves on. The three other timings that were replayed pass.
+**Cause.** That client's stream was on the old leader, whose copy of the store no longer moves. A replica ended its streams only once it had held the new leader's read lease for a second without catching up.
+That second is for a copy that lags behind a storm. It came on top of a whole failover.
 
-Since reminders shifted the simulator's delays, the plan passes, and so do 300 of its timings. That is no sign of a fix: at `928f132`, too, only its own timing failed of 150.
-Nothing was done about the cause, and [two plans that probably share it](bug-three-rare-late-seeds.md) still fail, so it keeps its mark.
+**Fix.** A replica also ends its streams when it has known of a term for 0.3 s, and its copy still lacks the claim. The claim is one small record, and is made a cut's time before the first change.
 
-**What was tried.** No fix was. A client could leave a silent stream sooner only if every stream sent its comments more often.
+**Cost.** A replica whose copy is over 0.3 s behind at a takeover ends its streams, and their clients resume elsewhere. They miss nothing.
+
+**Tests.** `a_stream_leaves_a_leader_that_has_lost_the_store_in_time_for_the_alert` fails without the fix, by a second. The plans `leader-loses-the-store-beside-a-paused-standby`,
+`client-hears-late-after-the-leader-loses-the-store` and `client-hears-late-beside-a-mute-standby` first showed it.

@@ -1,10 +1,12 @@
 //! A client for the API that moves between replicas, and rides out a failover.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use reqwest::header::IF_MATCH;
 use reqwest::{RequestBuilder, Response, StatusCode};
 use safezone_net::{ClientArgs, ClientError};
@@ -22,6 +24,12 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A stream has a comment twice a second, so one that is silent for this long is lost.
 const STREAM_SILENCE: Duration = Duration::from_millis(1200);
+
+/// With another replica to go to, it is given up sooner: a leader that is paused as it commits an alert leaves only 1.2 s of the 3.
+const STREAM_SILENCE_AMONG_SEVERAL: Duration = Duration::from_millis(800);
+
+/// If a replica has not opened a stream after this long, the next is asked as well.
+const HEAD_START: Duration = Duration::from_millis(200);
 
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -177,7 +185,10 @@ impl Events<'_> {
                 return Ok(Event::Change(Box::new(change)));
             }
             if let Some(response) = &mut self.response {
-                if let Ok(Ok(Some(chunk))) = timeout(STREAM_SILENCE, response.chunk()).await {
+                // A stream that is still beginning would have to begin again.
+                let can_resume = self.client.replicas.len() > 1 && self.current_through.is_none();
+                let silence = if can_resume { STREAM_SILENCE_AMONG_SEVERAL } else { STREAM_SILENCE };
+                if let Ok(Ok(Some(chunk))) = timeout(silence, response.chunk()).await {
                     self.unread.extend_from_slice(&chunk);
                     continue;
                 }
@@ -213,29 +224,78 @@ impl Events<'_> {
         Ok(())
     }
 
-    /// Tries each replica once.
+    /// Asks the replicas in turn, until one opens a stream or each has failed. One that is paused or cut off holds up no other.
     async fn connect(&mut self) -> Result<Option<Event>, ClientError> {
-        for _ in &self.client.replicas {
-            let replica = self.client.replica();
-            let mut request = replica.get("/v1/events");
-            if let Some(epoch) = self.after {
+        let (Client { replicas, failures }, after) = (self.client, self.after);
+        let ask = async |index: usize| {
+            let mut request = replicas[index].get("/v1/events");
+            if let Some(epoch) = after {
                 request = request.header("last-event-id", epoch);
             }
-            match timeout(STREAM_SILENCE, replica.send(request)).await {
-                Ok(Ok(response)) => {
-                    let through = response.headers().get(CURRENT_THROUGH);
-                    self.current_through = through.and_then(|epoch| epoch.to_str().ok()?.parse().ok());
-                    self.response = Some(response);
-                    return Ok(std::mem::take(&mut self.lost).then_some(Event::ContactRegained));
-                }
-                Ok(Err(ClientError::Refused { status: StatusCode::GONE, .. })) => {
-                    self.after = None;
-                    return Ok(Some(Event::HistoryGone));
-                }
-                Ok(Err(error)) if !is_passing(&error) => return Err(error),
-                Ok(Err(_)) | Err(_) => self.client.move_on().await,
+            (index, timeout(STREAM_SILENCE, replicas[index].send(request)).await)
+        };
+        let (mut attempts, mut awaited, mut failed) =
+            (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
+        while failed.len() < replicas.len() {
+            let first = failures.load(Ordering::Relaxed);
+            let mut in_turn = (first..first + replicas.len()).map(|turn| turn % replicas.len());
+            if let Some(index) = in_turn.find(|index| awaited.insert(*index)) {
+                failures.store(index, Ordering::Relaxed);
+                attempts.push(ask(index));
             }
+            if let Ok(Some((index, outcome))) = timeout(HEAD_START, attempts.next()).await {
+                awaited.remove(&index);
+                match outcome {
+                    Ok(Ok(response)) => {
+                        failures.store(index, Ordering::Relaxed);
+                        let through = response.headers().get(CURRENT_THROUGH);
+                        self.current_through = through.and_then(|epoch| epoch.to_str().ok()?.parse().ok());
+                        self.response = Some(response);
+                        return Ok(std::mem::take(&mut self.lost).then_some(Event::ContactRegained));
+                    }
+                    Ok(Err(ClientError::Refused { status: StatusCode::GONE, .. })) => {
+                        failures.store(index, Ordering::Relaxed);
+                        self.after = None;
+                        return Ok(Some(Event::HistoryGone));
+                    }
+                    Ok(Err(error)) if !is_passing(&error) => return Err(error),
+                    Ok(Err(_)) | Err(_) => _ = failed.insert(index),
+                }
+            }
+            self.client.move_on().await;
         }
         Ok((!std::mem::replace(&mut self.lost, true)).then_some(Event::ContactLost))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// The first replica is paused: its kernel takes the connection, and nothing answers. The second must be asked while the
+    /// first is still awaited.
+    #[tokio::test]
+    async fn a_silent_replica_does_not_keep_a_stream_from_the_next() {
+        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (paused, sound) = (bind().await, bind().await);
+        let urls = [&paused, &sound].map(|it| format!("http://{}", it.local_addr().unwrap()));
+        let client = Client::new(&ClientArgs::plain(urls.join(","))).unwrap();
+        let replicas = async {
+            let (mut first, _) = paused.accept().await.unwrap();
+            let (mut second, _) = tokio::select! {
+                biased;
+                _ = async { first.read_to_end(&mut Vec::new()).await } => panic!("the client waited until it gave up"),
+                accepted = sound.accept() => accepted.unwrap(),
+            };
+            assert!(second.read(&mut [0; 1024]).await.unwrap() > 0);
+            second.write_all(b"HTTP/1.1 410 Gone\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+            (first, second)
+        };
+        let mut events = client.events(Some(1));
+        let (event, _links) = tokio::join!(events.next(), replicas);
+        assert_eq!(event.unwrap(), Event::HistoryGone);
     }
 }

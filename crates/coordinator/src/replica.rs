@@ -207,6 +207,8 @@ impl Replica {
             let has_view = self.driver.last_step.borrow().view.is_some();
             grace.note(now_ms, has_view, self.read_local(|_| ()).is_some());
             grace.note_majority(now_ms, self.driver.last_step.borrow().is_in_majority);
+            let term = self.driver.last_step.borrow().term;
+            grace.note_term(now_ms, self.store.copy().stored.term < term);
             let in_touch = grace.is_running(now_ms);
             self.in_touch.send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
         }

@@ -7,6 +7,11 @@ const WITHOUT_LEADER_MS: u64 = 2_000;
 /// Its clients must go to another replica while there is still time to get an alert there.
 const BEHIND_LEADER_MS: u64 = 1_000;
 
+/// The claim of a term is one small record, which reaches every copy about as soon as the news of it does. A replica that
+/// lacks it has lost the store, and may be the last leader. The failover has then used up most of the 3 s.
+/// See `a_stream_leaves_a_leader_that_has_lost_the_store_in_time_for_the_alert`.
+const BEHIND_TERM_MS: u64 = 300;
+
 /// A replica that has lost both its lease and the majority is cut off, and the others are electing without it.
 const WITHOUT_MAJORITY_MS: u64 = 300;
 
@@ -16,6 +21,7 @@ pub struct StreamGrace {
     leased_ms: Option<u64>,
     behind_since_ms: Option<u64>,
     in_majority_ms: Option<u64>,
+    lacks_term_since_ms: Option<u64>,
 }
 
 impl StreamGrace {
@@ -30,10 +36,16 @@ impl StreamGrace {
         self.in_majority_ms = is_in_majority.then_some(now_ms).or(self.in_majority_ms);
     }
 
+    /// Notes whether the replica has heard of a term that its copy of the store lacks.
+    pub fn note_term(&mut self, now_ms: u64, lacks_term: bool) {
+        self.lacks_term_since_ms = lacks_term.then(|| self.lacks_term_since_ms.unwrap_or(now_ms));
+    }
+
     /// Whether the streams stay open.
     pub fn is_running(&self, now_ms: u64) -> bool {
         self.leased_ms.is_some_and(|ms| now_ms < ms + WITHOUT_LEADER_MS)
             && self.behind_since_ms.is_none_or(|ms| now_ms < ms + BEHIND_LEADER_MS)
+            && self.lacks_term_since_ms.is_none_or(|ms| now_ms < ms + BEHIND_TERM_MS)
             && self.in_majority_ms.max(self.leased_ms).is_some_and(|ms| now_ms < ms + WITHOUT_MAJORITY_MS)
     }
 }

@@ -324,6 +324,7 @@ impl Process {
         self.view = self.machine.view(now);
         let is_leased = self.read_lease(now).is_some();
         self.stream_grace.note(outside.agenda.now_ms, self.view.is_some(), is_leased);
+        self.stream_grace.note_term(outside.agenda.now_ms, self.copy.stored.term < self.machine.term());
         self.stream_grace.note_majority(outside.agenda.now_ms, self.machine.is_in_majority(now));
     }
 

@@ -70,6 +70,24 @@ fn coordinators_up_to_70_ms_apart_that_lose_packets_keep_the_3_s_through_a_failo
     }
 }
 
+/// One client's stream is on that leader, whose copy of the store will never have the alert. It may lose no more
+/// time than the budget has to spare.
+#[test]
+fn a_stream_leaves_a_leader_that_has_lost_the_store_in_time_for_the_alert() {
+    (0..15).into_par_iter().for_each(|seed| {
+        let at = 0.5 + 0.002 * seed as f64;
+        let curve = [[at, 0.0], [at, 30.0], [at + 0.02, 30.0], [at + 0.02, 0.0]];
+        let (mut plan, crossing_ms) =
+            plan(seed, 8, &format!("push = [{{ kind = 'surge', curve = {curve:?} }}]"));
+        let cut = episode(crossing_ms - 200, 10_000, Fault::CutStore(Target::Leader));
+        plan.episodes = vec![Episode { cue: Some(Cue::Commit), ..cut }];
+        let outcome = run_kept(&Plan { round_trip_ms: 180..=200, ..plan });
+        let firing = || outcome.record.sightings.iter().filter(|seen| seen.status.status == State::Firing);
+        let heard_ms = [0, 1].map(|client| firing().find(|seen| seen.client == client).unwrap().at_ms);
+        assert!(heard_ms[0].abs_diff(heard_ms[1]) <= 200, "seed {seed}: {heard_ms:?}");
+    });
+}
+
 #[test]
 fn coordinators_200_ms_apart_under_the_default_setting_keep_one_leader() {
     let (mut plan, _) = plan(0, 5, FLOOD);
