@@ -8,7 +8,7 @@ An attack on [the earlier fix](bug-tail-takes-new-lines-for-old.md) showed that 
 **The cause.** `tail` first looked for any of its last 1,024 lines, one by one, and went on after the last that it found. A new line that was the same as a lost one moved that place on. The order of the lines counted only if none was found, and then only eight at a time.
 A cut was noticed by a hash of the last batch's end alone.
 
-**The fix.** If the file begins as it did, and single lines come again and again, only their order counts. `tail` compares stretches of 8, 64 or 512 lines, the shortest that do not recur, and goes on after the last ones that it has sent in that order.
+**The fix.** If single lines come again and again, only their order counts. `tail` compares stretches of 8, 64 or 512 lines, the shortest that do not recur, and goes on after the last ones that it has sent in that order.
 The hash by which it notices a cut always covers 1,024 bytes.
 
 **The cost.** If a line is deleted from such a log within a stretch and eight lines of its end, the lines after it look new, and are sent again. They are also what a log leaves that lost its end there. Finding the place reads the record of sent lines, up to 16 MiB.

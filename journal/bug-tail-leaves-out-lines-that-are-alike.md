@@ -8,7 +8,7 @@
 One has 10 new lines and the other 8, so whatever `tail` does is wrong for one of them.
 
 **What else is left out.** `tail` goes on at its old offset if it has no record of what the log keeps: that was sent over two million lines ago, or by an older release, or before `tail` first ran.
-The record is bounded, and without one a kept line and a new one differ in nothing. It does the same if a log without times keeps under 4 KiB, or fewer lines than it takes to know their order.
+The record is bounded, and without one a kept line and a new one differ in nothing. It does the same if a log without times keeps its first 4 KiB, but fewer lines than it takes to know their order.
 Sending such a file again would count old lines twice, and without times the site cannot turn any away as late. A power loss causes none of this, since `tail` syncs what it sends.
 
 **It is not silent.** `tail` warns in each case that new lines may be left out, and gives the offset. The one exception is a log that has grown past its old end, and has just the same last 1,024 bytes before it. A time in each line avoids all of it.

@@ -12,3 +12,5 @@ For a while the test left such copies out. It draws them again.
 **Tests.** `a_copy_that_has_only_the_first_few_lines_of_the_log_is_not_sent_again`, and `a_new_log_with_the_same_banner_loses_no_line_whether_or_not_the_old_one_was_sent_from_its_start`.
 
 **Cost.** A new log that replaces the old one without a rotation does not have its banner sent again, as was already so for one that is cut in place.
+
+**Attacked.** With new logs that have the old one's banner and no times, rotated, replaced or emptied, while `tail` ran or was stopped. That found [lost lines](bug-tail-skips-a-new-log-with-a-banner.md), which are fixed.

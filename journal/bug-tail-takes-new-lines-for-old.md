@@ -14,3 +14,5 @@ And a program that moves a new round of probes over the log, with the same hosts
 **Cost.** Reading the hashes takes up to about 64 MiB of memory for a moment.
 
 **What is left** is [a log whose lines are too much alike](bug-tail-leaves-out-lines-that-are-alike.md).
+
+**Attacked.** With 2 to 5,000 kinds of line, cuts of 5 to 4,000 lines, and a batch in flight. [New lines were still left out](bug-tail-ignores-the-order-of-lines.md) after a short cut, which is fixed.

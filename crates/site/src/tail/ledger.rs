@@ -53,9 +53,10 @@ impl Ledger {
         Known::telling(&self.hashes()).filter(|known| known.has_all_of(trail))
     }
 
-    /// The order of its lines, if they go on into `trail`, and are so alike that nothing else tells them from new ones.
+    /// The order of its lines, if they are so alike that nothing else tells them from new ones. If they do not go on
+    /// into `trail`, it has to do alone.
     pub fn in_order(&self, trail: &Trail) -> Option<Known> {
-        Known::in_order(&self.hashes()).filter(|known| known.has_all_of(trail))
+        Known::in_order(&self.hashes()).filter(|known| known.has_all_of(trail)).or_else(|| trail.in_order())
     }
 
     fn hashes(&self) -> Vec<u32> {

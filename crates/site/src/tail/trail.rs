@@ -56,7 +56,12 @@ impl Trail {
         // The place after the last line that was in the trail, how many have been in it, and how many since have not.
         let (mut next, mut hits, mut misses) = (0, 0, 0);
         let (mut found, mut is_rewritten, mut is_first) = (None, false, true);
+        let (enough, mut beginning) = (TELLING_LINES.min(self.0.len()), None);
         each_line(source, start, |hash, end| {
+            // The first lines may be only a banner, after which a line that happens to be known shows nothing.
+            if found.is_some() && hits < enough && misses > 2 {
+                (beginning, next, hits, is_rewritten) = (found.take(), 0, 0, false);
+            }
             // Lines that were rewritten leave the others in their places.
             let in_step = Some(next + misses).filter(|&place| hits > 0 && self.0.get(place) == Some(&hash));
             let known = places.get(&hash);
@@ -66,7 +71,7 @@ impl Trail {
             if let Some(place) = in_step.or_else(|| known?.iter().copied().find(|&place| place >= next)) {
                 is_rewritten |= in_step.is_some() && misses > 0;
                 (next, hits, misses) = (place + 1, hits + 1, 0);
-                let is_sure = hits >= TELLING_LINES.min(self.0.len()) || is_first && place == 0;
+                let is_sure = hits >= enough || is_first && place == 0;
                 found = (is_sure || found.is_some()).then_some(end);
             } else {
                 misses += 1;
@@ -76,7 +81,12 @@ impl Trail {
             is_first = false;
             found.is_none() || misses <= MAX_LINES
         })?;
-        Ok(found)
+        Ok(found.or(beginning))
+    }
+
+    /// See [`Known::in_order`].
+    pub fn in_order(&self) -> Option<Known> {
+        Known::in_order(&Vec::from(self.0.clone()))
     }
 
     pub fn known(&self) -> Known {
@@ -101,13 +111,13 @@ impl Known {
     /// Those with these hashes, oldest first, unless new lines would pass for them. In a log without times nearly every new
     /// line is among the last few million, so there they are known only in their order.
     pub fn telling(hashes: &[u32]) -> Option<Self> {
-        let span = [1, TELLING_LINES].into_iter().find(|&span| !recur(hashes, span))?;
+        let span = [1, TELLING_LINES].into_iter().find(|&span| !recur(hashes, span, 16))?;
         Some(Self::new(hashes, span))
     }
 
     /// The same if single lines come again and again, in stretches that are long enough not to, or else as long as can be.
     pub fn in_order(hashes: &[u32]) -> Option<Self> {
-        let span = [1, TELLING_LINES, 8 * TELLING_LINES].into_iter().find(|&span| !recur(hashes, span));
+        let span = [1, TELLING_LINES, 8 * TELLING_LINES].into_iter().find(|&span| !recur(hashes, span, 100));
         (span != Some(1)).then(|| Self::new(hashes, span.unwrap_or(MAX_LINES / 2)))
     }
 
@@ -136,12 +146,12 @@ impl Known {
     }
 }
 
-/// Whether more than a few of the newest stretches of `span` lines are in the older half too.
-fn recur(hashes: &[u32], span: usize) -> bool {
+/// Whether more than one in `few` of the newest stretches of `span` lines are in the older half too.
+fn recur(hashes: &[u32], span: usize, few: usize) -> bool {
     let newest = Vec::from_iter(digests(&hashes[hashes.len() - MAX_LINES.min(hashes.len() / 4)..], span));
     let mut fresh: HashSet<u64> = newest.iter().copied().collect();
     digests(&hashes[..hashes.len() / 2], span).for_each(|digest| _ = fresh.remove(&digest));
-    16 * newest.iter().filter(|it| !fresh.contains(it)).count() > newest.len()
+    few * newest.iter().filter(|it| !fresh.contains(it)).count() > newest.len()
 }
 
 /// A hash of each stretch of `span` lines.

@@ -226,6 +226,50 @@ fn new_lines_that_were_seen_long_ago_count_after_a_log_without_times_is_cut_to_i
 }
 
 #[test]
+fn a_new_log_without_times_loses_no_line_although_it_begins_with_the_same_banner() {
+    let ways = ["rotated", "replaced", "emptied"];
+    for (way, is_running) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
+        for (sent, kinds) in [(50, 5000), (900, 20), (900, 5000), (9000, 20), (9000, 5000)] {
+            let (mut bench, running) = Bench::having_sent(format!("path\n{}", items(0..sent, kinds)));
+            match way {
+                "rotated" => bench.rename("log", "log.1"),
+                "replaced" => std::fs::remove_file(bench.path("log")).unwrap(),
+                _ => bench.cut(0),
+            }
+            bench.write("log", format!("path\n{}", items(20_000..20_500, kinds)));
+            bench.set_modified(SystemTime::now() - Duration::from_secs(2));
+            let counted = bench.drain(&mut if is_running { running } else { bench.start() });
+            let case = format!("{way}, running: {is_running}, {sent} lines of {kinds} kinds");
+            assert_eq!(counted.matches("item").count(), sent as usize + 500, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_rotation_loses_no_line_of_a_log_without_times_that_was_there_before_it() {
+    let mut bench = Bench::new();
+    bench.write("log", format!("path\n{}", items(0..900, 2000)));
+    bench.drain(&mut bench.start());
+    bench.rename("log", "log.1");
+    bench.write("log", format!("path\n{}", items(20_000..20_500, 2000)));
+    assert_eq!(bench.drain(&mut bench.start()).matches("item").count(), 500);
+}
+
+#[test]
+fn an_edited_log_without_times_is_not_sent_again() {
+    for (gone, is_running) in
+        [0..1, 0..2000, 1500..1600].into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
+    {
+        let (mut bench, mut running) = Bench::having_sent(items(0..3000, 5000));
+        bench.write("log", items(3000..3100, 5000));
+        running.next().unwrap();
+        bench.write("copy", items(0..gone.start, 5000) + &items(gone.end..3200, 5000));
+        bench.rename("copy", "log");
+        assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 3200, "{gone:?}");
+    }
+}
+
+#[test]
 fn a_copy_that_has_only_the_first_few_lines_of_the_log_is_not_sent_again() {
     for (kept, is_running) in [(1, false), (1, true), (100, false), (100, true)] {
         let (mut bench, running) = Bench::having_sent(numbered(0..3000));
