@@ -12,3 +12,5 @@ And once a scanner had made up 4,096 names, a site had no room for another, so a
 **Tests.** `a_name_that_every_record_gains_soon_after_errors_have_ended_is_no_rename` and `a_rename_is_noticed_after_a_scanner_has_made_up_thousands_of_names`.
 
 **What is left.** Someone who can choose names in a site's records can still [imitate a rename, or hide one](bug-dropped-field-looks-like-ended-errors.md).
+
+**Attacked**, by reading only. A batch with over 512 names, or with more new names than the 16 that are followed, can still hide a rename, as said above. Nothing else was found. No checkpoint of the last release has these counts, so none can be misread.

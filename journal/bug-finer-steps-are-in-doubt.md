@@ -16,6 +16,9 @@ A record early in that minute and one late in it leave the site in the same stat
 **Why not for keyed rules.** A day has 1,440 steps, and would have 6,240. That is up to four times the memory of a site's largest tables, for every such rule, edited or not. Counting the whole old step would instead make records leave up to a minute late, where
 [the reference](../docs/reference/rules.md#windows) promises 10 s. So such a rule says that it is in doubt, which hides nothing.
 
+**What cannot shorten it.** The log has the ticks of the last 10 minutes, which the window's start reaches last. Using it would end an hour's doubt after 50 minutes, and a longer log is already used if it covers the whole window.
+A start that falls between two old steps is exact, but that is one step in six, and the rule would turn SAFE for 10 s in each minute. An old step without records is already no reason for doubt, unless it lies between two that have some.
+
 **What is left to try.** The old step bounds what is missing. A site could report that bound for each key, and the rule would then be in doubt only when the missing part could decide it. That needs new bytes on the wire, and a change to the kernel.
 
 **Test.** `a_keyed_window_that_is_shortened_to_finer_steps_is_never_in_doubt` is expected to fail.

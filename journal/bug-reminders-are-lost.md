@@ -15,3 +15,6 @@
 
 **Review.** With three coordinators, etcd and Alertmanager, a rule and a key were held by `recover_at`, another key had recovered, and the leader had been replaced. Every process was then restarted on a backup from before all that,
 and one site had lost its reminder. Both alerts went on firing, nothing resolved, and the key that had recovered did not fire again.
+
+**The site's part, attacked** by reading. The file is replaced whole, so a power loss leaves the old reminder or the new one, and each has its epoch. A damaged or oversized file counts as none.
+If a save fails on a full disk it is not tried again, so that site has no reminder after a restart until the leader sends one. The other two sites still have theirs.

@@ -444,3 +444,13 @@ fn a_rule_whose_sites_a_lost_edit_may_have_changed_pages_only_as_a_partial_findi
     stage.run(6_000);
     assert!(stage.has_paged() && is_behind(&stage));
 }
+
+/// See journal/bug-old-sites-follow-an-old-store.md for a way to notice the lost label that fails this.
+#[test]
+fn sites_that_have_no_edition_still_page_after_the_store_has_lost_a_label() {
+    let mut stage = old_sites_after_losing(label);
+    stage.run(6_000);
+    stage.windows[0] = SKEWED;
+    let transcript = stage.run(3_000);
+    assert!(stage.has_paged(), "{transcript}");
+}
