@@ -30,8 +30,37 @@ All of these are fixed.
 | Each page of `store.redb` damaged in four ways, and the file cut short, after a clean stop and after a kill: 154 cases | Apart from the four panics, it either ran the latest rules or stopped and said what to do. A file of no bytes is taken for an empty store |
 | Crowds of 2,000 on a rule's history, and on the status of a rule with 40,000 firing groups | Another rule's status came within a second |
 
-## What was only read
+## The second attack
 
-The bounds on what a site can say in a report, on pages that wait and on Arrow streams were compared with their constants. Revocation of coordinators and of etcd's members, and a site on a disk that fills while it runs, were not attacked again.
+That left revocation among coordinators and etcd, the new fields of wire version 6, and some bounds that had only been compared with their constants. These broke, and are fixed:
 
-**Not settled.** In 3 of 32 trials with a crowd of readers, on busy cores, an Alertmanager that held 40,000 alerts showed a change only after over 16 s. In 16 later trials the worst was 4.2 s. It is not traced.
+- [Watches piled up in etcd](bug-etcd-watches-pile-up.md), and kept the connection to a revoked member open.
+- [One site's small updates stopped the leader, and its floors were not bounded.](bug-small-updates-stop-the-leader.md) That was shown in stories, not with real processes.
+- [A token that was commented out stayed good.](bug-commented-out-token-stays-good.md)
+
+| Attack | Outcome |
+|---|---|
+| Revoking the leader, a paused leader or a standby, without telling it | All links to it and from it closed within a second, or as it woke. The others had a crossing within 1.2 s, it answered 503, and its event stream ended within 2 s |
+| Giving that list to the sites and to only one of the other two coordinators | That one answered 503. The revoked leader went on through the other, as the threat model says. **Copy the list to every coordinator** |
+| Revoking a member of etcd that went on running, with watches open | No further byte was sent to it. The term stayed, and crossings took at most 1.2 s |
+| 3,000 stories in which one site sent the least, the greatest and nearly right numbers in 16 groups of fields, among them editions, reminders, ages, pieces and its last process | No panic and no overflow. No term ended, and each rule was SAFE again after the site had restarted |
+| Compressed parts, whole and damaged, and reminders | The [fuzz target](fuzzing.md) now reaches them, and found nothing |
+| Arrow streams with a dictionary at the bound, one over it, and over it in two halves; 200,000 views of one text of 4 MiB; a billion nulls; 50,000 empty batches; 5,000 columns | Each was taken or refused as documented within 0.1 s, and the site stayed under 50 MiB |
+| 22 waves of 40,000 firing names, while the webhook refused every page | The coordinator levelled off at about 950 MiB, and had 1.2 GiB at most |
+| A site's disk filled four times while it took records, twice with a kill and a start on the full disk | 507 while it was full. The sum was then exactly the 80,000 records that had been acknowledged |
+
+The room that a claim sets aside for retired sites, and the answers for keys that are not watched or have been let go, were not attacked.
+
+## Why Alertmanager was once 16 s behind
+
+In 3 of 48 trials with a crowd of readers, on busy cores, an Alertmanager that held 40,000 alerts showed another rule's change only after over 16 s. Later trials put a relay in front of it, to time the request that carried the change.
+The coordinator, which had 80,000 keys across, shared three cores with Alertmanager, the sites and the crowd.
+
+| | Trials | The request left after | Alertmanager showed it after |
+|---|---|---|---|
+| As before | 30 | 0.5 to 3.2 s | 1.1 to 4.1 s |
+| With nine busy loops on those cores too | 15 | 2.3 to 10.4 s | 3.8 to 10.9 s |
+
+Alertmanager showed each change at most 2.5 s after the request, which is the time of one or two looks through its alerts. So **the delay is the coordinator's, and comes from a lack of processor time.** With the busy loops it lost its
+read lease and answered 503 for up to 11 s, and it did so in trials with no crowd too. The 16 s itself was not seen again; those trials ran while the machine's load was about 200.
+A coordinator with that many keys across needs [cores of its own](../docs/performance.md).

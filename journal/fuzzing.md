@@ -33,5 +33,22 @@ checksum, and whatever is accepted must then slide and seal as a window.
 After the tolerant JSON reader and wire version 6, all ten ran for two minutes each at 5a3b292, from the seeds of `run.sh`, on three shared cores. None failed.
 In millions of inputs: `log` 3.7, `gzip` 2.7, `otlp` 2.6, `arrow` 2.6, `wire` 1.9, `log_format` 1.5, `json` 1.5, `expression` 0.45, `checkpoint` 0.19 and `config` 0.15.
 
+Random bytes seldom reached the last fields of a report, or anything compressed. So `wire` now starts from the conversations whose bytes the tests pin, which have every field of version 6, reminders included.
+It compresses each keyed section that it decodes, requires it to come back, and then reads it again with damage. All ten ran for two minutes each at f665e845 with that target, and again at aded2089 from the inputs that this had found.
+None failed. In the second run, on a busy machine:
+
+| Target | Millions of inputs | Edges covered |
+|---|---|---|
+| `arrow` | 2.4 | 2530 |
+| `checkpoint` | 0.17 | 8924 |
+| `config` | 0.21 | 14535 |
+| `expression` | 0.22 | 18067 |
+| `gzip` | 1.9 | 1589 |
+| `json` | 0.88 | 2524 |
+| `log` | 3.0 | 1285 |
+| `log_format` | 0.93 | 5193 |
+| `otlp` | 2.5 | 2931 |
+| `wire` | 0.67 | 4879 |
+
 What they do not reach: inputs over 4 KiB, a site's recovery across several segments and its other files, and what the
 state machines do with a message that decodes but makes no sense.
