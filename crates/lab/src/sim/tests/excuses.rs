@@ -163,3 +163,12 @@ fn a_retired_site_that_returns_on_an_old_disk_is_in_doubt_for_one_window_only() 
     record.sightings.retain(|seen| !(from_ms..from_ms + 5000).contains(&seen.at_ms));
     assert_says(&promises::check(&record), "has owed Safe");
 }
+
+#[test]
+fn a_key_that_fell_silent_at_a_retired_site_is_owed_only_if_that_returns_while_it_has_records() {
+    let verdict = falsified("retired-site-recalls-a-silent-key", |record| {
+        // The key's last record leaves the window 17 s after the edit.
+        end_sooner(record, 20_000, |kind| *kind == FaultKind::NotInFleet(0));
+    });
+    assert_says(&verdict, r#"["eu", "regular-0"] has owed Firing"#);
+}
