@@ -111,7 +111,12 @@ pub fn check(
             && read_ms > until_ms
             && (is_resolved_then || alert.sightings.iter().any(fired_again));
         let when_ms = || alert.held_ms(seen, case.record);
-        if fires(status) && open.0.is_empty() && !was_paged {
+        // Nobody could page until an edit had been asked for that left the rule without this alert.
+        let is_gone = || {
+            let mut outages = case.faults.iter().filter(|it| it.kind == FaultKind::TooFewCoordinators);
+            case.definition.loses_its_alerts() && outages.any(|it| it.covers(seen.at_ms, period_ms.end))
+        };
+        if fires(status) && open.0.is_empty() && !was_paged && !is_gone() {
             verdict.late(Promise::OnePage, when_ms(), alert.describe(seen, "nobody was paged"));
         } else if status.status == State::Safe && !open.0.is_empty() && !is_overtaken {
             verdict.wrong(Promise::OnePage, when_ms(), alert.describe(seen, "its page stayed open"));

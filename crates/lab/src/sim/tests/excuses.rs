@@ -172,3 +172,13 @@ fn a_key_that_fell_silent_at_a_retired_site_is_owed_only_if_that_returns_while_i
     });
     assert_says(&verdict, r#"["eu", "regular-0"] has owed Firing"#);
 }
+
+#[test]
+fn an_alert_that_an_edit_ends_is_owed_a_page_unless_no_majority_was_in_touch_until_then() {
+    let verdict = falsified("edit-at-a-takeover-overtakes-a-page", |record| {
+        let is_outage =
+            |kind: &FaultKind| matches!(kind, FaultKind::TooFewCoordinators | FaultKind::CoordinatorLost(_));
+        end_sooner(record, 2000, is_outage);
+    });
+    assert_says(&verdict, "nobody was paged");
+}
