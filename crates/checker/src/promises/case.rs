@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use safezone_coordinator::json::RuleStatus;
+use safezone_protocol::timing::BEAT_TICKS;
 use safezone_protocol::{Epoch, TICK_MS, Tick};
 
 use super::definition::{self, Definition};
@@ -103,6 +104,11 @@ impl<'a> Case<'a> {
     /// Whether its `for` is a lease or more, so that it is judged only at heartbeats.
     pub fn is_slow(&self) -> bool {
         self.oracle.rule.for_ms >= self.oracle.lease_ms
+    }
+
+    /// The longest time from one tick at which it is judged to the next.
+    pub fn longest_look_ticks(&self) -> u64 {
+        if self.is_slow() { self.oracle.lease_ms / TICK_MS } else { BEAT_TICKS }
     }
 
     /// How long after its wait a change may take.

@@ -182,3 +182,12 @@ fn an_alert_that_an_edit_ends_is_owed_a_page_unless_no_majority_was_in_touch_unt
     });
     assert_says(&verdict, "nobody was paged");
 }
+
+#[test]
+fn a_dip_between_two_looks_prolongs_the_doubt_after_a_blind_spell_only_until_for_is_over() {
+    let verdict = falsified("dip-between-two-looks-ends-no-doubt", |record| {
+        *record = with_other_rules(record, "for = \"20000ms\"", "for = \"10000ms\"");
+        end_sooner(record, 12_000, |kind| matches!(kind, FaultKind::RefusingLate(_)));
+    });
+    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
+}
