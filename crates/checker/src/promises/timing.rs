@@ -271,12 +271,25 @@ impl<'a> Held<'a> {
             Due::Firing => fires(held),
             Due::Safe => {
                 !fires(held)
-                    && (is_whole(held) || held.partial.is_some() || self.case.oracle.rule.is_grouped())
+                    && (is_whole(held)
+                        || held.partial.is_some()
+                        || self.case.oracle.rule.is_grouped()
+                        || self.has_heard_nobody(held))
             }
             Due::NoValue => !is_whole(held) && held.partial.is_none(),
             Due::OutOfDomain => held.status != State::Safe,
             Due::Either => true,
         }
+    }
+
+    /// Whether a status is of a lone coordinator that has been lost, and misses every site. Nobody may have told it the time
+    /// since, and a count over no site is no finding.
+    fn has_heard_nobody(&self, status: &RuleStatus) -> bool {
+        let case = self.case;
+        case.record.coordinators == 1
+            && status.missing_sites.len() + status.excluded_sites.len() + case.scope.others.len()
+                >= case.record.sites
+            && case.has_fault(0, status.changed_at_unix_ms, |kind| *kind == FaultKind::CoordinatorLost(0))
     }
 
     /// Whether a status is about the tick that is just ending, which sites whose clocks run ahead can already have reported.

@@ -191,3 +191,18 @@ fn a_dip_between_two_looks_prolongs_the_doubt_after_a_blind_spell_only_until_for
     });
     assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
 }
+
+#[test]
+fn a_partial_finding_is_owed_unless_a_lone_coordinator_has_restarted_and_misses_every_site() {
+    let rules = "window = '10s'\nlease = '3s'\nrule = [{ name = 'surge', value = 'count()', above = 1e9 }]";
+    for (missing, restarts, is_owed) in [(3, true, false), (2, true, true), (3, false, true)] {
+        let isolate = |site| episode(40_000, 20_000, Fault::Isolate(Target::Site(site), Way::Both));
+        let restart = restarts.then(|| episode(41_000, 500, Fault::Kill(Target::Leader, Disk::Intact)));
+        let episodes = (0..missing).map(isolate).chain(restart).collect();
+        let rules = RuleSet::parse(rules).unwrap().into();
+        let mut record = sound(&Plan { rules, episodes, coordinators: 1, ..plan(1, 3, FLOOD).0 });
+        record.sightings.iter_mut().for_each(|seen| seen.status.partial = None);
+        let broken = promises::check(&record).broken;
+        assert_eq!(broken.iter().any(|it| it.promise == Promise::PartialInTime), is_owed, "{broken:#?}");
+    }
+}
