@@ -47,7 +47,7 @@ impl Confirmations {
             return (Floors::Ignore, false);
         }
         if !standing.complete && standing.number - 1 != self.number {
-            self.next_due = Some(Tick(0)); // It is overdue, and so is probed for everything.
+            self.ask_again();
             return (Floors::Ignore, false);
         }
         let in_step = standing.version >= self.highest_version.max(1);
@@ -57,6 +57,11 @@ impl Confirmations {
             self.next_due = Some(standing.next_due);
         }
         (if standing.complete && in_step { Floors::Replace } else { Floors::Add }, in_step)
+    }
+
+    /// Makes it overdue until it has reported in time, so that it is probed for everything.
+    pub fn ask_again(&mut self) {
+        self.next_due = Some(Tick(0));
     }
 
     pub fn is_up_to_date(&self) -> bool {

@@ -161,6 +161,10 @@ impl SiteProgress {
         }
         if timely && in_step {
             is_news |= self.attend(now, report, expected);
+        } else if in_step && standing.is_some() && self.caveats != report.caveats {
+            // Only a report in time sets the caveats, and the site will not repeat news that has been acknowledged.
+            // See `a_site_whose_late_report_has_other_caveats_is_asked_again_at_once`.
+            self.confirmed.ask_again();
         }
         let samples = same_rules && self.lease.heard_ms.is_some();
         let wants_probe = timely && expected.term.is_some() && self.is_unsettled(now, expected);

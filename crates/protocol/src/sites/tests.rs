@@ -437,3 +437,16 @@ fn the_input_of_a_process_that_is_not_believed_again_is_lost_although_it_knows_o
     }
     assert_eq!(coordinator.doubt(38_000), Some(Reason::Incomplete(SITE, Caveat::LostInput)));
 }
+
+#[test]
+fn a_site_whose_late_report_has_other_caveats_is_asked_again_at_once() {
+    for caveats in [Vec::new(), vec![(0, Caveat::InputBlocked)]] {
+        let (mut coordinator, site) = (Coordinator::new(), process(1, 0, 0));
+        assert!(coordinator.hears(1000, site, 0));
+        let late = Report { caveats, ..coordinator.report(2000, site, 0) };
+        coordinator.takes(3500, &late);
+        let is_asked = |it: &Coordinator, ms| it.tracker.due_probes(at(ms), []).contains(&SITE);
+        assert_eq!(is_asked(&coordinator, 3500), !late.caveats.is_empty());
+        assert!(coordinator.hears(3600, site, 0) && !is_asked(&coordinator, 4000));
+    }
+}
